@@ -1,0 +1,1 @@
+//! Post format, signatures, graph index, authorization and display order, without I/O.

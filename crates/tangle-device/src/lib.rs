@@ -1,0 +1,1 @@
+//! Identity, publishing, outbox and subscriptions: the library that an application embeds.

@@ -1,0 +1,3 @@
+//! Simulator, fault harness, history checker and benchmarks.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Authenticated transport, the event loop and LAN discovery.

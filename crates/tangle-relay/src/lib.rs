@@ -1,0 +1,1 @@
+//! Placement, the home and gateway roles, and repair.

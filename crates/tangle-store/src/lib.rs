@@ -1,0 +1,1 @@
+//! Durable storage, group commit and the ingest path of devices and relays.

@@ -1,0 +1,1 @@
+//! Wire messages and the sync state machine, without sockets or a clock.

@@ -1,0 +1,3 @@
+//! Peer-to-peer shared feeds: the command line.
+
+fn main() {}
