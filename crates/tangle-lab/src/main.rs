@@ -1,3 +1,32 @@
-//! Simulator, fault harness, history checker and benchmarks.
+//! Command line of the simulator, fault harness, history checker and benchmarks.
 
-fn main() {}
+use clap::{Parser, Subcommand};
+use tangle_lab::output::Output;
+use tracing_subscriber::EnvFilter;
+
+#[derive(Parser)]
+#[command(name = "tangle-lab", version, about)]
+struct Arguments {
+    /// Print JSON only.
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a benchmark on fresh data, check the result and print its figures.
+    #[command(subcommand)]
+    Bench(tangle_lab::bench::Benchmark),
+}
+
+fn main() -> anyhow::Result<()> {
+    let arguments = Arguments::parse();
+    let filter = EnvFilter::try_from_env("TANGLE_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    let output = Output::new(arguments.json);
+    match arguments.command {
+        Command::Bench(benchmark) => tangle_lab::bench::run(benchmark, output),
+    }
+}

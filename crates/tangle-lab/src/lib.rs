@@ -1,0 +1,8 @@
+//! Simulator, fault harness, history checker and benchmarks.
+//!
+//! Each command is a module with a clap `Args` type and `run(Args, Output)`.
+
+pub mod bench;
+pub mod output;
+pub mod process_usage;
+pub mod statistics;
