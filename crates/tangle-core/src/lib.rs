@@ -1,1 +1,25 @@
 //! Post format, signatures, graph index, authorization and display order, without I/O.
+
+mod base32;
+mod codec;
+mod id;
+mod key;
+pub mod limits;
+mod post;
+mod receipt;
+mod roster;
+mod ticket;
+mod verify;
+
+pub use base32::ParseError;
+pub use codec::{DecodeError, PostDecoder, PostEncoder, decode_posts, encode_posts};
+pub use id::{IdentityId, PostId, TangleId};
+pub use key::{PublicKey, SecretKey, Signature};
+pub use post::{
+    FORMAT_VERSION, FormatError, Header, KeyLevel, Kind, Post, Role, VerifiedPost, create_identity_root,
+    derive_identity_id, sign_consent, sign_post, verify_consent,
+};
+pub use receipt::Receipt;
+pub use roster::{NetworkTicket, RelayInfo, Roster, RosterError, SignedRoster};
+pub use ticket::{TicketError, decode_ticket, encode_ticket};
+pub use verify::verify_posts;

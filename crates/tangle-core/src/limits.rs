@@ -1,0 +1,24 @@
+//! Limits of the post format and its encodings. Changing a post limit changes the format version.
+
+/// Maximum number of parents of a post.
+pub const MAX_PARENTS: usize = 256;
+/// Maximum number of identity-log links of a post.
+pub const MAX_LINKS: usize = 4096;
+/// Maximum number of keys or identities that one post names.
+pub const MAX_SUBJECTS: usize = 1024;
+/// Maximum number of feeds in the scope of an app key.
+pub const MAX_SCOPE_FEEDS: usize = 256;
+/// Maximum size of a post's body.
+pub const MAX_BODY_BYTES: usize = 128 * 1024;
+/// Maximum number of grants along a `role_proof` chain.
+pub const MAX_PROOF_CHAIN_LENGTH: usize = 64;
+
+/// Upper bound on the bytes that the stream codec writes for one post.
+pub const MAX_ENCODED_POST_BYTES: usize = 320 * 1024;
+
+/// Maximum number of relays in a roster.
+pub const MAX_ROSTER_RELAYS: usize = 4096;
+/// Maximum length of a relay's address or zone name.
+pub const MAX_RELAY_FIELD_BYTES: usize = 300;
+/// Maximum length of a ticket's text. A contact ticket carries a whole identity log.
+pub const MAX_TICKET_BYTES: usize = 16 * 1024 * 1024;

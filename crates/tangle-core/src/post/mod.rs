@@ -1,0 +1,134 @@
+//! Posts. `docs/format.md` specifies their bytes.
+
+mod header;
+mod kind;
+mod shape;
+mod sign;
+
+use std::fmt;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+pub use header::Header;
+pub use kind::{KeyLevel, Kind, Role};
+pub use shape::FormatError;
+pub(crate) use sign::{build_post_message, check_granted_key};
+pub use sign::{create_identity_root, derive_identity_id, sign_consent, sign_post, verify_consent};
+
+use crate::{IdentityId, PostId, Signature, TangleId};
+
+/// The version of the post format and of the validity rules.
+pub const FORMAT_VERSION: u8 = 1;
+
+/// A post of valid shape whose signatures have not been checked. Clones share their data.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Post(Arc<PostData>);
+
+#[derive(PartialEq, Eq)]
+struct PostData {
+    id: PostId,
+    signature: Signature,
+    header: Header,
+    body: Bytes,
+}
+
+impl Post {
+    /// Checks the limits and the shape of `header`, and computes the ID.
+    pub fn new(header: Header, body: Bytes, signature: Signature) -> Result<Self, FormatError> {
+        shape::check_shape(&header, body.len())?;
+        Ok(Self::from_checked_parts(header.compute_id(&body), header, body, signature))
+    }
+
+    fn from_checked_parts(id: PostId, header: Header, body: Bytes, signature: Signature) -> Self {
+        Self(Arc::new(PostData { id, signature, header, body }))
+    }
+
+    pub fn id(&self) -> PostId {
+        self.0.id
+    }
+
+    /// Returns the post's tangle, which for a root is its own ID.
+    pub fn tangle(&self) -> TangleId {
+        self.0.header.tangle.unwrap_or(self.0.id)
+    }
+
+    /// Returns the author, which for an `identity_root` is its own ID.
+    pub fn identity(&self) -> IdentityId {
+        self.0.header.identity.unwrap_or(self.0.id)
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.0.header
+    }
+
+    pub fn kind(&self) -> &Kind {
+        &self.0.header.kind
+    }
+
+    pub fn body(&self) -> &Bytes {
+        &self.0.body
+    }
+
+    pub fn signature(&self) -> Signature {
+        self.0.signature
+    }
+
+    /// Returns the bytes whose BLAKE3 hash is the ID.
+    pub fn encode_canonical_header(&self) -> Vec<u8> {
+        self.0.header.encode_canonical(&self.0.body).into_vec()
+    }
+
+    /// Returns an equal post that owns its body. A decoded body is a slice of its whole chunk and
+    /// keeps that chunk allocated, so a post that stays in memory for long should be detached.
+    pub fn detach(&self) -> Self {
+        let body = Bytes::copy_from_slice(self.body());
+        Self::from_checked_parts(self.id(), self.header().clone(), body, self.signature())
+    }
+}
+
+impl fmt::Debug for Post {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Post")
+            .field("id", &self.0.id)
+            .field("header", &self.0.header)
+            .field("body_size", &self.0.body.len())
+            .finish()
+    }
+}
+
+/// A well-formed post with valid signatures. Whether it is authorized depends on its causal past.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedPost(pub(crate) Post);
+
+impl VerifiedPost {
+    /// Skips verification for a post that this node verified before writing it to its own disk.
+    pub fn from_trusted_storage(post: Post) -> Self {
+        Self(post)
+    }
+
+    pub fn into_post(self) -> Post {
+        self.0
+    }
+
+    /// See [`Post::detach`].
+    pub fn detach(&self) -> Self {
+        Self(self.0.detach())
+    }
+}
+
+impl Deref for VerifiedPost {
+    type Target = Post;
+
+    fn deref(&self) -> &Post {
+        &self.0
+    }
+}
+
+impl From<VerifiedPost> for Post {
+    fn from(post: VerifiedPost) -> Self {
+        post.0
+    }
+}
