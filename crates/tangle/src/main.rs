@@ -1,3 +1,32 @@
 //! Peer-to-peer shared feeds: the command line.
 
-fn main() {}
+mod arguments;
+mod commands;
+mod context;
+mod error;
+mod logging;
+mod output;
+mod signal;
+
+use std::process::ExitCode;
+
+use crate::arguments::Arguments;
+use crate::context::Context;
+
+fn main() -> ExitCode {
+    let Arguments { global, command } = Arguments::parse_or_exit();
+    logging::init_logging(global.log_format, command.is_service());
+    let context = Context::new(global.data_dir, global.json);
+    match run_command(command, &context) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => error::report_error(&error, global.json),
+    }
+}
+
+fn run_command(command: commands::Command, context: &Context) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(command.run(context));
+    // An interrupted command may leave a blocking task behind, which must not delay the exit.
+    runtime.shutdown_background();
+    result
+}

@@ -1,0 +1,182 @@
+//! A TCP proxy that delays or silently cuts traffic, without privileges.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
+
+use crate::Result;
+
+const CHUNK_LENGTH: usize = 64 * 1024;
+const MAX_QUEUED_CHUNK_COUNT: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    ToTarget,
+    FromTarget,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Conditions {
+    one_way_delay: Duration,
+    /// Indexed by [`Direction`].
+    is_cut: [bool; 2],
+}
+
+/// Dropping the proxy closes its connections.
+pub struct Proxy {
+    pub address: SocketAddr,
+    conditions: watch::Sender<Conditions>,
+}
+
+impl Proxy {
+    /// Listens on a free loopback port, and forwards to `target`.
+    pub fn start(target: SocketAddr) -> Result<Self> {
+        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        listener.set_nonblocking(true)?;
+        let address = listener.local_addr()?;
+        let (conditions, receiver) = watch::channel(Conditions::default());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        std::thread::spawn(move || runtime.block_on(accept_connections(listener, target, receiver)));
+        Ok(Self { address, conditions })
+    }
+
+    /// Delays data by half of `round_trip` each way. The TCP handshake itself is not delayed.
+    pub fn set_round_trip(&self, round_trip: Duration) {
+        self.conditions.send_modify(|conditions| conditions.one_way_delay = round_trip / 2);
+    }
+
+    /// Stops delivering data and closes in `direction`, on old and new connections. Like TCP behind a packet filter,
+    /// a connection that outlasts the cut delivers everything afterwards.
+    pub fn cut_direction(&self, direction: Direction) {
+        self.conditions.send_modify(|conditions| conditions.is_cut[direction as usize] = true);
+    }
+
+    /// Cuts both directions.
+    pub fn cut(&self) {
+        self.conditions.send_modify(|conditions| conditions.is_cut = [true; 2]);
+    }
+
+    /// Ends all cuts. The delay stays.
+    pub fn heal(&self) {
+        self.conditions.send_modify(|conditions| conditions.is_cut = [false; 2]);
+    }
+}
+
+async fn accept_connections(
+    listener: std::net::TcpListener,
+    target: SocketAddr,
+    mut conditions: watch::Receiver<Conditions>,
+) -> std::io::Result<()> {
+    let listener = TcpListener::from_std(listener)?;
+    loop {
+        tokio::select! {
+            accepted = listener.accept() => if let Ok((client, _)) = accepted {
+                tokio::spawn(forward_connection(client, target, conditions.clone()));
+            },
+            change = conditions.changed() => if change.is_err() {
+                return Ok(());
+            },
+        }
+    }
+}
+
+async fn forward_connection(
+    client: TcpStream,
+    target: SocketAddr,
+    mut conditions: watch::Receiver<Conditions>,
+) -> std::io::Result<()> {
+    wait_until_open(&mut conditions, Direction::ToTarget).await;
+    let server = TcpStream::connect(target).await?;
+    client.set_nodelay(true)?;
+    server.set_nodelay(true)?;
+    let ((client_reader, client_writer), (server_reader, server_writer)) = (client.into_split(), server.into_split());
+    tokio::join!(
+        forward_stream(client_reader, server_writer, Direction::ToTarget, conditions.clone()),
+        forward_stream(server_reader, client_writer, Direction::FromTarget, conditions),
+    );
+    Ok(())
+}
+
+async fn forward_stream(
+    mut reader: OwnedReadHalf,
+    mut writer: OwnedWriteHalf,
+    direction: Direction,
+    mut conditions: watch::Receiver<Conditions>,
+) {
+    // An empty chunk is the end of the stream.
+    let (sender, mut receiver) = mpsc::channel::<(Instant, Vec<u8>)>(MAX_QUEUED_CHUNK_COUNT);
+    let read_chunks = async move {
+        let mut buffer = vec![0; CHUNK_LENGTH];
+        loop {
+            let length = reader.read(&mut buffer).await.unwrap_or(0);
+            if sender.send((Instant::now(), buffer[..length].to_vec())).await.is_err() || length == 0 {
+                return;
+            }
+        }
+    };
+    let write_chunks = async move {
+        while let Some((read_at, chunk)) = receiver.recv().await {
+            let delay = conditions.borrow().one_way_delay;
+            if !delay.is_zero() {
+                tokio::time::sleep_until(read_at + delay).await;
+            }
+            wait_until_open(&mut conditions, direction).await;
+            if chunk.is_empty() || writer.write_all(&chunk).await.is_err() {
+                return;
+            }
+        }
+    };
+    tokio::join!(read_chunks, write_chunks);
+}
+
+async fn wait_until_open(conditions: &mut watch::Receiver<Conditions>, direction: Direction) {
+    let _ = conditions.wait_for(|conditions| !conditions.is_cut[direction as usize]).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    fn connect_through_proxy() -> (Proxy, TcpStream, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let proxy = Proxy::start(listener.local_addr().unwrap()).unwrap();
+        let client = TcpStream::connect(proxy.address).unwrap();
+        (proxy, client, listener.accept().unwrap().0)
+    }
+
+    fn read_byte(stream: &mut TcpStream, timeout: Duration) -> Option<u8> {
+        let mut byte = [0];
+        stream.set_read_timeout(Some(timeout)).unwrap();
+        stream.read_exact(&mut byte).ok().map(|()| byte[0])
+    }
+
+    #[test]
+    fn one_way_cut_holds_one_direction_until_healed() {
+        let (proxy, mut client, mut server) = connect_through_proxy();
+        proxy.cut_direction(Direction::ToTarget);
+        client.write_all(&[1]).unwrap();
+        server.write_all(&[2]).unwrap();
+        assert_eq!(read_byte(&mut client, Duration::from_secs(10)), Some(2));
+        assert_eq!(read_byte(&mut server, Duration::from_millis(100)), None);
+        proxy.heal();
+        assert_eq!(read_byte(&mut server, Duration::from_secs(10)), Some(1));
+    }
+
+    #[test]
+    fn delays_data() {
+        let (proxy, mut client, mut server) = connect_through_proxy();
+        proxy.set_round_trip(Duration::from_millis(200));
+        let start = Instant::now();
+        client.write_all(&[1]).unwrap();
+        assert_eq!(read_byte(&mut server, Duration::from_secs(10)), Some(1));
+        assert!(start.elapsed() >= Duration::from_millis(100));
+    }
+}

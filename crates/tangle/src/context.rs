@@ -1,0 +1,26 @@
+//! What every command gets from the global options.
+
+use std::path::PathBuf;
+
+use crate::error::create_error;
+use crate::output::Output;
+
+pub struct Context {
+    pub output: Output,
+    /// `--data-dir` or `TANGLE_DATA_DIR`, if given.
+    pub explicit_data_directory: Option<PathBuf>,
+}
+
+impl Context {
+    pub fn new(explicit_data_directory: Option<PathBuf>, is_json: bool) -> Self {
+        Self { output: Output::new(is_json), explicit_data_directory }
+    }
+
+    /// Returns the given data directory, or `tangle` in the platform's data directory.
+    pub fn get_data_directory(&self) -> anyhow::Result<PathBuf> {
+        let directory = self.explicit_data_directory.clone();
+        directory
+            .or_else(|| Some(dirs::data_local_dir()?.join("tangle")))
+            .ok_or_else(|| create_error("this user has no home directory", "pass --data-dir or set TANGLE_DATA_DIR"))
+    }
+}

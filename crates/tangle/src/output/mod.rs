@@ -1,0 +1,56 @@
+//! Results on stdout, as JSON or for a person.
+
+mod escape;
+mod palette;
+
+use std::io::{ErrorKind, IsTerminal, Write};
+
+use serde::Serialize;
+
+pub use self::escape::{escape_line, escape_text};
+pub use self::palette::Palette;
+use crate::error::ClosedPipe;
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub is_json: bool,
+    pub palette: Palette,
+}
+
+impl Output {
+    pub fn new(is_json: bool) -> Self {
+        Self { is_json, palette: Palette::new(std::io::stdout().is_terminal()) }
+    }
+
+    /// Prints `value` as one line of JSON with `--json`, and otherwise what `format_text` returns.
+    /// `format_text` must pass users' text through [`escape_line`] or [`escape_text`].
+    pub fn print_result(&self, value: &impl Serialize, format_text: impl FnOnce() -> String) -> anyhow::Result<()> {
+        if self.is_json { write_line(&serde_json::to_string(value)?) } else { write_line(&format_text()) }
+    }
+
+    /// Prints a line, except with `--json`.
+    pub fn print_text(&self, text: &str) -> anyhow::Result<()> {
+        if self.is_json { Ok(()) } else { write_line(text) }
+    }
+
+    /// Prints a remark to stderr, except with `--json`.
+    pub fn print_note(&self, text: &str) {
+        if !self.is_json {
+            print_to_stderr(text);
+        }
+    }
+}
+
+/// Unlike `println!`, turns a closed pipe into [`ClosedPipe`].
+pub fn write_line(text: &str) -> anyhow::Result<()> {
+    let mut stdout = std::io::stdout().lock();
+    writeln!(stdout, "{text}").and_then(|()| stdout.flush()).map_err(|error| match error.kind() {
+        ErrorKind::BrokenPipe => ClosedPipe.into(),
+        _ => anyhow::Error::new(error).context("cannot write to stdout"),
+    })
+}
+
+/// Unlike `eprintln!`, does not panic when stderr is closed.
+pub fn print_to_stderr(text: &str) {
+    let _ = writeln!(std::io::stderr(), "{text}");
+}

@@ -1,0 +1,1 @@
+//! `tangle cluster` and `tangle demo`.

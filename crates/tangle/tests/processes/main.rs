@@ -1,0 +1,7 @@
+//! Tests on real processes, with real sockets and disks.
+//!
+//! `TANGLE_HARNESS_KEEP=1` keeps each test's data directories and logs, and `TANGLE_LOG=debug` fills the logs.
+
+mod support;
+
+mod cluster;
