@@ -1,7 +1,10 @@
 //! Post format, signatures, graph index, authorization and display order, without I/O.
 
+mod authorization;
 mod base32;
 mod codec;
+mod compose;
+mod graph;
 mod id;
 mod key;
 pub mod limits;
@@ -11,8 +14,11 @@ mod roster;
 mod ticket;
 mod verify;
 
+pub use authorization::{Action, Rejection};
 pub use base32::ParseError;
 pub use codec::{DecodeError, PostDecoder, PostEncoder, decode_posts, encode_posts};
+pub use compose::{ComposeError, Composer, Composition};
+pub use graph::*;
 pub use id::{IdentityId, PostId, TangleId};
 pub use key::{PublicKey, SecretKey, Signature};
 pub use post::{

@@ -1,0 +1,5 @@
+//! The validity rules.
+
+mod rejection;
+
+pub use rejection::{Action, Rejection};
