@@ -15,6 +15,10 @@ pub const MAX_PROOF_CHAIN_LENGTH: usize = 64;
 
 /// Upper bound on the bytes that the stream codec writes for one post.
 pub const MAX_ENCODED_POST_BYTES: usize = 320 * 1024;
+/// Number of recent IDs and keys that a post stream can refer to.
+pub const STREAM_VALUE_WINDOW: usize = 65_536;
+/// Number of recent authors that a post stream can refer to.
+pub const STREAM_AUTHOR_WINDOW: usize = 16_384;
 
 /// Maximum number of relays in a roster.
 pub const MAX_ROSTER_RELAYS: usize = 4096;

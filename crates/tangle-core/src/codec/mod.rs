@@ -1,39 +1,45 @@
-//! The stream encoding of posts.
+//! The stream encoding of posts, specified in `docs/format.md`.
+//!
+//! Both ends keep two sliding windows: recent 32-byte values (post IDs and keys), and recent
+//! authors. A repeated entry is sent as its distance from the end of its window. The windows
+//! start empty and grow on demand, to at most 5 MB for a decoder and 6 MB for an encoder.
+
+mod decoder;
+mod encoder;
+mod reader;
+mod window;
 
 use bytes::Bytes;
 
-use crate::{FormatError, Post};
+pub use decoder::PostDecoder;
+pub use encoder::PostEncoder;
 
+use crate::{FORMAT_VERSION, FormatError, Post, PostId, PublicKey};
+
+/// The reference that announces an entry which follows in full and then enters its window.
+const LITERAL: usize = 0;
+
+/// The header fields that are the same in consecutive posts of one key in one tangle.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Author {
+    key: PublicKey,
+    /// `tangle`, `identity`, `key_proof` and `role_proof`.
+    ids: [Option<PostId>; 4],
+}
+
+/// The reason that bytes are not a post stream.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
+    #[error("the post has format version {0}; this build supports version {FORMAT_VERSION}")]
+    UnsupportedVersion(u8),
+    #[error("the data ends in the middle of a post")]
+    Truncated,
+    #[error("an integer does not fit in 64 bits")]
+    IntegerOverflow,
+    #[error("`{field}` has the invalid value {value}")]
+    InvalidValue { field: &'static str, value: u64 },
     #[error("malformed post: {0}")]
     Format(#[from] FormatError),
-}
-
-#[derive(Default)]
-pub struct PostEncoder {}
-
-impl PostEncoder {
-    pub fn new() -> Self {
-        Self::default()
-    }
-
-    pub fn encode(&mut self, _post: &Post, _output: &mut Vec<u8>) {
-        todo!()
-    }
-}
-
-#[derive(Default)]
-pub struct PostDecoder {}
-
-impl PostDecoder {
-    pub fn new() -> Self {
-        Self::default()
-    }
-
-    pub fn decode(&mut self, _chunk: Bytes) -> Result<Vec<Post>, DecodeError> {
-        todo!()
-    }
 }
 
 /// Encodes `posts` as a self-contained stream.

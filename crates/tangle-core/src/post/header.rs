@@ -32,18 +32,20 @@ impl Header {
     /// makes the kind determine the optional fields and keeps every length within its integer.
     pub(super) fn encode_canonical(&self, body: &[u8]) -> HeaderBuffer {
         let mut output = HeaderBuffer::new();
-        output.extend_from_slice(MAGIC);
-        output.extend_from_slice(&[FORMAT_VERSION, self.kind.tag()]);
-        output.extend_from_slice(&self.key.0);
-        output.extend_from_slice(&self.timestamp.to_le_bytes());
-        for field in [&self.tangle, &self.identity, &self.key_proof, &self.role_proof] {
-            output.extend_from_slice(field.as_ref().map_or(&[], AsRef::as_ref));
+        let write = &mut |bytes: &[u8]| output.extend_from_slice(bytes);
+        write(MAGIC);
+        write(&[FORMAT_VERSION, self.kind.tag()]);
+        write(&self.key.0);
+        write(&self.timestamp.to_le_bytes());
+        let optional_fields = [&self.tangle, &self.identity, &self.key_proof, &self.role_proof];
+        for id in optional_fields.into_iter().flatten() {
+            write(&id.0);
         }
-        write_list(&self.parents, &mut output);
-        write_list(&self.links, &mut output);
-        write_kind_fields(&self.kind, &mut output);
-        output.extend_from_slice(&(body.len() as u32).to_le_bytes());
-        output.extend_from_slice(blake3::hash(body).as_bytes());
+        write_list(&self.parents, write);
+        write_list(&self.links, write);
+        write_kind_fields(&self.kind, write);
+        write(&(body.len() as u32).to_le_bytes());
+        write(blake3::hash(body).as_bytes());
         output
     }
 
@@ -52,34 +54,35 @@ impl Header {
     }
 }
 
-fn write_kind_fields(kind: &Kind, output: &mut HeaderBuffer) {
+/// Writes the kind's fields. The canonical header and the stream codec share this layout.
+pub(crate) fn write_kind_fields(kind: &Kind, write: &mut impl FnMut(&[u8])) {
     match kind {
         Kind::AddKey { key, level, scope, consent } => {
-            output.extend_from_slice(&key.0);
-            output.push(*level as u8);
-            write_list(scope, output);
-            output.extend_from_slice(&consent.0);
+            write(&key.0);
+            write(&[*level as u8]);
+            write_list(scope, write);
+            write(&consent.0);
         }
-        Kind::RevokeKey { keys } => write_list(keys, output),
+        Kind::RevokeKey { keys } => write_list(keys, write),
         Kind::FeedRoot { is_public, nonce } => {
-            output.push(u8::from(*is_public));
-            output.extend_from_slice(nonce);
+            write(&[u8::from(*is_public)]);
+            write(nonce);
         }
         Kind::Grant { identities, role } => {
-            output.push(*role as u8);
-            write_list(identities, output);
+            write(&[*role as u8]);
+            write_list(identities, write);
         }
         Kind::Revoke { identities, kept_role } => {
-            output.push(kept_role.map_or(0, |role| role as u8));
-            write_list(identities, output);
+            write(&[kept_role.map_or(0, |role| role as u8)]);
+            write_list(identities, write);
         }
         Kind::IdentityRoot | Kind::IdentityMerge | Kind::KeyNotice | Kind::Content | Kind::Merge => {}
     }
 }
 
-fn write_list(entries: &[impl AsRef<[u8]>], output: &mut HeaderBuffer) {
-    output.extend_from_slice(&(entries.len() as u16).to_le_bytes());
+fn write_list(entries: &[impl AsRef<[u8]>], write: &mut impl FnMut(&[u8])) {
+    write(&(entries.len() as u16).to_le_bytes());
     for entry in entries {
-        output.extend_from_slice(entry.as_ref());
+        write(entry.as_ref());
     }
 }

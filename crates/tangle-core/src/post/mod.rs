@@ -12,6 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 pub use header::Header;
+pub(crate) use header::write_kind_fields;
 pub use kind::{KeyLevel, Kind, Role};
 pub use shape::FormatError;
 pub(crate) use sign::{build_post_message, check_granted_key};

@@ -1,0 +1,105 @@
+//! Reads posts from a stream.
+
+use bytes::Bytes;
+
+use super::reader::Reader;
+use super::window::Window;
+use super::{Author, DecodeError, LITERAL};
+use crate::limits::{MAX_BODY_BYTES, MAX_LINKS, MAX_PARENTS, STREAM_AUTHOR_WINDOW, STREAM_VALUE_WINDOW};
+use crate::{FORMAT_VERSION, FormatError, Header, Post, PostId, PublicKey, Signature};
+
+/// The receiving end of one post stream.
+#[derive(Default)]
+pub struct PostDecoder {
+    values: Window<[u8; 32], STREAM_VALUE_WINDOW>,
+    authors: Window<Author, STREAM_AUTHOR_WINDOW>,
+    previous_timestamp: u64,
+}
+
+impl PostDecoder {
+    /// Starts a stream. This does not allocate.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Decodes the stream's next chunk, which consists of whole posts. Their bodies are slices of
+    /// `chunk`, and their other data takes less than 32 times its size. An error ends the stream,
+    /// because the windows no longer match the encoder's.
+    pub fn decode(&mut self, chunk: Bytes) -> Result<Vec<Post>, DecodeError> {
+        let mut reader = Reader { remaining: &chunk };
+        let mut posts = Vec::new();
+        while !reader.remaining.is_empty() {
+            posts.push(self.read_post(&mut reader, &chunk)?);
+        }
+        Ok(posts)
+    }
+
+    fn read_post(&mut self, reader: &mut Reader, chunk: &Bytes) -> Result<Post, DecodeError> {
+        let version = reader.read_byte()?;
+        if version != FORMAT_VERSION {
+            return Err(DecodeError::UnsupportedVersion(version));
+        }
+        let tag = reader.read_byte()?;
+        let Author { key, ids: [tangle, identity, key_proof, role_proof] } = self.read_author(reader)?;
+        let timestamp = self.previous_timestamp.wrapping_add_signed(reader.read_varint()?);
+        self.previous_timestamp = timestamp;
+        let parents = self.read_ids(reader, "parents", MAX_PARENTS)?;
+        let links = self.read_ids(reader, "links", MAX_LINKS)?;
+        let kind = reader.read_kind(tag)?;
+        let size = reader.read_varint()?;
+        if size > MAX_BODY_BYTES {
+            return Err(FormatError::BodyTooLarge { size }.into());
+        }
+        let body = chunk.slice_ref(reader.read_slice(size)?);
+        let header = Header { tangle, identity, key, timestamp, parents, links, key_proof, role_proof, kind };
+        let post = Post::new(header, body, Signature(reader.read_array()?))?;
+        self.values.push(post.id().0);
+        Ok(post)
+    }
+
+    fn read_author(&mut self, reader: &mut Reader) -> Result<Author, DecodeError> {
+        let distance = reader.read_varint()?;
+        if distance != LITERAL as u64 {
+            return resolve_reference(&self.authors, "author", distance);
+        }
+        let mask = reader.read_byte()?;
+        if mask > 0b1111 {
+            return Err(DecodeError::InvalidValue { field: "mask", value: mask.into() });
+        }
+        let mut author = Author { key: PublicKey(self.read_value(reader)?), ids: [None; 4] };
+        for (bit, id) in author.ids.iter_mut().enumerate() {
+            if mask >> bit & 1 == 1 {
+                *id = Some(PostId(self.read_value(reader)?));
+            }
+        }
+        self.authors.push(author);
+        Ok(author)
+    }
+
+    fn read_ids(&mut self, reader: &mut Reader, field: &'static str, limit: usize) -> Result<Vec<PostId>, DecodeError> {
+        let count = reader.read_count(field, limit)?;
+        let mut ids = Vec::with_capacity(count.min(reader.remaining.len()));
+        for _ in 0..count {
+            ids.push(PostId(self.read_value(reader)?));
+        }
+        Ok(ids)
+    }
+
+    fn read_value(&mut self, reader: &mut Reader) -> Result<[u8; 32], DecodeError> {
+        let distance = reader.read_varint()?;
+        if distance != LITERAL as u64 {
+            return resolve_reference(&self.values, "reference", distance);
+        }
+        let value = reader.read_array()?;
+        self.values.push(value);
+        Ok(value)
+    }
+}
+
+fn resolve_reference<T: Copy, const CAPACITY: usize>(
+    window: &Window<T, CAPACITY>,
+    field: &'static str,
+    distance: u64,
+) -> Result<T, DecodeError> {
+    window.get(distance).copied().ok_or(DecodeError::InvalidValue { field, value: distance })
+}
