@@ -18,6 +18,9 @@ pub struct RelayInfo {
     pub address: String,
     /// The failure domain, such as a data centre.
     pub zone: String,
+    /// A draining relay still replicates what it stores, but is neither a home nor a gateway.
+    #[serde(default)]
+    pub is_draining: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,7 +127,7 @@ mod tests {
 
     fn create_relay(seed: u8) -> RelayInfo {
         let key = SecretKey::from_bytes([seed; 32]).public_key();
-        RelayInfo { key, address: format!("relay{seed}.example:4000"), zone: "east".to_owned() }
+        RelayInfo { key, address: format!("relay{seed}.example:4000"), zone: "east".to_owned(), is_draining: false }
     }
 
     #[test]

@@ -1,0 +1,7 @@
+//! Tests of the post format, its signatures and the stream codec.
+
+mod codec;
+mod samples;
+mod shape;
+mod vectors;
+mod verification;

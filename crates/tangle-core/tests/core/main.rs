@@ -1,0 +1,3 @@
+//! Integration tests of tangle-core.
+
+mod format;
