@@ -1,1 +1,30 @@
-//! Durable storage, group commit and the ingest path of devices and relays.
+//! Durable storage, group commit and the one ingest path of devices and relays.
+//!
+//! A [`Store`] has no threads and no clock. Its owner submits posts, runs the [`Job`]s from [`Store::poll_job`]
+//! wherever it likes, hands back their results, and reads [`StoreEvent`]s. `docs/storage.md` gives the byte layout.
+
+mod backup;
+mod check;
+mod disk;
+mod entry;
+mod error;
+mod event;
+mod job;
+pub mod limits;
+mod log;
+mod operation;
+mod options;
+mod private_file;
+mod reader;
+mod store;
+mod verification;
+
+pub use backup::{BackupReport, back_up_store};
+pub use check::{CheckReport, check_store};
+pub use disk::{Disk, FileDisk, FileName, MemoryDisk};
+pub use error::{Result, StoreError};
+pub use event::{Arrival, BarrierId, IngestReport, OpenReport, Source, StoreEvent, StoreStatistics, SubmissionId};
+pub use job::{Job, JobResult, Lane};
+pub use options::StoreOptions;
+pub use private_file::{create_private_directory, write_secret_file};
+pub use store::Store;

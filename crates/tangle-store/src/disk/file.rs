@@ -1,0 +1,150 @@
+//! A store directory on the file system.
+
+use std::collections::HashMap;
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use super::{Disk, FileName};
+use crate::limits::MAX_OPEN_FILES;
+use crate::private_file::{PRIVATE_FILE_MODE, create_private_directory};
+use crate::{Result, StoreError};
+
+const LOCK_FILE_NAME: &str = "lock";
+
+/// A directory that only its owner can read, locked against other processes until the value is dropped.
+#[derive(Debug)]
+pub struct FileDisk {
+    directory: PathBuf,
+    /// `None` when read-only.
+    lock: Option<File>,
+    open_files: Mutex<HashMap<FileName, Arc<File>>>,
+}
+
+impl FileDisk {
+    /// Creates `directory` if needed and takes its lock. The kernel releases the lock when the process ends.
+    pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
+        let directory = directory.as_ref().to_owned();
+        let to_error = |source| StoreError::Directory { directory: directory.clone(), source };
+        create_private_directory(&directory).map_err(to_error)?;
+        let lock = get_write_options().create(true).open(directory.join(LOCK_FILE_NAME)).map_err(to_error)?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { directory, lock: Some(lock), open_files: Mutex::default() }),
+            Err(TryLockError::WouldBlock) => Err(StoreError::Locked { directory }),
+            Err(TryLockError::Error(source)) => Err(to_error(source)),
+        }
+    }
+
+    /// Opens an existing directory without its lock, as the source of an online backup. Writes fail.
+    pub fn open_read_only(directory: impl AsRef<Path>) -> Result<Self> {
+        let directory = directory.as_ref().to_owned();
+        match fs::read_dir(&directory) {
+            Ok(_) => Ok(Self { directory, lock: None, open_files: Mutex::default() }),
+            Err(source) => Err(StoreError::Directory { directory, source }),
+        }
+    }
+
+    fn get_path(&self, name: FileName) -> PathBuf {
+        self.directory.join(name.to_string())
+    }
+
+    fn lock_open_files(&self) -> MutexGuard<'_, HashMap<FileName, Arc<File>>> {
+        self.open_files.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn open_file(&self, name: FileName) -> io::Result<Arc<File>> {
+        if self.lock.is_none() {
+            // Not cached: the process that holds the lock may replace the file.
+            return File::open(self.get_path(name)).map(Arc::new);
+        }
+        let mut open_files = self.lock_open_files();
+        if let Some(file) = open_files.get(&name) {
+            return Ok(file.clone());
+        }
+        if open_files.len() >= MAX_OPEN_FILES {
+            // Closes the oldest segment. A file that is being written stays open, so that its fsync sees write errors.
+            let oldest = open_files.keys().copied().filter(|name| *name != FileName::Temporary).min();
+            open_files.retain(|name, _| Some(*name) != oldest);
+        }
+        let file = Arc::new(get_write_options().open(self.get_path(name))?);
+        open_files.insert(name, file.clone());
+        Ok(file)
+    }
+
+    /// Returns the path of a file whose directory entry is about to change.
+    fn close_file(&self, name: FileName) -> io::Result<PathBuf> {
+        if self.lock.is_none() {
+            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+        }
+        self.lock_open_files().remove(&name);
+        Ok(self.get_path(name))
+    }
+}
+
+impl Drop for FileDisk {
+    fn drop(&mut self) {
+        // Closing alone would not release the lock while a child between fork and exec shares the descriptor.
+        if let Some(lock) = &self.lock {
+            let _ = lock.unlock();
+        }
+    }
+}
+
+fn get_write_options() -> OpenOptions {
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).mode(PRIVATE_FILE_MODE);
+    options
+}
+
+impl Disk for FileDisk {
+    fn list_files(&self) -> io::Result<Vec<FileName>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.directory)? {
+            names.extend(entry?.file_name().to_str().and_then(FileName::parse));
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn get_length(&self, name: FileName) -> io::Result<u64> {
+        Ok(self.open_file(name)?.metadata()?.len())
+    }
+
+    fn read_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.open_file(name)?.read_exact_at(buffer, offset)
+    }
+
+    fn create_file(&self, name: FileName) -> io::Result<()> {
+        get_write_options().create(true).truncate(true).open(self.close_file(name)?).map(drop)
+    }
+
+    fn write_at(&self, name: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.open_file(name)?.write_all_at(data, offset)
+    }
+
+    fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {
+        self.open_file(name)?.set_len(length)
+    }
+
+    fn sync_file(&self, name: FileName) -> io::Result<()> {
+        self.open_file(name)?.sync_data()
+    }
+
+    fn rename_file(&self, source: FileName, destination: FileName) -> io::Result<()> {
+        fs::rename(self.close_file(source)?, self.close_file(destination)?)
+    }
+
+    fn remove_file(&self, name: FileName) -> io::Result<()> {
+        fs::remove_file(self.close_file(name)?)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        File::open(&self.directory)?.sync_all()
+    }
+
+    fn generate_marker(&self) -> [u8; 8] {
+        rand::random()
+    }
+}

@@ -1,0 +1,265 @@
+//! A deterministic in-memory disk with fault injection.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Disk, FileName};
+
+/// Smaller than a real sector, so that short writes also tear out of order.
+const SECTOR_BYTES: usize = 64;
+
+/// A disk that tracks which contents and names are durable, and can lose the rest.
+#[derive(Debug, Default)]
+pub struct MemoryDisk {
+    state: Mutex<State>,
+}
+
+type Directory = BTreeMap<FileName, usize>;
+
+#[derive(Clone, Debug, Default)]
+struct State {
+    inodes: Vec<Inode>,
+    directory: Directory,
+    /// The states of the directory since it was last synced, oldest first, without the current one.
+    unsynced_directories: Vec<Directory>,
+    capacity: Option<u64>,
+    call_count: u64,
+    failing_calls: Range<u64>,
+    marker_count: u64,
+}
+
+/// The durable contents are `data[..synced_length]` followed by `synced_suffix`, with `lost_range` zeroed.
+#[derive(Clone, Debug, Default)]
+struct Inode {
+    data: Vec<u8>,
+    synced_length: usize,
+    synced_suffix: Vec<u8>,
+    /// Pages that a failed fsync marked clean without writing them, as Linux does.
+    lost_range: Range<usize>,
+}
+
+impl Inode {
+    /// Must precede any change at or after `offset`.
+    fn mark_dirty(&mut self, offset: usize) {
+        if offset < self.synced_length {
+            self.synced_suffix.splice(..0, self.data[offset..self.synced_length].iter().copied());
+            self.synced_length = offset;
+        }
+    }
+
+    fn set_length(&mut self, length: usize) {
+        self.mark_dirty(length);
+        self.data.resize(length, 0);
+        self.lost_range = self.lost_range.start.min(length)..self.lost_range.end.min(length);
+    }
+
+    fn mark_synced(&mut self) {
+        self.synced_length = self.data.len();
+        self.synced_suffix.clear();
+    }
+
+    fn lose_unsynced_writes(&mut self, rng: &mut ChaCha8Rng) {
+        let lost_range = std::mem::take(&mut self.lost_range);
+        self.data[lost_range].fill(0);
+        match rng.random_range(0..5) {
+            0 => {}
+            1 => self.data.truncate(rng.random_range(self.synced_length..=self.data.len())),
+            2 => {
+                for sector in self.data[self.synced_length..].chunks_mut(SECTOR_BYTES) {
+                    if rng.random_ratio(1, 4) {
+                        sector.fill(0);
+                    }
+                }
+            }
+            _ => {
+                self.data.truncate(self.synced_length);
+                self.data.append(&mut self.synced_suffix);
+            }
+        }
+        self.mark_synced();
+    }
+}
+
+impl State {
+    fn get_inode(&mut self, name: FileName) -> io::Result<&mut Inode> {
+        let number = *self.directory.get(&name).ok_or(io::ErrorKind::NotFound)?;
+        Ok(&mut self.inodes[number])
+    }
+
+    fn get_used_bytes(&self) -> u64 {
+        self.directory.values().map(|&number| self.inodes[number].data.len() as u64).sum()
+    }
+
+    /// Counts a call, and returns its injected error, if any.
+    fn count_call(&mut self) -> io::Result<()> {
+        self.call_count += 1;
+        match self.failing_calls.contains(&(self.call_count - 1)) {
+            true => Err(io::Error::other("injected I/O failure")),
+            false => Ok(()),
+        }
+    }
+
+    fn change_directory(&mut self) -> &mut Directory {
+        self.unsynced_directories.push(self.directory.clone());
+        &mut self.directory
+    }
+}
+
+impl MemoryDisk {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Simulates a power loss: each file's unsynced writes are kept, lost or torn, and a suffix of the unsynced
+    /// directory changes is undone. Drop the store and its jobs first.
+    pub fn crash(&self, seed: u64) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut state = self.lock_state();
+        let directories = std::mem::take(&mut state.unsynced_directories);
+        let kept_change_count = rng.random_range(0..=directories.len());
+        if let Some(directory) = directories.into_iter().nth(kept_change_count) {
+            state.directory = directory;
+        }
+        state.inodes.iter_mut().for_each(|inode| inode.lose_unsynced_writes(&mut rng));
+    }
+
+    /// Returns an independent copy with no injected faults. Crash it and open it later to simulate a rollback.
+    pub fn copy_contents(&self) -> Self {
+        Self { state: Mutex::new(State { capacity: None, failing_calls: 0..0, ..self.lock_state().clone() }) }
+    }
+
+    /// Limits the total size of the files. A write past the limit is partial and fails with `StorageFull`.
+    pub fn set_capacity(&self, capacity: Option<u64>) {
+        self.lock_state().capacity = capacity;
+    }
+
+    /// Makes the calls whose numbers are in `calls` fail. `get_call_count` returns the next call's number.
+    pub fn set_failing_calls(&self, calls: Range<u64>) {
+        self.lock_state().failing_calls = calls;
+    }
+
+    pub fn get_call_count(&self) -> u64 {
+        self.lock_state().call_count
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.lock_state().get_used_bytes()
+    }
+
+    /// Inverts one stored byte.
+    pub fn corrupt_byte(&self, name: FileName, offset: u64) -> io::Result<()> {
+        *self.lock_state().get_inode(name)?.data.get_mut(offset as usize).ok_or(io::ErrorKind::UnexpectedEof)? ^= 0xff;
+        Ok(())
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn start_call(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.lock_state();
+        state.count_call()?;
+        Ok(state)
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn list_files(&self) -> io::Result<Vec<FileName>> {
+        Ok(self.start_call()?.directory.keys().copied().collect())
+    }
+
+    fn get_length(&self, name: FileName) -> io::Result<u64> {
+        Ok(self.start_call()?.get_inode(name)?.data.len() as u64)
+    }
+
+    fn read_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let range = offset as usize..offset as usize + buffer.len();
+        buffer
+            .copy_from_slice(self.start_call()?.get_inode(name)?.data.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn create_file(&self, name: FileName) -> io::Result<()> {
+        let mut state = self.start_call()?;
+        if let Ok(inode) = state.get_inode(name) {
+            inode.set_length(0);
+            return Ok(());
+        }
+        let number = state.inodes.len();
+        state.inodes.push(Inode::default());
+        state.change_directory().insert(name, number);
+        Ok(())
+    }
+
+    fn write_at(&self, name: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
+        let mut state = self.lock_state();
+        let mut result = state.count_call();
+        let mut written = if result.is_ok() { data } else { &data[..data.len() / 2] };
+        if let Some(free_bytes) = state.capacity.map(|capacity| capacity.saturating_sub(state.get_used_bytes()))
+            && written.len() as u64 > free_bytes
+        {
+            written = &written[..free_bytes as usize];
+            result = Err(io::ErrorKind::StorageFull.into());
+        }
+        let inode = state.get_inode(name)?;
+        let range = offset as usize..offset as usize + written.len();
+        inode.mark_dirty(range.start);
+        inode.data.resize(inode.data.len().max(range.end), 0);
+        inode.data[range].copy_from_slice(written);
+        result
+    }
+
+    fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {
+        self.start_call()?.get_inode(name)?.set_length(length as usize);
+        Ok(())
+    }
+
+    fn sync_file(&self, name: FileName) -> io::Result<()> {
+        let mut state = self.lock_state();
+        let result = state.count_call();
+        let inode = state.get_inode(name)?;
+        if result.is_err() {
+            if inode.synced_length == inode.data.len() {
+                return result;
+            }
+            let start = if inode.lost_range.is_empty() { inode.synced_length } else { inode.lost_range.start };
+            inode.lost_range = start.min(inode.synced_length)..inode.data.len();
+        }
+        inode.mark_synced();
+        result
+    }
+
+    fn rename_file(&self, source: FileName, destination: FileName) -> io::Result<()> {
+        let mut state = self.start_call()?;
+        let directory = state.change_directory();
+        let number = directory.remove(&source).ok_or(io::ErrorKind::NotFound)?;
+        directory.insert(destination, number);
+        Ok(())
+    }
+
+    fn remove_file(&self, name: FileName) -> io::Result<()> {
+        self.start_call()?.change_directory().remove(&name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        let state = &mut *self.start_call()?;
+        state.unsynced_directories.clear();
+        let mut inodes = std::mem::take(&mut state.inodes);
+        for number in state.directory.values_mut() {
+            state.inodes.push(std::mem::take(&mut inodes[*number]));
+            *number = state.inodes.len() - 1;
+        }
+        Ok(())
+    }
+
+    fn generate_marker(&self) -> [u8; 8] {
+        let mut state = self.lock_state();
+        state.marker_count += 1;
+        state.marker_count.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes()
+    }
+}

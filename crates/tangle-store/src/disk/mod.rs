@@ -1,0 +1,94 @@
+//! The directory that a store lives in, as a trait, so that tests and the simulator can inject faults.
+
+mod file;
+mod memory;
+
+use std::{fmt, io};
+
+pub use file::FileDisk;
+pub use memory::MemoryDisk;
+
+/// A file of a store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FileName {
+    /// The format version.
+    Format,
+    /// One of the two copies of the index snapshot.
+    Snapshot(u8),
+    /// A segment of the log.
+    Segment(u32),
+    /// A file being written, which is renamed when complete.
+    Temporary,
+}
+
+impl FileName {
+    /// Inverts `Display`. Returns `None` for a file that does not belong to the store.
+    pub fn parse(name: &str) -> Option<Self> {
+        let parsed = match name.split_once('.') {
+            None if name == "format" => Self::Format,
+            None if name == "temporary" => Self::Temporary,
+            Some(("index", copy)) => Self::Snapshot(copy.parse().ok()?),
+            Some((number, "log")) => Self::Segment(number.parse().ok()?),
+            _ => return None,
+        };
+        (parsed.to_string() == name).then_some(parsed)
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Format => formatter.write_str("format"),
+            Self::Snapshot(copy) => write!(formatter, "index.{copy}"),
+            Self::Segment(number) => write!(formatter, "{number:08}.log"),
+            Self::Temporary => formatter.write_str("temporary"),
+        }
+    }
+}
+
+/// A flat directory with POSIX durability: contents are durable after `sync_file`, names after `sync_directory`.
+pub trait Disk: Send + Sync {
+    /// Lists the store's files in ascending order.
+    fn list_files(&self) -> io::Result<Vec<FileName>>;
+    fn get_length(&self, name: FileName) -> io::Result<u64>;
+    /// Fills `buffer`, or fails with `UnexpectedEof`.
+    fn read_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Creates an empty file, or empties an existing one.
+    fn create_file(&self, name: FileName) -> io::Result<()>;
+    fn write_at(&self, name: FileName, offset: u64, data: &[u8]) -> io::Result<()>;
+    fn set_length(&self, name: FileName, length: u64) -> io::Result<()>;
+    fn sync_file(&self, name: FileName) -> io::Result<()>;
+    fn rename_file(&self, source: FileName, destination: FileName) -> io::Result<()>;
+    fn remove_file(&self, name: FileName) -> io::Result<()>;
+    fn sync_directory(&self) -> io::Result<()>;
+    /// Returns the frame marker of a new segment. Authors of posts must not be able to predict it.
+    fn generate_marker(&self) -> [u8; 8];
+
+    /// Reads from `offset` to the end of the file.
+    fn read_to_end(&self, name: FileName, offset: u64) -> io::Result<Vec<u8>> {
+        let length = self.get_length(name)?.checked_sub(offset).ok_or(io::ErrorKind::UnexpectedEof)?;
+        let mut buffer = vec![0; length as usize];
+        self.read_at(name, offset, &mut buffer)?;
+        Ok(buffer)
+    }
+
+    /// Replaces a file atomically. The replacement is durable after the next `sync_directory`.
+    fn replace_file(&self, name: FileName, data: &[u8]) -> io::Result<()> {
+        self.create_file(FileName::Temporary)?;
+        let result = self
+            .write_at(FileName::Temporary, 0, data)
+            .and_then(|()| self.sync_file(FileName::Temporary))
+            .and_then(|()| self.rename_file(FileName::Temporary, name));
+        if result.is_err() {
+            // Frees space on a full disk. A leftover file is emptied by the next replacement.
+            let _ = self.remove_file(FileName::Temporary);
+        }
+        result
+    }
+}
+
+/// Returns whether a read error means that the data is gone, as opposed to a transient failure such as `EMFILE`.
+pub(crate) fn is_data_loss(error: &io::Error) -> bool {
+    const EIO: i32 = 5;
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) || error.raw_os_error() == Some(EIO)
+}

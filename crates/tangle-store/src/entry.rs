@@ -1,0 +1,174 @@
+//! The stored form of a log entry.
+//!
+//! Everything that a valid content post refers to is an earlier entry of the same log, so it is stored as a log index.
+//! The tangle, identity and key follow from the log and the key proof, and are not stored.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tangle_core::{Graph, Header, Kind, Post, PostDecoder, PostEncoder, PostId, Signature, TangleId};
+
+use crate::log::record::append_serialized;
+use crate::log::snapshot::take_value;
+
+const SIGNATURE_BYTES: usize = 64;
+
+/// The order of variants and fields is part of the format.
+#[derive(Serialize, Deserialize)]
+enum EntryHeader {
+    /// Followed by the post as a self-contained stream of `length` bytes.
+    Control {
+        length: u32,
+    },
+    /// Followed by the parents and the links, each as its distance back from this entry.
+    Content(ContentFields),
+    Merge(ContentFields),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ContentFields {
+    pub id: PostId,
+    pub timestamp: u64,
+    pub key_proof: u32,
+    pub role_proof: u32,
+    body_length: u32,
+    parent_count: u16,
+    link_count: u16,
+}
+
+pub(crate) struct ContentEntry<'a> {
+    pub fields: ContentFields,
+    pub is_merge: bool,
+    pub parents: &'a [u32],
+    pub links: &'a [u32],
+    payload_offset: usize,
+}
+
+pub(crate) enum Entry<'a> {
+    /// The encoded post, which `decode_control_post` decodes.
+    Control(&'a [u8]),
+    Content(ContentEntry<'a>),
+}
+
+/// Maps the log indexes in an entry back to what they stand for.
+pub(crate) trait IndexResolver {
+    fn resolve_id(&self, index: u32) -> Option<PostId>;
+    fn resolve_control_post(&self, index: u32) -> Option<&Post>;
+}
+
+impl IndexResolver for Graph {
+    fn resolve_id(&self, index: u32) -> Option<PostId> {
+        (index < self.len()).then(|| self.get_id(index))
+    }
+
+    fn resolve_control_post(&self, index: u32) -> Option<&Post> {
+        self.get_control_post(index).map(|post| -> &Post { post })
+    }
+}
+
+/// Appends the metadata of `post`, which is entry `index` of `graph`.
+pub(crate) fn encode_metadata(graph: &Graph, index: u32, post: &Post, output: &mut Vec<u8>) {
+    let header = post.header();
+    if header.kind.is_control() {
+        let mut encoded = Vec::new();
+        PostEncoder::new().encode(post, &mut encoded);
+        append_serialized(&EntryHeader::Control { length: encoded.len() as u32 }, output);
+        return output.extend_from_slice(&encoded);
+    }
+    let get_index =
+        |id: Option<&PostId>| id.and_then(|id| graph.get_index(id)).expect("a valid post's past is in the log");
+    let fields = ContentFields {
+        id: post.id(),
+        timestamp: header.timestamp,
+        key_proof: get_index(header.key_proof.as_ref()),
+        role_proof: get_index(header.role_proof.as_ref()),
+        body_length: post.body().len() as u32,
+        parent_count: header.parents.len() as u16,
+        link_count: header.links.len() as u16,
+    };
+    let is_merge = matches!(header.kind, Kind::Merge);
+    append_serialized(&if is_merge { EntryHeader::Merge(fields) } else { EntryHeader::Content(fields) }, output);
+    for ancestor in graph.get_parents(index).iter().chain(graph.get_links(index)) {
+        append_serialized(&(index - ancestor), output);
+    }
+}
+
+pub(crate) fn get_payload_length(post: &Post) -> usize {
+    if post.kind().is_control() { 0 } else { SIGNATURE_BYTES + post.body().len() }
+}
+
+pub(crate) fn encode_payload(post: &Post, output: &mut Vec<u8>) {
+    if !post.kind().is_control() {
+        output.extend_from_slice(&post.signature().0);
+        output.extend_from_slice(post.body());
+    }
+}
+
+/// Copies `encoded`, so that a post that stays in a graph does not keep a read buffer allocated.
+pub(crate) fn decode_control_post(encoded: &[u8]) -> Option<Post> {
+    PostDecoder::new().decode(Bytes::copy_from_slice(encoded)).ok()?.pop()
+}
+
+/// Decodes the metadata of one record, entry by entry.
+pub(crate) struct EntryDecoder<'a> {
+    metadata: &'a [u8],
+    payload_offset: usize,
+    ancestors: Vec<u32>,
+}
+
+impl<'a> EntryDecoder<'a> {
+    pub fn new(metadata: &'a [u8]) -> Self {
+        Self { metadata, payload_offset: 0, ancestors: Vec::new() }
+    }
+
+    /// Decodes the next entry, whose log index is `index`. Returns `None` if it is malformed.
+    pub fn decode_entry(&mut self, index: u32) -> Option<Entry<'_>> {
+        let (fields, is_merge) = match take_value(&mut self.metadata)? {
+            EntryHeader::Control { length } => return self.metadata.split_off(..length as usize).map(Entry::Control),
+            EntryHeader::Content(fields) => (fields, false),
+            EntryHeader::Merge(fields) => (fields, true),
+        };
+        self.ancestors.clear();
+        for _ in 0..u32::from(fields.parent_count) + u32::from(fields.link_count) {
+            self.ancestors.push(index.checked_sub(take_value(&mut self.metadata)?)?);
+        }
+        let (parents, links) = self.ancestors.split_at(fields.parent_count.into());
+        let payload_offset = self.payload_offset;
+        self.payload_offset += SIGNATURE_BYTES + fields.body_length as usize;
+        Some(Entry::Content(ContentEntry { fields, is_merge, parents, links, payload_offset }))
+    }
+}
+
+impl Entry<'_> {
+    /// Rebuilds the post. Returns `None` if something that it needs is lost, or if it does not hash to its stored ID.
+    pub fn build_post(&self, tangle: TangleId, payload: Option<&Bytes>, resolver: &impl IndexResolver) -> Option<Post> {
+        let entry = match self {
+            Self::Control(encoded) => return decode_control_post(encoded),
+            Self::Content(entry) => entry,
+        };
+        let resolve_ids = |indexes: &[u32]| {
+            let mut ids = Vec::with_capacity(indexes.len());
+            for &index in indexes {
+                ids.push(resolver.resolve_id(index)?);
+            }
+            Some(ids)
+        };
+        let key_proof = resolver.resolve_control_post(entry.fields.key_proof)?;
+        let Kind::AddKey { key, .. } = key_proof.kind() else { return None };
+        let header = Header {
+            tangle: Some(tangle),
+            identity: Some(key_proof.identity()),
+            key: *key,
+            timestamp: entry.fields.timestamp,
+            parents: resolve_ids(entry.parents)?,
+            links: resolve_ids(entry.links)?,
+            key_proof: Some(key_proof.id()),
+            role_proof: Some(resolver.resolve_id(entry.fields.role_proof)?),
+            kind: if entry.is_merge { Kind::Merge } else { Kind::Content },
+        };
+        let payload = payload?;
+        let stored = payload.get(entry.payload_offset..)?.get(..SIGNATURE_BYTES + entry.fields.body_length as usize)?;
+        let (signature, body) = stored.split_first_chunk::<SIGNATURE_BYTES>()?;
+        let post = Post::new(header, payload.slice_ref(body), Signature(*signature)).ok()?;
+        (post.id() == entry.fields.id).then_some(post)
+    }
+}

@@ -1,0 +1,38 @@
+//! The errors of a store.
+
+use std::io;
+use std::path::PathBuf;
+
+use tangle_core::TangleId;
+
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the store in {} is in use by another process; stop that process or use another data directory", directory.display())]
+    Locked { directory: PathBuf },
+    #[error("cannot open the store directory {}: {source}", directory.display())]
+    Directory { directory: PathBuf, source: io::Error },
+    #[error("the store has format version {found}, but this program supports version {supported}; upgrade the program")]
+    UnsupportedVersion { found: u32, supported: u32 },
+    #[error(
+        "the store's `format` file is missing or unreadable; the directory is not a store or is an incomplete backup"
+    )]
+    NotAStore,
+    #[error("the store is busy: {pending_bytes} bytes await verification or commit (limit {limit}); retry later")]
+    Busy { pending_bytes: usize, limit: usize },
+    #[error("tangle {tangle} has posts that await verification or commit; retry later")]
+    TangleInUse { tangle: TangleId },
+    #[error(
+        "cannot write to the store: {error}; free disk space or repair the disk, and writing resumes automatically"
+    )]
+    WriteFailed { error: String },
+    #[error("a stored record of tangle {tangle} is damaged; its posts will be fetched again from peers")]
+    Damaged { tangle: TangleId },
+    #[error("the backup destination already contains a store; use an empty directory")]
+    DestinationNotEmpty,
+    #[error("the store's index changed during each of {attempt_count} backup attempts; retry at a lower write rate")]
+    BackupInterrupted { attempt_count: usize },
+    #[error("store I/O failed: {0}")]
+    Io(#[from] io::Error),
+}

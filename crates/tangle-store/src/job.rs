@@ -1,0 +1,123 @@
+//! Work that a store hands out, to be run off the event loop.
+
+use std::sync::Arc;
+use std::{fmt, io};
+
+use crate::disk::{Disk, FileName};
+use crate::log::compaction::CompactionStep;
+use crate::log::index::{Change, Index};
+use crate::log::record::TangleNumber;
+use crate::log::snapshot::{encode_snapshot, write_snapshot};
+use crate::log::writer::LogWriter;
+use crate::operation::{Operation, ValueChange, build_frame};
+use crate::verification::{Chunk, Priority, VerifiedChunk, verify_chunks};
+
+/// The kind of thread that a job belongs on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Signature verification. Many may be in flight, and may complete in any order.
+    Compute,
+    /// Blocking writes. At most one is in flight.
+    Disk,
+}
+
+/// Every job must be run, and its result passed to [`Store::complete_job`](crate::Store::complete_job).
+#[must_use]
+pub struct Job(pub(crate) Task);
+
+#[must_use]
+pub struct JobResult(pub(crate) Outcome);
+
+pub(crate) enum Task {
+    Verify(Priority, Vec<Chunk>),
+    Disk { disk: Arc<dyn Disk>, writer: LogWriter, task: DiskTask },
+}
+
+pub(crate) enum DiskTask {
+    Commit { operations: Vec<Operation>, value_changes: Vec<ValueChange> },
+    Compact { index: Arc<Index>, segment: u32 },
+    Snapshot { index: Arc<Index> },
+}
+
+pub(crate) enum Outcome {
+    Verified(Priority, Vec<VerifiedChunk>),
+    Disk { writer: LogWriter, outcome: DiskOutcome },
+}
+
+pub(crate) enum DiskOutcome {
+    Committed { changes: Vec<Change> },
+    CommitFailed { operations: Vec<Operation>, error: io::Error },
+    Compacted { changes: Vec<Change>, damaged_tangles: Vec<TangleNumber> },
+    SnapshotWritten { snapshot_bytes: u64, removed_segments: Vec<u32> },
+    MaintenanceFailed { error: io::Error },
+}
+
+impl Job {
+    pub fn lane(&self) -> Lane {
+        match self.0 {
+            Task::Verify(..) => Lane::Compute,
+            Task::Disk { .. } => Lane::Disk,
+        }
+    }
+
+    /// Returns whether the job verifies a backlog. A worker pool should run the other jobs first.
+    pub fn is_backlog(&self) -> bool {
+        matches!(self.0, Task::Verify(Priority::Backlog, _))
+    }
+
+    pub fn run(self) -> JobResult {
+        JobResult(match self.0 {
+            Task::Verify(priority, chunks) => Outcome::Verified(priority, verify_chunks(chunks)),
+            Task::Disk { disk, mut writer, task } => {
+                let outcome =
+                    task.run(&*disk, &mut writer).unwrap_or_else(|error| DiskOutcome::MaintenanceFailed { error });
+                Outcome::Disk { writer, outcome }
+            }
+        })
+    }
+}
+
+impl DiskTask {
+    fn run(self, disk: &dyn Disk, writer: &mut LogWriter) -> io::Result<DiskOutcome> {
+        match self {
+            Self::Commit { operations, value_changes } => {
+                Ok(match writer.append_frame(disk, build_frame(&operations, &value_changes)) {
+                    Ok(changes) => DiskOutcome::Committed { changes },
+                    Err(error) => DiskOutcome::CommitFailed { operations, error },
+                })
+            }
+            Self::Compact { index, segment } => {
+                if segment == writer.get_position().segment {
+                    writer.seal_segment();
+                }
+                let CompactionStep { frame, damaged_tangles } = CompactionStep::read_segment(disk, &index, segment)?;
+                Ok(DiskOutcome::Compacted { changes: writer.append_frame(disk, frame)?, damaged_tangles })
+            }
+            Self::Snapshot { index } => {
+                let snapshot = encode_snapshot(&index);
+                write_snapshot(disk, &snapshot)?;
+                // A removal that a crash undoes is harmless, so the directory is not synced again.
+                let removed_segments: Vec<u32> = index.list_empty_segments().collect();
+                for &segment in &removed_segments {
+                    match disk.remove_file(FileName::Segment(segment)) {
+                        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                        _ => {}
+                    }
+                }
+                Ok(DiskOutcome::SnapshotWritten { snapshot_bytes: snapshot.len() as u64, removed_segments })
+            }
+        }
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Job({:?})", self.lane())
+    }
+}
+
+impl fmt::Debug for JobResult {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("JobResult")
+    }
+}

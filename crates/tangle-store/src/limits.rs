@@ -1,0 +1,26 @@
+//! Fixed limits of the store. The configurable ones are in [`StoreOptions`](crate::StoreOptions).
+
+/// The on-disk format that this crate reads and writes.
+pub const FORMAT_VERSION: u32 = 1;
+/// Signatures in one verification job.
+pub const MAX_BATCH_POSTS: usize = 1024;
+/// A submission of at most this many new posts overtakes the backlogs of other tangles.
+pub const MAX_SMALL_SUBMISSION_POSTS: usize = 32;
+/// Missing ancestors in one ingest report.
+pub const MAX_REPORTED_MISSING: usize = 4096;
+/// Held bytes that a tangle may have even when the store-wide limit is reached, so that ordinary sync goes on.
+pub const RESERVED_HELD_BYTES: usize = 256 << 10;
+/// The most recent rejections of a tangle that survive a restart.
+pub const MAX_STORED_REJECTIONS: usize = 100_000;
+/// A record is closed when it reaches this size. It is the unit of reading and of damage.
+pub const TARGET_RECORD_BYTES: usize = 32 << 10;
+/// Bytes that one compaction job moves, which bounds how long it delays a commit.
+pub const MAX_COMPACTION_STEP_BYTES: usize = 2 << 20;
+/// Bytes of intact posts after a damaged record that a repair keeps. The rest is fetched again.
+pub const MAX_SALVAGED_BYTES: usize = 256 << 20;
+/// File descriptors that a store keeps open.
+pub const MAX_OPEN_FILES: usize = 64;
+/// Passes of an online backup. Each pass copies only what the previous ones lack.
+pub const MAX_BACKUP_ATTEMPTS: usize = 100;
+/// What a post costs in memory beyond its body and ancestor lists, for the byte limits.
+pub const POST_OVERHEAD_BYTES: usize = 400;

@@ -1,0 +1,53 @@
+//! Configurable limits of a store.
+
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// Graphs are evicted, least recently used first, when together they exceed this size.
+    pub max_graph_memory_bytes: usize,
+    /// `submit` fails with `Busy` while this many bytes await verification or commit.
+    pub max_pending_bytes: usize,
+    /// Past this size a tangle's held posts are discarded without a verdict, those of unknown keys first.
+    pub max_held_bytes_per_tangle: usize,
+    /// Past this size, in all tangles together, posts that would be held are refused.
+    pub max_held_bytes: usize,
+    /// Verification jobs in flight for backlogs, and again for small submissions: the size of the worker pool.
+    pub verification_concurrency: usize,
+    /// Whether to keep the store-wide arrival sequence of `list_arrivals`.
+    pub tracks_arrivals: bool,
+    /// A segment is sealed when it reaches this size.
+    pub segment_bytes: u32,
+    /// The least growth of the log between two index snapshots.
+    pub snapshot_interval_bytes: u64,
+}
+
+impl StoreOptions {
+    pub fn for_device() -> Self {
+        Self {
+            max_graph_memory_bytes: 192 << 20,
+            max_pending_bytes: 16 << 20,
+            max_held_bytes_per_tangle: 128 << 20,
+            max_held_bytes: 512 << 20,
+            verification_concurrency: 8,
+            tracks_arrivals: true,
+            segment_bytes: 32 << 20,
+            snapshot_interval_bytes: 4 << 20,
+        }
+    }
+
+    pub fn for_relay() -> Self {
+        Self {
+            max_graph_memory_bytes: 384 << 20,
+            max_pending_bytes: 64 << 20,
+            max_held_bytes: 2 << 30,
+            tracks_arrivals: false,
+            snapshot_interval_bytes: 16 << 20,
+            ..Self::for_device()
+        }
+    }
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self::for_device()
+    }
+}

@@ -1,0 +1,144 @@
+//! Loads graphs on demand and evicts them under a memory budget.
+
+use std::collections::BTreeSet;
+
+use tangle_core::{Checkpoint, Graph, TangleId};
+
+use super::Store;
+use super::held::StoredCounts;
+use crate::reader::StoredHeld;
+use crate::{Result, Source, StoreError};
+
+/// The most recently used graphs stay loaded whatever their size, so that a huge one is not reloaded on every use.
+const MIN_LOADED_GRAPHS: usize = 4;
+
+pub(super) struct LoadedGraph {
+    pub graph: Graph,
+    pub stored_counts: StoredCounts,
+    last_use: u64,
+    memory_bytes: usize,
+}
+
+#[derive(Default)]
+pub(super) struct GraphCache {
+    pub tangles: BTreeSet<TangleId>,
+    pub memory_bytes: usize,
+    use_count: u64,
+}
+
+impl GraphCache {
+    /// Records a use of `loaded` and its present size.
+    pub fn record_use(&mut self, loaded: &mut LoadedGraph) {
+        self.use_count += 1;
+        loaded.last_use = self.use_count;
+        self.memory_bytes -= loaded.memory_bytes;
+        loaded.memory_bytes = loaded.graph.estimate_memory_bytes();
+        self.memory_bytes += loaded.memory_bytes;
+    }
+}
+
+impl Store {
+    /// Returns the tangle's graph, loading it if needed, or `None` if the store has nothing of the tangle.
+    /// Entries from `get_durable_count` on are not durable yet.
+    pub fn get_graph(&mut self, tangle: &TangleId) -> Result<Option<&Graph>> {
+        if !self.contains_tangle(tangle) {
+            return Ok(None);
+        }
+        self.load_graph(tangle)?;
+        Ok(self.get_loaded_graph(tangle))
+    }
+
+    /// Returns the graph if it is in memory. A call of `get_graph` for another tangle may evict it, unless it is one of
+    /// the last four used.
+    pub fn get_loaded_graph(&self, tangle: &TangleId) -> Option<&Graph> {
+        Some(&self.tangles.get(tangle)?.loaded.as_ref()?.graph)
+    }
+
+    /// Returns the length of the durable prefix of the tangle's log.
+    pub fn get_durable_count(&self, tangle: &TangleId) -> u32 {
+        self.get_reader(tangle).map_or(0, |reader| reader.indexed.get_count())
+    }
+
+    /// Returns the checkpoint of the durable prefix. It loads the graph only for a tangle that was written shortly
+    /// before a crash.
+    pub fn get_durable_checkpoint(&mut self, tangle: &TangleId) -> Result<Checkpoint> {
+        if let Some(checkpoint) = self.refresh_checkpoint(tangle) {
+            return Ok(checkpoint);
+        }
+        self.get_graph(tangle)?;
+        Ok(self.refresh_checkpoint(tangle).unwrap_or_else(|| Graph::new(*tangle).get_checkpoint(0)))
+    }
+
+    /// Returns the durable checkpoint if it is cached or the graph is loaded.
+    pub(super) fn refresh_checkpoint(&mut self, tangle: &TangleId) -> Option<Checkpoint> {
+        let count = self.get_durable_count(tangle);
+        let state = self.tangles.get_mut(tangle)?;
+        if state.checkpoint.is_none_or(|checkpoint| checkpoint.count != count) {
+            state.checkpoint = state.loaded.as_ref().map(|loaded| loaded.graph.get_checkpoint(count));
+        }
+        state.checkpoint
+    }
+
+    /// Makes the graph of `tangle` loaded; an empty one if the tangle is new.
+    pub(super) fn load_graph(&mut self, tangle: &TangleId) -> Result<()> {
+        if let Some(loaded) = self.tangles.get_mut(tangle).and_then(|state| state.loaded.as_mut()) {
+            self.graph_cache.record_use(loaded);
+            return Ok(());
+        }
+        if self.damaged_tangles.contains(tangle) {
+            return Err(StoreError::Damaged { tangle: *tangle });
+        }
+        let (graph, held) = match self.get_reader(tangle) {
+            Some(reader) => (reader.restore_graph()?, reader.read_held()?),
+            None => (Graph::new(*tangle), StoredHeld::default()),
+        };
+        if graph.len() != self.get_durable_count(tangle) || held.is_damaged {
+            return Err(self.report_damage(tangle));
+        }
+        self.install_graph(tangle, graph, held);
+        self.evict_graphs();
+        Ok(())
+    }
+
+    pub(super) fn install_graph(&mut self, tangle: &TangleId, graph: Graph, held: StoredHeld) {
+        let stored_counts = StoredCounts { post_count: held.posts.len(), rejection_count: held.rejections.len() };
+        let mut loaded = Box::new(LoadedGraph { graph, stored_counts, last_use: 0, memory_bytes: 0 });
+        for (id, rejection) in held.rejections {
+            loaded.graph.restore_rejected(id, rejection);
+        }
+        // Appends only after a repair, which leaves posts here whose ancestors are all present.
+        let appended = loaded.graph.insert(held.posts).appended;
+        self.graph_cache.record_use(&mut loaded);
+        self.graph_cache.tangles.insert(*tangle);
+        self.tangles.entry(*tangle).or_default().loaded = Some(loaded);
+        self.queue_entries(tangle, appended, |_| Source::NONE);
+    }
+
+    pub(super) fn unload_graph(&mut self, tangle: &TangleId) {
+        if let Some(loaded) = self.tangles.get_mut(tangle).and_then(|state| state.loaded.take()) {
+            self.graph_cache.memory_bytes -= loaded.memory_bytes;
+            self.graph_cache.tangles.remove(tangle);
+        }
+    }
+
+    /// Frees an eighth of the budget at a time, which amortizes the sort.
+    pub(super) fn evict_graphs(&mut self) {
+        let budget = self.options.max_graph_memory_bytes;
+        if self.graph_cache.memory_bytes <= budget {
+            return;
+        }
+        let get_last_use = |tangle: &TangleId| Some((self.tangles.get(tangle)?.loaded.as_ref()?.last_use, *tangle));
+        let mut candidates: Vec<_> = self.graph_cache.tangles.iter().filter_map(get_last_use).collect();
+        candidates.sort_unstable();
+        candidates.truncate(candidates.len().saturating_sub(MIN_LOADED_GRAPHS));
+        for (_, tangle) in candidates {
+            if self.graph_cache.memory_bytes <= budget - budget / 8 {
+                break;
+            }
+            if self.is_settled(&self.tangles[&tangle]) && !self.damaged_tangles.contains(&tangle) {
+                self.refresh_checkpoint(&tangle);
+                self.unload_graph(&tangle);
+            }
+        }
+    }
+}

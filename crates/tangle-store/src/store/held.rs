@@ -1,0 +1,100 @@
+//! Stores held posts and rejections, within limits.
+
+use tangle_core::{Post, PostId, Rejection, TangleId, VerifiedPost};
+
+use super::Store;
+use super::graphs::LoadedGraph;
+use super::ingest::Submission;
+use crate::Result;
+use crate::limits::{MAX_STORED_REJECTIONS, RESERVED_HELD_BYTES};
+use crate::log::record::RecordKind;
+use crate::operation::{Operation, estimate_post_bytes};
+
+/// Posts in one record of a rewrite, which bounds what one damaged byte loses.
+const REWRITTEN_RECORD_POSTS: usize = 128;
+
+/// What a tangle's `Held` records contain, including what is no longer held.
+#[derive(Clone, Copy, Default)]
+pub(super) struct StoredCounts {
+    pub post_count: usize,
+    pub rejection_count: usize,
+}
+
+impl Store {
+    /// Returns the number of held posts. It loads the graph only if the tangle has stored held posts or rejections.
+    pub fn get_held_count(&mut self, tangle: &TangleId) -> Result<usize> {
+        if self.get_reader(tangle).is_some_and(|reader| !reader.indexed.held_records.is_empty()) {
+            self.load_graph(tangle)?;
+        }
+        Ok(self.get_loaded_graph(tangle).map_or(0, |graph| graph.get_held_count()))
+    }
+
+    /// Queues newly held posts and new rejections for the next commit, within the held limits.
+    pub(super) fn queue_held(
+        &mut self,
+        tangle: &TangleId,
+        mut posts: Vec<VerifiedPost>,
+        mut rejections: Vec<(PostId, Rejection)>,
+        submission: &mut Submission,
+    ) {
+        let is_store_full = self.index.held_bytes as usize >= self.options.max_held_bytes;
+        let max_bytes = self.options.max_held_bytes_per_tangle;
+        let loaded = self.get_loaded_mut(tangle);
+        let graph = &mut loaded.graph;
+        let offered_count = posts.len();
+        let mut is_trimmed = false;
+        if is_store_full && graph.get_held_bytes() > RESERVED_HELD_BYTES.min(max_bytes) {
+            graph.discard_held(&posts.drain(..).map(|post| post.id()).collect::<Vec<_>>());
+        } else if offered_count > 0 && graph.get_held_bytes() > max_bytes {
+            // The graph discards strangers' posts first, so they cannot crowd out a member's. The margin amortizes it.
+            graph.trim_held(usize::MAX, max_bytes - max_bytes / 8);
+            posts.retain(|post| graph.contains(&post.id()));
+            is_trimmed = true;
+        }
+        if is_store_full {
+            rejections.clear();
+        }
+        submission.has_held_post |= offered_count > 0;
+        submission.report.held_count += posts.len() as u32;
+        submission.report.refused_count += (offered_count - posts.len()) as u32;
+
+        let StoredCounts { post_count, rejection_count } = loaded.stored_counts;
+        let is_mostly_stale = post_count + posts.len() > 2 * graph.get_held_count() + rejection_count / 8;
+        if is_trimmed || is_mostly_stale || rejection_count > 2 * MAX_STORED_REJECTIONS {
+            self.rewrite_held(tangle);
+        } else {
+            self.queue_held_record(tangle, posts.into_iter().map(Post::from).collect(), rejections);
+        }
+    }
+
+    /// Replaces the tangle's `Held` records with what its graph holds now.
+    pub(super) fn rewrite_held(&mut self, tangle: &TangleId) {
+        let loaded = self.get_loaded_mut(tangle);
+        loaded.stored_counts = StoredCounts::default();
+        let posts: Vec<Post> = loaded.graph.list_held_posts().into_iter().map(Post::from).collect();
+        let mut rejections = loaded.graph.list_rejected();
+        rejections.drain(..rejections.len().saturating_sub(MAX_STORED_REJECTIONS));
+        let number = self.begin_write(tangle);
+        self.commits.push_operation(Operation::Bare(RecordKind::ClearHeld { tangle: number }), 0);
+        self.queue_held_record(tangle, Vec::new(), rejections);
+        for posts in posts.chunks(REWRITTEN_RECORD_POSTS) {
+            self.queue_held_record(tangle, posts.to_vec(), Vec::new());
+        }
+    }
+
+    fn queue_held_record(&mut self, tangle: &TangleId, posts: Vec<Post>, rejections: Vec<(PostId, Rejection)>) {
+        if posts.is_empty() && rejections.is_empty() {
+            return;
+        }
+        let counts = &mut self.get_loaded_mut(tangle).stored_counts;
+        counts.post_count += posts.len();
+        counts.rejection_count += rejections.len();
+        let bytes = posts.iter().map(estimate_post_bytes).sum::<usize>() + size_of_val(rejections.as_slice());
+        let operation = Operation::Held { tangle: self.begin_write(tangle), posts, rejections };
+        self.commits.push_operation(operation, bytes);
+    }
+
+    fn get_loaded_mut(&mut self, tangle: &TangleId) -> &mut LoadedGraph {
+        self.tangles.get_mut(tangle).and_then(|state| state.loaded.as_mut()).expect("the graph is loaded")
+    }
+}

@@ -1,0 +1,238 @@
+//! The ingest path: deduplicate, verify, hold or judge, commit.
+
+use std::collections::VecDeque;
+
+use foldhash::HashSet;
+use tangle_core::{Graph, Post, PostId, TangleId, Verdict, VerifiedPost};
+
+use super::Store;
+use crate::limits::{MAX_REPORTED_MISSING, MAX_SMALL_SUBMISSION_POSTS};
+use crate::operation::estimate_post_bytes;
+use crate::verification::{Chunk, ChunkKey, Priority, VerificationQueue, VerifiedChunk};
+use crate::{IngestReport, Result, Source, StoreError, StoreEvent, SubmissionId};
+
+/// The unit in which a submission is spread over verification batches.
+const CHUNK_POSTS: usize = 128;
+
+/// A tangle's pending submissions, which enter its graph in order.
+#[derive(Default)]
+pub(super) struct IngestQueue {
+    submissions: VecDeque<Submission>,
+    /// The IDs of which one copy is being verified.
+    verifying: HashSet<PostId>,
+}
+
+pub(super) struct Submission {
+    id: SubmissionId,
+    pub source: Source,
+    pub report: IngestReport,
+    pub has_held_post: bool,
+    bytes: usize,
+    /// The results of the chunks from position `applied_chunk_count` on.
+    chunks: VecDeque<Option<VerifiedChunk>>,
+    applied_chunk_count: usize,
+    /// Copies of posts that were being verified on arrival. One is verified only if the earlier copy was forged.
+    deferred: Vec<Post>,
+}
+
+impl Submission {
+    /// Counts a post that `graph` already knows, and returns whether it did.
+    fn count_if_known(&mut self, graph: &Graph, id: PostId) -> bool {
+        match graph.get_verdict(&id) {
+            None => return false,
+            Some(Verdict::Rejected(rejection)) => self.report.rejected.push((id, rejection)),
+            Some(verdict) => {
+                self.report.duplicate_count += 1;
+                self.has_held_post |= matches!(verdict, Verdict::Held);
+            }
+        }
+        true
+    }
+
+    fn queue_verification(
+        &mut self,
+        tangle: TangleId,
+        posts: Vec<Post>,
+        priority: Priority,
+        queue: &mut VerificationQueue,
+    ) {
+        let mut posts = posts.into_iter();
+        while posts.len() > 0 {
+            let key = ChunkKey { tangle, submission: self.id, position: self.applied_chunk_count + self.chunks.len() };
+            queue.push_chunk(priority, Chunk { key, posts: posts.by_ref().take(CHUNK_POSTS).collect() });
+            self.chunks.push_back(None);
+        }
+    }
+}
+
+impl Store {
+    /// Returns whether `submit` would accept posts now.
+    pub fn has_capacity(&self) -> bool {
+        self.get_pending_bytes() < self.options.max_pending_bytes
+    }
+
+    /// Starts to ingest unverified posts of `tangle`, and of identity logs that it links, in any order.
+    /// Unless this fails, a [`StoreEvent::Ingested`] follows.
+    pub fn submit(&mut self, tangle: TangleId, mut posts: Vec<Post>, source: Source) -> Result<SubmissionId> {
+        // Small submissions have headroom of their own, so that backlogs cannot lock live posts out.
+        let is_small = posts.len() <= MAX_SMALL_SUBMISSION_POSTS
+            && self.tangles.get(&tangle).is_none_or(|state| state.ingest.is_none());
+        self.check_capacity(is_small)?;
+        let mut submission = self.start_submission(&tangle, source)?;
+        let id = submission.id;
+        let state = self.tangles.get_mut(&tangle).expect("the graph is loaded");
+        let graph = &state.loaded.as_ref().expect("the graph is loaded").graph;
+        let queue = state.ingest.get_or_insert_default();
+        posts.retain(|post| {
+            if submission.count_if_known(graph, post.id()) {
+                return false;
+            }
+            submission.bytes += estimate_post_bytes(post);
+            let is_first_copy = queue.verifying.insert(post.id());
+            if !is_first_copy {
+                submission.deferred.push(post.clone());
+            }
+            is_first_copy
+        });
+        let is_live = queue.verifying.len() <= MAX_SMALL_SUBMISSION_POSTS;
+        let priority = if is_live { Priority::Live } else { Priority::Backlog };
+        submission.queue_verification(tangle, posts, priority, &mut self.verification);
+        self.submitted_bytes += submission.bytes;
+        queue.submissions.push_back(submission);
+        self.advance_submissions(&tangle);
+        Ok(id)
+    }
+
+    /// Inserts posts that need no verification, such as the device's own. They are in the graph when this returns,
+    /// ahead of pending submissions. Unless this fails, a [`StoreEvent::Ingested`] follows.
+    pub fn insert_verified(
+        &mut self,
+        tangle: TangleId,
+        mut posts: Vec<VerifiedPost>,
+        source: Source,
+    ) -> Result<SubmissionId> {
+        self.check_writable()?;
+        self.check_capacity(true)?;
+        if self.damaged_tangles.contains(&tangle) {
+            return Err(StoreError::Damaged { tangle });
+        }
+        let mut submission = self.start_submission(&tangle, source)?;
+        let id = submission.id;
+        let graph = self.get_loaded_graph(&tangle).expect("the graph is loaded");
+        posts.retain(|post| !submission.count_if_known(graph, post.id()));
+        self.insert_posts(&tangle, posts, &mut submission);
+        self.finish_submission(&tangle, submission);
+        self.remove_if_unused(&tangle);
+        Ok(id)
+    }
+
+    pub(super) fn get_pending_bytes(&self) -> usize {
+        self.submitted_bytes + self.commits.get_pending_bytes()
+    }
+
+    fn check_capacity(&self, has_headroom: bool) -> Result<()> {
+        let limit = self.options.max_pending_bytes.saturating_mul(if has_headroom { 2 } else { 1 });
+        let pending_bytes = self.get_pending_bytes();
+        if pending_bytes < limit {
+            return Ok(());
+        }
+        self.check_writable()?;
+        Err(StoreError::Busy { pending_bytes, limit })
+    }
+
+    fn start_submission(&mut self, tangle: &TangleId, source: Source) -> Result<Submission> {
+        self.load_graph(tangle)?;
+        self.submission_count += 1;
+        Ok(Submission {
+            id: SubmissionId(self.submission_count),
+            source,
+            report: IngestReport::default(),
+            has_held_post: false,
+            bytes: 0,
+            chunks: VecDeque::new(),
+            applied_chunk_count: 0,
+            deferred: Vec::new(),
+        })
+    }
+
+    pub(super) fn receive_verified_chunk(&mut self, chunk: VerifiedChunk) {
+        self.counters.verified_count += (chunk.valid.len() + chunk.invalid.len()) as u64;
+        let key = chunk.key;
+        let queue = self.tangles.get_mut(&key.tangle).and_then(|state| state.ingest.as_mut());
+        let submissions = &mut queue.expect("a tangle with pending submissions is never removed").submissions;
+        let queue_position = submissions.partition_point(|submission| submission.id < key.submission);
+        let submission = &mut submissions[queue_position];
+        submission.chunks[key.position - submission.applied_chunk_count] = Some(chunk);
+        self.advance_submissions(&key.tangle);
+    }
+
+    /// Inserts the verified chunks at the front of the tangle's queue, and finishes the complete submissions.
+    pub(super) fn advance_submissions(&mut self, tangle: &TangleId) {
+        if self.damaged_tangles.contains(tangle) {
+            return;
+        }
+        let Some(mut queue) = self.tangles.get_mut(tangle).and_then(|state| state.ingest.take()) else { return };
+        while let Some(submission) = queue.submissions.front_mut() {
+            while let Some(chunk) = submission.chunks.front_mut().and_then(Option::take) {
+                submission.chunks.pop_front();
+                submission.applied_chunk_count += 1;
+                submission.report.invalid_count += chunk.invalid.len() as u32;
+                for id in chunk.valid.iter().map(|post| post.id()).chain(chunk.invalid) {
+                    queue.verifying.remove(&id);
+                }
+                self.insert_posts(tangle, chunk.valid, submission);
+            }
+            if submission.chunks.is_empty() && !submission.deferred.is_empty() {
+                let graph = self.get_loaded_graph(tangle).expect("a graph with pending submissions is never evicted");
+                let mut posts = std::mem::take(&mut submission.deferred);
+                posts.retain(|post| !submission.count_if_known(graph, post.id()));
+                submission.queue_verification(*tangle, posts, Priority::Backlog, &mut self.verification);
+            }
+            let Some(submission) = queue.submissions.pop_front_if(|submission| submission.chunks.is_empty()) else {
+                break;
+            };
+            self.finish_submission(tangle, submission);
+        }
+        if queue.submissions.is_empty() {
+            self.remove_if_unused(tangle);
+        } else {
+            self.tangles.get_mut(tangle).expect("the state was present above").ingest = Some(queue);
+        }
+    }
+
+    /// Holds or judges `posts`, and queues the results for the next commit.
+    fn insert_posts(&mut self, tangle: &TangleId, posts: Vec<VerifiedPost>, submission: &mut Submission) {
+        let state = self.tangles.get_mut(tangle);
+        let loaded = state.and_then(|state| state.loaded.as_mut()).expect("the graph is loaded");
+        // Only a graph with held posts can append posts of other submissions.
+        let own_ids: Option<HashSet<PostId>> =
+            (loaded.graph.get_held_count() > 0).then(|| posts.iter().map(|post| post.id()).collect());
+        let outcome = loaded.graph.insert(posts);
+        self.graph_cache.record_use(loaded);
+
+        let source = submission.source;
+        submission.report.accepted_count += outcome.appended.len() as u32;
+        self.queue_entries(tangle, outcome.appended, |post| {
+            if own_ids.as_ref().is_none_or(|ids| ids.contains(&post.id())) { source } else { Source::NONE }
+        });
+        submission.report.rejected.extend(outcome.rejected.iter().cloned());
+        self.queue_held(tangle, outcome.held, outcome.rejected, submission);
+    }
+
+    fn finish_submission(&mut self, tangle: &TangleId, submission: Submission) {
+        let Submission { id, source, mut report, has_held_post, bytes, .. } = submission;
+        self.submitted_bytes -= bytes;
+        if has_held_post && let Some(graph) = self.get_loaded_graph(tangle) {
+            report.missing = graph.list_missing_ancestors().into_iter().take(MAX_REPORTED_MISSING).collect();
+        }
+        let event = StoreEvent::Ingested { submission: id, tangle: *tangle, source, report };
+        self.commits.emit_when_durable(self.tangles[tangle].last_commit, event, &mut self.events);
+    }
+
+    /// Forgets a tangle of which nothing was kept, so that forged posts cost no memory.
+    fn remove_if_unused(&mut self, tangle: &TangleId) {
+        if self.tangles.get(tangle).is_some_and(|state| state.number.is_none() && state.ingest.is_none()) {
+            self.remove_tangle_state(tangle);
+        }
+    }
+}

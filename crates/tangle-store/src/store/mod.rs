@@ -1,0 +1,212 @@
+//! The store: graphs in memory that run ahead of a durable log.
+
+mod commit;
+mod graphs;
+mod held;
+mod ingest;
+mod maintenance;
+mod read;
+mod repair;
+mod values;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use tangle_core::{Checkpoint, TangleId};
+
+use self::commit::CommitQueue;
+use self::graphs::{GraphCache, LoadedGraph};
+use self::ingest::IngestQueue;
+use self::maintenance::Maintenance;
+use crate::disk::Disk;
+use crate::job::{Outcome, Task};
+use crate::log::index::{Index, IndexedTangle};
+use crate::log::record::{RecordKind, TangleNumber};
+use crate::log::recovery::Recovery;
+use crate::log::writer::LogWriter;
+use crate::operation::Operation;
+use crate::reader::TangleReader;
+use crate::verification::VerificationQueue;
+use crate::{Job, JobResult, OpenReport, Result, StoreError, StoreEvent, StoreOptions, StoreStatistics};
+
+/// The posts and the small key-value state of one device or relay.
+///
+/// Everything that is inserted, put or deleted between two calls of [`poll_job`](Self::poll_job) is committed
+/// atomically. Dropping a store is like a crash: it loses only what was not reported as durable.
+pub struct Store {
+    disk: Arc<dyn Disk>,
+    options: StoreOptions,
+    /// What is durable. A maintenance job shares it, and nothing changes it until that job completes.
+    index: Arc<Index>,
+    /// `None` while a disk job is in flight.
+    writer: Option<LogWriter>,
+    tangles: BTreeMap<TangleId, TangleState>,
+    next_tangle_number: TangleNumber,
+    graph_cache: GraphCache,
+    verification: VerificationQueue,
+    /// The size of the submissions that are not yet in their graphs.
+    submitted_bytes: usize,
+    submission_count: u64,
+    commits: CommitQueue,
+    maintenance: Maintenance,
+    /// Tangles that await repair. Nothing is inserted into them.
+    damaged_tangles: BTreeSet<TangleId>,
+    events: VecDeque<StoreEvent>,
+    open_report: OpenReport,
+    counters: StoreStatistics,
+}
+
+#[derive(Default)]
+struct TangleState {
+    /// `None` until something of the tangle is written.
+    number: Option<TangleNumber>,
+    loaded: Option<Box<LoadedGraph>>,
+    /// `None` if no submission is pending.
+    ingest: Option<Box<IngestQueue>>,
+    /// The number of the commit with the tangle's latest operation.
+    last_commit: u64,
+    /// A checkpoint of some durable prefix of the log.
+    checkpoint: Option<Checkpoint>,
+}
+
+impl Store {
+    /// Opens the store on `disk`, creating it if the disk is empty and recovering it after a crash.
+    pub fn open(disk: Arc<dyn Disk>, options: StoreOptions) -> Result<Self> {
+        let mut recovery = Recovery::read_disk(&*disk, options.tracks_arrivals)?;
+        recovery.finish_recovery(&*disk)?;
+        let Recovery { index, report, marker, snapshot_bytes, problems } = recovery;
+        for problem in &problems {
+            tracing::error!(problem, "found damage in the store");
+        }
+        let get_state = |(&number, indexed): (_, &IndexedTangle)| {
+            let checkpoint = indexed.digest.map(|digest| Checkpoint { count: indexed.get_count(), digest });
+            Some((indexed.id?, TangleState { number: Some(number), checkpoint, ..TangleState::default() }))
+        };
+        let mut store = Self {
+            disk,
+            writer: Some(LogWriter::new(index.end, marker, options.segment_bytes)),
+            tangles: index.tangles.iter().filter_map(get_state).collect(),
+            next_tangle_number: index.next_tangle_number,
+            graph_cache: GraphCache::default(),
+            verification: VerificationQueue::new(options.verification_concurrency),
+            submitted_bytes: 0,
+            submission_count: 0,
+            commits: CommitQueue::new(index.last_sequence),
+            maintenance: Maintenance::new(snapshot_bytes, report.replayed_bytes, !problems.is_empty()),
+            damaged_tangles: BTreeSet::new(),
+            events: VecDeque::new(),
+            open_report: report,
+            counters: StoreStatistics { damage_count: problems.len() as u64, ..StoreStatistics::default() },
+            index: Arc::new(index),
+            options,
+        };
+        store.repair_gaps()?;
+        Ok(store)
+    }
+
+    /// Commits what is pending and records a clean shutdown. No job may be in flight.
+    pub fn close(mut self) -> Result<()> {
+        self.run_until_idle()?;
+        if self.writer.is_some() {
+            self.request_shutdown_writes();
+            self.run_until_idle()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the next job that can start. Call it until it returns `None`, after any other call.
+    pub fn poll_job(&mut self) -> Option<Job> {
+        let verification = self.verification.start_batch().map(|(priority, chunks)| Task::Verify(priority, chunks));
+        verification.or_else(|| self.start_disk_task()).map(Job)
+    }
+
+    pub fn complete_job(&mut self, result: JobResult) {
+        match result.0 {
+            Outcome::Verified(priority, chunks) => {
+                self.verification.finish_batch(priority);
+                chunks.into_iter().for_each(|chunk| self.receive_verified_chunk(chunk));
+            }
+            Outcome::Disk { writer, outcome } => self.finish_disk_task(writer, outcome),
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<StoreEvent> {
+        if self.events.is_empty() {
+            // Repairing here means that the owner never sees a truncated log before its `Damaged` event.
+            self.repair_next_tangle();
+        }
+        self.events.pop_front()
+    }
+
+    /// Runs all jobs on the calling thread and returns the events. It retries a failed commit once.
+    pub fn run_until_idle(&mut self) -> Result<Vec<StoreEvent>> {
+        self.retry_writes();
+        let mut events = Vec::new();
+        loop {
+            while let Some(job) = self.poll_job() {
+                self.complete_job(job.run());
+            }
+            self.check_writable()?;
+            match self.poll_event() {
+                Some(event) => events.push(event),
+                None => return Ok(events),
+            }
+        }
+    }
+
+    /// Lists the tangles of which anything is stored or being committed, in ascending order.
+    pub fn list_tangles(&self) -> Vec<TangleId> {
+        self.tangles.iter().filter(|(_, state)| state.number.is_some()).map(|(id, _)| *id).collect()
+    }
+
+    pub fn contains_tangle(&self, tangle: &TangleId) -> bool {
+        self.tangles.get(tangle).is_some_and(|state| state.number.is_some())
+    }
+
+    /// Forgets a tangle; its space is reclaimed later. Fails with `TangleInUse` while any of its posts is pending.
+    pub fn drop_tangle(&mut self, tangle: &TangleId) -> Result<()> {
+        let Some(state) = self.tangles.get(tangle) else { return Ok(()) };
+        if !self.is_settled(state) {
+            return Err(StoreError::TangleInUse { tangle: *tangle });
+        }
+        if let Some(number) = state.number {
+            self.commits.push_operation(Operation::Bare(RecordKind::DropTangle { tangle: number }), 0);
+        }
+        self.remove_tangle_state(tangle);
+        Ok(())
+    }
+
+    pub fn get_open_report(&self) -> &OpenReport {
+        &self.open_report
+    }
+
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let log_bytes: u64 = self.index.segments.values().map(|usage| usage.length).sum();
+        StoreStatistics {
+            tangle_count: self.index.tangles.len(),
+            loaded_graph_count: self.graph_cache.tangles.len(),
+            graph_memory_bytes: self.graph_cache.memory_bytes,
+            pending_bytes: self.get_pending_bytes(),
+            held_bytes: self.index.held_bytes as usize,
+            disk_bytes: log_bytes + 2 * self.maintenance.snapshot_bytes,
+            ..self.counters.clone()
+        }
+    }
+
+    /// Returns whether the tangle has no pending submission and nothing left to commit.
+    fn is_settled(&self, state: &TangleState) -> bool {
+        state.ingest.is_none() && self.commits.is_durable(state.last_commit)
+    }
+
+    fn remove_tangle_state(&mut self, tangle: &TangleId) {
+        self.unload_graph(tangle);
+        self.damaged_tangles.remove(tangle);
+        self.tangles.remove(tangle);
+    }
+
+    /// Returns `None` if nothing of the tangle is durable.
+    fn get_reader(&self, tangle: &TangleId) -> Option<TangleReader<'_>> {
+        let number = self.tangles.get(tangle)?.number?;
+        Some(TangleReader { disk: &*self.disk, id: *tangle, number, indexed: self.index.tangles.get(&number)? })
+    }
+}

@@ -1,0 +1,121 @@
+//! Reads durable posts and the arrival sequence.
+
+use std::io;
+use std::ops::Range;
+
+use tangle_core::{Graph, Post, TangleId};
+
+use super::Store;
+use crate::entry::{Entry, EntryDecoder};
+use crate::log::record::ReadMode;
+use crate::reader::TangleReader;
+use crate::{Arrival, Result};
+
+/// What a post is counted as in `max_bytes` beyond its body: about its size in a stream.
+const POST_STREAM_BYTES: usize = 110;
+
+impl Store {
+    /// Reads the durable entries of `range` in order, stopping after the post that reaches `max_bytes` of stream.
+    /// The result is empty only if no entry of `range` is durable. A damaged record is an error and is never returned.
+    pub fn read_posts(&mut self, tangle: &TangleId, range: Range<u32>, max_bytes: usize) -> Result<Vec<Post>> {
+        let range = range.start..range.end.min(self.get_durable_count(tangle));
+        self.read_ascending(tangle, range, max_bytes)
+    }
+
+    /// Reads the entries at `indexes`, in that order, skipping those that are not durable. Each record is read once.
+    pub fn read_posts_at(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<Vec<Post>> {
+        let durable_count = self.get_durable_count(tangle);
+        let mut sorted: Vec<u32> = indexes.iter().copied().filter(|index| *index < durable_count).collect();
+        sorted.sort_unstable();
+        sorted.dedup();
+        let posts = self.read_ascending(tangle, sorted.iter().copied(), usize::MAX)?;
+        Ok(indexes.iter().filter_map(|index| Some(posts[sorted.binary_search(index).ok()?].clone())).collect())
+    }
+
+    /// Returns the arrival sequence number of the last durable entry of any tangle, or 0.
+    pub fn get_last_sequence(&self) -> u64 {
+        self.index.last_sequence
+    }
+
+    /// Lists up to `max_entry_count` durable entries with sequence numbers above `after_sequence`, in arrival order.
+    /// Numbers survive restarts. The list is empty unless `StoreOptions::tracks_arrivals` is set.
+    pub fn list_arrivals(&self, after_sequence: u64, max_entry_count: usize) -> Vec<Arrival> {
+        let runs = self.index.arrivals.as_deref().unwrap_or_default();
+        let start = runs.partition_point(|run| run.first_sequence + run.range.len() as u64 - 1 <= after_sequence);
+        let (mut arrivals, mut remaining_count) = (Vec::new(), max_entry_count);
+        for run in &runs[start..] {
+            if remaining_count == 0 {
+                break;
+            }
+            let id = self.index.tangles.get(&run.tangle).and_then(|indexed| indexed.id);
+            let is_present = |id: &TangleId| self.tangles.get(id).is_some_and(|state| state.number == Some(run.tangle));
+            let Some(tangle) = id.filter(is_present) else { continue };
+            let first_sequence = run.first_sequence.max(after_sequence + 1);
+            let first_index = run.range.start + (first_sequence - run.first_sequence) as u32;
+            let count = remaining_count.min((run.range.end - first_index) as usize);
+            remaining_count -= count;
+            arrivals.push(Arrival { first_sequence, tangle, range: first_index..first_index + count as u32 });
+        }
+        arrivals
+    }
+
+    fn read_ascending(
+        &mut self,
+        tangle: &TangleId,
+        indexes: impl Iterator<Item = u32>,
+        max_bytes: usize,
+    ) -> Result<Vec<Post>> {
+        let mut indexes = indexes.peekable();
+        if indexes.peek().is_none() {
+            return Ok(Vec::new());
+        }
+        self.load_graph(tangle)?;
+        let (Some(reader), Some(graph)) = (self.get_reader(tangle), self.get_loaded_graph(tangle)) else {
+            return Ok(Vec::new());
+        };
+        read_indexes(reader, graph, indexes, max_bytes)?.ok_or_else(|| self.report_damage(tangle))
+    }
+}
+
+/// Returns `None` if a needed record is damaged.
+fn read_indexes(
+    reader: TangleReader,
+    graph: &Graph,
+    mut indexes: std::iter::Peekable<impl Iterator<Item = u32>>,
+    max_bytes: usize,
+) -> io::Result<Option<Vec<Post>>> {
+    // Selects extents first, so that neighbours share a read and none past `max_bytes` is read.
+    let (mut extents, mut selected, mut selected_bytes) = (Vec::new(), Vec::new(), 0);
+    while let Some(&index) = indexes.peek().filter(|_| selected_bytes <= max_bytes) {
+        let Some(&extent) = reader.indexed.extents[reader.indexed.find_extents(index..index + 1)].first() else {
+            return Ok(None);
+        };
+        let previous_count = selected.len();
+        selected.extend(std::iter::from_fn(|| indexes.next_if(|index| *index < extent.get_end())));
+        selected_bytes += extent.location.length as usize * (selected.len() - previous_count) / extent.count as usize;
+        extents.push(extent);
+    }
+
+    let (mut posts, mut byte_count) = (Vec::with_capacity(selected.len()), 0);
+    for result in reader.read_extents(&extents, ReadMode::Whole) {
+        let (extent, Some(record)) = result? else { return Ok(None) };
+        let (mut decoder, payload) = (EntryDecoder::new(&record.metadata), record.get_payload());
+        for index in extent.first_index..extent.get_end() {
+            let Some(entry) = decoder.decode_entry(index) else { return Ok(None) };
+            if index != selected[posts.len()] {
+                continue;
+            }
+            let post = match entry {
+                Entry::Control(_) => graph.get_control_post(index).map(|post| Post::clone(post)),
+                Entry::Content(_) => entry.build_post(reader.id, payload, graph),
+            };
+            let Some(post) = post else { return Ok(None) };
+            byte_count += POST_STREAM_BYTES + post.body().len();
+            posts.push(post);
+            if byte_count >= max_bytes || posts.len() == selected.len() {
+                return Ok(Some(posts));
+            }
+        }
+    }
+    Ok(Some(posts))
+}

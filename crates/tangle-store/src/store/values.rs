@@ -1,0 +1,46 @@
+//! Small key-value state, committed atomically with the posts. All of it stays in memory.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use super::Store;
+
+impl Store {
+    /// Returns the latest value, which may not be durable yet.
+    pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
+        match self.commits.values.get(key) {
+            Some((value, _)) => value.as_deref(),
+            None => self.index.values.get(key).map(Vec::as_slice),
+        }
+    }
+
+    /// Sets a value in the next commit. `request_barrier` tells when it is durable.
+    pub fn put_value(&mut self, key: &[u8], value: Vec<u8>) {
+        self.change_value(key, Some(value));
+    }
+
+    pub fn delete_value(&mut self, key: &[u8]) {
+        self.change_value(key, None);
+    }
+
+    /// Lists the keys that start with `prefix` and their latest values, in ascending order.
+    pub fn list_values(&self, prefix: &[u8]) -> Vec<(&[u8], &[u8])> {
+        let durable = list_with_prefix(&self.index.values, prefix).map(|(key, value)| (key, Some(value.as_slice())));
+        let pending = list_with_prefix(&self.commits.values, prefix).map(|(key, (value, _))| (key, value.as_deref()));
+        let mut latest: BTreeMap<_, _> = durable.collect();
+        latest.extend(pending);
+        latest.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
+    }
+
+    fn change_value(&mut self, key: &[u8], value: Option<Vec<u8>>) {
+        if self.get_value(key) != value.as_deref() {
+            let commit_number = self.commits.request_commit();
+            self.commits.values.insert(key.to_vec(), (value, commit_number));
+        }
+    }
+}
+
+fn list_with_prefix<'a, V>(map: &'a BTreeMap<Vec<u8>, V>, prefix: &[u8]) -> impl Iterator<Item = (&'a [u8], &'a V)> {
+    let entries = map.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
+    entries.map(|(key, value)| (key.as_slice(), value)).take_while(move |(key, _)| key.starts_with(prefix))
+}

@@ -1,0 +1,121 @@
+//! Groups the posts of many submissions into verification batches.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tangle_core::{Post, PostId, TangleId, VerifiedPost, verify_posts};
+
+use crate::SubmissionId;
+use crate::limits::MAX_BATCH_POSTS;
+
+/// Below this size a batch loses too much of the speed of batch verification to be worth splitting between workers.
+const MIN_SPLIT_BATCH_POSTS: usize = 128;
+
+#[derive(Clone, Copy)]
+pub(crate) struct ChunkKey {
+    pub tangle: TangleId,
+    pub submission: SubmissionId,
+    /// The chunk's position in its submission.
+    pub position: usize,
+}
+
+/// Consecutive posts of one submission.
+pub(crate) struct Chunk {
+    pub key: ChunkKey,
+    pub posts: Vec<Post>,
+}
+
+pub(crate) struct VerifiedChunk {
+    pub key: ChunkKey,
+    pub valid: Vec<VerifiedPost>,
+    pub invalid: Vec<PostId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Priority {
+    Live = 0,
+    Backlog = 1,
+}
+
+/// Verifies `chunks` as one batch.
+pub(crate) fn verify_chunks(chunks: Vec<Chunk>) -> Vec<VerifiedChunk> {
+    let (valid, _) = verify_posts(chunks.iter().flat_map(|chunk| chunk.posts.iter().cloned()).collect());
+    // The valid posts are a subsequence of the input, and copies with equal IDs and signatures are equally valid.
+    let mut valid = valid.into_iter().peekable();
+    let split_chunk = |Chunk { key, posts }| {
+        let mut chunk = VerifiedChunk { key, valid: Vec::with_capacity(posts.len()), invalid: Vec::new() };
+        for post in posts {
+            match valid.next_if(|valid| valid.id() == post.id() && valid.signature() == post.signature()) {
+                Some(valid) => chunk.valid.push(valid),
+                None => chunk.invalid.push(post.id()),
+            }
+        }
+        chunk
+    };
+    chunks.into_iter().map(split_chunk).collect()
+}
+
+/// Chunks of one priority. Tangles take turns.
+#[derive(Default)]
+struct RoundRobinQueue {
+    chunks: BTreeMap<TangleId, VecDeque<Chunk>>,
+    turns: VecDeque<TangleId>,
+    post_count: usize,
+    running_batch_count: usize,
+}
+
+impl RoundRobinQueue {
+    fn pop_chunk(&mut self) -> Option<Chunk> {
+        let tangle = self.turns.pop_front()?;
+        let chunks = self.chunks.get_mut(&tangle)?;
+        let chunk = chunks.pop_front()?;
+        if chunks.is_empty() {
+            self.chunks.remove(&tangle);
+        } else {
+            self.turns.push_back(tangle);
+        }
+        self.post_count -= chunk.posts.len();
+        Some(chunk)
+    }
+}
+
+/// Limits the batches in flight, so that batches grow under load and live posts never queue behind a backlog.
+pub(crate) struct VerificationQueue {
+    queues: [RoundRobinQueue; 2],
+    concurrency: usize,
+}
+
+impl VerificationQueue {
+    pub fn new(concurrency: usize) -> Self {
+        Self { queues: Default::default(), concurrency: concurrency.max(1) }
+    }
+
+    pub fn push_chunk(&mut self, priority: Priority, chunk: Chunk) {
+        let queue = &mut self.queues[priority as usize];
+        queue.post_count += chunk.posts.len();
+        let chunks = queue.chunks.entry(chunk.key.tangle).or_default();
+        if chunks.is_empty() {
+            queue.turns.push_back(chunk.key.tangle);
+        }
+        chunks.push_back(chunk);
+    }
+
+    pub fn start_batch(&mut self) -> Option<(Priority, Vec<Chunk>)> {
+        [Priority::Live, Priority::Backlog].into_iter().find_map(|priority| {
+            let queue = &mut self.queues[priority as usize];
+            let free_slot_count = self.concurrency - queue.running_batch_count;
+            if queue.post_count == 0 || free_slot_count == 0 {
+                return None;
+            }
+            let target_count = (queue.post_count / free_slot_count).clamp(MIN_SPLIT_BATCH_POSTS, MAX_BATCH_POSTS);
+            let remaining_count = queue.post_count.saturating_sub(target_count);
+            let chunks =
+                std::iter::from_fn(|| (queue.post_count > remaining_count).then(|| queue.pop_chunk())?).collect();
+            queue.running_batch_count += 1;
+            Some((priority, chunks))
+        })
+    }
+
+    pub fn finish_batch(&mut self, priority: Priority) {
+        self.queues[priority as usize].running_batch_count -= 1;
+    }
+}
