@@ -1,1 +1,3 @@
 //! The HTTP API and web page of a device.
+
+pub mod types;

@@ -1,0 +1,107 @@
+//! The person's device keys and app keys.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{KeyLevel, Member};
+
+/// The response of `GET /v1/devices`. It omits the recovery key and app keys.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DeviceList {
+    pub devices: Vec<DeviceKey>,
+}
+
+/// A key of the person's identity log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DeviceKey {
+    pub key: String,
+    pub level: KeyLevel,
+    pub is_revoked: bool,
+    pub is_this_device: bool,
+    pub name: Option<String>,
+    /// The claimed time of the `add_key` post, in Unix milliseconds.
+    pub added_at: u64,
+}
+
+/// The body of `POST /v1/devices/invites`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DeviceInviteRequest {
+    /// `standard`, the default, or `manage`.
+    #[serde(default)]
+    pub level: Option<KeyLevel>,
+}
+
+/// The response of `POST /v1/devices/invites`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DeviceInvite {
+    pub ticket: String,
+}
+
+/// The response of `POST /v1/devices/links`, which takes a [`TicketRequest`](super::TicketRequest) with a device invite
+/// and waits up to `timeout_s` for its use.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DeviceLink {
+    /// The new device's key, or null if the invite has not been used.
+    pub key: Option<String>,
+}
+
+/// The query of `DELETE /v1/devices/{key}`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct KeyRevocationQuery {
+    /// Also revokes the keys and members that the key added, directly or transitively.
+    pub cascade: Option<bool>,
+}
+
+/// The response of `DELETE /v1/devices/{key}` and `DELETE /v1/apps/{key}`.
+/// `POST /v1/key-notices` posts pending notices without waiting for a relay, and returns [`IdsResponse`](super::IdsResponse).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct KeyRevocationResponse {
+    /// The ID of the `revoke_key` post.
+    pub id: String,
+    /// The live keys that the key had added, directly or transitively.
+    pub added_keys: Vec<DeviceKey>,
+    /// The remaining members that the key had added, directly or transitively.
+    pub added_members: Vec<FeedMembers>,
+    /// The feeds that still lack a key notice. The device posts each once it has caught up on the feed.
+    pub pending_notice_feeds: Vec<String>,
+}
+
+/// Some members of one feed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FeedMembers {
+    pub feed: String,
+    pub feed_name: String,
+    pub members: Vec<Member>,
+}
+
+/// The body of `POST /v1/apps`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CreateAppRequest {
+    pub name: String,
+    /// The feeds of the app key's scope.
+    pub feeds: Vec<String>,
+}
+
+/// The response of `POST /v1/apps`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CreateAppResponse {
+    pub key: String,
+    /// The app's bearer token. It is returned only once.
+    pub token: String,
+}
+
+/// The response of `GET /v1/apps`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AppList {
+    pub apps: Vec<App>,
+}
+
+/// An app key of the person.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct App {
+    pub key: String,
+    pub name: String,
+    pub feeds: Vec<String>,
+    pub is_revoked: bool,
+}

@@ -1,0 +1,98 @@
+//! Feeds and their members.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Role;
+
+/// The body of `POST /v1/feeds`, which returns [`IdResponse`](super::IdResponse).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CreateFeedRequest {
+    pub name: String,
+    #[serde(default)]
+    pub is_public: Option<bool>,
+}
+
+/// The response of `GET /v1/feeds`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FeedList {
+    pub feeds: Vec<Feed>,
+}
+
+/// The response of `GET /v1/feeds/{feed}` and `PUT /v1/feeds/{feed}/subscription`.
+/// `DELETE /v1/feeds/{feed}/subscription` stops following and returns 204.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Feed {
+    pub id: String,
+    /// Empty until the feed's root post arrives.
+    pub name: String,
+    pub role: Option<Role>,
+    pub is_public: bool,
+    pub is_followed: bool,
+    /// The number of shown content posts.
+    pub post_count: u64,
+    /// The number of other people's content posts that arrived after the read marker.
+    pub unread_count: u64,
+    pub held_count: u64,
+    pub head_count: u64,
+    /// Equal on two peers exactly when they have the same valid posts.
+    pub digest: String,
+    pub is_current: bool,
+}
+
+/// The response of `GET /v1/feeds/{feed}/members`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MemberList {
+    pub members: Vec<Member>,
+}
+
+/// A person with a role in a feed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Member {
+    pub identity: String,
+    pub role: Role,
+    /// The display name, with a suffix such as `#k3f9` if another person in the feed has a similar one.
+    pub name: String,
+}
+
+/// The body of `POST /v1/feeds/{feed}/grants`, which returns [`IdResponse`](super::IdResponse).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct GrantRequest {
+    /// Identity IDs, `contact` tickets, or names or ID prefixes of people known in the feed.
+    pub identities: Vec<String>,
+    pub role: Role,
+}
+
+/// The body of `POST /v1/feeds/{feed}/revocations`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RevocationRequest {
+    /// The same forms as in a grant.
+    pub identities: Vec<String>,
+    /// Also revokes the members that these identities added, directly or transitively.
+    #[serde(default)]
+    pub cascade: bool,
+}
+
+/// The response of `POST /v1/feeds/{feed}/revocations`.
+/// `POST /v1/feeds/{feed}/leave` revokes the caller, stops following and returns 204.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RevocationResponse {
+    pub id: String,
+    /// The remaining members that the revoked identities had added.
+    pub added_members: Vec<Member>,
+}
+
+/// The response of `GET /v1/feeds/{feed}/lapsed-members`: people who lost their role because its
+/// issuer was revoked, or whom a since-revoked key or admin removed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LapsedMemberList {
+    pub members: Vec<Member>,
+}
+
+/// The body of `POST /v1/feeds/{feed}/restorations`, which returns the restored members as [`MemberList`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RestorationRequest {
+    /// The lapsed members to grant again. The default is all of them.
+    #[serde(default)]
+    pub identities: Option<Vec<String>>,
+}

@@ -1,0 +1,18 @@
+//! The request and response bodies of every route.
+//!
+//! In a path, `{feed}` is a feed's ID, a unique ID prefix or its name; `{id}` and `{key}` are an ID
+//! or a unique prefix. Every error is a [`Problem`].
+
+mod common;
+mod device;
+mod feed;
+mod invite;
+mod post;
+mod status;
+
+pub use common::*;
+pub use device::*;
+pub use feed::*;
+pub use invite::*;
+pub use post::*;
+pub use status::*;

@@ -1,0 +1,187 @@
+//! Posts, their explanations and the event stream.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// A shown content post, and the data of the events `post` and `post_update`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Post {
+    pub id: String,
+    pub feed: String,
+    pub identity: String,
+    pub key: String,
+    /// The claimed time, in Unix milliseconds.
+    pub timestamp: u64,
+    /// The newest text. Empty unless `state` is `original` or `edited`.
+    pub text: String,
+    pub concurrent_with_revocation: bool,
+    /// The author's display name, with a suffix such as `#k3f9` if another person in the feed has a similar one.
+    pub author_name: String,
+    pub state: PostState,
+    pub reply_to: Option<String>,
+    /// Whether the edit, deletion or hiding that determines `state` is concurrent with its key's revocation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_change_concurrent_with_revocation: bool,
+    /// Present if this device signed the post.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt_count: Option<u32>,
+    /// Present if this device signed the post.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_saved: Option<bool>,
+}
+
+/// What a post's `text` holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PostState {
+    Original,
+    Edited,
+    /// The author deleted the post.
+    Deleted,
+    /// An admin hid the post.
+    Hidden,
+    /// The post has no text that this version can decode.
+    Unsupported,
+}
+
+/// The body of `POST /v1/feeds/{feed}/posts`, which returns [`Post`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CreatePostRequest {
+    /// At most 65,536 bytes of UTF-8.
+    pub text: String,
+    #[serde(default)]
+    pub reply_to: Option<String>,
+}
+
+/// The query of `POST /v1/feeds/{feed}/posts` and `POST /v1/feeds/{feed}/posts/batch`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct CreatePostQuery {
+    /// `saved` delays the response until two relays have the post on disk.
+    #[param(inline)]
+    pub wait: Option<WaitCondition>,
+    /// The timeout of `wait`, in seconds; the default is 60. After it the response is 504, and the post stays in the outbox.
+    pub timeout_s: Option<u32>,
+}
+
+/// The condition that a publishing call waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitCondition {
+    Saved,
+}
+
+/// The body of `POST /v1/feeds/{feed}/posts/batch`, which returns [`IdsResponse`](super::IdsResponse).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CreatePostBatchRequest {
+    /// At most 1,000 posts.
+    pub posts: Vec<CreatePostRequest>,
+}
+
+/// The body of `PATCH /v1/posts/{id}`. It and `DELETE /v1/posts/{id}` return the changed [`Post`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct EditPostRequest {
+    pub text: String,
+}
+
+/// The body of `PUT /v1/posts/{id}/visibility`, which returns the changed [`Post`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct VisibilityRequest {
+    pub is_hidden: bool,
+}
+
+/// The query of `GET /v1/feeds/{feed}/posts`. `PUT /v1/feeds/{feed}/read-marker` marks all posts as read and returns 204.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PostPageQuery {
+    /// From 1 to 1,000; the default is 100.
+    #[param(minimum = 1, maximum = 1000)]
+    pub limit: Option<u32>,
+    /// Returns the posts that follow this post ID.
+    pub after: Option<String>,
+    /// Returns the posts that precede this post ID, or with `end` the newest posts.
+    pub before: Option<String>,
+}
+
+/// The response of `GET /v1/feeds/{feed}/posts`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PostPage {
+    /// In ascending display order, for both directions.
+    pub posts: Vec<Post>,
+    /// The `after` of the following page, or null at the end.
+    pub next: Option<String>,
+    /// The `before` of the preceding page, or null at the start.
+    pub previous: Option<String>,
+    /// The `after` for `GET /v1/events` that yields exactly the posts that arrive after this response.
+    pub event_cursor: String,
+}
+
+/// The response of `GET /v1/posts/{id}`. A held or rejected post has no text.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PostDetail {
+    #[serde(flatten)]
+    pub post: Post,
+    /// `content`, `grant`, `revoke_key` and so on.
+    pub kind: String,
+    pub parents: Vec<String>,
+    pub links: Vec<String>,
+    pub verdict: Verdict,
+}
+
+/// The result of the validity rules for a post.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Valid,
+    Held,
+    Rejected,
+}
+
+/// The response of `GET /v1/posts/{id}/explanation`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Explanation {
+    pub id: String,
+    pub feed: String,
+    pub verdict: Verdict,
+    /// The reason for the verdict, in one sentence.
+    pub reason: String,
+    /// The `add_key` posts from the signing key up to the identity's root.
+    pub key_chain: Vec<PostSummary>,
+    /// The `grant` posts from the author's role up to the feed's root.
+    pub role_chain: Vec<PostSummary>,
+    /// The revocations that reject or label the post.
+    pub revocations: Vec<PostSummary>,
+    /// The ancestors that a held post waits for.
+    pub missing: Vec<String>,
+}
+
+/// A post of any kind, without its text.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PostSummary {
+    pub id: String,
+    pub kind: String,
+    pub identity: String,
+    pub author_name: String,
+    pub key: String,
+    pub timestamp: u64,
+    pub parents: Vec<String>,
+    /// What the post does, such as `grants writer to Wu Lin`.
+    pub description: String,
+}
+
+/// The response of `GET /v1/posts/{id}/neighborhood`: a post with its nearest ancestors and descendants.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Neighborhood {
+    /// Parents precede their children.
+    pub posts: Vec<PostSummary>,
+}
+
+/// The query of `GET /v1/events`. Each event's SSE `id` is a value for `after` or `Last-Event-ID`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EventQuery {
+    /// An event ID, or `now`. The default is the start of the device's history.
+    pub after: Option<String>,
+    /// Limits the stream to one feed.
+    pub feed: Option<String>,
+}

@@ -1,0 +1,141 @@
+//! The state of the device, its connections and its archives.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// The response of `GET /v1/status`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub identity: String,
+    /// The key that signs this caller's posts.
+    pub key: String,
+    pub level: Option<super::KeyLevel>,
+    pub name: String,
+    /// A ticket with the identity log, for `POST /v1/feeds/{feed}/grants`.
+    pub contact: String,
+    /// A ticket for another device's `POST /v1/sync`.
+    pub peer_ticket: Option<String>,
+    /// The network ticket, if the device has one.
+    pub network: Option<String>,
+    pub is_revoked: bool,
+    /// Whether relay connections are switched on.
+    pub is_online: bool,
+    /// Whether a relay has answered on the present connection.
+    pub is_connected: bool,
+    pub relay_address: Option<String>,
+    /// The number of connected devices on the local network.
+    pub local_peer_count: u64,
+    pub personal_feed: Option<String>,
+    pub is_current: bool,
+    /// The number of own posts with fewer than two receipts.
+    pub unsaved_count: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    /// The number of followed feeds.
+    pub feed_count: u64,
+    /// The number of followed feeds that are current.
+    pub current_feed_count: u64,
+    /// The posts committed from peers since the start. Its growth is the progress of a long transfer.
+    pub received_post_count: u64,
+    /// Present while own posts do not get saved.
+    pub delivery_problem: Option<DeliveryProblem>,
+}
+
+/// Why own posts do not get saved.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DeliveryProblem {
+    /// A stable identifier, such as `no_network`, `offline` or `relays_unreachable`.
+    pub code: String,
+    /// The start of the condition, in Unix milliseconds.
+    pub since: u64,
+    /// The cause and the next step.
+    pub detail: String,
+}
+
+/// The body of `PUT /v1/network`, which returns [`Status`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NetworkRequest {
+    pub is_online: bool,
+    /// A network ticket, for a device that was initialized without one.
+    #[serde(default)]
+    pub ticket: Option<String>,
+}
+
+/// The body of `POST /v1/sync`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SyncRequest {
+    /// The other device's `peer_ticket`.
+    pub peer: String,
+}
+
+/// The response of `POST /v1/sync`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SyncResponse {
+    pub posts_sent: u64,
+    pub posts_received: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub round_trips: u64,
+}
+
+/// The response of `GET /v1/doctor`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DoctorReport {
+    pub checks: Vec<DoctorCheck>,
+}
+
+/// The result of one diagnostic check.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DoctorCheck {
+    /// `keys`, `disk`, `clock`, `relays` or `outbox`.
+    pub name: String,
+    pub severity: Severity,
+    pub detail: String,
+    pub fix: Option<String>,
+}
+
+/// The outcome of a diagnostic check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    Ok,
+    Error,
+}
+
+/// The query of `GET /v1/export`, which streams an archive as `application/octet-stream`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ExportQuery {
+    /// The feed to export. The default is every followed feed.
+    pub feed: Option<String>,
+}
+
+/// The response of `POST /v1/import`, whose body is an archive as `application/octet-stream`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ImportResponse {
+    pub feeds: Vec<String>,
+    pub accepted_count: u64,
+    pub duplicate_count: u64,
+    pub held_count: u64,
+    pub rejected_count: u64,
+}
+
+/// The response of `POST /v1/web-logins`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WebLogin {
+    /// The path and fragment to append to the API's URL. It holds a single-use code, not the token.
+    pub path: String,
+    pub expires_in_s: u64,
+}
+
+/// The body of `POST /v1/web-logins/redemptions`, the only call that needs no token.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WebLoginRedemption {
+    pub code: String,
+}
+
+/// The response of `POST /v1/web-logins/redemptions`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TokenResponse {
+    pub token: String,
+}
