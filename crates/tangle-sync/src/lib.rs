@@ -1,1 +1,22 @@
 //! Wire messages and the sync state machine, without sockets or a clock.
+//!
+//! [`message`] defines the frames, the [`Engine`] runs one channel for each tangle and peer over a store, and
+//! [`reconcile`] finds the difference of two sets when no checkpoint matches. [`Node`] and [`Io`] separate all of this
+//! from the driver that owns the sockets.
+
+mod engine;
+pub mod limits;
+pub mod message;
+mod node;
+pub mod pair;
+pub mod reconcile;
+
+pub use engine::{
+    AcceptOptions, Admission, ConnectionStatistics, Engine, EngineEvent, OpenOptions, Readiness, Upload, admit_all,
+};
+pub use message::{
+    Access, ChannelId, ChannelMessage, CloseReason, ControlMessage, Frame, FrameError, KeyStatus, MailboxId, Open,
+    Reader, Refusal, SyncStatus, blind_tangle_id, send_channel_body, send_channel_message, send_control_message,
+    send_relay_message,
+};
+pub use node::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Io, Keepalive, Node, Salt, Time};

@@ -1,0 +1,89 @@
+//! The read check. Every log index passes it on its way into a channel's queue.
+
+use std::ops::Range;
+
+use tangle_core::{ReadAccess, TangleId};
+use tangle_store::{Store, StoreError};
+
+use super::state::{ChannelKey, Delivery};
+use super::{ChannelError, Engine};
+use crate::message::{CloseReason, Reader};
+use crate::node::Io;
+
+impl Engine {
+    /// Repeats the read check of a channel, and moves entries between its queue and its withheld ones accordingly.
+    pub(super) fn update_access(&mut self, io: &mut dyn Io, key: ChannelKey) -> Result<(), ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        let access = get_read_access(&mut self.store, &channel.tangle, &channel.reader)?;
+        if access == channel.access {
+            return Ok(());
+        }
+        if channel.delivery == Delivery::Broadcast {
+            // Only a `Close` makes the gateway stop copying broadcasts to this channel.
+            self.abort_channel(io, key, CloseReason::Resync);
+            return Ok(());
+        }
+        channel.access = access;
+        let outbound = &mut channel.outbound;
+        if !outbound.withheld.is_empty() {
+            outbound.queue = std::mem::take(&mut outbound.queue).union(std::mem::take(&mut outbound.withheld));
+        }
+        outbound.synced_index = outbound.cursor;
+        self.filter_queue(key)?;
+        self.schedule_channel(key);
+        Ok(())
+    }
+
+    /// Withholds the queued entries that the peer may not read.
+    pub(super) fn filter_queue(&mut self, key: ChannelKey) -> Result<(), ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        let outbound = &mut channel.outbound;
+        let Some(front) = outbound.queue.get_front() else { return Ok(()) };
+        let allowed = match &channel.access {
+            ReadAccess::Full => return Ok(()),
+            ReadAccess::Past(revocations) if may_read_from(&channel.access, front.start) => {
+                let graph = self.store.get_graph(&channel.tangle)?;
+                graph.map(|graph| graph.list_causal_past(revocations)).unwrap_or_default()
+            }
+            ReadAccess::Past(_) | ReadAccess::None => Vec::new(),
+        };
+        let (inside, outside) = std::mem::take(&mut outbound.queue).partition(&allowed);
+        outbound.queue = inside;
+        outbound.withheld = std::mem::take(&mut outbound.withheld).union(outside);
+        Ok(())
+    }
+
+    /// Queues newly committed entries, or withholds them.
+    pub(super) fn enqueue_range(&mut self, key: ChannelKey, range: Range<u32>) -> Result<(), ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        if may_read_from(&channel.access, range.start) {
+            channel.outbound.queue.push(range);
+            self.filter_queue(key)?;
+            self.schedule_channel(key);
+        } else {
+            channel.outbound.withheld.push(range);
+        }
+        Ok(())
+    }
+}
+
+/// Tells whether `access` can cover any entry at or after `index`.
+fn may_read_from(access: &ReadAccess, index: u32) -> bool {
+    match access {
+        ReadAccess::Full => true,
+        ReadAccess::Past(revocations) => revocations.iter().any(|&revocation| revocation >= index),
+        ReadAccess::None => false,
+    }
+}
+
+fn get_read_access(store: &mut Store, tangle: &TangleId, reader: &Reader) -> Result<ReadAccess, StoreError> {
+    Ok(match reader {
+        Reader::Relay => ReadAccess::Full,
+        // An unknown tangle has nothing to leak, and the commit of its root repeats the check.
+        Reader::Key(principal) => {
+            store.get_graph(tangle)?.map_or(ReadAccess::Full, |graph| graph.get_read_access(principal))
+        }
+        Reader::RevokedKey { identity, .. } if identity == tangle => ReadAccess::Full,
+        Reader::RevokedKey { .. } => ReadAccess::None,
+    })
+}

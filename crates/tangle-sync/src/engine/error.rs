@@ -1,0 +1,36 @@
+//! The failures that end one channel and leave its connection open.
+
+use tangle_store::StoreError;
+
+use crate::limits::STORE_RETRY_DELAY;
+use crate::message::{CloseReason, Refusal};
+use crate::reconcile::ReconcileError;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum ChannelError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Reconcile(#[from] ReconcileError),
+    #[error("{0}")]
+    Protocol(String),
+    #[error("the log no longer has a queued entry")]
+    LogChanged,
+}
+
+impl From<ChannelError> for CloseReason {
+    fn from(error: ChannelError) -> Self {
+        let reason = error.to_string();
+        match error {
+            ChannelError::Store(_) => Self::Refused(Refusal { reason, retry_after: STORE_RETRY_DELAY }),
+            ChannelError::LogChanged => Self::Resync,
+            ChannelError::Reconcile(_) | ChannelError::Protocol(_) => Self::ProtocolViolation(reason),
+        }
+    }
+}
+
+impl ChannelError {
+    pub fn from_violation(cause: impl ToString) -> Self {
+        Self::Protocol(cause.to_string())
+    }
+}

@@ -1,0 +1,224 @@
+//! Opening a channel and finding its difference: by a log prefix if the checkpoint matches, else by reconciliation.
+
+use tangle_core::{Graph, ReadAccess, TangleId};
+use tangle_store::{Store, StoreError};
+
+use super::state::{Channel, ChannelKey, DeferredOpen, Delivery, Inbound, Outbound, Phase, Reconciliation, Snapshot};
+use super::types::{AcceptOptions, OpenOptions, Readiness};
+use super::{ChannelError, Engine};
+use crate::limits::{
+    INITIAL_UPLOAD_WINDOW_BYTES, MIN_WINDOW_BYTES, OPEN_WINDOW_BUDGET_BYTES, TRANSFER_WINDOW_BUDGET_BYTES,
+};
+use crate::message::{
+    ChannelId, ChannelMessage, Open, Reader, ShortDigest, blind_tangle_id, send_channel_message, shorten_digest,
+};
+use crate::node::{ConnectionId, Io};
+use crate::reconcile::{self, LogPrefix, OpenerSummary, Reconciler, Step};
+
+impl Engine {
+    /// Sends an `Open`. If the store cannot read the tangle, the channel ends with an event.
+    pub fn open_channel(&mut self, io: &mut dyn Io, connection: ConnectionId, options: OpenOptions) -> ChannelId {
+        let id = self.allocate_channel(connection);
+        let key = self.insert_channel(create_channel(id, options.tangle, options.reader.clone(), options.readiness));
+        self.run_or_abort(io, key, |engine, io| engine.send_open(io, key, &options));
+        id
+    }
+
+    /// Answers the peer's `Open` or `ProxiedOpen`. A channel number that is in use is ignored.
+    pub fn accept_channel(&mut self, io: &mut dyn Io, id: ChannelId, open: &Open, options: AcceptOptions) {
+        if id.is_opener || self.find_channel(id).is_some() {
+            return;
+        }
+        let mut channel = create_channel(id, options.tangle, options.reader, options.readiness);
+        channel.phase = Phase::Deferred(Box::new(DeferredOpen {
+            salt: options.salt,
+            count: open.count,
+            digest: open.digest,
+            hint: open.hint.to_vec(),
+            will_send_synced: open.will_send_synced,
+        }));
+        channel.delivery = if options.is_proxied { Delivery::Proxied } else { Delivery::Direct };
+        channel.outbound.limit_bytes = 1 << u32::from(open.window_log2).min(TRANSFER_WINDOW_BUDGET_BYTES.ilog2());
+        channel.inbound.limit_bytes = INITIAL_UPLOAD_WINDOW_BYTES;
+        let key = self.insert_channel(channel);
+        self.run_or_abort(io, key, |engine, io| engine.answer_open(io, key));
+    }
+
+    /// Raises the readiness of the channels of `tangle`. It never lowers one: a peer that was told `is_current` stays
+    /// live, and gets what this end learns later.
+    pub fn set_readiness(&mut self, io: &mut dyn Io, tangle: &TangleId, readiness: Readiness) {
+        // The members of broadcast groups are current already.
+        let keys: Vec<_> = self.subscribers.get(tangle).into_iter().flat_map(|all| &all.channels).copied().collect();
+        for key in keys {
+            let Some(channel) = self.channels.get_mut(&key).filter(|channel| channel.readiness < readiness) else {
+                continue;
+            };
+            channel.readiness = readiness;
+            channel.outbound.synced_index = channel.outbound.cursor;
+            self.run_or_abort(io, key, |engine, io| engine.answer_open(io, key));
+            self.schedule_channel(key);
+        }
+    }
+
+    fn send_open(&mut self, io: &mut dyn Io, key: ChannelKey, options: &OpenOptions) -> Result<(), ChannelError> {
+        let (tangle, salt) = (&options.tangle, &options.salt);
+        let durable_count = self.store.get_durable_count(tangle);
+        let count = options.first_unconfirmed_index.map_or(durable_count, |index| index.min(durable_count));
+        let snapshot = Snapshot { count, salt: *salt };
+        let digest = get_short_digest(&mut self.store, tangle, snapshot)?;
+        let hint = match options.has_hint && count > 0 {
+            true => with_prefix(&mut self.store, tangle, count, |set| reconcile::create_hint(set, salt))?,
+            false => Vec::new(),
+        };
+        let window_bytes = OPEN_WINDOW_BUDGET_BYTES / options.batch_size.max(1) as u64;
+        let window_log2 = window_bytes.clamp(MIN_WINDOW_BYTES, TRANSFER_WINDOW_BUDGET_BYTES).ilog2() as u8;
+        let will_send_synced = options.always_sends_synced || count < durable_count;
+        let name = if options.is_blinded { blind_tangle_id(tangle, salt) } else { *tangle };
+        let open = Open { tangle: name, count, digest, window_log2, will_send_synced, hint: &hint };
+
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        send_channel_message(io, channel.id, &ChannelMessage::Open(open));
+        channel.phase = Phase::Opening(Box::new(snapshot));
+        channel.inbound.limit_bytes = 1 << window_log2;
+        let outbound = &mut channel.outbound;
+        outbound.limit_bytes = INITIAL_UPLOAD_WINDOW_BYTES;
+        outbound.is_synced_implied = !will_send_synced;
+        outbound.cursor = durable_count;
+        outbound.queue.push(count..durable_count);
+        self.update_access(io, key)?;
+        self.filter_queue(key)
+    }
+
+    /// Answers a deferred `Open`, unless the tangle is still syncing.
+    fn answer_open(&mut self, io: &mut dyn Io, key: ChannelKey) -> Result<(), ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key).filter(|channel| channel.readiness != Readiness::Syncing)
+        else {
+            return Ok(());
+        };
+        let Phase::Deferred(open) = &mut channel.phase else { return Ok(()) };
+        let (tangle, hint) = (channel.tangle, std::mem::take(&mut open.hint));
+        let count = self.store.get_durable_count(&tangle);
+        channel.outbound.cursor = count;
+        let offered = Snapshot { count: open.count, salt: open.salt };
+        if offered.count <= count && get_short_digest(&mut self.store, &tangle, offered)? == open.digest {
+            channel.inbound.has_peer_synced |= !open.will_send_synced;
+            channel.outbound.queue.push(offered.count..count);
+            self.update_access(io, key)?;
+            return self.start_streaming(key);
+        }
+        let summary = OpenerSummary { count: open.count, digest: open.digest, hint: &hint };
+        let start = |set: LogPrefix| Reconciler::start_acceptor(set, &offered.salt, &summary);
+        let (reconciler, step) = with_prefix(&mut self.store, &tangle, count, start)??;
+        channel.phase = Phase::Reconciling(Box::new(Reconciliation { reconciler, count, round_trips: 1 }));
+        self.update_access(io, key)?;
+        self.apply_step(io, key, step)
+    }
+
+    pub(super) fn handle_reconcile(
+        &mut self,
+        io: &mut dyn Io,
+        key: ChannelKey,
+        data: &[u8],
+    ) -> Result<(), ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        if let Phase::Opening(snapshot) = &channel.phase {
+            let (reconciler, count) = (Reconciler::start_opener(&snapshot.salt), snapshot.count);
+            channel.phase = Phase::Reconciling(Box::new(Reconciliation { reconciler, count, round_trips: 1 }));
+            channel.outbound.is_synced_implied = false;
+        }
+        let Phase::Reconciling(state) = &mut channel.phase else { return Ok(()) };
+        let count = state.count;
+        let handle = |set: LogPrefix| state.reconciler.handle_message(set, data);
+        let step = with_prefix(&mut self.store, &channel.tangle, count, handle)??;
+        self.apply_step(io, key, step)
+    }
+
+    fn apply_step(&mut self, io: &mut dyn Io, key: ChannelKey, step: Step) -> Result<(), ChannelError> {
+        if !step.messages.is_empty() {
+            self.record_progress(key);
+        }
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        let Phase::Reconciling(state) = &mut channel.phase else { return Ok(()) };
+        for message in &step.messages {
+            send_channel_message(io, channel.id, &ChannelMessage::Reconcile(message));
+        }
+        if channel.id.is_opener
+            && !step.messages.is_empty()
+            && let Some(connection) = self.connections.get_mut(&channel.id.connection)
+        {
+            state.round_trips += 1;
+            connection.statistics.round_trips = connection.statistics.round_trips.max(state.round_trips);
+        }
+        let Some(mut difference) = step.difference else { return Ok(()) };
+        let outbound = &mut channel.outbound;
+        if outbound.sent_bytes > 0 && !difference.is_empty() {
+            // The unconfirmed posts went ahead of their ancestors, so the peer may have been unable to keep them.
+            difference.push(state.count..outbound.cursor);
+        }
+        outbound.queue = std::mem::take(&mut outbound.queue).union(difference.into_iter().collect());
+        self.start_streaming(key)
+    }
+
+    /// Takes an answer other than `Reconcile` as the acceptor's statement that the checkpoint matched.
+    pub(super) fn confirm_checkpoint(&mut self, key: ChannelKey) -> Result<(), ChannelError> {
+        match self.channels.get(&key).map(|channel| &channel.phase) {
+            Some(Phase::Opening(_)) => self.start_streaming(key),
+            _ => Ok(()),
+        }
+    }
+
+    fn start_streaming(&mut self, key: ChannelKey) -> Result<(), ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        channel.phase = Phase::Streaming;
+        channel.outbound.synced_index = channel.outbound.cursor;
+        if channel.inbound.committed_bytes > 0 {
+            self.unacknowledged_channels.insert(key);
+        }
+        if channel.id.is_opener
+            && let Some(connection) = self.connections.get_mut(&channel.id.connection)
+        {
+            connection.statistics.round_trips = connection.statistics.round_trips.max(1);
+        }
+        self.filter_queue(key)?;
+        self.report_delivery(key);
+        self.schedule_channel(key);
+        Ok(())
+    }
+}
+
+fn create_channel(id: ChannelId, tangle: TangleId, reader: Reader, readiness: Readiness) -> Channel {
+    Channel {
+        id,
+        tangle,
+        reader,
+        access: ReadAccess::None,
+        readiness,
+        phase: Phase::Streaming,
+        delivery: Delivery::Direct,
+        outbound: Outbound::default(),
+        inbound: Inbound::default(),
+    }
+}
+
+/// Returns the digest of a log prefix. For the whole log, it does not load the graph.
+fn get_short_digest(store: &mut Store, tangle: &TangleId, prefix: Snapshot) -> Result<ShortDigest, StoreError> {
+    let mut checkpoint = store.get_durable_checkpoint(tangle)?;
+    if checkpoint.count != prefix.count {
+        checkpoint = with_prefix(store, tangle, prefix.count, |set| set.graph.get_checkpoint(set.count))?;
+    }
+    Ok(shorten_digest(&checkpoint.digest, &prefix.salt))
+}
+
+/// Calls `action` with the first `count` entries of a tangle, which is empty if the store does not know it.
+fn with_prefix<T>(
+    store: &mut Store,
+    tangle: &TangleId,
+    count: u32,
+    action: impl FnOnce(LogPrefix) -> T,
+) -> Result<T, StoreError> {
+    // Loading may find damage and shorten the log. The store then reports `Damaged`, which closes the channel.
+    Ok(match store.get_graph(tangle)? {
+        Some(graph) => action(LogPrefix { graph, count: count.min(graph.len()) }),
+        None => action(LogPrefix { graph: &Graph::new(*tangle), count: 0 }),
+    })
+}

@@ -1,0 +1,103 @@
+//! A queue of log indexes, stored as ranges, so that a slow peer costs a cursor and not a copy of its posts.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct RangeQueue(VecDeque<Range<u32>>);
+
+impl RangeQueue {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn get_range_count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn get_front(&self) -> Option<Range<u32>> {
+        self.0.front().cloned()
+    }
+
+    pub fn push(&mut self, range: Range<u32>) {
+        match self.0.back_mut() {
+            _ if range.is_empty() => {}
+            Some(last) if last.end == range.start => last.end = range.end,
+            _ => self.0.push_back(range),
+        }
+    }
+
+    /// Removes `count` indexes from the first range.
+    pub fn advance(&mut self, count: u32) {
+        if let Some(front) = self.0.front_mut() {
+            front.start += count;
+            if front.start >= front.end {
+                self.0.pop_front();
+            }
+        }
+        if self.0.is_empty() {
+            self.0 = VecDeque::new();
+        }
+    }
+
+    /// Splits an ascending queue into the indexes that are in `allowed`, which is ascending too, and the others.
+    pub fn partition(self, allowed: &[u32]) -> (Self, Self) {
+        let (mut inside, mut outside) = (Self::default(), Self::default());
+        for range in self.0 {
+            let mut start = range.start;
+            let first = allowed.partition_point(|&index| index < range.start);
+            for &index in allowed[first..].iter().take_while(|&&index| index < range.end) {
+                outside.push(start..index);
+                inside.push(index..index + 1);
+                start = index + 1;
+            }
+            outside.push(start..range.end);
+        }
+        (inside, outside)
+    }
+
+    /// Returns the indexes of both queues in ascending order, each once.
+    pub fn union(self, other: Self) -> Self {
+        let mut ranges: Vec<_> = self.0.into_iter().chain(other.0).collect();
+        ranges.sort_unstable_by_key(|range| range.start);
+        let mut result = Self::default();
+        for range in ranges {
+            let covered_end = result.0.back().map_or(0, |last| last.end);
+            result.push(range.start.max(covered_end)..range.end);
+        }
+        result
+    }
+}
+
+impl FromIterator<Range<u32>> for RangeQueue {
+    fn from_iter<T: IntoIterator<Item = Range<u32>>>(ranges: T) -> Self {
+        let mut queue = Self::default();
+        ranges.into_iter().for_each(|range| queue.push(range));
+        queue
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::RangeQueue;
+
+    #[test]
+    fn adjacent_ranges_merge() {
+        let queue = RangeQueue::from_iter([0..2, 2..5, 5..5, 7..8]);
+        assert_eq!(queue.0, [0..5, 7..8]);
+    }
+
+    #[test]
+    fn partition_and_union_are_inverse() {
+        let (inside, outside) = RangeQueue::from_iter([1..6, 8..10]).partition(&[0, 1, 2, 4, 7, 9, 12]);
+        assert_eq!(inside.0, [1..3, 4..5, 9..10]);
+        assert_eq!(outside.0, [3..4, 5..6, 8..9]);
+        assert_eq!(inside.union(outside).0, [1..6, 8..10]);
+    }
+
+    #[test]
+    fn union_removes_overlaps() {
+        let union = RangeQueue::from_iter([0..10, 20..22]).union(RangeQueue::from_iter([3..5, 9..12]));
+        assert_eq!(union.0, [0..12, 20..22]);
+    }
+}

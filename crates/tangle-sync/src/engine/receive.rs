@@ -1,0 +1,218 @@
+//! Receiving a channel's messages, passing its posts to the store and acknowledging them.
+
+use bytes::Bytes;
+use tangle_core::{Post, PostId, ReadAccess, decode_posts};
+use tangle_store::IngestReport;
+
+use super::state::{ChannelKey, PendingInput};
+use super::types::{Admission, Upload};
+use super::{ChannelError, Engine, EngineEvent};
+use crate::limits::{
+    INITIAL_UPLOAD_WINDOW_BYTES, MAX_FETCH_IDS, MAX_FETCH_QUEUE_RANGES, MIN_WINDOW_BYTES, TRANSFER_WINDOW_BUDGET_BYTES,
+};
+use crate::message::{ChannelId, ChannelMessage, Refusal, SyncStatus, send_channel_message};
+use crate::node::Io;
+
+impl Engine {
+    /// Handles the `body` of a [`Frame::Channel`](crate::Frame::Channel) that is not an `Open`. A message for an
+    /// unknown channel is ignored, since it may have crossed a `Close`.
+    pub fn handle_message(&mut self, io: &mut dyn Io, channel: ChannelId, body: &Bytes, admission: &mut Admission) {
+        if let Some(key) = self.find_channel(channel) {
+            self.run_or_abort(io, key, |engine, io| engine.dispatch_message(io, key, body, admission));
+        }
+    }
+
+    fn dispatch_message(
+        &mut self,
+        io: &mut dyn Io,
+        key: ChannelKey,
+        body: &Bytes,
+        admission: &mut Admission,
+    ) -> Result<(), ChannelError> {
+        match ChannelMessage::decode(body).map_err(ChannelError::from_violation)? {
+            ChannelMessage::Posts { is_last, data } => {
+                self.confirm_checkpoint(key)?;
+                self.handle_chunk(io, key, body.slice_ref(data), is_last, admission)?;
+            }
+            ChannelMessage::BroadcastPosts(data) if self.channels[&key].id.is_opener => {
+                let posts = decode_posts(body.slice_ref(data)).map_err(ChannelError::from_violation)?;
+                self.submit_posts(io, key, posts, (data.len(), 0), admission)?;
+            }
+            ChannelMessage::Reconcile(data) => self.handle_reconcile(io, key, data)?,
+            ChannelMessage::Synced(status) => {
+                self.confirm_checkpoint(key)?;
+                self.handle_synced(io, key, status)?;
+            }
+            ChannelMessage::Ack { committed_bytes, window_bytes } => {
+                self.confirm_checkpoint(key)?;
+                self.handle_ack(key, committed_bytes, window_bytes);
+            }
+            ChannelMessage::Fetch(ids) => self.handle_fetch(key, &ids)?,
+            ChannelMessage::Refuse(refusal) => self.handle_refusal(key, refusal),
+            ChannelMessage::Close(reason) => {
+                if let Some(channel) = self.remove_channel(key) {
+                    self.events.push_back(EngineEvent::Closed { channel: channel.id, tangle: channel.tangle, reason });
+                }
+            }
+            ChannelMessage::Open(_)
+            | ChannelMessage::ProxiedOpen { .. }
+            | ChannelMessage::BroadcastPosts(_)
+            | ChannelMessage::Live => return Err(ChannelError::from_violation("message is not valid on this channel")),
+        }
+        Ok(())
+    }
+
+    fn handle_chunk(
+        &mut self,
+        io: &mut dyn Io,
+        key: ChannelKey,
+        data: Bytes,
+        is_last: bool,
+        admission: &mut Admission,
+    ) -> Result<(), ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key).filter(|channel| !channel.inbound.is_refusing) else {
+            return Ok(());
+        };
+        let (inbound, byte_count) = (&mut channel.inbound, data.len());
+        if byte_count == 0 || inbound.received_bytes >= inbound.limit_bytes {
+            return Err(ChannelError::from_violation("chunk is empty or exceeds the window"));
+        }
+        inbound.received_bytes += byte_count as u64;
+        let posts = inbound.decoder.get_or_insert_default().decode(data).map_err(ChannelError::from_violation)?;
+        if is_last {
+            inbound.decoder = None;
+        }
+        self.submit_posts(io, key, posts, (byte_count, byte_count as u32), admission)
+    }
+
+    fn submit_posts(
+        &mut self,
+        io: &mut dyn Io,
+        key: ChannelKey,
+        posts: Vec<Post>,
+        (byte_count, window_bytes): (usize, u32),
+        admission: &mut Admission,
+    ) -> Result<(), ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        let (id, tangle) = (channel.id, &channel.tangle);
+        let upload = Upload { channel: id, tangle, uploader: &channel.reader, posts: &posts, byte_count };
+        if let Err(refusal) = admission(&mut self.store, &upload) {
+            channel.inbound.is_refusing = true;
+            channel.inbound.decoder = None;
+            send_channel_message(io, id, &ChannelMessage::Refuse(refusal));
+            self.record_progress(key);
+            return Ok(());
+        }
+        if let Some(connection) = self.connections.get_mut(&id.connection) {
+            connection.statistics.posts_received += posts.len() as u64;
+        }
+        self.store.submit(*tangle, posts, key.to_source())?;
+        channel.inbound.pending.push_back(PendingInput::Posts(window_bytes));
+        Ok(())
+    }
+
+    fn handle_synced(&mut self, io: &mut dyn Io, key: ChannelKey, status: SyncStatus) -> Result<(), ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key).filter(|channel| !channel.inbound.is_refusing) else {
+            return Ok(());
+        };
+        match channel.inbound.pending.back_mut() {
+            Some(PendingInput::Synced(pending)) => *pending = status,
+            Some(PendingInput::Posts(_)) => channel.inbound.pending.push_back(PendingInput::Synced(status)),
+            None => self.report_synced(io, key, status)?,
+        }
+        Ok(())
+    }
+
+    fn report_synced(&mut self, io: &mut dyn Io, key: ChannelKey, status: SyncStatus) -> Result<(), ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        channel.inbound.has_peer_synced = true;
+        self.events.push_back(EngineEvent::Synced { channel: channel.id, tangle: channel.tangle, status });
+        if self.store.get_held_count(&channel.tangle)? > 0
+            && let Some(graph) = self.store.get_graph(&channel.tangle)?
+        {
+            send_fetch(io, channel.id, &graph.list_missing_ancestors());
+        }
+        self.record_progress(key);
+        Ok(())
+    }
+
+    /// Completes the channel's oldest submission.
+    pub(super) fn handle_ingested(
+        &mut self,
+        io: &mut dyn Io,
+        key: ChannelKey,
+        report: &IngestReport,
+    ) -> Result<(), ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        if report.invalid_count > 0 {
+            return Err(ChannelError::Protocol(format!("{} posts have a bad signature", report.invalid_count)));
+        }
+        let inbound = &mut channel.inbound;
+        if let Some(PendingInput::Posts(window_bytes @ 1..)) = inbound.pending.pop_front() {
+            inbound.committed_bytes += u64::from(window_bytes);
+            self.unacknowledged_channels.insert(key);
+        }
+        // Before `Synced`, missing ancestors may still be on their way.
+        if inbound.has_peer_synced {
+            send_fetch(io, channel.id, &report.missing);
+        }
+        if let Some(&PendingInput::Synced(status)) = inbound.pending.front() {
+            inbound.pending.pop_front();
+            self.report_synced(io, key, status)?;
+        }
+        // A peer that only repeats known posts for ever makes no progress.
+        if report.accepted_count > 0 {
+            self.record_progress(key);
+        }
+        Ok(())
+    }
+
+    fn handle_fetch(&mut self, key: ChannelKey, ids: &[PostId]) -> Result<(), ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        let outbound = &mut channel.outbound;
+        if channel.access != ReadAccess::Full || outbound.queue.get_range_count() >= MAX_FETCH_QUEUE_RANGES {
+            return Ok(());
+        }
+        let durable_count = self.store.get_durable_count(&channel.tangle);
+        let Some(graph) = self.store.get_graph(&channel.tangle)? else { return Ok(()) };
+        let indexes = ids.iter().take(MAX_FETCH_IDS).filter_map(|id| graph.get_index(id));
+        let found = indexes.filter(|&index| index < durable_count).map(|index| index..index + 1).collect();
+        outbound.queue = std::mem::take(&mut outbound.queue).union(found);
+        self.schedule_channel(key);
+        Ok(())
+    }
+
+    fn handle_refusal(&mut self, key: ChannelKey, refusal: Refusal) {
+        let Some(channel) = self.channels.get_mut(&key) else { return };
+        channel.outbound.is_refused = true;
+        channel.outbound.encoder = None;
+        self.events.push_back(EngineEvent::Refused { channel: channel.id, tangle: channel.tangle, refusal });
+        self.record_progress(key);
+    }
+
+    /// An acceptor acknowledges every commit, since the opener waits for that. An opener only keeps the window open,
+    /// so an ordinary reconnect sends no acknowledgement at all.
+    pub(super) fn send_acknowledgements(&mut self, io: &mut dyn Io) {
+        for key in std::mem::take(&mut self.unacknowledged_channels) {
+            let Some(channel) = self.channels.get_mut(&key).filter(|channel| channel.is_streaming()) else { continue };
+            let Some(connection) = self.connections.get(&channel.id.connection) else { continue };
+            let inbound = &mut channel.inbound;
+            let half_window_bytes = (inbound.limit_bytes.saturating_sub(inbound.acknowledged_bytes)) / 2;
+            let threshold = if channel.id.is_opener { half_window_bytes.min(INITIAL_UPLOAD_WINDOW_BYTES) } else { 0 };
+            if inbound.committed_bytes - inbound.acknowledged_bytes <= threshold {
+                continue;
+            }
+            let share_bytes = TRANSFER_WINDOW_BUDGET_BYTES / connection.unfinished_channels.len().max(1) as u64;
+            let (committed_bytes, window_bytes) = (inbound.committed_bytes, share_bytes.max(MIN_WINDOW_BYTES));
+            inbound.acknowledged_bytes = committed_bytes;
+            inbound.limit_bytes = inbound.limit_bytes.max(committed_bytes + window_bytes);
+            send_channel_message(io, channel.id, &ChannelMessage::Ack { committed_bytes, window_bytes });
+        }
+    }
+}
+
+fn send_fetch(io: &mut dyn Io, channel: ChannelId, missing: &[PostId]) {
+    for ids in missing.chunks(MAX_FETCH_IDS) {
+        send_channel_message(io, channel, &ChannelMessage::Fetch(ids.to_vec()));
+    }
+}

@@ -1,0 +1,181 @@
+//! Sending a channel's queue, within the peer's window and the connection's send queue.
+
+use tangle_core::{Post, TangleId};
+use tangle_store::Store;
+
+use super::broadcast::BroadcastCache;
+use super::ranges::RangeQueue;
+use super::state::{Channel, ChannelKey, Phase};
+use super::{ChannelError, Engine, EngineEvent};
+use crate::limits::{SEND_QUEUE_BYTES, STREAM_CHUNK_BYTES};
+use crate::message::{ChannelMessage, send_channel_message};
+use crate::node::{ConnectionId, Io};
+
+/// The most bytes by which a typical post exceeds its body in a chunk. It only sizes chunks.
+const POST_OVERHEAD_BYTES: usize = 100;
+
+impl Engine {
+    /// Gives the channel a turn. A channel that has finished its first transfer overtakes the backlogs.
+    pub(super) fn schedule_channel(&mut self, key: ChannelKey) {
+        let Some(channel) = self.channels.get_mut(&key).filter(|channel| !channel.outbound.is_scheduled) else {
+            return;
+        };
+        let Some(connection) = self.connections.get_mut(&channel.id.connection) else { return };
+        channel.outbound.is_scheduled = true;
+        if channel.outbound.announced.is_some() && channel.outbound.encoder.is_none() {
+            connection.live_channels.push_back(key);
+        } else {
+            connection.ready_channels.push_back(key);
+        }
+        self.ready_connections.insert(channel.id.connection);
+    }
+
+    pub(super) fn send_ready(&mut self, io: &mut dyn Io) {
+        let mut cache = BroadcastCache::default();
+        for connection in std::mem::take(&mut self.ready_connections) {
+            if self.send_on_connection(io, connection, &mut cache) {
+                self.ready_connections.remove(&connection);
+            } else {
+                self.ready_connections.insert(connection);
+            }
+        }
+    }
+
+    /// Alternates between groups and channels, one chunk each. Returns false if the send queue filled first.
+    fn send_on_connection(&mut self, io: &mut dyn Io, id: ConnectionId, cache: &mut BroadcastCache) -> bool {
+        while io.get_queued_bytes(id) < SEND_QUEUE_BYTES {
+            let Some(connection) = self.connections.get_mut(&id) else { return true };
+            let group = connection.ready_groups.pop_front();
+            let key = connection.live_channels.pop_front().or_else(|| connection.ready_channels.pop_front());
+            if group.is_none() && key.is_none() {
+                return true;
+            }
+            if let Some(tangle) = group {
+                self.send_group_chunk(io, id, tangle, cache);
+            }
+            if let Some(key) = key {
+                self.run_or_abort(io, key, |engine, io| engine.send_channel_turn(io, key));
+            }
+        }
+        false
+    }
+
+    fn send_channel_turn(&mut self, io: &mut dyn Io, key: ChannelKey) -> Result<(), ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        channel.outbound.is_scheduled = false;
+        let post_count = if can_send_posts(channel) { send_chunk(io, &mut self.store, channel)? } else { 0 };
+        let has_announced = announce_status(io, channel);
+        let has_more = can_send_posts(channel);
+        if let Some(connection) = self.connections.get_mut(&channel.id.connection) {
+            connection.statistics.posts_sent += post_count as u64;
+        }
+        if post_count > 0 || has_announced {
+            self.record_progress(key);
+        }
+        if has_more {
+            self.schedule_channel(key);
+        } else {
+            self.join_group(io, key);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_ack(&mut self, key: ChannelKey, committed_bytes: u64, window_bytes: u64) {
+        let Some(channel) = self.channels.get_mut(&key) else { return };
+        let outbound = &mut channel.outbound;
+        if committed_bytes <= outbound.acknowledged_bytes || committed_bytes > outbound.sent_bytes {
+            return;
+        }
+        outbound.acknowledged_bytes = committed_bytes;
+        outbound.limit_bytes = outbound.limit_bytes.max(committed_bytes.saturating_add(window_bytes));
+        if !outbound.queue.is_empty() {
+            self.schedule_channel(key);
+        }
+        self.record_progress(key);
+        self.report_delivery(key);
+    }
+
+    pub(super) fn report_delivery(&mut self, key: ChannelKey) {
+        if let Some(channel) = self.channels.get(&key).filter(|channel| channel.id.is_opener && channel.is_delivered())
+        {
+            self.events.push_back(EngineEvent::Delivered { channel: channel.id, tangle: channel.tangle });
+        }
+    }
+}
+
+fn can_send_posts(channel: &Channel) -> bool {
+    let outbound = &channel.outbound;
+    matches!(channel.phase, Phase::Opening(_) | Phase::Streaming)
+        && !outbound.is_refused
+        && !outbound.queue.is_empty()
+        && outbound.sent_bytes < outbound.limit_bytes
+}
+
+/// Sends one chunk, and returns its post count.
+fn send_chunk(io: &mut dyn Io, store: &mut Store, channel: &mut Channel) -> Result<usize, ChannelError> {
+    let outbound = &mut channel.outbound;
+    let max_bytes = (outbound.limit_bytes - outbound.sent_bytes).min(STREAM_CHUNK_BYTES as u64) as usize;
+    let posts = take_posts(store, &channel.tangle, &mut outbound.queue, max_bytes)?;
+    let encoder = outbound.encoder.get_or_insert_default();
+    let mut data = Vec::with_capacity(posts.iter().map(estimate_size).sum::<usize>() + 512);
+    posts.iter().for_each(|post| encoder.encode(post, &mut data));
+    let is_last = outbound.queue.is_empty();
+    if is_last {
+        outbound.encoder = None;
+    }
+    outbound.sent_bytes += data.len() as u64;
+    send_channel_message(io, channel.id, &ChannelMessage::Posts { is_last, data: &data });
+    Ok(posts.len())
+}
+
+/// Reads at least one post from the front of `queue`, and more up to about `max_bytes`.
+fn take_posts(
+    store: &mut Store,
+    tangle: &TangleId,
+    queue: &mut RangeQueue,
+    max_bytes: usize,
+) -> Result<Vec<Post>, ChannelError> {
+    let (mut posts, mut size) = (Vec::new(), 0);
+    while let Some(range) = queue.get_front().filter(|_| size < max_bytes) {
+        let read = read_range(store, tangle, range.clone(), max_bytes - size)?;
+        queue.advance(read.len() as u32);
+        size += read.iter().map(estimate_size).sum::<usize>();
+        let is_truncated = read.len() < range.len();
+        posts.extend(read);
+        if is_truncated {
+            break;
+        }
+    }
+    Ok(posts)
+}
+
+/// Reads at least one post of `range`.
+pub(super) fn read_range(
+    store: &mut Store,
+    tangle: &TangleId,
+    range: std::ops::Range<u32>,
+    max_bytes: usize,
+) -> Result<Vec<Post>, ChannelError> {
+    let posts = store.read_posts(tangle, range, max_bytes)?;
+    if posts.is_empty() { Err(ChannelError::LogChanged) } else { Ok(posts) }
+}
+
+fn estimate_size(post: &Post) -> usize {
+    let header = post.header();
+    POST_OVERHEAD_BYTES + post.body().len() + 32 * (header.parents.len() + header.links.len())
+}
+
+/// Sends `Synced` if it is due, and tells whether it was.
+fn announce_status(io: &mut dyn Io, channel: &mut Channel) -> bool {
+    let (status, is_streaming) = (channel.get_status(), channel.is_streaming());
+    let outbound = &mut channel.outbound;
+    let is_behind = outbound.queue.get_front().is_some_and(|range| range.start < outbound.synced_index);
+    if !is_streaming || is_behind || outbound.is_refused || outbound.announced == Some(status) {
+        return false;
+    }
+    outbound.announced = Some(status);
+    if !std::mem::take(&mut outbound.is_synced_implied) {
+        send_channel_message(io, channel.id, &ChannelMessage::Synced(status));
+    }
+    true
+}

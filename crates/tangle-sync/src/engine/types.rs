@@ -1,0 +1,95 @@
+//! What the owner of an [`Engine`](super::Engine) passes in and gets back.
+
+use tangle_core::{Post, TangleId};
+use tangle_store::{Store, StoreEvent};
+
+use crate::message::{ChannelId, CloseReason, Reader, Refusal, SyncStatus};
+use crate::node::Salt;
+
+/// How far this end has caught up on a tangle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Readiness {
+    /// An accepted channel takes posts, but its `Open` is not answered yet. Channels between relays never use this,
+    /// because two relays would wait for each other.
+    Syncing,
+    /// The channel passes on the posts that this end has, and reports `is_current: false`.
+    Stale,
+    Current,
+}
+
+/// The parameters of [`Engine::open_channel`](super::Engine::open_channel).
+#[derive(Clone, Debug)]
+pub struct OpenOptions {
+    pub tangle: TangleId,
+    /// The peer, as a reader of what this end sends.
+    pub reader: Reader,
+    pub salt: Salt,
+    /// Whether the `Open` names the tangle by [`blind_tangle_id`](crate::blind_tangle_id), as between devices.
+    pub is_blinded: bool,
+    /// The log index from which the peer is expected to lack nearly everything, such as the first own post without a
+    /// receipt. The checkpoint covers the entries before it, and the others are sent without waiting for an answer.
+    /// A wrong value costs bytes but never correctness.
+    pub first_unconfirmed_index: Option<u32>,
+    /// The number of channels that are opened together, which share the first window.
+    pub batch_size: usize,
+    /// Adds a reconciliation hint, which loads the graph. For tangles that were active just before the disconnect.
+    pub has_hint: bool,
+    /// Whether the peer needs this end's `Synced`: true for replicas and direct peers, false towards a gateway.
+    pub always_sends_synced: bool,
+    pub readiness: Readiness,
+}
+
+/// The parameters of [`Engine::accept_channel`](super::Engine::accept_channel).
+#[derive(Clone, Debug)]
+pub struct AcceptOptions {
+    /// The tangle's real ID, also if the `Open` was blinded.
+    pub tangle: TangleId,
+    pub reader: Reader,
+    pub salt: Salt,
+    /// Whether the peer is a gateway, which takes live posts as broadcasts.
+    pub is_proxied: bool,
+    pub readiness: Readiness,
+}
+
+/// Decoded, unverified posts that a peer wants to store here.
+pub struct Upload<'a> {
+    pub channel: ChannelId,
+    pub tangle: &'a TangleId,
+    pub uploader: &'a Reader,
+    pub posts: &'a [Post],
+    pub byte_count: usize,
+}
+
+/// Decides whether an upload goes to the store. A refusal ends the uploads of that channel.
+pub type Admission<'a> = dyn FnMut(&mut Store, &Upload) -> Result<(), Refusal> + 'a;
+
+/// The [`Admission`] of a device, which takes every valid post.
+pub fn admit_all(_: &mut Store, _: &Upload) -> Result<(), Refusal> {
+    Ok(())
+}
+
+/// An output of the engine.
+#[derive(Debug)]
+pub enum EngineEvent {
+    /// Every event of the store, after the engine has acted on it.
+    Store(StoreEvent),
+    /// The peer sent `Synced`, and all posts before that message are on disk here. Repeated when `status` changes.
+    Synced { channel: ChannelId, tangle: TangleId, status: SyncStatus },
+    /// On a channel that this end opened: the difference is known, and the peer has committed all that was to be
+    /// sent. Repeated after later posts. See also [`Engine::is_delivered`](super::Engine::is_delivered).
+    Delivered { channel: ChannelId, tangle: TangleId },
+    /// The peer takes no more posts on this channel. To try again, close it and open another.
+    Refused { channel: ChannelId, tangle: TangleId, refusal: Refusal },
+    /// The peer or the engine ended the channel. Channels that the owner ends, by `close_channel` or
+    /// `remove_connection`, are not reported.
+    Closed { channel: ChannelId, tangle: TangleId, reason: CloseReason },
+}
+
+/// Counters of one connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ConnectionStatistics {
+    pub posts_sent: u64,
+    pub posts_received: u64,
+    /// The most round trips that one channel opened by this end needed to find its difference.
+    pub round_trips: u32,
+}

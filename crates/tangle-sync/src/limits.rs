@@ -1,0 +1,45 @@
+//! The bounds of the sync protocol.
+
+use std::time::Duration;
+
+/// The version of the wire protocol, which the transport's handshake compares.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// The largest frame. It exceeds [`STREAM_CHUNK_BYTES`] plus the largest post.
+pub const MAX_FRAME_BYTES: usize = 1 << 20;
+
+/// The send queue size from which a sender stops adding posts to a connection.
+pub const SEND_QUEUE_BYTES: usize = 128 << 10;
+
+/// The size from which a sender ends a chunk of posts.
+pub const STREAM_CHUNK_BYTES: usize = 64 << 10;
+
+/// The bytes that an opener may send before the acceptor's first acknowledgement.
+pub const INITIAL_UPLOAD_WINDOW_BYTES: u64 = 256 << 10;
+
+/// The sum of the first windows of the channels that are opened together.
+pub const OPEN_WINDOW_BUDGET_BYTES: u64 = 16 << 20;
+
+/// The sum of the later windows of a connection's unfinished channels, and the largest window of one channel.
+pub const TRANSFER_WINDOW_BUDGET_BYTES: u64 = 2 << 20;
+
+/// The smallest window of one channel.
+pub const MIN_WINDOW_BYTES: u64 = 8 << 10;
+
+/// The most post IDs in one `Fetch`.
+pub const MAX_FETCH_IDS: usize = 1024;
+
+/// The most post IDs in one `ReceiptRequest`.
+pub const MAX_RECEIPT_REQUEST_IDS: usize = 4096;
+
+/// A connection's unfinished channels are closed after none of them has made progress for this long.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The retry time of a channel that was closed because the store was busy or failed.
+pub const STORE_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// A `Fetch` is ignored while the channel has this many ranges queued.
+pub const MAX_FETCH_QUEUE_RANGES: usize = 4096;
+
+/// The ranges that a broadcast group queues. Beyond it they merge, and an uploader may get its posts back.
+pub const MAX_BROADCAST_QUEUE_RANGES: usize = 64;

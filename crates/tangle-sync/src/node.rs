@@ -1,0 +1,115 @@
+//! The boundary between protocol logic and I/O.
+//!
+//! A [`Node`] is a deterministic state machine. A driver feeds it [`Event`]s and carries out its [`Io`] calls: on real
+//! sockets in `tangle-net`, on a virtual network in the simulator.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tangle_core::PublicKey;
+use tangle_store::{Job, JobResult};
+
+/// The two clocks of a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Time {
+    /// Time since an arbitrary origin. It never decreases, and all timeouts use it.
+    pub monotonic: Duration,
+    /// The wall clock in Unix milliseconds. It may be wrong and may jump.
+    pub unix_ms: u64,
+}
+
+/// Names a connection. A driver never reuses a value and never assigns [`ConnectionId::LOOPBACK`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+impl ConnectionId {
+    /// Reserved for a node's link to itself.
+    pub const LOOPBACK: Self = Self(u64::MAX);
+}
+
+/// A secret that both ends of one connection derive from its handshake. It keys the short hashes of that connection.
+pub type Salt = [u8; 32];
+
+/// The result of a completed handshake.
+#[derive(Clone, Debug)]
+pub struct ConnectionInfo {
+    /// The key that the peer proved to hold.
+    pub peer_key: PublicKey,
+    pub is_outbound: bool,
+    pub remote_ip: IpAddr,
+    pub salt: Salt,
+}
+
+/// The transport's failure detection on one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Keepalive {
+    /// The transport sends a heartbeat after it has sent nothing for this long.
+    pub interval: Duration,
+    /// The transport closes the connection after it has received nothing for this long.
+    pub timeout: Duration,
+}
+
+/// Why the transport ended a connection or could not establish it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DisconnectReason {
+    #[error("the peer closed the connection")]
+    ClosedByPeer,
+    #[error("the peer did not respond before the timeout")]
+    TimedOut,
+    #[error(
+        "the peer uses protocol version {peer_version} and this program uses version {local_version}; upgrade the older one"
+    )]
+    VersionMismatch { local_version: u32, peer_version: u32 },
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// An input of a [`Node`].
+pub enum Event {
+    /// An inbound connection or an [`Io::connect`] call completed its handshake.
+    Connected { connection: ConnectionId, info: ConnectionInfo },
+    /// One complete, non-empty frame.
+    Frame { connection: ConnectionId, frame: Bytes },
+    /// The send queue fell below [`SEND_QUEUE_BYTES`](crate::limits::SEND_QUEUE_BYTES) after it had reached that size.
+    Drained { connection: ConnectionId },
+    /// The last event of a connection, also of a failed attempt. It does not follow [`Io::close`].
+    Closed { connection: ConnectionId, reason: DisconnectReason },
+    /// A job from [`Io::spawn_job`] finished.
+    JobDone(JobResult),
+    /// A device on the local network announced that it listens at `address`.
+    Discovered { address: String },
+}
+
+/// The effects of a [`Node`]. No call blocks, and calls on a closed connection do nothing.
+pub trait Io {
+    /// Starts to connect to `HOST:PORT`. With `expected_key`, the handshake fails if the peer holds another key.
+    fn connect(&mut self, address: &str, expected_key: Option<PublicKey>) -> ConnectionId;
+
+    /// Queues one frame, the concatenation of `parts`, of at most [`MAX_FRAME_BYTES`](crate::limits::MAX_FRAME_BYTES).
+    /// The queue is unbounded, so the caller checks [`Io::get_queued_bytes`] before it sends bulk data.
+    fn send(&mut self, connection: ConnectionId, parts: &[&[u8]]);
+
+    /// Returns the number of queued bytes that the operating system has not yet accepted.
+    fn get_queued_bytes(&self, connection: ConnectionId) -> usize;
+
+    fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive);
+
+    /// Closes the connection after one attempt to write its queue. No further event names it.
+    fn close(&mut self, connection: ConnectionId);
+
+    /// Runs `job` off the node's thread and reports it with [`Event::JobDone`]. Jobs may finish in any order.
+    fn spawn_job(&mut self, job: Job);
+}
+
+/// A device or relay without sockets, threads or a clock.
+pub trait Node {
+    fn handle_event(&mut self, now: Time, event: Event, io: &mut dyn Io);
+
+    /// Runs due timers and deferred work. The driver calls it at the start, after each batch of events or outside
+    /// calls, and when the time from [`Node::get_next_timeout`] is reached.
+    fn flush(&mut self, now: Time, io: &mut dyn Io);
+
+    /// Returns the monotonic time at which the node needs the next [`Node::flush`].
+    fn get_next_timeout(&self) -> Option<Duration>;
+}
