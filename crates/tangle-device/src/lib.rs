@@ -1,3 +1,18 @@
 //! Identity, publishing, outbox and subscriptions: the library that an application embeds.
+//!
+//! [`Device`] is the asynchronous handle of a running device. [`DeviceNode`] is the same device as a deterministic
+//! state machine without sockets, threads or a clock, for simulators and load generators.
 
 pub mod body;
+mod error;
+mod handle;
+mod node;
+mod phrase;
+pub mod profile;
+mod types;
+
+pub use error::{Error, Result};
+pub use handle::{Device, get_invite_network};
+pub use node::{DeviceNode, NodeOptions};
+pub use phrase::RecoveryPhrase;
+pub use types::*;

@@ -1,0 +1,107 @@
+//! The 24 words from which the recovery key is derived.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bip39::{Language, Mnemonic};
+
+use crate::{Error, Result};
+
+const WORD_COUNT: usize = 24;
+
+/// 256 bits of entropy, written as 24 English BIP-39 words. Whoever has it owns the identity.
+#[derive(Clone, PartialEq, Eq)]
+pub struct RecoveryPhrase([u8; 32]);
+
+impl RecoveryPhrase {
+    /// Returns the phrase of `entropy`, which must be secret and uniformly random.
+    pub fn from_entropy(entropy: [u8; 32]) -> Self {
+        Self(entropy)
+    }
+
+    pub(crate) fn derive_key_seed(&self) -> [u8; 32] {
+        blake3::derive_key("tangle v1 recovery key", &self.0)
+    }
+}
+
+impl fmt::Display for RecoveryPhrase {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Mnemonic::from_entropy(&self.0).expect("BIP-39 encodes 32 bytes").fmt(formatter)
+    }
+}
+
+impl fmt::Debug for RecoveryPhrase {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("RecoveryPhrase(..)")
+    }
+}
+
+impl FromStr for RecoveryPhrase {
+    type Err = Error;
+
+    /// Accepts any case, and numbering or punctuation between the words.
+    fn from_str(text: &str) -> Result<Self> {
+        let text = text.to_lowercase();
+        let words: Vec<&str> = text.split(|letter: char| !letter.is_alphabetic()).filter(|w| !w.is_empty()).collect();
+        if words.len() != WORD_COUNT {
+            let word_count = words.len();
+            return Err(Error::InvalidInput(format!(
+                "the recovery phrase has {word_count} words; expected {WORD_COUNT}"
+            )));
+        }
+        if let Some((index, word)) = words.iter().enumerate().find(|(_, w)| Language::English.find_word(w).is_none()) {
+            return Err(Error::InvalidInput(format!(
+                "word {} of the recovery phrase, {word:?}, is not in the word list; the closest word is {:?}",
+                index + 1,
+                find_closest_word(word)
+            )));
+        }
+        let mnemonic = Mnemonic::parse_in_normalized(Language::English, &words.join(" ")).map_err(|_| {
+            Error::InvalidInput("the recovery phrase has a wrong checksum; check each word and their order".into())
+        })?;
+        let (entropy, _) = mnemonic.to_entropy_array();
+        Ok(Self(std::array::from_fn(|index| entropy[index])))
+    }
+}
+
+fn find_closest_word(word: &str) -> &'static str {
+    let words = Language::English.word_list().iter().copied();
+    words.min_by_key(|candidate| strsim::osa_distance(word, candidate)).expect("the word list is not empty")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_words() -> Vec<String> {
+        RecoveryPhrase([0; 32]).to_string().split(' ').map(str::to_owned).collect()
+    }
+
+    fn get_error(words: &[String]) -> String {
+        words.join(" ").parse::<RecoveryPhrase>().unwrap_err().to_string()
+    }
+
+    #[test]
+    fn parses_numbered_capitalized_lines() {
+        let phrase = RecoveryPhrase([7; 32]);
+        let lines = phrase.to_string().to_uppercase();
+        let lines = lines.split(' ').enumerate().map(|(index, word)| format!(" {}. {word},\r\n", index + 1));
+        assert_eq!(format!("\u{feff}{}", lines.collect::<String>()).parse(), Ok(phrase));
+    }
+
+    #[test]
+    fn names_a_mistyped_word() {
+        let mut words = list_words();
+        words[4] = "abnadon".into();
+        let error = get_error(&words);
+        assert!(error.contains("word 5") && error.contains("\"abnadon\"") && error.contains("\"abandon\""), "{error}");
+    }
+
+    #[test]
+    fn reports_a_missing_word_and_a_wrong_order() {
+        let mut words = list_words();
+        assert!(get_error(&words[1..]).contains("23 words"));
+        words.swap(0, 23);
+        assert!(get_error(&words).contains("checksum"));
+    }
+}

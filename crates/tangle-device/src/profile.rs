@@ -1,0 +1,45 @@
+//! The bodies of identity-log posts: the person's name, the keys' names and the location of the feed list.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tangle_core::{Kind, Post, TangleId};
+
+/// The JSON body of an `add_key` or `identity_merge`. Unknown fields are ignored, so that later versions can add some.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ProfileRecord {
+    /// In an `identity_merge`, the person's display name; in an `add_key`, the name of the device or application.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// Counts only in a post of the recovery key, so that a stolen key cannot redirect a recovery.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub feed_list: Option<TangleId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub personal_feed: Option<TangleId>,
+}
+
+impl ProfileRecord {
+    pub fn with_name(name: Option<&str>) -> Self {
+        Self { name: name.map(str::to_owned), ..Self::default() }
+    }
+
+    /// Returns an empty record for a body that is not one.
+    pub fn decode(post: &Post) -> Self {
+        serde_json::from_slice(post.body()).unwrap_or_default()
+    }
+
+    pub fn encode(&self) -> Bytes {
+        if *self == Self::default() {
+            return Bytes::new();
+        }
+        serde_json::to_vec(self).expect("a record has only string fields").into()
+    }
+}
+
+/// Returns the display name that the valid `posts` of one identity log give, in any order: the latest by timestamp.
+pub fn get_display_name<'a>(posts: impl Iterator<Item = &'a Post>) -> Option<String> {
+    posts
+        .filter(|post| matches!(post.header().kind, Kind::IdentityMerge))
+        .filter_map(|post| Some((post.header().timestamp, post.id(), ProfileRecord::decode(post).name?)))
+        .max()
+        .map(|(_, _, name)| name)
+}

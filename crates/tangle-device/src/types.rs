@@ -1,0 +1,280 @@
+//! The arguments and results of device operations.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tangle_core::{IdentityId, KeyLevel, PostId, PublicKey, Role, TangleId};
+
+/// How a device uses the network.
+#[derive(Clone, Debug)]
+pub struct DeviceOptions {
+    /// Where to accept direct connections from other devices; `None` accepts none.
+    pub listen_address: Option<SocketAddr>,
+    /// Whether to connect to the relays.
+    pub is_online: bool,
+    /// Whether to announce the device on the local network and sync with those found there. Needs `listen_address`.
+    pub is_discovery_enabled: bool,
+}
+
+impl DeviceOptions {
+    /// Returns options that open no socket until an operation asks for one.
+    pub fn offline() -> Self {
+        Self { is_online: false, ..Self::default() }
+    }
+}
+
+impl Default for DeviceOptions {
+    /// Connects to the relays and accepts no connections.
+    fn default() -> Self {
+        Self { listen_address: None, is_online: true, is_discovery_enabled: false }
+    }
+}
+
+/// The state of a device. Computing it takes constant time in the number of posts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub identity: IdentityId,
+    pub key: PublicKey,
+    pub level: Option<KeyLevel>,
+    /// The person's display name.
+    pub name: Option<String>,
+    pub personal_feed: Option<TangleId>,
+    /// A ticket with the identity log, with which an admin can grant a role offline.
+    pub contact: String,
+    /// The ticket with which another device syncs directly; `None` if this device does not listen.
+    pub peer_ticket: Option<String>,
+    /// The ticket of the device's relay network.
+    pub network: Option<String>,
+    pub is_revoked: bool,
+    /// Whether relay connections are switched on.
+    pub is_online: bool,
+    /// Whether a relay has answered on the present connection.
+    pub is_connected: bool,
+    /// Whether every followed feed has been reconciled on the present connection with a home that has caught up.
+    pub is_current: bool,
+    /// The address of the connected relay.
+    pub relay_address: Option<String>,
+    pub local_peer_count: usize,
+    pub feed_count: usize,
+    pub current_feed_count: usize,
+    /// The posts committed from peers since the start. Its growth is the progress of a long transfer.
+    pub received_post_count: u64,
+    /// The posts that this device signed and that lack two receipts.
+    pub unsaved_count: u64,
+    /// Set while unsaved posts make no progress.
+    pub delivery_problem: Option<DeliveryProblem>,
+    /// The relay's clock minus this device's clock, as last measured.
+    pub clock_offset_ms: Option<i64>,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+}
+
+/// Since when and why the device's posts are not being saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeliveryProblem {
+    /// When the oldest unsaved post was published, in Unix milliseconds.
+    pub since_ms: u64,
+    pub cause: DeliveryProblemCause,
+    /// The cause and the next step, in English.
+    pub message: String,
+}
+
+/// The category of a [`DeliveryProblem`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DeliveryProblemCause {
+    NoNetwork,
+    Offline,
+    RelaysUnreachable,
+    Refused,
+    TooFewReceipts,
+    StorageFailed,
+}
+
+/// The state of one followed feed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FeedStatus {
+    pub id: TangleId,
+    /// `None` until the feed's root has arrived.
+    pub name: Option<String>,
+    pub is_public: Option<bool>,
+    pub owner: Option<IdentityId>,
+    pub role: Option<Role>,
+    /// The number of shown content posts.
+    pub post_count: u64,
+    pub held_count: u64,
+    pub head_count: u64,
+    /// Equal on two peers exactly when they have the same valid posts.
+    pub digest: String,
+    pub is_current: bool,
+    pub unsaved_count: u64,
+}
+
+/// An identity with a role in a feed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub identity: IdentityId,
+    pub role: Role,
+}
+
+/// Content posts to sign and store together: all of them or none.
+#[derive(Clone, Debug, Default)]
+pub struct PublishRequest {
+    pub bodies: Vec<Bytes>,
+    /// Signs one `merge` post, which needs exactly one body, in place of `content` posts.
+    pub is_merge: bool,
+    /// A repeated request with the same key, feed and signer returns the first request's IDs.
+    pub idempotency_key: Option<String>,
+    /// The key of an application from [`Device::add_app`](crate::Device::add_app) that signs in place of the device.
+    pub app_key: Option<PublicKey>,
+}
+
+/// How far a post that this device signed has spread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnPostState {
+    /// The number of distinct relays with a receipt. The device stops counting at two.
+    pub receipt_count: u32,
+    pub is_saved: bool,
+}
+
+/// The result of a direct sync.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncReport {
+    pub posts_sent: u64,
+    pub posts_received: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub round_trips: u32,
+}
+
+/// A device key or application key of the person.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyInfo {
+    pub key: PublicKey,
+    pub level: KeyLevel,
+    /// The name that the key was added under.
+    pub name: Option<String>,
+    /// The feeds of an application key.
+    pub scope: Vec<TangleId>,
+    /// The timestamp of the key's `add_key` post.
+    pub added_ms: u64,
+    pub is_revoked: bool,
+    pub is_this_device: bool,
+}
+
+/// An application whose key this device holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct App {
+    pub key: PublicKey,
+    pub name: String,
+    pub scope: Vec<TangleId>,
+    pub is_revoked: bool,
+}
+
+/// A role in one feed, held or formerly held by an identity.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub feed: TangleId,
+    pub identity: IdentityId,
+    pub role: Role,
+}
+
+/// The result of revoking keys or members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevocationReport {
+    /// The ID of the `revoke_key` or `revoke` post.
+    pub id: PostId,
+    /// The live keys that the revoked keys had added, directly or transitively.
+    pub added_keys: Vec<PublicKey>,
+    /// The present members that the revoked keys or admins had added, directly or transitively.
+    pub added_members: Vec<Membership>,
+    /// The feeds that still lack a key notice. The device posts each once it has caught up on the feed.
+    pub pending_notice_feeds: Vec<TangleId>,
+}
+
+/// The terms of a feed invite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InviteOptions {
+    pub role: Role,
+    pub lifetime: Duration,
+    pub max_use_count: u32,
+}
+
+impl Default for InviteOptions {
+    /// Admits one writer within a week.
+    fn default() -> Self {
+        Self { role: Role::Writer, lifetime: Duration::from_secs(7 * 24 * 3600), max_use_count: 1 }
+    }
+}
+
+/// A feed invite that this device issued.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedInvite {
+    /// Names the invite without revealing its code.
+    pub id: String,
+    /// The code to give to the newcomer.
+    pub ticket: String,
+    pub feed: TangleId,
+    pub role: Role,
+    pub expires_ms: u64,
+    pub max_use_count: u32,
+    pub use_count: u32,
+    pub is_withdrawn: bool,
+}
+
+/// The progress of a request to join a feed with an invite.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum JoinState {
+    /// The inviter's device has not answered yet. The request is repeated, also after a restart.
+    Pending,
+    Joined {
+        role: Role,
+    },
+    /// The invite was used up, withdrawn or expired, as `reason` says.
+    Refused {
+        reason: String,
+    },
+}
+
+/// A request to join a feed with an invite.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinStatus {
+    pub feed: TangleId,
+    /// The feed's name as the invite gives it.
+    pub feed_name: String,
+    #[serde(flatten)]
+    pub state: JoinState,
+}
+
+/// The result of an export.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportReport {
+    pub feed_count: u64,
+    pub post_count: u64,
+    pub byte_count: u64,
+}
+
+/// The result of an import.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportReport {
+    pub feeds: Vec<TangleId>,
+    pub accepted_count: u64,
+    pub duplicate_count: u64,
+    pub held_count: u64,
+    /// The posts that the rules reject or that have an invalid signature.
+    pub rejected_count: u64,
+}
+
+/// One finding of [`Device::run_checks`](crate::Device::run_checks).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Check {
+    /// `keys`, `disk`, `clock`, `relays` or `outbox`.
+    pub name: String,
+    pub is_ok: bool,
+    pub detail: String,
+    /// What to do about a failed check.
+    pub fix: Option<String>,
+}
