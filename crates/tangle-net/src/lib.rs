@@ -1,1 +1,26 @@
 //! Authenticated transport, the event loop and LAN discovery.
+//!
+//! [`Transport::bind`] opens the sockets and [`Transport::start`] runs a [`Node`](tangle_sync::Node) on its own
+//! thread. Bytes pass from `connection` (the socket) through `session` (preamble and TLS) and `frame` to the node.
+//! `docs/transport.md` specifies the wire format.
+
+mod clock;
+mod connection;
+mod discovery;
+mod event_loop;
+mod frame;
+mod handle;
+pub mod limits;
+mod listener;
+mod network;
+mod options;
+mod pool;
+mod session;
+mod tls;
+mod transport;
+
+pub use clock::get_time;
+pub use handle::{NodeHandle, NodeStopped, RunningNode};
+pub use options::{NetError, TrafficCounters, TransportOptions};
+pub use tls::TlsConfig;
+pub use transport::{Transport, raise_open_file_limit};

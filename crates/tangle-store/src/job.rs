@@ -65,6 +65,11 @@ impl Job {
         matches!(self.0, Task::Verify(Priority::Backlog, _))
     }
 
+    /// Returns whether the job verifies so few posts that a hand-over to another thread would cost about as much.
+    pub fn is_small(&self) -> bool {
+        matches!(&self.0, Task::Verify(_, chunks) if chunks.iter().map(|chunk| chunk.posts.len()).sum::<usize>() <= 4)
+    }
+
     pub fn run(self) -> JobResult {
         JobResult(match self.0 {
             Task::Verify(priority, chunks) => Outcome::Verified(priority, verify_chunks(chunks)),

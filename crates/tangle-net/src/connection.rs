@@ -1,0 +1,143 @@
+//! One TCP connection: its socket, its phase and its deadlines.
+
+use std::io::{self, ErrorKind, Write};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use tangle_sync::{ConnectionId, Keepalive};
+
+use crate::TrafficCounters;
+use crate::limits::DEFAULT_KEEPALIVE;
+use crate::session::Session;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    Resolving,
+    Connecting,
+    Handshaking,
+    Open,
+    /// The node has seen its last event. The queue is written and input is discarded, since closing a socket with
+    /// unread input sends a reset that destroys the last frames.
+    Closing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WriteState {
+    Idle,
+    /// Listed for this loop iteration.
+    Scheduled,
+    /// Listed for the end of the coalescing delay.
+    Delayed,
+    /// Waiting for the socket to become writable.
+    Blocked,
+    /// The socket failed or was shut down for writing.
+    Ended,
+}
+
+pub(crate) struct Connection {
+    pub phase: Phase,
+    pub session: Session,
+    /// Absent until the name is resolved.
+    pub socket: Option<TcpStream>,
+    pub remote_ip: IpAddr,
+    pub is_inbound: bool,
+    /// The addresses to try if the present one fails, last first.
+    pub fallback_addresses: Vec<SocketAddr>,
+    /// Encrypted bytes that the socket did not accept.
+    unsent_bytes: Vec<u8>,
+    pub write_state: WriteState,
+    pub is_read_scheduled: bool,
+    /// The peer closed or reset the stream. No further readiness event follows, so reads continue to its end.
+    pub is_read_closed: bool,
+    pub is_drained_event_due: bool,
+    pub keepalive: Keepalive,
+    pub last_receive_time: Duration,
+    pub last_write_time: Duration,
+    /// The end of every phase but [`Phase::Open`].
+    pub phase_deadline: Duration,
+    /// The time of this connection's one valid entry in the timer heap.
+    pub timer_time: Duration,
+}
+
+impl Connection {
+    pub fn new(session: Session, phase: Phase, phase_deadline: Duration) -> Self {
+        Self {
+            phase,
+            session,
+            socket: None,
+            remote_ip: Ipv4Addr::UNSPECIFIED.into(),
+            is_inbound: false,
+            fallback_addresses: Vec::new(),
+            unsent_bytes: Vec::new(),
+            write_state: WriteState::Idle,
+            is_read_scheduled: false,
+            is_read_closed: false,
+            is_drained_event_due: false,
+            keepalive: DEFAULT_KEEPALIVE,
+            last_receive_time: Duration::ZERO,
+            last_write_time: Duration::ZERO,
+            phase_deadline,
+            timer_time: Duration::MAX,
+        }
+    }
+
+    pub fn attach_socket(
+        &mut self,
+        mut socket: TcpStream,
+        remote_address: SocketAddr,
+        id: ConnectionId,
+        registry: &Registry,
+    ) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        if let Err(error) = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(crate::limits::KERNEL_UNSENT_BYTES) {
+            tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT");
+        }
+        registry.register(&mut socket, Token(id.0 as usize), Interest::READABLE | Interest::WRITABLE)?;
+        self.socket = Some(socket);
+        self.remote_ip = remote_address.ip().to_canonical();
+        Ok(())
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        self.session.get_queued_bytes() + self.unsent_bytes.len()
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.unsent_bytes.is_empty() || self.session.has_output()
+    }
+
+    /// Returns the time after which the connection has failed.
+    pub fn get_deadline(&self) -> Duration {
+        match self.phase {
+            Phase::Open => self.last_receive_time.saturating_add(self.keepalive.timeout),
+            _ => self.phase_deadline,
+        }
+    }
+
+    /// Makes one `write` call, and returns false if the socket is full.
+    pub fn write_once(&mut self, scratch: &mut Vec<u8>, counters: &TrafficCounters) -> io::Result<bool> {
+        let Some(socket) = &mut self.socket else { return Ok(false) };
+        scratch.clear();
+        scratch.extend(std::mem::take(&mut self.unsent_bytes));
+        if scratch.is_empty() {
+            self.session.encrypt(scratch)?;
+        }
+        let written_bytes = loop {
+            match socket.write(scratch) {
+                Ok(written_bytes) => break written_bytes,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break 0,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        };
+        counters.bytes_sent.fetch_add(written_bytes as u64, Ordering::Relaxed);
+        counters.write_count.fetch_add(u64::from(written_bytes > 0), Ordering::Relaxed);
+        self.unsent_bytes = scratch[written_bytes..].to_vec();
+        // Only `WouldBlock` guarantees a later readiness event, so a short write is retried.
+        Ok(written_bytes > 0 || scratch.is_empty())
+    }
+}

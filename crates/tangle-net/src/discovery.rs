@@ -1,0 +1,118 @@
+//! LAN discovery by mDNS. An announcement holds a random name, the addresses and the port, and nothing else.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use mdns_sd::{IfKind, Receiver, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
+
+use crate::handle::{LoopSender, NodeStopped, Notification};
+use crate::limits::{DISCOVERY_REPEAT_INTERVAL, MAX_ADDRESSES_PER_SERVICE, MAX_DISCOVERED_SERVICES};
+
+const SERVICE_TYPE: &str = "_tangle._tcp.local.";
+
+/// The time that a stopping device waits for its goodbye announcement to be sent.
+const GOODBYE_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Announces and browses until it is dropped.
+pub(crate) struct Discovery {
+    daemon: ServiceDaemon,
+    service_name: String,
+}
+
+impl Discovery {
+    /// Returns `None` for a loopback listener, and after a failure: a device works without discovery.
+    pub fn start(listen_address: SocketAddr, notifier: LoopSender<Notification>) -> Option<Self> {
+        if listen_address.ip().to_canonical().is_loopback() {
+            return None;
+        }
+        Self::announce_and_browse(listen_address, notifier)
+            .inspect_err(|error| tracing::warn!(%error, "LAN discovery is unavailable"))
+            .ok()
+    }
+
+    fn announce_and_browse(
+        listen_address: SocketAddr,
+        notifier: LoopSender<Notification>,
+    ) -> Result<Self, Box<dyn std::error::Error>> {
+        // A new name for each run: neither the host name nor a key lets an observer recognize the device.
+        let name = format!("{:032x}", rand::random::<u128>());
+        let (ip, port) = (listen_address.ip(), listen_address.port());
+        let ips = if ip.is_unspecified() { &[][..] } else { &[ip] };
+        let mut service = ServiceInfo::new(SERVICE_TYPE, &name, &format!("{name}.local."), ips, port, HashMap::new())?;
+        if ip.is_unspecified() {
+            service = service.enable_addr_auto();
+        }
+        // 128 random bits do not collide, and probing would delay the first announcement by 750 ms.
+        service.set_requires_probe(false);
+
+        let discovery = Self { daemon: ServiceDaemon::new()?, service_name: service.get_fullname().to_owned() };
+        discovery.daemon.disable_interface(IfKind::All)?;
+        discovery.daemon.enable_interface(match ip {
+            _ if !ip.is_unspecified() => IfKind::Addr(ip),
+            IpAddr::V4(_) => IfKind::IPv4,
+            IpAddr::V6(_) => IfKind::All,
+        })?;
+        discovery.daemon.disable_interface(vec![IfKind::LoopbackV4, IfKind::LoopbackV6])?;
+        discovery.daemon.register(service)?;
+        let events = discovery.daemon.browse(SERVICE_TYPE)?;
+        let own_name = discovery.service_name.clone();
+        let thread = std::thread::Builder::new().name("tangle-discovery".into());
+        thread.spawn(move || report_services(&events, &own_name, &notifier))?;
+        Ok(discovery)
+    }
+}
+
+impl Drop for Discovery {
+    fn drop(&mut self) {
+        // A lost goodbye only makes peers retry the address until its record expires.
+        if let Ok(status) = self.daemon.unregister(&self.service_name) {
+            let _ = status.recv_timeout(GOODBYE_TIMEOUT);
+        }
+        let _ = self.daemon.shutdown();
+    }
+}
+
+/// Reports each address when it is announced and periodically afterwards, so that a lost connection is restored.
+fn report_services(
+    events: &Receiver<ServiceEvent>,
+    own_name: &str,
+    notifier: &LoopSender<Notification>,
+) -> Result<(), NodeStopped> {
+    let report = |address: &SocketAddr| notifier.send(Notification::Discovered(*address));
+    let mut services = BTreeMap::<String, Vec<SocketAddr>>::new();
+    let mut repeat_time = Instant::now() + DISCOVERY_REPEAT_INTERVAL;
+    while !events.is_disconnected() {
+        match events.recv_deadline(repeat_time) {
+            Ok(ServiceEvent::ServiceResolved(service)) if service.get_fullname() != own_name => {
+                let previous = services.remove(service.get_fullname()).unwrap_or_default();
+                if services.len() < MAX_DISCOVERED_SERVICES {
+                    let addresses = select_addresses(&service);
+                    addresses.iter().filter(|address| !previous.contains(address)).try_for_each(report)?;
+                    services.insert(service.get_fullname().to_owned(), addresses);
+                }
+            }
+            Ok(ServiceEvent::ServiceRemoved(_, name)) => drop(services.remove(&name)),
+            _ => {}
+        }
+        if Instant::now() >= repeat_time {
+            services.values().flatten().try_for_each(report)?;
+            repeat_time = Instant::now() + DISCOVERY_REPEAT_INTERVAL;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the service's IPv4 addresses, or else its IPv6 addresses that need no interface scope. An announcement
+/// cannot direct this device to its own loopback interface.
+fn select_addresses(service: &ResolvedService) -> Vec<SocketAddr> {
+    let mut ips: Vec<IpAddr> = service.get_addresses().iter().map(|ip| ip.to_ip_addr().to_canonical()).collect();
+    ips.retain(|ip| !ip.is_loopback() && !ip.is_unspecified());
+    let has_ipv4 = ips.iter().any(IpAddr::is_ipv4);
+    ips.retain(|ip| match ip {
+        IpAddr::V4(_) => true,
+        IpAddr::V6(ip) => !has_ipv4 && !ip.is_unicast_link_local(),
+    });
+    ips.sort_unstable();
+    ips.into_iter().take(MAX_ADDRESSES_PER_SERVICE).map(|ip| SocketAddr::new(ip, service.get_port())).collect()
+}

@@ -1,0 +1,259 @@
+//! The event loop. Each iteration polls, runs timers, handles input within time budgets, flushes the node and writes.
+
+use std::io::{self, ErrorKind};
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use mio::net::TcpListener;
+use mio::{Events, Poll, Token};
+use tangle_sync::{ConnectionId, Event, Node, Time};
+
+use crate::clock::{get_monotonic_time, get_time};
+use crate::handle::{Notification, Request};
+use crate::limits::{ACCEPT_BATCH_COUNT, ACCEPT_RETRY_DELAY, LOAD_WINDOW, MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT};
+use crate::network::{Network, ReadQueue};
+
+/// Connection IDs, which are the other tokens, count up from 1 and never reach these.
+pub(crate) const WAKER_TOKEN: Token = Token(ConnectionId::LOOPBACK.0 as usize - 1);
+pub(crate) const LISTENER_TOKEN: Token = Token(0);
+
+const POLL_EVENT_CAPACITY: usize = 1024;
+
+pub(crate) struct EventLoop<N> {
+    node: N,
+    poll: Poll,
+    network: Network,
+    listener: Option<TcpListener>,
+    requests: Receiver<Request<N>>,
+    notifications: Receiver<Notification>,
+    now: Time,
+    load: LoadMeter,
+    /// The time of the next `accept`, while the listener may have pending connections.
+    accept_time: Option<Duration>,
+    has_pending_requests: bool,
+    is_stopping: bool,
+}
+
+impl<N: Node> EventLoop<N> {
+    pub fn new(
+        node: N,
+        poll: Poll,
+        network: Network,
+        listener: Option<TcpListener>,
+        requests: Receiver<Request<N>>,
+        notifications: Receiver<Notification>,
+    ) -> Self {
+        Self {
+            node,
+            poll,
+            network,
+            listener,
+            requests,
+            notifications,
+            now: Time::default(),
+            load: LoadMeter::default(),
+            accept_time: None,
+            has_pending_requests: false,
+            is_stopping: false,
+        }
+    }
+
+    pub fn run(mut self) -> io::Result<N> {
+        let mut poll_events = Events::with_capacity(POLL_EVENT_CAPACITY);
+        while !self.is_stopping {
+            let output_start_time = self.update_time();
+            self.flush_node();
+            self.network.write_scheduled();
+            // With thousands of writes in an iteration, a fixed budget would leave input a vanishing share.
+            let budget = MIN_PHASE_BUDGET.max((self.update_time() - output_start_time) / 2);
+            self.poll_sockets(&mut poll_events)?;
+            self.deliver_events();
+            while self.network.run_next_timer() {
+                self.deliver_events();
+            }
+            while let Ok(notification) = self.notifications.try_recv() {
+                self.handle_notification(notification);
+            }
+            self.read_connections(ReadQueue::Established, budget);
+            self.accept_connections();
+            self.read_connections(ReadQueue::Handshaking, budget);
+            self.run_requests(budget);
+        }
+        self.finish_jobs();
+        Ok(self.node)
+    }
+
+    fn update_time(&mut self) -> Duration {
+        self.now = get_time();
+        self.network.now = self.now.monotonic;
+        self.now.monotonic
+    }
+
+    fn deliver_events(&mut self) {
+        while let Some(event) = self.network.events.pop_front() {
+            self.node.handle_event(self.now, event, &mut self.network);
+        }
+    }
+
+    /// Flushes again after an inline job, so that its output shares this iteration's write. Later events wait for
+    /// the next iteration: a node that always produces one must not stop the polling.
+    fn flush_node(&mut self) {
+        self.node.flush(self.now, &mut self.network);
+        if !self.network.events.is_empty() {
+            self.deliver_events();
+            self.node.flush(self.now, &mut self.network);
+        }
+    }
+
+    fn poll_sockets(&mut self, poll_events: &mut Events) -> io::Result<()> {
+        let start_time = self.now.monotonic;
+        let request_time = self.has_pending_requests.then_some(Duration::ZERO);
+        let wake_times =
+            [self.node.get_next_timeout(), self.network.get_next_timeout(), self.accept_time, request_time];
+        let mut timeout = wake_times.into_iter().flatten().min().map(|time| time.saturating_sub(start_time));
+        // The whole ready list is read before any timer runs, or unseen input would count as silence.
+        loop {
+            match self.poll.poll(poll_events, timeout) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => poll_events.clear(),
+                result => result?,
+            }
+            self.update_time();
+            for event in poll_events.iter() {
+                match event.token() {
+                    WAKER_TOKEN => {}
+                    LISTENER_TOKEN => self.accept_time = Some(Duration::ZERO),
+                    _ => self.network.handle_readiness(event),
+                }
+            }
+            if poll_events.iter().count() < POLL_EVENT_CAPACITY {
+                break;
+            }
+            timeout = Some(Duration::ZERO);
+        }
+        self.network.is_busy = self.load.record_wait(start_time, self.now.monotonic);
+        self.network.jobs.start_iteration(self.network.is_busy);
+        Ok(())
+    }
+
+    fn handle_notification(&mut self, notification: Notification) {
+        match notification {
+            Notification::JobDone(result) => {
+                let result = self.network.jobs.finish_job(result);
+                self.network.events.push_back(Event::JobDone(result));
+            }
+            Notification::Resolved(id, result) => self.network.handle_resolved(id, result),
+            Notification::Discovered(address) => {
+                self.network.events.push_back(Event::Discovered { address: address.to_string() });
+            }
+        }
+        self.deliver_events();
+    }
+
+    /// Gives each connection in `queue` at most one read, until `budget` is spent.
+    fn read_connections(&mut self, queue: ReadQueue, budget: Duration) {
+        let mut end_time = None;
+        for _ in 0..self.network.count_scheduled_reads(queue) {
+            let now = self.update_time();
+            if now > *end_time.get_or_insert(now + budget) {
+                break;
+            }
+            self.network.read_next(queue);
+            self.deliver_events();
+        }
+    }
+
+    fn accept_connections(&mut self) {
+        let Some(listener) = &self.listener else { return };
+        if self.accept_time.is_none_or(|time| time > self.now.monotonic) {
+            return;
+        }
+        for _ in 0..ACCEPT_BATCH_COUNT {
+            match listener.accept() {
+                Ok((socket, remote_address)) => self.network.accept_connection(socket, remote_address),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return self.accept_time = None,
+                Err(error) if matches!(error.kind(), ErrorKind::ConnectionAborted | ErrorKind::Interrupted) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    return self.accept_time = Some(self.now.monotonic + ACCEPT_RETRY_DELAY);
+                }
+            }
+        }
+    }
+
+    fn run_requests(&mut self, budget: Duration) {
+        let mut end_time = None;
+        self.has_pending_requests = false;
+        while let Ok(request) = self.requests.try_recv() {
+            let Request::Call(call) = request else { return self.is_stopping = true };
+            let now = self.update_time();
+            call(&mut self.node, self.now, &mut self.network);
+            self.deliver_events();
+            if get_monotonic_time() > *end_time.get_or_insert(now + budget) {
+                return self.has_pending_requests = true;
+            }
+        }
+    }
+
+    /// Completes the running jobs and, for up to [`SHUTDOWN_TIMEOUT`], those that follow from them.
+    fn finish_jobs(&mut self) {
+        self.listener = None;
+        let end_time = self.update_time() + SHUTDOWN_TIMEOUT;
+        loop {
+            if self.update_time() < end_time {
+                self.deliver_events();
+                self.flush_node();
+                if !self.network.events.is_empty() {
+                    continue;
+                }
+            }
+            self.network.write_all();
+            if !self.network.jobs.has_running_jobs() {
+                return;
+            }
+            match self.notifications.recv() {
+                Ok(Notification::JobDone(result)) if self.now.monotonic >= end_time => {
+                    drop(self.network.jobs.finish_job(result));
+                }
+                Ok(notification @ Notification::JobDone(_)) => self.handle_notification(notification),
+                Ok(_) => {}
+                Err(_) => return,
+            }
+        }
+    }
+}
+
+/// Measures the share of time that the loop spends outside `poll`.
+#[derive(Default)]
+struct LoadMeter {
+    window_start_time: Duration,
+    wait_time: Duration,
+    is_busy: bool,
+}
+
+impl LoadMeter {
+    /// Records one wait, and returns whether the loop is busy.
+    fn record_wait(&mut self, start_time: Duration, end_time: Duration) -> bool {
+        self.wait_time += end_time - start_time;
+        let window = end_time - self.window_start_time;
+        if window >= LOAD_WINDOW {
+            *self =
+                Self { window_start_time: end_time, wait_time: Duration::ZERO, is_busy: self.wait_time < window / 2 };
+        }
+        self.is_busy
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loop_is_busy_only_while_it_works_most_of_the_time() {
+        let mut meter = LoadMeter::default();
+        let mut record_wait = |start, end| meter.record_wait(Duration::from_millis(start), Duration::from_millis(end));
+        assert!(!record_wait(10, 20));
+        assert!(record_wait(55, 60));
+        assert!(record_wait(61, 62));
+        assert!(!record_wait(63, 1000));
+    }
+}

@@ -1,0 +1,74 @@
+//! The bounds and timeouts of the transport.
+
+use std::time::Duration;
+
+use tangle_sync::Keepalive;
+
+/// The default limit on inbound connections: five times a relay's share of the peak load.
+pub const MAX_CONNECTIONS: usize = 50_000;
+
+/// The default limit on inbound connections from one IPv4 address or one IPv6 /64 prefix.
+pub const MAX_CONNECTIONS_PER_ADDRESS: usize = 4096;
+
+/// File descriptors that inbound connections leave to the store, the HTTP server and outbound connections.
+pub const RESERVED_FILE_DESCRIPTORS: usize = 2048;
+
+/// The time for resolving a name, and for the TCP handshake with each of its addresses.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The default time from the TCP handshake to the end of the TLS handshake.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The time for which a closed connection may still write its queue and await the peer's FIN.
+pub const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The time for which a stopping node may start further jobs.
+pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The failure detection of a connection until its node sets another.
+pub const DEFAULT_KEEPALIVE: Keepalive =
+    Keepalive { interval: Duration::from_secs(10), timeout: Duration::from_secs(30) };
+
+/// The most bytes read from one connection before every other readable connection has had a read.
+pub const READ_CHUNK_BYTES: usize = 64 << 10;
+
+/// The most plaintext bytes in one write. It bounds the ciphertext that a blocked connection retains.
+pub const WRITE_CHUNK_BYTES: usize = 128 << 10;
+
+/// The unsent bytes from which the kernel accepts no more (`TCP_NOTSENT_LOWAT`). A live post waits behind at most
+/// this much of a backlog in the kernel, instead of a send buffer of several megabytes.
+pub const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
+
+/// The least time that one loop iteration may spend on each of: outside calls, reads, and handshakes.
+pub const MIN_PHASE_BUDGET: Duration = Duration::from_millis(4);
+
+/// A busy loop delays a small write by this long if the connection was written within this time. The poll timeout
+/// rounds up by at most 1 ms.
+pub const COALESCING_DELAY: Duration = Duration::from_millis(3);
+
+/// A send queue of this size fills a TLS record, and is never delayed.
+pub const COALESCING_BYTES: usize = 16 << 10;
+
+/// The loop counts as busy if it worked for over half of the last window of this length.
+pub const LOAD_WINDOW: Duration = Duration::from_millis(50);
+
+/// The most connections accepted in one loop iteration.
+pub const ACCEPT_BATCH_COUNT: usize = 256;
+
+/// The delay before the next `accept` after the operating system refused one.
+pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The most threads that resolve names at once.
+pub const MAX_RESOLVER_THREADS: usize = 8;
+
+/// A pool thread exits after this long without a task.
+pub const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The interval at which each announced address is reported again.
+pub const DISCOVERY_REPEAT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The most announcements that discovery tracks.
+pub const MAX_DISCOVERED_SERVICES: usize = 256;
+
+/// The most addresses taken from one announcement.
+pub const MAX_ADDRESSES_PER_SERVICE: usize = 4;

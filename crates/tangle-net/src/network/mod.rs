@@ -1,0 +1,224 @@
+//! The table of connections, which implements [`Io`] and produces the node's events.
+
+mod establish;
+mod jobs;
+mod timers;
+mod transfer;
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use mio::Registry;
+use tangle_core::PublicKey;
+use tangle_store::Job;
+use tangle_sync::limits::SEND_QUEUE_BYTES;
+use tangle_sync::{ConnectionId, DisconnectReason, Event, Io, Keepalive};
+
+use self::jobs::JobRunner;
+pub(crate) use self::transfer::ReadQueue;
+use crate::connection::{Connection, Phase, WriteState};
+use crate::handle::{LoopSender, Notification};
+use crate::limits::{COALESCING_BYTES, COALESCING_DELAY, LINGER_TIMEOUT, MAX_RESOLVER_THREADS, READ_CHUNK_BYTES};
+use crate::listener::InboundLimiter;
+use crate::pool::ThreadPool;
+use crate::{TlsConfig, TrafficCounters};
+
+pub(crate) struct NetworkSettings {
+    pub tls_config: TlsConfig,
+    pub protocol_version: u32,
+    pub handshake_timeout: Duration,
+}
+
+pub(crate) struct Network {
+    /// The monotonic time of the present step of the event loop.
+    pub now: Duration,
+    /// Whether small writes are coalesced.
+    pub is_busy: bool,
+    /// The events that the node has not yet handled.
+    pub events: VecDeque<Event>,
+    pub jobs: JobRunner,
+    settings: NetworkSettings,
+    registry: Registry,
+    limiter: InboundLimiter,
+    notifier: LoopSender<Notification>,
+    counters: Arc<TrafficCounters>,
+    resolver_pool: ThreadPool,
+    connections: HashMap<ConnectionId, Box<Connection>>,
+    next_id: u64,
+    timers: BinaryHeap<Reverse<(Duration, ConnectionId)>>,
+    /// Readable connections in round-robin order, indexed by [`ReadQueue`].
+    read_queues: [VecDeque<ConnectionId>; 2],
+    scheduled_writes: Vec<ConnectionId>,
+    /// Connections in [`WriteState::Delayed`] with their write times, ascending.
+    delayed_writes: VecDeque<(Duration, ConnectionId)>,
+    /// All connections share these two buffers, so that an idle one has none.
+    read_buffer: Box<[u8]>,
+    write_buffer: Vec<u8>,
+}
+
+impl Network {
+    pub fn new(
+        settings: NetworkSettings,
+        registry: Registry,
+        limiter: InboundLimiter,
+        notifier: LoopSender<Notification>,
+        counters: Arc<TrafficCounters>,
+    ) -> Self {
+        Self {
+            now: Duration::ZERO,
+            is_busy: false,
+            events: VecDeque::new(),
+            jobs: JobRunner::new(notifier.clone()),
+            settings,
+            registry,
+            limiter,
+            notifier,
+            counters,
+            resolver_pool: ThreadPool::new("tangle-resolver", MAX_RESOLVER_THREADS),
+            connections: HashMap::default(),
+            next_id: 0,
+            timers: BinaryHeap::new(),
+            read_queues: Default::default(),
+            scheduled_writes: Vec::new(),
+            delayed_writes: VecDeque::new(),
+            read_buffer: vec![0; READ_CHUNK_BYTES].into(),
+            write_buffer: Vec::new(),
+        }
+    }
+
+    /// Returns the time by which the event loop must run again. A past time means that work is ready.
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        let has_reads = self.read_queues.iter().any(|queue| !queue.is_empty());
+        if has_reads || !self.events.is_empty() || !self.scheduled_writes.is_empty() {
+            return Some(Duration::ZERO);
+        }
+        let timer_time = self.timers.peek().map(|Reverse((time, _))| *time);
+        timer_time.into_iter().chain(self.delayed_writes.front().map(|(time, _)| *time)).min()
+    }
+
+    fn allocate_id(&mut self) -> ConnectionId {
+        self.next_id += 1;
+        ConnectionId(self.next_id)
+    }
+
+    fn insert_connection(&mut self, id: ConnectionId, connection: Connection) {
+        self.connections.insert(id, Box::new(connection));
+        self.counters.connection_count.fetch_add(1, Ordering::Relaxed);
+        self.arm_timer(id);
+    }
+
+    fn remove_connection(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.remove(&id) else { return };
+        self.counters.connection_count.fetch_sub(1, Ordering::Relaxed);
+        if connection.is_inbound {
+            self.limiter.release(connection.remote_ip);
+        }
+        // Closing alone leaves the registration if a forked child still holds the descriptor.
+        if let Some(mut socket) = connection.socket {
+            let _ = self.registry.deregister(&mut socket);
+        }
+    }
+
+    /// Queues [`Event::Closed`], unless the node has closed the connection or has never seen it.
+    fn report_closed(&mut self, id: ConnectionId, reason: DisconnectReason) {
+        let Some(connection) = self.connections.get(&id).filter(|connection| connection.phase != Phase::Closing) else {
+            return;
+        };
+        tracing::debug!(connection = id.0, remote_ip = %connection.remote_ip, %reason, "connection ended");
+        if !connection.is_inbound || connection.session.is_authenticated() {
+            self.events.push_back(Event::Closed { connection: id, reason });
+        } else if matches!(reason, DisconnectReason::VersionMismatch { .. }) {
+            tracing::warn!(remote_ip = %connection.remote_ip, %reason, "refused a connection");
+        }
+    }
+
+    fn abort_connection(&mut self, id: ConnectionId, reason: DisconnectReason) {
+        self.report_closed(id, reason);
+        self.remove_connection(id);
+    }
+
+    fn start_closing(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.phase = Phase::Closing;
+        connection.phase_deadline = self.now + LINGER_TIMEOUT;
+        connection.is_drained_event_due = false;
+        self.schedule_write(id);
+        self.arm_timer(id);
+    }
+}
+
+impl Io for Network {
+    fn connect(&mut self, address: &str, expected_key: Option<PublicKey>) -> ConnectionId {
+        self.start_connecting(address.trim(), expected_key)
+    }
+
+    fn send(&mut self, id: ConnectionId, parts: &[&[u8]]) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if connection.phase == Phase::Closing {
+            return;
+        }
+        if let Err(reason) = connection.session.queue_frame(parts) {
+            tracing::error!(connection = id.0, %reason, "cannot send a frame");
+            return self.abort_connection(id, reason);
+        }
+        let queued_bytes = connection.get_queued_bytes();
+        connection.is_drained_event_due |= queued_bytes >= SEND_QUEUE_BYTES;
+        if connection.phase != Phase::Open {
+            return;
+        }
+        let may_delay = self.is_busy && queued_bytes < COALESCING_BYTES;
+        match connection.write_state {
+            WriteState::Idle if may_delay && self.now < connection.last_write_time + COALESCING_DELAY => {
+                connection.write_state = WriteState::Delayed;
+                self.delayed_writes.push_back((self.now + COALESCING_DELAY, id));
+            }
+            WriteState::Delayed if may_delay => {}
+            WriteState::Idle | WriteState::Delayed => {
+                connection.write_state = WriteState::Scheduled;
+                self.scheduled_writes.push(id);
+            }
+            WriteState::Scheduled | WriteState::Blocked | WriteState::Ended => {}
+        }
+    }
+
+    fn get_queued_bytes(&self, id: ConnectionId) -> usize {
+        self.connections.get(&id).map_or(0, |connection| connection.get_queued_bytes())
+    }
+
+    fn set_keepalive(&mut self, id: ConnectionId, keepalive: Keepalive) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        // A shorter timeout counts from now: the peer may not yet send heartbeats at the matching interval.
+        if keepalive.timeout < connection.keepalive.timeout {
+            connection.last_receive_time = self.now;
+        }
+        connection.keepalive = keepalive;
+        self.arm_timer(id);
+    }
+
+    fn close(&mut self, id: ConnectionId) {
+        self.events.retain(|event| get_event_connection(event) != Some(id));
+        match self.connections.get(&id).map(|connection| connection.phase) {
+            Some(Phase::Open) => self.start_closing(id),
+            Some(Phase::Closing) | None => {}
+            Some(_) => self.remove_connection(id),
+        }
+    }
+
+    fn spawn_job(&mut self, job: Job) {
+        self.events.extend(self.jobs.spawn_job(job).map(Event::JobDone));
+    }
+}
+
+fn get_event_connection(event: &Event) -> Option<ConnectionId> {
+    match event {
+        Event::Connected { connection, .. }
+        | Event::Frame { connection, .. }
+        | Event::Drained { connection }
+        | Event::Closed { connection, .. } => Some(*connection),
+        Event::JobDone(_) | Event::Discovered { .. } => None,
+    }
+}

@@ -1,0 +1,171 @@
+//! Moves bytes between the sockets and the sessions.
+
+use std::io::{ErrorKind, Read};
+use std::net::Shutdown;
+use std::sync::atomic::Ordering;
+
+use tangle_sync::limits::SEND_QUEUE_BYTES;
+use tangle_sync::{ConnectionId, DisconnectReason, Event};
+
+use super::Network;
+use crate::connection::{Phase, WriteState};
+use crate::session::{Received, describe_failure};
+
+/// Handshakes have their own queue, so that thousands of arriving devices do not delay established connections.
+#[derive(Clone, Copy)]
+pub(crate) enum ReadQueue {
+    Established,
+    Handshaking,
+}
+
+impl Network {
+    pub fn handle_readiness(&mut self, event: &mio::event::Event) {
+        let id = ConnectionId(event.token().0 as u64);
+        let Some(phase) = self.connections.get(&id).map(|connection| connection.phase) else { return };
+        if phase == Phase::Connecting && !self.finish_connecting(id) {
+            return;
+        }
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.is_read_closed |= event.is_read_closed() || event.is_error();
+        let is_readable = event.is_readable() || connection.is_read_closed;
+        // Input that waits for its turn in the read queue proves that the peer is alive.
+        if is_readable && self.now <= connection.get_deadline() {
+            connection.last_receive_time = self.now;
+        }
+        if event.is_writable() && connection.write_state == WriteState::Blocked {
+            connection.write_state = WriteState::Idle;
+            self.schedule_write(id);
+        }
+        if is_readable {
+            self.schedule_read(id);
+        }
+    }
+
+    fn schedule_read(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if !std::mem::replace(&mut connection.is_read_scheduled, true) {
+            let is_handshaking = connection.phase == Phase::Handshaking;
+            let queue = if is_handshaking { ReadQueue::Handshaking } else { ReadQueue::Established };
+            self.read_queues[queue as usize].push_back(id);
+        }
+    }
+
+    /// Lists the connection for this iteration's writes, without a coalescing delay.
+    pub(super) fn schedule_write(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if matches!(connection.write_state, WriteState::Idle | WriteState::Delayed) {
+            connection.write_state = WriteState::Scheduled;
+            self.scheduled_writes.push(id);
+        }
+    }
+
+    pub fn count_scheduled_reads(&self, queue: ReadQueue) -> usize {
+        self.read_queues[queue as usize].len()
+    }
+
+    /// Makes one read on the first connection of `queue`, and moves it to the end if it may have more input.
+    pub fn read_next(&mut self, queue: ReadQueue) {
+        let Some(id) = self.read_queues[queue as usize].pop_front() else { return };
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.is_read_scheduled = false;
+        // After a pause of this process, buffered frames are stale: the peer has already given the connection up.
+        if connection.get_deadline() < self.now {
+            return self.abort_connection(id, DisconnectReason::TimedOut);
+        }
+        let Some(socket) = &mut connection.socket else { return };
+        let length = match socket.read(&mut self.read_buffer) {
+            Ok(0) => return self.abort_connection(id, DisconnectReason::ClosedByPeer),
+            Ok(length) => length,
+            Err(error) => {
+                return match error.kind() {
+                    ErrorKind::WouldBlock => {}
+                    ErrorKind::Interrupted => self.schedule_read(id),
+                    ErrorKind::ConnectionReset => self.abort_connection(id, DisconnectReason::ClosedByPeer),
+                    _ => self.abort_connection(id, describe_failure(error)),
+                };
+            }
+        };
+        self.counters.bytes_received.fetch_add(length as u64, Ordering::Relaxed);
+        connection.last_receive_time = self.now;
+        // A short read empties a stream socket, which saves the read that would return `WouldBlock`.
+        let has_more_input = length == self.read_buffer.len() || connection.is_read_closed;
+        if connection.phase != Phase::Closing {
+            self.decode_input(id, length);
+        }
+        if has_more_input {
+            self.schedule_read(id);
+        }
+    }
+
+    fn decode_input(&mut self, id: ConnectionId, length: usize) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let result = connection.session.receive(&self.read_buffer[..length], connection.remote_ip, |received| {
+            self.events.push_back(match received {
+                Received::Handshake(info) => Event::Connected { connection: id, info },
+                Received::Frame(frame) => Event::Frame { connection: id, frame },
+            });
+        });
+        if let Err(reason) = result {
+            // The preamble or a TLS alert still tells the peer the cause.
+            connection.session.discard_queue();
+            self.report_closed(id, reason);
+            return self.start_closing(id);
+        }
+        if connection.phase == Phase::Handshaking {
+            if connection.session.is_authenticated() {
+                connection.phase = Phase::Open;
+            }
+            if connection.has_output() {
+                self.schedule_write(id);
+            }
+            self.arm_timer(id);
+        }
+    }
+
+    /// Makes one write on each connection that has output and is not blocked or within its coalescing delay.
+    pub fn write_scheduled(&mut self) {
+        let write_time = if self.is_busy { self.now } else { std::time::Duration::MAX };
+        while let Some((_, id)) = self.delayed_writes.pop_front_if(|(time, _)| *time <= write_time) {
+            if self.connections.get(&id).is_some_and(|connection| connection.write_state == WriteState::Delayed) {
+                self.schedule_write(id);
+            }
+        }
+        let write_count = self.scheduled_writes.len();
+        for index in 0..write_count {
+            self.write_connection(self.scheduled_writes[index]);
+        }
+        self.scheduled_writes.drain(..write_count);
+    }
+
+    /// Writes until every connection is empty or blocked.
+    pub fn write_all(&mut self) {
+        self.is_busy = false;
+        while !self.scheduled_writes.is_empty() || !self.delayed_writes.is_empty() {
+            self.write_scheduled();
+        }
+    }
+
+    fn write_connection(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.last_write_time = self.now;
+        connection.write_state = match connection.write_once(&mut self.write_buffer, &self.counters) {
+            Ok(false) => WriteState::Blocked,
+            Ok(true) if connection.has_output() => {
+                self.scheduled_writes.push(id);
+                WriteState::Scheduled
+            }
+            Ok(true) if connection.phase != Phase::Closing => WriteState::Idle,
+            // After an error, the reads still deliver the peer's last frames and then end the connection.
+            Ok(true) | Err(_) => {
+                if let Some(socket) = &connection.socket {
+                    let _ = socket.shutdown(Shutdown::Write);
+                }
+                WriteState::Ended
+            }
+        };
+        if connection.is_drained_event_due && connection.get_queued_bytes() < SEND_QUEUE_BYTES {
+            connection.is_drained_event_due = false;
+            self.events.push_back(Event::Drained { connection: id });
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! The transport's options, counters and errors.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tangle_core::SecretKey;
+use tangle_sync::limits::PROTOCOL_VERSION;
+
+use crate::limits;
+
+/// The parameters of [`Transport::bind`](crate::Transport::bind).
+pub struct TransportOptions {
+    /// The key that authenticates this end of every connection.
+    pub secret_key: SecretKey,
+    /// `HOST:PORT` for inbound connections. Port 0 picks a free port.
+    pub listen_address: Option<String>,
+    /// Announces the listener by mDNS and reports other devices. A loopback listener does neither.
+    pub is_discovery_enabled: bool,
+    /// The limit on inbound connections. The open-file limit may lower it.
+    pub max_connections: usize,
+    /// The limit for each IPv4 address or IPv6 /64 prefix. Loopback addresses are exempt.
+    pub max_connections_per_address: usize,
+    pub handshake_timeout: Duration,
+    /// The version that the handshake presents and requires.
+    pub protocol_version: u32,
+    /// Runs on the event-loop thread when that ends, by shutdown or by a panic.
+    pub on_exit: Option<Box<dyn FnOnce() + Send>>,
+}
+
+impl TransportOptions {
+    /// Returns the options of a node that only makes outbound connections.
+    pub fn new(secret_key: SecretKey) -> Self {
+        Self {
+            secret_key,
+            listen_address: None,
+            is_discovery_enabled: false,
+            max_connections: limits::MAX_CONNECTIONS,
+            max_connections_per_address: limits::MAX_CONNECTIONS_PER_ADDRESS,
+            handshake_timeout: limits::HANDSHAKE_TIMEOUT,
+            protocol_version: PROTOCOL_VERSION,
+            on_exit: None,
+        }
+    }
+}
+
+/// Totals over all connections, readable from any thread. Bytes are counted at the sockets, handshakes included.
+#[derive(Debug, Default)]
+pub struct TrafficCounters {
+    pub(crate) bytes_sent: AtomicU64,
+    pub(crate) bytes_received: AtomicU64,
+    pub(crate) write_count: AtomicU64,
+    pub(crate) connection_count: AtomicU64,
+    pub(crate) refused_count: AtomicU64,
+}
+
+impl TrafficCounters {
+    pub fn get_bytes_sent(&self) -> u64 {
+        self.bytes_sent.load(Ordering::Relaxed)
+    }
+
+    pub fn get_bytes_received(&self) -> u64 {
+        self.bytes_received.load(Ordering::Relaxed)
+    }
+
+    /// Returns the number of successful `write` system calls.
+    pub fn get_write_count(&self) -> u64 {
+        self.write_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the number of connections that are open, opening or closing.
+    pub fn get_connection_count(&self) -> u64 {
+        self.connection_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the number of inbound connections refused at a connection limit.
+    pub fn get_refused_count(&self) -> u64 {
+        self.refused_count.load(Ordering::Relaxed)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum NetError {
+    #[error("cannot listen on {address}: {cause}; choose another HOST:PORT, or port 0 for a free port")]
+    Listen { address: String, cause: std::io::Error },
+    #[error("cannot configure TLS: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("the event loop failed: {0}")]
+    Io(#[from] std::io::Error),
+    #[error("the event loop panicked")]
+    Panicked,
+}

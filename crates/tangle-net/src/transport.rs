@@ -1,0 +1,110 @@
+//! Opens the sockets and starts the event-loop thread.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use mio::{Interest, Poll, Waker};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tangle_sync::Node;
+
+use crate::discovery::Discovery;
+use crate::event_loop::{EventLoop, LISTENER_TOKEN, WAKER_TOKEN};
+use crate::handle::LoopSender;
+use crate::limits::RESERVED_FILE_DESCRIPTORS;
+use crate::listener::{InboundLimiter, bind_listener};
+use crate::network::{Network, NetworkSettings};
+use crate::{NetError, NodeHandle, RunningNode, TlsConfig, TrafficCounters, TransportOptions};
+
+/// A bound transport that has no node yet, so that the node can be built with the listen address.
+pub struct Transport {
+    options: TransportOptions,
+    tls_config: TlsConfig,
+    listener: Option<mio::net::TcpListener>,
+    listen_address: Option<SocketAddr>,
+    counters: Arc<TrafficCounters>,
+}
+
+impl Transport {
+    pub fn bind(options: TransportOptions) -> Result<Self, NetError> {
+        let bind = |address: &String| {
+            bind_listener(address).map_err(|cause| NetError::Listen { address: address.clone(), cause })
+        };
+        let listener = options.listen_address.as_ref().map(bind).transpose()?;
+        Ok(Self {
+            tls_config: TlsConfig::new(&options.secret_key, options.protocol_version)?,
+            listen_address: listener.as_ref().map(mio::net::TcpListener::local_addr).transpose()?,
+            listener,
+            counters: Arc::default(),
+            options,
+        })
+    }
+
+    pub fn get_listen_address(&self) -> Option<SocketAddr> {
+        self.listen_address
+    }
+
+    pub fn get_counters(&self) -> Arc<TrafficCounters> {
+        self.counters.clone()
+    }
+
+    /// Runs `node` on a new thread.
+    pub fn start<N: Node + Send + 'static>(self, node: N) -> Result<RunningNode<N>, NetError> {
+        let Self { options, tls_config, mut listener, listen_address, counters } = self;
+        let poll = Poll::new()?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
+        if let Some(listener) = &mut listener {
+            poll.registry().register(listener, LISTENER_TOKEN, Interest::READABLE)?;
+        }
+        let (request_sender, requests) = LoopSender::create_channel(waker.clone());
+        let (notifier, notifications) = LoopSender::create_channel(waker);
+        let discovery = listen_address
+            .filter(|_| options.is_discovery_enabled)
+            .and_then(|address| Discovery::start(address, notifier.clone()));
+
+        let file_limit = raise_open_file_limit();
+        let available_files = file_limit.saturating_sub(RESERVED_FILE_DESCRIPTORS).max(file_limit / 2);
+        let max_connections = options.max_connections.min(available_files);
+        tracing::debug!(file_limit, max_connections, "starting the transport");
+        let settings = NetworkSettings {
+            tls_config,
+            protocol_version: options.protocol_version,
+            handshake_timeout: options.handshake_timeout,
+        };
+        let limiter = InboundLimiter::new(max_connections, options.max_connections_per_address);
+        let network = Network::new(settings, poll.registry().try_clone()?, limiter, notifier, counters.clone());
+        let event_loop = EventLoop::new(node, poll, network, listener, requests, notifications);
+        let exit_guard = ExitGuard(options.on_exit);
+        let thread = std::thread::Builder::new().name("tangle-loop".into()).spawn(move || {
+            let _guards = (discovery, exit_guard);
+            event_loop.run()
+        })?;
+        Ok(RunningNode {
+            handle: NodeHandle { requests: request_sender, listen_address, counters },
+            thread: Some(thread),
+        })
+    }
+}
+
+struct ExitGuard(Option<Box<dyn FnOnce() + Send>>);
+
+impl Drop for ExitGuard {
+    fn drop(&mut self) {
+        if let Some(on_exit) = self.0.take() {
+            on_exit();
+        }
+    }
+}
+
+/// Raises this process's soft limit on open files to its hard limit, and returns the limit in force.
+pub fn raise_open_file_limit() -> usize {
+    /// macOS reports no hard limit, but refuses a soft limit above `OPEN_MAX`.
+    const FALLBACK_LIMIT: u64 = 10_240;
+    let limit = getrlimit(Resource::Nofile);
+    let target = limit.maximum.unwrap_or(FALLBACK_LIMIT);
+    if limit.current.is_some_and(|current| current < target)
+        && let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: Some(target), ..limit })
+    {
+        tracing::warn!(%error, target, "cannot raise the open-file limit");
+    }
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |current| current as usize)
+}
