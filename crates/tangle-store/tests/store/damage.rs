@@ -1,0 +1,129 @@
+//! Damage to durable data is detected, never served, and filled again by sync.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tangle_core::Post;
+use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreError, StoreEvent, StoreOptions, check_store};
+
+use crate::support::*;
+
+const SEGMENT: FileName = FileName::Segment(1);
+
+fn find_offset(disk: &MemoryDisk, bytes: &[u8]) -> u64 {
+    disk.read_to_end(SEGMENT, 0).unwrap().windows(bytes.len()).position(|window| window == bytes).unwrap() as u64
+}
+
+/// Reads the feed as a peer would, and returns what was served and whether damage was reported.
+fn read_with_repair(store: &mut Store, feed: &Feed) -> (Vec<Post>, bool) {
+    let result = store.read_posts(&feed.id, 0..u32::MAX, usize::MAX);
+    let is_reported = store.run_until_idle().unwrap().contains(&StoreEvent::Damaged { tangle: feed.id });
+    match result {
+        Ok(posts) => (posts, is_reported),
+        Err(StoreError::Damaged { .. }) if is_reported => (read_all_posts(store, feed.id), true),
+        Err(error) => panic!("unexpected error: {error}"),
+    }
+}
+
+#[test]
+fn any_damaged_byte_is_harmless_or_reported_and_sync_refills_the_feed() {
+    for snapshot_interval_bytes in [u64::MAX, 1] {
+        let options = StoreOptions { snapshot_interval_bytes, ..StoreOptions::for_device() };
+        let (intact_disk, feed) = (create_disk(), Feed::new(1, 5, 30));
+        let mut store = Store::open(intact_disk.clone(), options.clone()).unwrap();
+        commit_one_by_one(&mut store, &feed);
+        store.close().unwrap();
+        for name in intact_disk.list_files().unwrap().into_iter().filter(|name| *name != FileName::Format) {
+            for offset in 0..intact_disk.get_length(name).unwrap() {
+                let disk = Arc::new(intact_disk.copy_contents());
+                disk.corrupt_byte(name, offset).unwrap();
+                let is_found_offline = !check_store(&*disk).unwrap().problems.is_empty();
+                let mut store = Store::open(disk.clone(), options.clone()).unwrap();
+                let (posts, is_reported) = read_with_repair(&mut store, &feed);
+                assert_eq!(posts, feed.get_posts(..posts.len()), "{name} at {offset}");
+                if posts.len() < feed.posts.len() {
+                    assert!(
+                        is_found_offline && (is_reported || store.get_open_report().is_damaged),
+                        "{name} at {offset}"
+                    );
+                }
+                store.insert_verified(feed.id, feed.posts.clone(), SOURCE).unwrap();
+                store.close().unwrap();
+                assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..), "{name} at {offset}");
+            }
+        }
+    }
+}
+
+#[test]
+fn torn_tail_is_told_apart_from_damage_in_the_middle() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 3, 50));
+    commit_one_by_one(&mut open_store(&disk), &feed);
+
+    let torn = Arc::new(disk.copy_contents());
+    torn.set_length(SEGMENT, disk.get_length(SEGMENT).unwrap() - 1).unwrap();
+    let store = open_store(&torn);
+    assert!(!store.get_open_report().is_damaged && store.get_open_report().torn_bytes > 0);
+    assert_eq!((store.get_durable_count(&feed.id), open_store(&torn).get_open_report().torn_bytes), (5, 0));
+
+    disk.corrupt_byte(SEGMENT, find_offset(&disk, &feed.posts[4].id().0)).unwrap();
+    let mut store = open_store(&disk);
+    assert!(store.get_open_report().is_damaged && store.get_open_report().torn_bytes == 0);
+    assert_eq!(
+        (store.get_durable_count(&feed.id), store.poll_event()),
+        (4, Some(StoreEvent::Damaged { tangle: feed.id }))
+    );
+}
+
+#[test]
+fn intact_posts_after_a_damaged_one_are_kept() {
+    // root <- 3 <- 4 (damaged) <- 5 <- 6
+    //    ^--- branch
+    let (disk, mut feed) = (create_disk(), Feed::new(1, 4, 50));
+    feed.posts.push(feed.sign_content(vec![feed.id], vec![]));
+    let mut store = open_store(&disk);
+    commit_one_by_one(&mut store, &feed);
+    disk.corrupt_byte(SEGMENT, find_offset(&disk, &feed.posts[4].signature().0)).unwrap();
+    let expected = [feed.get_posts(..4), feed.get_posts(7..)].concat();
+    assert_eq!(read_with_repair(&mut store, &feed), (expected, true));
+
+    disk.crash(0);
+    let mut store = open_store(&disk);
+    assert_eq!(store.get_graph(&feed.id).unwrap().unwrap().list_missing_ancestors(), [feed.posts[4].id()]);
+    assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(4..5)).accepted_count, 3);
+    let ids: BTreeSet<_> = read_all_posts(&mut store, feed.id).iter().map(Post::id).collect();
+    assert_eq!(ids, feed.posts.iter().map(|post| post.id()).collect());
+    assert_eq!(check_store(&*disk).unwrap().problems, Vec::<String>::new());
+}
+
+#[test]
+fn repair_waits_for_the_commit_in_flight_and_resumes_submissions() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 6, 50));
+    let mut store = open_store(&disk);
+    ingest_posts(&mut store, feed.id, feed.get_posts(..4));
+    ingest_posts(&mut store, feed.id, feed.get_posts(4..5));
+    store.insert_verified(feed.id, feed.posts[5..7].to_vec(), SOURCE).unwrap();
+    let commit = store.poll_job().unwrap();
+    store.submit(feed.id, feed.get_posts(7..), SOURCE).unwrap();
+    disk.corrupt_byte(SEGMENT, find_offset(&disk, &feed.posts[4].id().0)).unwrap();
+    assert!(matches!(store.read_posts(&feed.id, 4..5, 1), Err(StoreError::Damaged { .. })));
+    assert_eq!(store.poll_event(), None);
+
+    store.complete_job(commit.run());
+    assert_eq!(list_reports(store.run_until_idle().unwrap()).len(), 2);
+    assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(4..5)).accepted_count, 5);
+    assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
+}
+
+#[test]
+fn posts_survive_the_loss_of_both_snapshots_after_compaction() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 100, 100));
+    commit_one_by_one(&mut Store::open(disk.clone(), get_small_options()).unwrap(), &feed);
+    assert!(!disk.list_files().unwrap().contains(&SEGMENT));
+    for copy in [0, 1] {
+        disk.corrupt_byte(FileName::Snapshot(copy), 9).unwrap();
+    }
+    let mut store = open_store(&disk);
+    assert!(store.get_open_report().is_damaged);
+    assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
+}

@@ -1,0 +1,120 @@
+//! Real directories: locking, permissions, format versions and backups.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use tangle_store::{
+    Disk, FileDisk, FileName, Store, StoreError, StoreOptions, back_up_store, check_store, write_secret_file,
+};
+
+use crate::support::*;
+
+fn get_mode(path: &Path) -> u32 {
+    fs::metadata(path).unwrap().permissions().mode() & 0o777
+}
+
+#[test]
+fn second_user_of_a_directory_gets_a_clear_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(directory.path()).unwrap();
+    let message = FileDisk::open(directory.path()).unwrap_err().to_string();
+    assert!(message.contains("in use by another process") && message.contains(directory.path().to_str().unwrap()));
+    drop(disk);
+    FileDisk::open(directory.path()).unwrap();
+}
+
+#[test]
+fn files_and_directories_are_private() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join("data/store");
+    let mut store = Store::open(Arc::new(FileDisk::open(&directory).unwrap()), get_small_options()).unwrap();
+    commit_one_by_one(&mut store, &Feed::new(1, 10, 300));
+    let secret_path = directory.join("key");
+    fs::write(&secret_path, "old").unwrap();
+    write_secret_file(&secret_path, b"new").unwrap();
+
+    assert_eq!(fs::read(&secret_path).unwrap(), b"new");
+    assert_eq!((get_mode(&directory), get_mode(&root.path().join("data"))), (0o700, 0o700));
+    let modes: Vec<_> = fs::read_dir(&directory).unwrap().map(|entry| get_mode(&entry.unwrap().path())).collect();
+    assert!(modes.len() >= 6 && modes.iter().all(|mode| *mode == 0o600), "{modes:?}");
+}
+
+#[test]
+fn newer_store_is_refused_untouched() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 1, 10));
+    ingest_posts(&mut open_store(&disk), feed.id, feed.get_posts(..));
+    disk.replace_file(FileName::Format, b"tangle-store 2\n").unwrap();
+    disk.write_at(FileName::Segment(1), 9000, b"unknown").unwrap();
+    let read_files = || disk.list_files().unwrap().into_iter().map(|name| disk.read_to_end(name, 0).unwrap()).collect();
+    let contents: Vec<_> = read_files();
+    let message = Store::open(disk.clone(), StoreOptions::for_device()).err().unwrap().to_string();
+    assert!(message.contains("version 2") && message.contains("version 1"), "{message}");
+    assert_eq!(read_files(), contents);
+
+    disk.remove_file(FileName::Format).unwrap();
+    assert!(matches!(Store::open(disk, StoreOptions::for_device()), Err(StoreError::NotAStore)));
+}
+
+#[test]
+fn backup_of_a_running_store_has_everything_that_was_durable() {
+    let (directory, feed) = (tempfile::tempdir().unwrap(), Feed::new(1, 150, 200));
+    let mut store = Store::open(Arc::new(FileDisk::open(directory.path()).unwrap()), get_small_options()).unwrap();
+    let (source, durable_count) = (FileDisk::open_read_only(directory.path()).unwrap(), AtomicU32::new(0));
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for end in SETUP_COUNT..=feed.posts.len() {
+                store.insert_verified(feed.id, feed.posts[..end].to_vec(), SOURCE).unwrap();
+                store.run_until_idle().unwrap();
+                durable_count.store(end as u32, Ordering::SeqCst);
+            }
+        });
+        loop {
+            let is_last_backup = writer.is_finished();
+            let (backup, expected_count) = (create_disk(), durable_count.load(Ordering::SeqCst));
+            back_up_store(&source, &*backup).unwrap();
+            backup.crash(expected_count.into());
+            let mut restored = open_store(&backup);
+            let posts = read_all_posts(&mut restored, feed.id);
+            assert!(posts.len() >= expected_count as usize && !restored.get_open_report().is_damaged);
+            assert_eq!(posts, feed.get_posts(..posts.len()));
+            if is_last_backup {
+                assert_eq!(check_store(&*backup).unwrap().post_count, 153);
+                assert!(matches!(back_up_store(&source, &*backup), Err(StoreError::DestinationNotEmpty)));
+                break;
+            }
+        }
+    });
+}
+
+/// The fixture has a snapshot, a log after it, held posts, a dropped tangle and values. It is never rewritten.
+#[test]
+fn store_of_format_version_1_is_readable() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 12, 100));
+    let fixture = FileDisk::open_read_only(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1")).unwrap();
+    back_up_store(&fixture, &*disk).unwrap();
+    let mut store = open_store(&disk);
+    assert!(!store.get_open_report().is_damaged);
+    assert_eq!(store.list_tangles(), [feed.id]);
+    assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..13));
+    assert_eq!(store.get_held_count(&feed.id).unwrap(), 1);
+    assert_eq!(store.list_values(b""), [(&b"kept"[..], &b"value"[..])]);
+}
+
+#[test]
+fn zz_write_fixture() {
+    let Ok(path) = std::env::var("FIXTURE") else { return };
+    let (feed, other) = (Feed::new(1, 12, 100), Feed::new(2, 0, 0));
+    let options = StoreOptions { snapshot_interval_bytes: 3000, ..StoreOptions::for_device() };
+    let mut store = Store::open(Arc::new(FileDisk::open(path).unwrap()), options).unwrap();
+    store.put_value(b"deleted", vec![1]);
+    ingest_posts(&mut store, other.id, other.get_posts(..));
+    ingest_posts(&mut store, feed.id, feed.get_posts(..12));
+    ingest_posts(&mut store, feed.id, feed.get_posts(14..));
+    store.delete_value(b"deleted");
+    store.put_value(b"kept", b"value".to_vec());
+    store.drop_tangle(&other.id).unwrap();
+    ingest_posts(&mut store, feed.id, feed.get_posts(12..13));
+}

@@ -1,0 +1,59 @@
+//! Held posts and rejections.
+
+use tangle_core::{Header, Post, PostId, Verdict};
+use tangle_store::{Source, Store, StoreEvent, StoreOptions};
+
+use crate::support::*;
+
+#[test]
+fn held_posts_survive_a_restart_and_are_released_without_their_new_source() {
+    // root <- 3 <- 4 <- 5, where 3 arrives last.
+    let (disk, feed) = (create_disk(), Feed::new(1, 3, 10));
+    let report = ingest_posts(&mut open_store(&disk), feed.id, [feed.get_posts(..3), feed.get_posts(4..)].concat());
+    assert_eq!((report.held_count, report.missing), (2, vec![feed.posts[3].id()]));
+
+    disk.crash(0);
+    let mut store = open_store(&disk);
+    assert_eq!((store.get_held_count(&feed.id).unwrap(), store.get_durable_count(&feed.id)), (2, 3));
+    store.submit(feed.id, feed.get_posts(3..4), SOURCE).unwrap();
+    let expected = [(3..4, SOURCE, 4), (4..6, Source::NONE, 5)].map(|(range, source, first_sequence)| {
+        StoreEvent::Committed { tangle: feed.id, range, source, first_sequence }
+    });
+    assert_eq!(store.run_until_idle().unwrap()[..2], expected);
+    assert_eq!(store.get_statistics().held_bytes, 0);
+    assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
+}
+
+#[test]
+fn rejection_survives_a_restart_and_rejects_descendants() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 0, 0));
+    let header = Header { role_proof: Some(feed.posts[1].id()), ..feed.build_header(vec![feed.id]) };
+    let unauthorized = feed.sign_header(header, vec![]);
+    let child = feed.sign_content(vec![unauthorized.id()], vec![]);
+    let report =
+        ingest_posts(&mut open_store(&disk), feed.id, [feed.get_posts(..), vec![unauthorized.into()]].concat());
+    assert_eq!(report.rejected.len(), 1);
+
+    let mut store = open_store(&disk);
+    assert_eq!(ingest_posts(&mut store, feed.id, vec![child.clone().into()]).rejected[0].0, child.id());
+    assert!(matches!(store.get_graph(&feed.id).unwrap().unwrap().get_verdict(&child.id()), Some(Verdict::Rejected(_))));
+}
+
+#[test]
+fn held_limits_bound_storage_and_do_not_block_valid_posts() {
+    let limits = [(100_000, usize::MAX), (usize::MAX, 100_000)];
+    for (max_held_bytes_per_tangle, max_held_bytes) in limits {
+        let options = StoreOptions { max_held_bytes_per_tangle, max_held_bytes, ..StoreOptions::for_relay() };
+        let (feed, mut store) = (Feed::new(1, 5, 10), Store::open(create_disk(), options).unwrap());
+        ingest_posts(&mut store, feed.id, feed.get_posts(..SETUP_COUNT));
+        let mut refused_count = 0;
+        for batch in 0..5 {
+            let orphans = (0..20).map(|number| feed.sign_content(vec![PostId([batch; 32])], vec![number; 10_000]));
+            let report = ingest_posts(&mut store, feed.id, orphans.map(Post::from).collect());
+            assert_eq!(report.held_count + report.refused_count, 20);
+            refused_count += report.refused_count;
+        }
+        assert!(refused_count >= 50 && store.get_statistics().held_bytes < 300_000);
+        assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(SETUP_COUNT..)).accepted_count, 5);
+    }
+}

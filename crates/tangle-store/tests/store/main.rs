@@ -1,0 +1,10 @@
+//! Tests of the store through its public API.
+
+mod crash;
+mod damage;
+mod files;
+mod held;
+mod ingest;
+mod space;
+mod support;
+mod values;

@@ -1,0 +1,64 @@
+//! Disk use and its reclamation.
+
+use tangle_store::{Store, StoreError, StoreOptions};
+
+use crate::support::*;
+
+#[test]
+fn posts_that_arrive_one_at_a_time_take_at_most_200_bytes_beyond_their_bodies() {
+    const POST_COUNT: usize = 1000;
+    let (disk, mut feed) = (create_disk(), Feed::new(1, 8, 200));
+    while feed.posts.len() < SETUP_COUNT + POST_COUNT {
+        let parents = (1..=8).map(|part| feed.posts[2 + (feed.posts.len() - 3) * part / 8].id()).collect();
+        feed.posts.push(feed.sign_content(parents, vec![0; 200]));
+    }
+    let mut store = open_store(&disk);
+    commit_one_by_one(&mut store, &feed);
+    store.close().unwrap();
+    let overhead = disk.get_used_bytes() as usize / POST_COUNT - 200;
+    assert!(overhead <= 200, "{overhead} bytes a post");
+}
+
+#[test]
+fn space_of_a_dropped_tangle_is_reclaimed() {
+    let (disk, kept, dropped) = (create_disk(), Feed::new(1, 40, 10), Feed::new(2, 40, 5000));
+    let options = StoreOptions { segment_bytes: 50_000, snapshot_interval_bytes: 10_000, ..StoreOptions::for_relay() };
+    let mut store = Store::open(disk.clone(), options).unwrap();
+    for end in SETUP_COUNT..=kept.posts.len() {
+        store.insert_verified(kept.id, kept.posts[..end].to_vec(), SOURCE).unwrap();
+        store.insert_verified(dropped.id, dropped.posts[..end].to_vec(), SOURCE).unwrap();
+        store.run_until_idle().unwrap();
+    }
+    assert!(disk.get_used_bytes() > 200_000);
+    store.drop_tangle(&dropped.id).unwrap();
+    store.run_until_idle().unwrap();
+    assert!(disk.get_used_bytes() < 25_000, "{} bytes", disk.get_used_bytes());
+    assert_eq!(store.get_statistics().disk_bytes.abs_diff(disk.get_used_bytes()), "tangle-store 1\n".len() as u64);
+
+    let mut store = open_store(&disk);
+    assert_eq!((store.list_tangles(), read_all_posts(&mut store, kept.id)), (vec![kept.id], kept.get_posts(..)));
+}
+
+#[test]
+fn tangle_with_pending_posts_is_not_dropped() {
+    let (feed, mut store) = (Feed::new(1, 1, 10), open_store(&create_disk()));
+    store.submit(feed.id, feed.get_posts(..), SOURCE).unwrap();
+    assert!(matches!(store.drop_tangle(&feed.id), Err(StoreError::TangleInUse { .. })));
+    store.run_until_idle().unwrap();
+    store.drop_tangle(&feed.id).unwrap();
+    assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(..3)).accepted_count, 3);
+    assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..3));
+}
+
+#[test]
+fn space_of_overwritten_values_is_reclaimed() {
+    let disk = create_disk();
+    let options = StoreOptions { snapshot_interval_bytes: 10_000, ..StoreOptions::for_device() };
+    let mut store = Store::open(disk.clone(), options).unwrap();
+    for number in 0..=255 {
+        store.put_value(b"key", vec![number; 1000]);
+        store.run_until_idle().unwrap();
+        assert!(disk.get_used_bytes() < 15_000, "{} bytes", disk.get_used_bytes());
+    }
+    assert_eq!(open_store(&disk).get_value(b"key"), Some(&[255; 1000][..]));
+}
