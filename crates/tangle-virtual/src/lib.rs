@@ -1,0 +1,306 @@
+//! Runs [`Node`]s on a virtual clock and network. One seed gives one trace.
+//!
+//! Connections behave like the product's TCP transport: frames arrive in order, a cut link stalls them until the
+//! keepalive timeout, and a killed process resets them while a power loss is silent. Heartbeats are computed, not
+//! sent, so idle time costs nothing.
+
+mod options;
+mod schedule;
+mod transport;
+
+use std::any::Any;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tangle_core::PublicKey;
+use tangle_store::Job;
+use tangle_sync::{ConnectionId, Event, Io, Keepalive, Node, Time};
+
+pub use options::{NetworkOptions, START_UNIX_MS};
+use schedule::Action;
+use transport::Transport;
+
+/// The resolution of a node's timers, as in a real poll call.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+
+/// A machine with an address. It runs at most one node at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct HostId(pub usize);
+
+/// How a node stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// The kernel closes the node's connections.
+    Kill,
+    /// Peers notice nothing until their timeouts.
+    PowerLoss,
+}
+
+trait AnyNode: Node + Any {}
+
+impl<T: Node + Any> AnyNode for T {}
+
+#[derive(Default)]
+struct Host {
+    node: Option<Box<dyn AnyNode>>,
+    clock_offset_ms: i64,
+    /// The time of the flush that is scheduled, if any.
+    flush_time: Option<Duration>,
+    /// Events that arrived while the node was paused.
+    backlog: VecDeque<Event>,
+    jobs: BTreeMap<u64, Job>,
+}
+
+pub struct Network {
+    hosts: Vec<Host>,
+    transport: Transport,
+    job_count: u64,
+    step_count: u64,
+    trace: blake3::Hasher,
+}
+
+impl Network {
+    pub fn new(seed: u64, options: NetworkOptions) -> Self {
+        let transport = Transport::new(seed, options);
+        Self { hosts: Vec::new(), transport, job_count: 0, step_count: 0, trace: blake3::Hasher::new() }
+    }
+
+    /// Adds a machine that accepts connections to `address` while it runs a node.
+    pub fn add_host(&mut self, address: &str) -> HostId {
+        self.hosts.push(Host::default());
+        self.transport.add_host(address)
+    }
+
+    /// Starts `node`, which authenticates with `key`, on a host that runs none.
+    pub fn start_node(&mut self, host: HostId, key: PublicKey, node: impl Node + 'static) {
+        assert!(!self.is_running(host), "{host:?} already runs a node");
+        self.hosts[host.0].node = Some(Box::new(node));
+        self.transport.start_host(host, key);
+        self.schedule_flush(host, self.get_elapsed());
+    }
+
+    /// Drops the host's node without a shutdown, and returns its unfinished jobs. Running one of those against a
+    /// failing disk simulates a write that the stop interrupted.
+    pub fn stop_node(&mut self, host: HostId, stop: Stop) -> Vec<Job> {
+        self.transport.stop_host(host, stop);
+        let clock_offset_ms = self.hosts[host.0].clock_offset_ms;
+        let stopped = std::mem::replace(&mut self.hosts[host.0], Host { clock_offset_ms, ..Host::default() });
+        stopped.jobs.into_values().collect()
+    }
+
+    pub fn is_running(&self, host: HostId) -> bool {
+        self.hosts[host.0].node.is_some()
+    }
+
+    pub fn is_paused(&self, host: HostId) -> bool {
+        self.transport.is_paused(host)
+    }
+
+    /// Freezes or wakes a node, like `SIGSTOP` and `SIGCONT`.
+    pub fn set_paused(&mut self, host: HostId, is_paused: bool) {
+        self.transport.set_paused(host, is_paused);
+        if !is_paused {
+            for event in std::mem::take(&mut self.hosts[host.0].backlog) {
+                self.deliver_event(host, event);
+            }
+            self.schedule_flush(host, self.get_elapsed());
+        }
+    }
+
+    /// Silently drops the packets of each `(sender, receiver)` pair, in addition to the present cuts.
+    pub fn cut_links(&mut self, links: impl IntoIterator<Item = (HostId, HostId)>) {
+        self.transport.cut_links(links);
+    }
+
+    /// Cuts `side` off from all other hosts, in both directions.
+    pub fn partition_hosts(&mut self, side: &[HostId]) {
+        let others = (0..self.hosts.len()).map(HostId).filter(|host| !side.contains(host));
+        self.cut_links(others.flat_map(|other| side.iter().flat_map(move |&host| [(host, other), (other, host)])));
+    }
+
+    /// Ends all cuts and extra delays.
+    pub fn heal_links(&mut self) {
+        self.transport.heal_links();
+    }
+
+    /// Adds `delay` to everything that `host` sends, until `heal_links`.
+    pub fn set_extra_delay(&mut self, host: HostId, delay: Duration) {
+        self.transport.set_extra_delay(host, delay);
+    }
+
+    /// Sets the error of the host's wall clock. Its monotonic clock is unaffected.
+    pub fn set_clock_offset(&mut self, host: HostId, offset_ms: i64) {
+        self.hosts[host.0].clock_offset_ms = offset_ms;
+    }
+
+    /// Advances all clocks at once with nothing running in between, as if every machine had been suspended.
+    pub fn skip_time(&mut self, duration: Duration) {
+        self.transport.schedule.skip_time(duration);
+    }
+
+    /// Returns the virtual time since the network was created.
+    pub fn get_elapsed(&self) -> Duration {
+        self.transport.schedule.get_now()
+    }
+
+    /// Returns the clocks as `host` sees them.
+    pub fn get_time(&self, host: HostId) -> Time {
+        let monotonic = self.get_elapsed();
+        let unix_ms = START_UNIX_MS + monotonic.as_millis() as u64;
+        Time { monotonic, unix_ms: unix_ms.saturating_add_signed(self.hosts[host.0].clock_offset_ms) }
+    }
+
+    pub fn get_step_count(&self) -> u64 {
+        self.step_count
+    }
+
+    /// Returns a hash of the time, host and contents of every event so far.
+    pub fn get_trace_digest(&self) -> [u8; 32] {
+        self.trace.finalize().into()
+    }
+
+    /// Returns the host's node for inspection. Panics unless it runs a node of type `N`.
+    pub fn get_node<N: Node + 'static>(&mut self, host: HostId) -> &mut N {
+        downcast_node(self.hosts[host.0].node.as_deref_mut())
+    }
+
+    /// Makes an outside call on the host's node, and schedules its flush. Panics unless it runs a node of type `N`.
+    pub fn call_node<N: Node + 'static, R>(
+        &mut self,
+        host: HostId,
+        call: impl FnOnce(&mut N, Time, &mut dyn Io) -> R,
+    ) -> R {
+        let result = self.enter_node(host, |node, now, io| call(downcast_node(Some(node)), now, io));
+        self.schedule_flush(host, self.get_elapsed());
+        result.unwrap_or_else(|| panic!("{host:?} runs no node"))
+    }
+
+    /// Hands `event` to the host's node, if it runs one.
+    pub fn deliver_event(&mut self, host: HostId, event: Event) {
+        if self.is_paused(host) {
+            return self.hosts[host.0].backlog.push_back(event);
+        }
+        self.trace.update(&self.get_elapsed().as_nanos().to_le_bytes()).update(&host.0.to_le_bytes());
+        if let Event::Frame { frame, .. } = &event {
+            self.trace.update(frame);
+        }
+        self.enter_node(host, |node, now, io| node.handle_event(now, event, io));
+        let flush_time = self.get_elapsed() + self.transport.draw_flush_delay();
+        self.schedule_flush(host, flush_time);
+    }
+
+    /// Runs the next action that is due by the virtual time `deadline`, and returns the host that it concerned.
+    /// If there is none, advances the clock to `deadline` and returns `None`.
+    pub fn run_step(&mut self, deadline: Duration) -> Option<HostId> {
+        let (host, time, action) = self.transport.schedule.pop_due(deadline)?;
+        self.step_count += 1;
+        match action {
+            Action::Flush if self.hosts[host.0].flush_time == Some(time) => self.flush_node(host),
+            Action::Flush => {}
+            Action::FinishJob(number) => {
+                if let Some(job) = self.hosts[host.0].jobs.remove(&number) {
+                    self.deliver_event(host, Event::JobDone(job.run()));
+                }
+            }
+            Action::Connection(connection, action) => {
+                if let Some(event) = self.transport.run_action(connection, action) {
+                    self.deliver_event(host, event);
+                }
+            }
+        }
+        Some(host)
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let deadline = self.get_elapsed() + duration;
+        while self.run_step(deadline).is_some() {}
+    }
+
+    /// Runs until `condition` holds, testing it every 10 virtual milliseconds. Returns false after `timeout`.
+    #[must_use]
+    pub fn run_until(&mut self, timeout: Duration, mut condition: impl FnMut(&mut Self) -> bool) -> bool {
+        let deadline = self.get_elapsed() + timeout;
+        while !condition(self) {
+            if self.get_elapsed() >= deadline {
+                return false;
+            }
+            self.run_for(Duration::from_millis(10).min(deadline - self.get_elapsed()));
+        }
+        true
+    }
+
+    fn flush_node(&mut self, host: HostId) {
+        self.hosts[host.0].flush_time = None;
+        if self.is_paused(host) {
+            return;
+        }
+        let next_timeout = self.enter_node(host, |node, now, io| {
+            node.flush(now, io);
+            node.get_next_timeout()
+        });
+        if let Some(time) = next_timeout.flatten() {
+            self.schedule_flush(host, time.max(self.get_elapsed() + TIMER_RESOLUTION));
+        }
+    }
+
+    fn schedule_flush(&mut self, host: HostId, time: Duration) {
+        if self.hosts[host.0].flush_time.is_none_or(|scheduled| time < scheduled) {
+            self.hosts[host.0].flush_time = Some(time);
+            self.transport.schedule.push_action(time, host, Action::Flush);
+        }
+    }
+
+    fn enter_node<R>(
+        &mut self,
+        host: HostId,
+        call: impl FnOnce(&mut dyn AnyNode, Time, &mut dyn Io) -> R,
+    ) -> Option<R> {
+        let now = self.get_time(host);
+        let _span =
+            tracing::error_span!("host", address = self.transport.get_address(host), time = ?now.monotonic).entered();
+        let Host { node, jobs, .. } = &mut self.hosts[host.0];
+        let mut io = HostIo { host, transport: &mut self.transport, jobs, job_count: &mut self.job_count };
+        Some(call(node.as_deref_mut()?, now, &mut io))
+    }
+}
+
+fn downcast_node<N: Any>(node: Option<&mut dyn AnyNode>) -> &mut N {
+    let node = node.and_then(|node| (node as &mut dyn Any).downcast_mut());
+    node.unwrap_or_else(|| panic!("the host runs no {}", std::any::type_name::<N>()))
+}
+
+struct HostIo<'a> {
+    host: HostId,
+    transport: &'a mut Transport,
+    jobs: &'a mut BTreeMap<u64, Job>,
+    job_count: &'a mut u64,
+}
+
+impl Io for HostIo<'_> {
+    fn connect(&mut self, address: &str, expected_key: Option<PublicKey>) -> ConnectionId {
+        self.transport.open_connection(self.host, address, expected_key)
+    }
+
+    fn send(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+        self.transport.send_frame(connection, parts.concat().into());
+    }
+
+    fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
+        self.transport.get_queued_bytes(connection)
+    }
+
+    fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive) {
+        self.transport.set_keepalive(connection, keepalive);
+    }
+
+    fn close(&mut self, connection: ConnectionId) {
+        self.transport.close_connection(connection);
+    }
+
+    fn spawn_job(&mut self, job: Job) {
+        *self.job_count += 1;
+        let time = self.transport.schedule.get_now() + self.transport.draw_job_delay(job.lane());
+        self.transport.schedule.push_action(time, self.host, Action::FinishJob(*self.job_count));
+        self.jobs.insert(*self.job_count, job);
+    }
+}

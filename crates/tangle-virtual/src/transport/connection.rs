@@ -1,0 +1,293 @@
+//! The life of a virtual connection: handshake, ordered delivery, stalls, timeouts and closing.
+
+use std::collections::VecDeque;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use tangle_core::PublicKey;
+use tangle_sync::limits::{MAX_FRAME_BYTES, SEND_QUEUE_BYTES};
+use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Keepalive};
+
+use super::Transport;
+use crate::HostId;
+use crate::schedule::{Action, ConnectionAction};
+
+const SYN_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The one-way trips of the TCP and TLS 1.3 handshakes until the client is done.
+const HANDSHAKE_TRIP_COUNT: u32 = 4;
+/// What the kernel accepts, so that it does not count as queued.
+const SOCKET_BUFFER_BYTES: usize = 128 << 10;
+
+enum Packet {
+    Handshake(ConnectionInfo),
+    Frame(Bytes),
+    Close,
+}
+
+struct Dial {
+    expected_key: Option<PublicKey>,
+    deadline: Duration,
+    unsent_frames: Vec<Bytes>,
+}
+
+/// One end of a connection, with the packets that are on their way to it.
+pub(super) struct Endpoint {
+    host: HostId,
+    /// `None` if no host has the dialled address.
+    peer_host: Option<HostId>,
+    dial: Option<Dial>,
+    /// Whether the node has the connection's ID, and so must be told when it ends.
+    is_known_to_node: bool,
+    keepalive: Keepalive,
+    inbox: VecDeque<(Duration, Packet)>,
+    inbox_bytes: usize,
+    is_receive_scheduled: bool,
+    /// Since when nothing arrives because of the network.
+    stall_start: Option<Duration>,
+    hears_heartbeats: bool,
+    last_receive_time: Duration,
+    is_drain_awaited: bool,
+}
+
+fn get_peer_id(id: ConnectionId) -> ConnectionId {
+    ConnectionId(id.0 ^ 1)
+}
+
+impl Transport {
+    pub fn open_connection(&mut self, host: HostId, address: &str, expected_key: Option<PublicKey>) -> ConnectionId {
+        self.connection_count += 1;
+        let id = ConnectionId(self.connection_count * 2);
+        let peer_host = self.machines.iter().position(|machine| machine.address == address).map(HostId);
+        let now = self.schedule.get_now();
+        let dial = Dial { expected_key, deadline: now + self.options.connect_timeout, unsent_frames: Vec::new() };
+        self.insert_endpoint(id, host, peer_host, Some(dial));
+        let time = now + self.draw_latency(host) * HANDSHAKE_TRIP_COUNT;
+        self.schedule_action(time, id, ConnectionAction::TryHandshake);
+        id
+    }
+
+    pub fn send_frame(&mut self, id: ConnectionId, frame: Bytes) {
+        assert!((1..=MAX_FRAME_BYTES).contains(&frame.len()), "a node sent a frame of {} bytes", frame.len());
+        match self.endpoints.get_mut(&id) {
+            Some(Endpoint { dial: Some(dial), .. }) => dial.unsent_frames.push(frame),
+            Some(_) => self.send_packet(get_peer_id(id), Packet::Frame(frame)),
+            None => return,
+        }
+        if self.get_queued_bytes(id) >= SEND_QUEUE_BYTES {
+            self.endpoints.entry(id).and_modify(|endpoint| endpoint.is_drain_awaited = true);
+        }
+    }
+
+    pub fn get_queued_bytes(&self, id: ConnectionId) -> usize {
+        let in_flight_bytes = self.endpoints.get(&get_peer_id(id)).map_or(0, |peer| peer.inbox_bytes);
+        (in_flight_bytes * self.options.queue_scale).saturating_sub(SOCKET_BUFFER_BYTES)
+    }
+
+    pub fn set_keepalive(&mut self, id: ConnectionId, keepalive: Keepalive) {
+        let now = self.schedule.get_now();
+        let Some(endpoint) = self.endpoints.get_mut(&id) else { return };
+        if keepalive.timeout < endpoint.keepalive.timeout {
+            endpoint.last_receive_time = now;
+        }
+        endpoint.keepalive = keepalive;
+        if !endpoint.hears_heartbeats {
+            self.schedule_action(now, id, ConnectionAction::CheckTimeout);
+        }
+        self.refresh_endpoint(id);
+        self.refresh_endpoint(get_peer_id(id));
+    }
+
+    pub fn close_connection(&mut self, id: ConnectionId) {
+        if self.endpoints.remove(&id).is_some() {
+            self.send_packet(get_peer_id(id), Packet::Close);
+            self.refresh_endpoint(get_peer_id(id));
+        }
+    }
+
+    /// Ends the connections of a stopped node. A random suffix of what it had sent is lost.
+    pub(super) fn reset_connections(&mut self, host: HostId) {
+        let ids: Vec<_> =
+            self.endpoints.iter().filter(|(_, endpoint)| endpoint.host == host).map(|(id, _)| *id).collect();
+        for id in ids {
+            if let Some(peer) = self.endpoints.get_mut(&get_peer_id(id)) {
+                peer.inbox.truncate(self.rng.random_range(0..=peer.inbox.len()));
+            }
+            // After a power loss the link is down, so this arrives only after a restart, as a reset would.
+            self.close_connection(id);
+        }
+    }
+
+    pub fn run_action(&mut self, id: ConnectionId, action: ConnectionAction) -> Option<Event> {
+        let now = self.schedule.get_now();
+        let endpoint = self.endpoints.get_mut(&id)?;
+        match action {
+            ConnectionAction::TryHandshake => self.try_handshake(id),
+            ConnectionAction::Receive => self.receive_packet(id),
+            ConnectionAction::Retransmit => {
+                let (host, peer_host) = (endpoint.host, endpoint.peer_host?);
+                if self.is_link_up(peer_host, host) {
+                    self.endpoints.get_mut(&id)?.stall_start = None;
+                    self.refresh_endpoint(id);
+                }
+                None
+            }
+            ConnectionAction::CheckTimeout if endpoint.hears_heartbeats || endpoint.dial.is_some() => None,
+            ConnectionAction::CheckTimeout => {
+                let deadline = endpoint.last_receive_time + endpoint.keepalive.timeout;
+                if now >= deadline && !self.machines[endpoint.host.0].is_paused {
+                    return self.end_connection(id, DisconnectReason::TimedOut);
+                }
+                self.schedule_action(if now < deadline { deadline } else { now + SYN_RETRY_DELAY }, id, action);
+                None
+            }
+            ConnectionAction::ReportDrained => Some(Event::Drained { connection: id }),
+        }
+    }
+
+    /// Brings the endpoint's stall, delivery and timeout in line with the state of its link and its peer.
+    pub(super) fn refresh_endpoint(&mut self, id: ConnectionId) {
+        let now = self.schedule.get_now();
+        let Some(&Endpoint { host, peer_host: Some(peer_host), dial: None, .. }) = self.endpoints.get(&id) else {
+            return;
+        };
+        let is_link_up = self.is_link_up(peer_host, host);
+        let peer = self.endpoints.get(&get_peer_id(id)).filter(|_| !self.is_paused(peer_host));
+        let peer_interval = peer.map(|peer| peer.keepalive.interval);
+        let Some(endpoint) = self.endpoints.get_mut(&id) else { return };
+
+        if !is_link_up {
+            endpoint.stall_start.get_or_insert(now);
+        } else if let Some(stall_start) = endpoint.stall_start {
+            // Exponential backoff: the next retransmission is at most as far away as the stall is long.
+            let time = now + self.rng.random_range(Duration::ZERO..=now - stall_start);
+            self.schedule.push_action(time, host, Action::Connection(id, ConnectionAction::Retransmit));
+        }
+        let hears_heartbeats = endpoint.stall_start.is_none()
+            && peer_interval.is_some_and(|interval| interval < endpoint.keepalive.timeout);
+        if std::mem::replace(&mut endpoint.hears_heartbeats, hears_heartbeats) && !hears_heartbeats {
+            let heartbeat_age = self.rng.random_range(Duration::ZERO..=endpoint.keepalive.interval);
+            endpoint.last_receive_time = endpoint.last_receive_time.max(now.saturating_sub(heartbeat_age));
+            let deadline = endpoint.last_receive_time + endpoint.keepalive.timeout;
+            self.schedule_action(deadline, id, ConnectionAction::CheckTimeout);
+        }
+        self.schedule_receive(id);
+    }
+
+    fn insert_endpoint(&mut self, id: ConnectionId, host: HostId, peer_host: Option<HostId>, dial: Option<Dial>) {
+        let endpoint = Endpoint {
+            host,
+            peer_host,
+            is_known_to_node: dial.is_some(),
+            dial,
+            keepalive: self.options.default_keepalive,
+            inbox: VecDeque::new(),
+            inbox_bytes: 0,
+            is_receive_scheduled: false,
+            stall_start: None,
+            hears_heartbeats: true,
+            last_receive_time: self.schedule.get_now(),
+            is_drain_awaited: false,
+        };
+        self.endpoints.insert(id, endpoint);
+    }
+
+    fn try_handshake(&mut self, id: ConnectionId) -> Option<Event> {
+        let now = self.schedule.get_now();
+        let Endpoint { host, peer_host, dial, .. } = self.endpoints.get(&id)?;
+        let (host, Dial { expected_key, deadline, .. }) = (*host, dial.as_ref()?);
+        let Some(peer_host) = *peer_host else {
+            return self.end_connection(id, DisconnectReason::Failed("no host has this address".to_owned()));
+        };
+        let is_reachable = self.is_link_up(host, peer_host) && self.is_link_up(peer_host, host);
+        if !is_reachable || self.is_paused(host) || self.is_paused(peer_host) {
+            if now >= *deadline {
+                return self.end_connection(id, DisconnectReason::TimedOut);
+            }
+            self.schedule_action((now + SYN_RETRY_DELAY).min(*deadline), id, ConnectionAction::TryHandshake);
+            return None;
+        }
+        let (key, peer_key) = match (self.machines[host.0].key?, self.machines[peer_host.0].key) {
+            (key, Some(peer_key)) if expected_key.is_none_or(|expected| expected == peer_key) => (key, peer_key),
+            (_, Some(_)) => return self.end_connection(id, DisconnectReason::Failed("unexpected peer key".to_owned())),
+            (_, None) => return self.end_connection(id, DisconnectReason::Failed("connection refused".to_owned())),
+        };
+        let salt = self.rng.random();
+        let build_info = |peer_key, peer_host: HostId, is_outbound| {
+            let remote_ip = Ipv4Addr::from_bits(0x0a00_0001 + peer_host.0 as u32).into();
+            ConnectionInfo { peer_key, is_outbound, remote_ip, salt }
+        };
+        self.insert_endpoint(get_peer_id(id), peer_host, Some(host), None);
+        self.send_packet(get_peer_id(id), Packet::Handshake(build_info(key, host, false)));
+        let endpoint = self.endpoints.get_mut(&id)?;
+        endpoint.last_receive_time = now;
+        for frame in endpoint.dial.take()?.unsent_frames {
+            self.send_frame(id, frame);
+        }
+        self.refresh_endpoint(id);
+        Some(Event::Connected { connection: id, info: build_info(peer_key, peer_host, true) })
+    }
+
+    fn send_packet(&mut self, receiver: ConnectionId, packet: Packet) {
+        let Some(sender_host) = self.endpoints.get(&receiver).and_then(|endpoint| endpoint.peer_host) else { return };
+        let earliest_time = self.schedule.get_now() + self.draw_latency(sender_host);
+        let Some(endpoint) = self.endpoints.get_mut(&receiver) else { return };
+        let length = if let Packet::Frame(frame) = &packet { frame.len() } else { 0 };
+        let transfer_time = Duration::from_nanos(length as u64 * 1_000_000_000 / self.options.bytes_per_second);
+        let time = endpoint.inbox.back().map_or(earliest_time, |(time, _)| earliest_time.max(*time)) + transfer_time;
+        endpoint.inbox.push_back((time, packet));
+        endpoint.inbox_bytes += length;
+        self.schedule_receive(receiver);
+    }
+
+    fn schedule_receive(&mut self, id: ConnectionId) {
+        let Some(endpoint) = self.endpoints.get_mut(&id) else { return };
+        let is_blocked = endpoint.stall_start.is_some() || self.machines[endpoint.host.0].is_paused;
+        if let Some(&(time, _)) = endpoint.inbox.front().filter(|_| !is_blocked && !endpoint.is_receive_scheduled) {
+            endpoint.is_receive_scheduled = true;
+            self.schedule_action(time, id, ConnectionAction::Receive);
+        }
+    }
+
+    fn receive_packet(&mut self, id: ConnectionId) -> Option<Event> {
+        let now = self.schedule.get_now();
+        let endpoint = self.endpoints.get_mut(&id)?;
+        endpoint.is_receive_scheduled = false;
+        if endpoint.stall_start.is_some() || self.machines[endpoint.host.0].is_paused {
+            return None;
+        }
+        endpoint.last_receive_time = now;
+        let event = match endpoint.inbox.pop_front()?.1 {
+            Packet::Handshake(info) => {
+                endpoint.is_known_to_node = true;
+                Event::Connected { connection: id, info }
+            }
+            Packet::Frame(frame) => {
+                endpoint.inbox_bytes -= frame.len();
+                Event::Frame { connection: id, frame }
+            }
+            Packet::Close => return self.end_connection(id, DisconnectReason::ClosedByPeer),
+        };
+        self.schedule_receive(id);
+        let sender_id = get_peer_id(id);
+        if self.get_queued_bytes(sender_id) < SEND_QUEUE_BYTES
+            && self.endpoints.get_mut(&sender_id).is_some_and(|sender| std::mem::take(&mut sender.is_drain_awaited))
+        {
+            self.schedule_action(now, sender_id, ConnectionAction::ReportDrained);
+        }
+        Some(event)
+    }
+
+    fn end_connection(&mut self, id: ConnectionId, reason: DisconnectReason) -> Option<Event> {
+        let is_known_to_node = self.endpoints.get(&id)?.is_known_to_node;
+        self.close_connection(id);
+        is_known_to_node.then_some(Event::Closed { connection: id, reason })
+    }
+
+    fn schedule_action(&mut self, time: Duration, id: ConnectionId, action: ConnectionAction) {
+        if let Some(endpoint) = self.endpoints.get(&id) {
+            self.schedule.push_action(time.max(self.schedule.get_now()), endpoint.host, Action::Connection(id, action));
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! The machines and links of a virtual network, and their faults.
+
+mod connection;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tangle_core::PublicKey;
+use tangle_store::Lane;
+use tangle_sync::ConnectionId;
+
+use self::connection::Endpoint;
+use crate::schedule::Schedule;
+use crate::{HostId, NetworkOptions, Stop};
+
+#[derive(Default)]
+struct Machine {
+    address: String,
+    /// `None` while no node runs.
+    key: Option<PublicKey>,
+    is_powered_off: bool,
+    is_paused: bool,
+    extra_delay: Duration,
+}
+
+pub(crate) struct Transport {
+    pub schedule: Schedule,
+    options: NetworkOptions,
+    rng: ChaCha8Rng,
+    machines: Vec<Machine>,
+    cut_links: BTreeSet<(HostId, HostId)>,
+    /// The two ends of a connection have IDs that differ in the lowest bit.
+    endpoints: BTreeMap<ConnectionId, Endpoint>,
+    connection_count: u64,
+}
+
+impl Transport {
+    pub fn new(seed: u64, options: NetworkOptions) -> Self {
+        Self {
+            schedule: Schedule::default(),
+            options,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            machines: Vec::new(),
+            cut_links: BTreeSet::new(),
+            endpoints: BTreeMap::new(),
+            connection_count: 0,
+        }
+    }
+
+    pub fn add_host(&mut self, address: &str) -> HostId {
+        self.machines.push(Machine { address: address.to_owned(), ..Machine::default() });
+        HostId(self.machines.len() - 1)
+    }
+
+    pub fn get_address(&self, host: HostId) -> &str {
+        &self.machines[host.0].address
+    }
+
+    pub fn start_host(&mut self, host: HostId, key: PublicKey) {
+        let machine = &mut self.machines[host.0];
+        (machine.key, machine.is_powered_off) = (Some(key), false);
+        self.refresh_endpoints();
+    }
+
+    pub fn stop_host(&mut self, host: HostId, stop: Stop) {
+        let machine = &mut self.machines[host.0];
+        (machine.key, machine.is_paused, machine.is_powered_off) = (None, false, stop == Stop::PowerLoss);
+        self.reset_connections(host);
+        self.refresh_endpoints();
+    }
+
+    pub fn is_paused(&self, host: HostId) -> bool {
+        self.machines[host.0].is_paused
+    }
+
+    pub fn set_paused(&mut self, host: HostId, is_paused: bool) {
+        self.machines[host.0].is_paused = is_paused;
+        self.refresh_endpoints();
+    }
+
+    pub fn cut_links(&mut self, links: impl IntoIterator<Item = (HostId, HostId)>) {
+        self.cut_links.extend(links);
+        self.refresh_endpoints();
+    }
+
+    pub fn heal_links(&mut self) {
+        self.cut_links.clear();
+        self.machines.iter_mut().for_each(|machine| machine.extra_delay = Duration::ZERO);
+        self.refresh_endpoints();
+    }
+
+    pub fn set_extra_delay(&mut self, host: HostId, delay: Duration) {
+        self.machines[host.0].extra_delay = delay;
+    }
+
+    pub fn draw_flush_delay(&mut self) -> Duration {
+        self.rng.random_range(self.options.flush_delay.clone())
+    }
+
+    pub fn draw_job_delay(&mut self, lane: Lane) -> Duration {
+        self.rng.random_range(match lane {
+            Lane::Compute => self.options.compute_job_time.clone(),
+            Lane::Disk => self.options.disk_job_time.clone(),
+        })
+    }
+
+    fn draw_latency(&mut self, sender: HostId) -> Duration {
+        self.rng.random_range(self.options.latency.clone()) + self.machines[sender.0].extra_delay
+    }
+
+    /// Returns whether packets from `sender` reach `receiver`.
+    fn is_link_up(&self, sender: HostId, receiver: HostId) -> bool {
+        !self.cut_links.contains(&(sender, receiver))
+            && [sender, receiver].iter().all(|host| !self.machines[host.0].is_powered_off)
+    }
+
+    fn refresh_endpoints(&mut self) {
+        for id in self.endpoints.keys().copied().collect::<Vec<_>>() {
+            self.refresh_endpoint(id);
+        }
+    }
+}
