@@ -1,0 +1,8 @@
+//! The transport on real sockets. All traffic stays on loopback or in a private network namespace.
+
+mod discovery;
+mod flow;
+mod handshake;
+mod jobs;
+mod support;
+mod timeouts;

@@ -1,0 +1,44 @@
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
+
+use tangle_net::TransportOptions;
+use tangle_sync::{DisconnectReason, Keepalive};
+
+use crate::support::{Peer, create_options};
+
+const KEEPALIVE: Keepalive = Keepalive { interval: Duration::from_millis(50), timeout: Duration::from_millis(1500) };
+
+#[test]
+fn heartbeats_keep_an_idle_connection_open_until_the_peer_freezes() {
+    let (client, server) = (Peer::start(), Peer::start());
+    let (client_connection, server_connection) = client.connect_to(&server);
+    client.run_on_loop(move |io| io.set_keepalive(client_connection, KEEPALIVE));
+    server.run_on_loop(move |io| io.set_keepalive(server_connection, KEEPALIVE));
+    assert!(client.events.recv_timeout(KEEPALIVE.timeout * 2).is_err(), "an idle connection produced an event");
+    let _pause = server.pause_loop();
+    assert_eq!(client.expect_closed(), DisconnectReason::TimedOut);
+}
+
+#[test]
+fn paused_node_times_out_before_it_sees_buffered_frames() {
+    let (client, server) = (Peer::start(), Peer::start());
+    let (client_connection, server_connection) = client.connect_to(&server);
+    server.run_on_loop(move |io| io.set_keepalive(server_connection, KEEPALIVE));
+    let pause = server.pause_loop();
+    client.send_frame(client_connection, b"stale");
+    std::thread::sleep(KEEPALIVE.timeout + KEEPALIVE.interval);
+    drop(pause);
+    assert_eq!(server.expect_closed(), DisconnectReason::TimedOut);
+}
+
+#[test]
+fn silent_handshakes_time_out_in_both_directions() {
+    let peer = Peer::start_with(TransportOptions { handshake_timeout: Duration::from_millis(200), ..create_options() });
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    peer.start_connecting(&listener.local_addr().unwrap().to_string(), None);
+    assert_eq!(peer.expect_closed(), DisconnectReason::TimedOut);
+
+    let socket = TcpStream::connect(&peer.address).unwrap();
+    socket.set_read_timeout(Some(crate::support::TIMEOUT)).unwrap();
+    assert_eq!(socket.peek(&mut [0]).unwrap(), 0);
+}
