@@ -6,6 +6,7 @@ mod codec;
 mod compose;
 mod graph;
 mod id;
+mod index_table;
 mod key;
 pub mod limits;
 mod post;

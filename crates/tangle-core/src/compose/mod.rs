@@ -1,9 +1,18 @@
-//! Builds the posts of an honest device.
-#![allow(unused_variables, clippy::todo)]
+//! Builds the posts of an honest device: it chooses proofs, parents and links, and refuses to sign a
+//! post that would be rejected given everything that the device holds.
+
+mod ancestors;
+mod signer;
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rand::RngCore;
+use rand::{Rng, RngCore};
 
+use self::ancestors::{Ancestors, sample_parents};
+use self::signer::Signer;
+use crate::limits::{MAX_LINKS, SAMPLED_PARENT_COUNT};
 use crate::{FormatError, Graph, IdentityId, Kind, PostId, Rejection, Role, SecretKey, TangleId, VerifiedPost};
 
 /// Signs posts for one key. It changes no graph: insert each [`Composition`] before composing the next one.
@@ -38,24 +47,64 @@ pub enum ComposeError {
     WrongKind { kind: &'static str, tangle: TangleId },
 }
 
-impl Composer<'_> {
-    /// Composes an `add_key`, `revoke_key` or `identity_merge`.
+/// Returns a live grant of the identity's highest role: the owner's newest, or else the first received.
+/// Without one, returns its last grant, so that the rejection can name the revocation.
+fn select_role_grant(feed: &Graph, identity: &IdentityId) -> Option<u32> {
+    let (authority, mut grants) = (&feed.authority, feed.iterate_role_grants(identity));
+    let Some(first) = feed.find_live_role_grant(identity) else { return grants.next_back() };
+    let owner = feed.get_root()?.identity();
+    let owner_grants = grants.rev().filter(|&grant| {
+        authority.get_grant(grant).rank == authority.get_grant(first).rank
+            && authority.get_grant_control(grant).post.identity() == owner
+    });
+    authority.find_live_grant(owner_grants, feed.history).or(Some(first))
+}
+
+fn list_head_ids(graph: &Graph) -> Vec<PostId> {
+    graph.list_heads().into_iter().map(|head| graph.get_id(head)).collect()
+}
+
+impl<'a> Composer<'a> {
+    /// Composes an `add_key`, `revoke_key` or `identity_merge`, with all heads in its past.
     pub fn compose_identity_post(&mut self, kind: Kind, body: Bytes) -> Result<Composition, ComposeError> {
-        todo!()
+        let log = self.identity_log;
+        if !kind.is_in_identity_log() || kind.is_root() {
+            return Err(ComposeError::WrongKind { kind: kind.name(), tangle: log.tangle() });
+        }
+        let key_grant = self.find_live_key_grant(log)?;
+        log.authority.check_identity_post(&kind, key_grant, log.history)?;
+        let mut signer = self.create_signer(log.tangle(), log.authority.get_grant_control(key_grant).id, None);
+        signer.sign_with_merges(kind, body, list_head_ids(log), Vec::new())?;
+        Ok(signer.composition)
     }
+
+    /// Composes the root of a new feed, which the result's `tangle` names.
     pub fn compose_feed_root(&mut self, is_public: bool, body: Bytes) -> Result<Composition, ComposeError> {
-        todo!()
+        let log = self.identity_log;
+        let key_grant = self.find_live_key_grant(log)?;
+        log.authority.get_actor(key_grant).check_feed_root()?;
+        let mut signer = self.create_signer(log.tangle(), log.authority.get_grant_control(key_grant).id, None);
+        signer.composition.posts = log.list_identity_posts(&log.tangle());
+        let mut links = list_head_ids(log);
+        if links.len() > MAX_LINKS {
+            links = vec![signer.sign_with_merges(Kind::IdentityMerge, Bytes::new(), links, Vec::new())?];
+        }
+        let id = signer.sign_one(Kind::FeedRoot { is_public, nonce: self.rng.random() }, body, Vec::new(), links)?;
+        Ok(Composition { tangle: id, posts: signer.composition.posts, ids: vec![id] })
     }
-    /// Composes one `content` post for each body, each the parent of the next.
+
+    /// Composes one `content` post for each body, each a parent of the next.
     pub fn compose_content(&mut self, feed: &Graph, bodies: Vec<Bytes>) -> Result<Composition, ComposeError> {
-        todo!()
+        self.compose_sequence(feed, bodies.into_iter().map(|body| (Kind::Content, body)).collect(), &[])
     }
-    /// Composes a `revoke`, `key_notice`, `merge` or `content`.
+
+    /// Composes any feed post but a root. A `revoke` or `key_notice` has all heads in its past.
     pub fn compose_feed_post(&mut self, feed: &Graph, kind: Kind, body: Bytes) -> Result<Composition, ComposeError> {
-        todo!()
+        self.compose_sequence(feed, vec![(kind, body)], &[])
     }
-    /// Composes a `grant` (`ids[0]`) that links `subject_posts`, the subjects' identity logs with ancestors first,
-    /// and a `revoke` for the subjects that it demotes.
+
+    /// Composes a `grant` (`ids[0]`), and a `revoke` for the subjects that it demotes. The grant links
+    /// the valid ones of `subject_posts`, the subjects' identity logs.
     pub fn compose_grant(
         &mut self,
         feed: &Graph,
@@ -64,6 +113,108 @@ impl Composer<'_> {
         subject_posts: &[VerifiedPost],
         body: Bytes,
     ) -> Result<Composition, ComposeError> {
-        todo!()
+        let mut posts_by_identity: BTreeMap<IdentityId, Vec<VerifiedPost>> = BTreeMap::new();
+        for post in subject_posts.iter().filter(|post| post.kind().is_in_identity_log()) {
+            posts_by_identity.entry(post.tangle()).or_default().push(post.clone());
+        }
+        let create_log = |identity: &IdentityId| {
+            let mut log = Graph::new(*identity);
+            log.insert(posts_by_identity.remove(identity)?);
+            Some(log)
+        };
+        let subject_logs: Vec<Graph> = identities.iter().filter_map(create_log).collect();
+        let demoted: Vec<IdentityId> =
+            identities.iter().copied().filter(|identity| feed.get_role(identity) > Some(role)).collect();
+        let mut drafts = vec![(Kind::Grant { identities, role }, body)];
+        if !demoted.is_empty() {
+            drafts.push((Kind::Revoke { identities: demoted, kept_role: Some(role) }, Bytes::new()));
+        }
+        self.compose_sequence(feed, drafts, &subject_logs)
+    }
+
+    fn compose_sequence(
+        &mut self,
+        feed: &Graph,
+        drafts: Vec<(Kind, Bytes)>,
+        subject_logs: &[Graph],
+    ) -> Result<Composition, ComposeError> {
+        let identity_log = self.merge_identity_log(feed);
+        let Some(mut signer) = self.authorize_drafts(feed, &identity_log, &drafts)? else {
+            return Ok(Composition { tangle: feed.tangle(), posts: Vec::new(), ids: Vec::new() });
+        };
+        let heads_per_post = SAMPLED_PARENT_COUNT - 1;
+        let (parents, spare_heads) = if drafts.iter().any(|(kind, _)| kind.is_revocation()) {
+            (feed.list_heads(), Vec::new())
+        } else {
+            let previous = feed.get_latest_post(&signer.identity, &self.secret_key.public_key());
+            sample_parents(feed, previous, (drafts.len() - 1) * heads_per_post, self.rng)
+        };
+        let mut ancestors = Ancestors::new(feed, &parents);
+        subject_logs.iter().chain([&*identity_log]).for_each(|log| ancestors.link_identity_log(feed, log));
+        signer.composition.posts = ancestors.identity_posts;
+
+        let (mut parents, mut links) = (ancestors.parents, ancestors.links);
+        let mut spare_heads = spare_heads.into_iter().map(|head| feed.get_id(head));
+        for (kind, body) in drafts {
+            let id = signer.sign_with_merges(kind, body, parents, std::mem::take(&mut links))?;
+            parents = [id].into_iter().chain(spare_heads.by_ref().take(heads_per_post)).collect();
+        }
+        Ok(signer.composition)
+    }
+
+    /// Chooses the proofs and checks every draft against them. Returns `None` without drafts.
+    fn authorize_drafts(
+        &self,
+        feed: &Graph,
+        identity_log: &Graph,
+        drafts: &[(Kind, Bytes)],
+    ) -> Result<Option<Signer<'a>>, ComposeError> {
+        let key_grant = self.find_live_key_grant(identity_log)?;
+        let actor = identity_log.authority.get_actor(key_grant);
+        let root = feed.get_root().ok_or(ComposeError::EmptyTangle(feed.tangle()))?;
+        let role_grant = select_role_grant(feed, &actor.identity);
+        for (kind, _) in drafts {
+            if kind.is_root() || kind.is_in_identity_log() || root.kind().is_in_identity_log() {
+                return Err(ComposeError::WrongKind { kind: kind.name(), tangle: feed.tangle() });
+            }
+            let role_grant = role_grant.ok_or_else(|| Rejection::for_missing_role(kind, actor.identity))?;
+            feed.authority.check_feed_post(kind, &actor, role_grant, feed.history)?;
+        }
+        Ok(role_grant.filter(|_| !drafts.is_empty()).map(|role_grant| {
+            let key_proof = identity_log.authority.get_grant_control(key_grant).id;
+            self.create_signer(feed.tangle(), key_proof, Some(feed.authority.get_grant_control(role_grant).id))
+        }))
+    }
+
+    /// Returns the identity log together with the identity's posts that only `feed` has.
+    fn merge_identity_log(&self, feed: &Graph) -> Cow<'a, Graph> {
+        let mut log = Cow::Borrowed(self.identity_log);
+        let controls = feed.iterate_identity_controls(&log.tangle());
+        let missing: Vec<VerifiedPost> = controls
+            .filter(|control| log.get_index(&control.id).is_none())
+            .map(|control| control.post.clone())
+            .collect();
+        if !missing.is_empty() {
+            log.to_mut().insert(missing);
+        }
+        log
+    }
+
+    fn find_live_key_grant(&self, identity_log: &Graph) -> Result<u32, Rejection> {
+        let (identity, key) = (identity_log.tangle(), self.secret_key.public_key());
+        let grant = identity_log.select_key_grant(&identity, &key).ok_or(Rejection::UnknownKey { identity, key })?;
+        identity_log.authority.check_key_is_live(grant, identity_log.history)?;
+        Ok(grant)
+    }
+
+    fn create_signer(&self, tangle: TangleId, key_proof: PostId, role_proof: Option<PostId>) -> Signer<'a> {
+        Signer {
+            secret_key: self.secret_key,
+            identity: self.identity_log.tangle(),
+            timestamp: self.timestamp,
+            key_proof,
+            role_proof,
+            composition: Composition { tangle, posts: Vec::new(), ids: Vec::new() },
+        }
     }
 }

@@ -1,202 +1,253 @@
-//! The index of one tangle.
-#![allow(unused_variables, clippy::todo)]
+//! The index of one tangle: its valid posts, their verdicts, and everything derived from them.
 
+mod access;
+mod append;
+mod display_order;
+mod explanation;
+mod held;
+mod insert;
+mod label;
+mod log;
+mod rejected;
+mod reports;
 mod types;
 
-pub use types::*;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 
-use crate::{IdentityId, PostId, PublicKey, Rejection, Role, TangleId, VerifiedPost};
+use foldhash::HashMap;
+use smallvec::SmallVec;
 
-/// One tangle, with the identity posts that it links. `Send`, not `Sync`. Every `u32` is a log index.
+use self::display_order::DisplayIndex;
+use self::held::HeldPool;
+use self::label::PastCache;
+use self::log::{EntryKind, Log};
+use self::rejected::RejectedPosts;
+pub use self::types::*;
+use crate::authorization::{Authority, Control, ControlSet, NONE};
+use crate::index_table::get_allocated_bytes;
+use crate::{IdentityId, Kind, PostId, PublicKey, Rejection, TangleId, VerifiedPost};
+
+/// One tangle, with the identity posts that it links.
+///
+/// The **log** has exactly the valid posts and the identity posts in their pasts, ancestors first.
+/// Every `u32` in this API is an index into it; a method panics if one is not below [`Graph::len`].
+/// Only control posts and held posts are kept whole. Queries fill caches, so a graph is `Send` but
+/// not `Sync`.
 #[derive(Clone)]
-pub struct Graph(std::cell::Cell<TangleId>);
+pub struct Graph {
+    tangle: TangleId,
+    log: Log,
+    pub(crate) authority: Authority,
+    /// The control posts in the log.
+    pub(crate) history: ControlSet,
+    /// The control indexes of the own control posts of the tangle, in log order.
+    own_controls: Vec<u32>,
+    /// The control indexes of each linked identity's posts, in log order.
+    linked_controls: HashMap<IdentityId, SmallVec<[u32; 4]>>,
+    /// The control indexes of valid identity posts that only rejected posts link. They count as held.
+    unlinked_controls: BTreeSet<u32>,
+    /// The control index of the tangle's root, or [`NONE`].
+    root: u32,
+    held: HeldPool,
+    rejected: RejectedPosts,
+    display_index: RefCell<DisplayIndex>,
+    past_cache: RefCell<PastCache>,
+}
 
 impl Graph {
     pub fn new(tangle: TangleId) -> Self {
-        todo!()
+        Self {
+            tangle,
+            log: Log::default(),
+            authority: Authority::default(),
+            history: ControlSet::EMPTY,
+            own_controls: Vec::new(),
+            linked_controls: HashMap::default(),
+            unlinked_controls: BTreeSet::new(),
+            root: NONE,
+            held: HeldPool::default(),
+            rejected: RejectedPosts::default(),
+            display_index: RefCell::default(),
+            past_cache: RefCell::default(),
+        }
     }
+
     pub fn tangle(&self) -> TangleId {
-        todo!()
-    }
-    /// Judges, holds or appends the posts, in any order. Held posts are restored through this too.
-    pub fn insert(&mut self, posts: Vec<VerifiedPost>) -> InsertOutcome {
-        todo!()
+        self.tangle
     }
 
-    // Restoring: each call appends exactly one entry.
-    pub fn reserve(&mut self, entry_count: usize) {
-        todo!()
-    }
-    pub fn restore_content(&mut self, entry: StoredContent<'_>) -> Result<(), RestoreError> {
-        todo!()
-    }
-    pub fn restore_control(&mut self, post: VerifiedPost) -> Result<(), RestoreError> {
-        todo!()
-    }
-    pub fn restore_rejected(&mut self, id: PostId, rejection: Rejection) {
-        todo!()
-    }
-    /// The most recent rejections, oldest first.
-    pub fn list_rejected(&self) -> Vec<(PostId, Rejection)> {
-        todo!()
-    }
-    pub fn estimate_memory_bytes(&self) -> usize {
-        todo!()
-    }
-
-    // The log.
+    /// Returns the number of log entries.
     pub fn len(&self) -> u32 {
-        todo!()
+        self.log.len()
     }
+
     pub fn is_empty(&self) -> bool {
-        todo!()
+        self.len() == 0
     }
-    pub fn is_feed(&self) -> bool {
-        todo!()
-    }
-    pub fn is_public(&self) -> bool {
-        todo!()
-    }
+
     pub fn get_root(&self) -> Option<&VerifiedPost> {
-        todo!()
+        self.authority.controls.get(self.root as usize).map(|control| &control.post)
     }
-    /// Whether the post is in the log or held.
+
+    /// Returns whether the root has arrived and is a `feed_root`.
+    pub fn is_feed(&self) -> bool {
+        self.get_root().is_some_and(|root| matches!(root.kind(), Kind::FeedRoot { .. }))
+    }
+
+    /// Returns whether the root has arrived and is an `identity_root`.
+    pub fn is_identity_log(&self) -> bool {
+        self.root != NONE && !self.is_feed()
+    }
+
+    pub fn is_public(&self) -> bool {
+        self.get_root().is_some_and(|root| matches!(root.kind(), Kind::FeedRoot { is_public: true, .. }))
+    }
+
+    /// Returns whether the post is in the log or held.
     pub fn contains(&self, id: &PostId) -> bool {
-        todo!()
+        self.get_index(id).is_some() || self.get_held_post(id).is_some()
     }
+
+    /// Returns `None` for a post that has not arrived, was discarded, or whose rejection is forgotten.
     pub fn get_verdict(&self, id: &PostId) -> Option<Verdict> {
-        todo!()
+        if self.get_index(id).is_some() {
+            Some(Verdict::Valid)
+        } else if self.get_held_post(id).is_some() {
+            Some(Verdict::Held)
+        } else {
+            self.rejected.get_rejection(id).cloned().map(Verdict::Rejected)
+        }
     }
+
     pub fn get_index(&self, id: &PostId) -> Option<u32> {
-        todo!()
+        self.log.find_index(id)
     }
+
     pub fn get_id(&self, index: u32) -> PostId {
-        todo!()
+        self.log.get_entry(index).id
     }
+
+    /// Returns the parents in the order of the post's header.
     pub fn get_parents(&self, index: u32) -> &[u32] {
-        todo!()
+        self.log.split_edges(index).0
     }
+
+    /// Returns the links in the order of the post's header.
     pub fn get_links(&self, index: u32) -> &[u32] {
-        todo!()
+        self.log.split_edges(index).1
     }
+
+    /// Returns the claimed timestamp.
     pub fn get_timestamp(&self, index: u32) -> u64 {
-        todo!()
+        self.log.get_timestamp(index)
     }
+
+    /// Returns the author and the signing key.
     pub fn get_author(&self, index: u32) -> (IdentityId, PublicKey) {
-        todo!()
+        if let Some(post) = self.get_control_post(index) {
+            return (post.identity(), post.header().key);
+        }
+        let subject = self.authority.get_grant_subject(self.log.get_entry(index).proofs.key_grant);
+        (subject.get_tangle(), subject.get_key())
     }
+
     pub fn is_control(&self, index: u32) -> bool {
-        todo!()
+        matches!(self.log.get_entry(index).kind, EntryKind::Control | EntryKind::Linked)
     }
+
     pub fn is_content(&self, index: u32) -> bool {
-        todo!()
+        self.log.get_entry(index).kind == EntryKind::Content
     }
+
+    /// Returns `None` for `content` and `merge` posts.
     pub fn get_control_post(&self, index: u32) -> Option<&VerifiedPost> {
-        todo!()
+        Some(&self.authority.get_control(self.get_control_index(index)?).post)
     }
+
+    fn get_control_index(&self, index: u32) -> Option<u32> {
+        self.is_control(index).then(|| self.authority.find_control(&self.log.get_entry(index).id))?
+    }
+
+    /// Returns the control posts in the causal past of entry `index`, including itself.
+    pub(crate) fn get_history(&self, index: u32) -> ControlSet {
+        self.log.get_entry(index).history
+    }
+
     pub fn get_content_count(&self) -> u32 {
-        todo!()
+        self.log.get_content_count()
     }
+
     pub fn get_head_count(&self) -> usize {
-        todo!()
+        self.log.get_head_count()
     }
+
+    /// Returns the posts of this tangle that have no child, ascending.
     pub fn list_heads(&self) -> Vec<u32> {
-        todo!()
+        self.log.iterate_heads().filter(|&index| self.log.get_entry(index).kind != EntryKind::Linked).collect()
     }
-    /// Ascending, including `indexes`.
+
+    /// Returns `indexes` and their causal pasts, ascending.
     pub fn list_causal_past(&self, indexes: &[u32]) -> Vec<u32> {
-        todo!()
+        self.log.list_causal_past(indexes)
     }
+
+    /// Returns the checkpoint of the first `count` entries, or of the whole log if it is shorter.
     pub fn get_checkpoint(&self, count: u32) -> Checkpoint {
-        todo!()
+        self.log.get_checkpoint(count.min(self.len()))
     }
-    /// The identity's posts in log order: a whole identity log, or the part that a feed links.
+
+    /// Returns the identity's posts in log order: a whole identity log, or the part that a feed links.
     pub fn list_identity_posts(&self, identity: &IdentityId) -> Vec<VerifiedPost> {
-        todo!()
+        self.iterate_identity_controls(identity).map(|control| control.post.clone()).collect()
     }
-    /// The key's last post in the log.
+
+    pub(crate) fn iterate_identity_controls<'a>(
+        &'a self,
+        identity: &IdentityId,
+    ) -> impl Iterator<Item = &'a Control> + use<'a> {
+        let controls = match self.linked_controls.get(identity) {
+            Some(controls) => controls.as_slice(),
+            None if *identity == self.tangle && self.is_identity_log() => &self.own_controls,
+            None => &[],
+        };
+        controls.iter().map(|&control| self.authority.get_control(control))
+    }
+
+    /// Returns the key's last post in this tangle's log.
     pub fn get_latest_post(&self, identity: &IdentityId, key: &PublicKey) -> Option<u32> {
-        todo!()
+        let grants = self.authority.iterate_grants(identity, &key.0, self.history);
+        grants.map(|grant| self.authority.get_grant(grant).latest_entry).filter(|&index| index != NONE).max()
     }
 
-    // Held posts.
-    pub fn get_held_count(&self) -> usize {
-        todo!()
-    }
-    pub fn get_held_bytes(&self) -> usize {
-        todo!()
-    }
-    pub fn get_held_post(&self, id: &PostId) -> Option<&VerifiedPost> {
-        todo!()
-    }
-    pub fn list_held_posts(&self) -> Vec<VerifiedPost> {
-        todo!()
-    }
-    pub fn list_missing_ancestors(&self) -> Vec<PostId> {
-        todo!()
-    }
-    pub fn discard_held(&mut self, ids: &[PostId]) {
-        todo!()
-    }
-    /// Over a limit, discards held posts (unknown keys first, then the keys with the most) and returns their IDs.
-    pub fn trim_held(&mut self, max_count: usize, max_bytes: usize) -> Vec<PostId> {
-        todo!()
+    /// Remembers a rejection from before a restart.
+    pub fn restore_rejected(&mut self, id: PostId, rejection: Rejection) {
+        self.rejected.insert_rejection(id, rejection);
     }
 
-    // Access.
-    pub fn get_principal(&self, key: &PublicKey) -> Result<Principal, PrincipalError> {
-        todo!()
-    }
-    pub fn get_read_access(&self, principal: &Principal) -> ReadAccess {
-        todo!()
-    }
-    pub fn get_write_status(&self, identity: &IdentityId, key: &PublicKey) -> WriteStatus {
-        todo!()
-    }
-    pub fn can_write(&self, identity: &IdentityId, key: &PublicKey) -> bool {
-        todo!()
-    }
-    pub fn get_role(&self, identity: &IdentityId) -> Option<Role> {
-        todo!()
-    }
-    pub fn list_members(&self) -> Vec<Member> {
-        todo!()
-    }
-    pub fn list_keys(&self, identity: &IdentityId) -> Vec<KeyInfo> {
-        todo!()
+    /// Returns the remembered rejections, oldest first.
+    pub fn list_rejected(&self) -> Vec<(PostId, Rejection)> {
+        self.rejected.list_rejections()
     }
 
-    // Display. Both lists are in ascending display order; `None` is the oldest or the newest end.
-    pub fn list_page_after(&self, after: Option<u32>, limit: usize, filter: PageFilter) -> Vec<u32> {
-        todo!()
+    /// Returns about the memory that the graph has allocated, in constant time.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + self.log.estimate_memory_bytes()
+            + self.authority.estimate_memory_bytes()
+            + get_allocated_bytes(&self.own_controls)
+            + self.linked_controls.capacity() * size_of::<(IdentityId, SmallVec<[u32; 4]>)>()
+            + self.get_held_bytes()
+            + self.rejected.estimate_memory_bytes()
+            + self.display_index.borrow().estimate_memory_bytes()
+            + self.past_cache.borrow().estimate_memory_bytes()
     }
-    pub fn list_page_before(&self, before: Option<u32>, limit: usize, filter: PageFilter) -> Vec<u32> {
-        todo!()
-    }
-    pub fn is_concurrent_with_revocation(&self, index: u32) -> bool {
-        todo!()
-    }
-    pub fn explain_post(&self, id: &PostId) -> Option<Explanation> {
-        todo!()
-    }
+}
 
-    // Reports.
-    /// In an identity log: the live keys that `keys` added, directly or transitively.
-    pub fn list_keys_added_by(&self, keys: &[PublicKey]) -> Vec<KeyInfo> {
-        todo!()
-    }
-    /// The members with a live grant that these keys of `identity` issued, directly or transitively.
-    pub fn list_members_added_by_keys(&self, identity: &IdentityId, keys: &[PublicKey]) -> Vec<Member> {
-        todo!()
-    }
-    pub fn list_members_added_by_admins(&self, admins: &[IdentityId]) -> Vec<Member> {
-        todo!()
-    }
-    pub fn list_lapsed_grants(&self) -> Vec<LapsedGrant> {
-        todo!()
-    }
-    /// The `revoke_key` posts of `identity_log` that still need a `key_notice` in this feed. One notice covers all.
-    pub fn list_due_key_notices(&self, identity_log: &Graph) -> Vec<PostId> {
-        todo!()
+impl std::fmt::Debug for Graph {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let mut output = formatter.debug_struct("Graph");
+        output.field("tangle", &self.tangle).field("len", &self.len()).field("held_count", &self.get_held_count());
+        output.finish_non_exhaustive()
     }
 }

@@ -1,0 +1,180 @@
+//! Rules R1 to R4: which revocations cancel a grant.
+//!
+//! Whether a revocation cancels a grant depends only on the two posts and their pasts. Each pair is
+//! therefore evaluated at most once, and only when the grant is next used. The resulting sets are
+//! interned, so grants that lapse for the same reasons share one.
+
+use smallvec::SmallVec;
+
+use super::{Authority, ControlSet, Proofs};
+use crate::limits::MAX_PROOF_CHAIN_LENGTH;
+use crate::{KeyLevel, Kind, Post, Role};
+
+/// Returns the suffix of the ascending `controls` that starts at `minimum`.
+fn get_suffix(controls: &[u32], minimum: u32) -> impl Iterator<Item = u32> {
+    controls[controls.partition_point(|&control| control < minimum)..].iter().copied()
+}
+
+/// Iterates over the distinct `indexes`, which are below `bound`.
+fn deduplicate_indexes(indexes: impl Iterator<Item = u32>, bound: usize) -> impl Iterator<Item = u32> {
+    let mut seen = Vec::new();
+    indexes.filter(move |&index| {
+        if seen.is_empty() {
+            seen = vec![0u64; bound.div_ceil(64)];
+        }
+        let (word, bit) = (&mut seen[index as usize / 64], 1 << (index % 64));
+        std::mem::replace(word, *word | bit) & bit == 0
+    })
+}
+
+impl Authority {
+    /// Returns the set of all revocations that cancel `grant`.
+    pub fn get_cancellers(&self, grant: u32) -> ControlSet {
+        if self.is_stale(grant) {
+            let chain: SmallVec<[u32; MAX_PROOF_CHAIN_LENGTH]> =
+                self.iterate_chain(grant).take_while(|&grant| self.is_stale(grant)).collect();
+            chain.iter().rev().for_each(|&grant| self.update_cancellers(grant));
+        }
+        self.get_grant(grant).cancellers.get()
+    }
+
+    /// Returns the first revocation in `history` that cancels `grant`.
+    pub fn find_canceller(&self, grant: u32, history: ControlSet) -> Option<u32> {
+        self.sets.find_first_common(self.get_cancellers(grant), history)
+    }
+
+    pub fn is_cancelled(&self, grant: u32, history: ControlSet) -> bool {
+        self.find_canceller(grant, history).is_some()
+    }
+
+    /// Returns the first of one subject's `grants` that no revocation in `history` cancels.
+    pub fn find_live_grant(&self, mut grants: impl Iterator<Item = u32>, history: ControlSet) -> Option<u32> {
+        // One revocation usually cancels all of a subject's dead grants. Trying it first avoids
+        // evaluating every pair when there are thousands of each.
+        let mut witness = None;
+        grants.find(|&grant| {
+            if witness.is_some_and(|revocation| self.is_cancelled_directly(grant, revocation)) {
+                return false;
+            }
+            let Some(last) = self.sets.find_last_common(self.get_cancellers(grant), history) else { return true };
+            if self.get_grant_subject(grant).revocations.binary_search(&last).is_ok() {
+                witness = Some(last);
+            }
+            false
+        })
+    }
+
+    /// Returns revocations in `history` that together cancel all of one subject's dead `grants`. Each is
+    /// the first canceller of one of them.
+    pub fn list_covering_cancellers(&self, grants: impl Iterator<Item = u32>, history: ControlSet) -> Vec<u32> {
+        let mut revocations = Vec::new();
+        for grant in grants {
+            let is_covering = |revocation: &u32| {
+                self.get_grant_subject(grant).revocations.binary_search(revocation).is_ok()
+                    && self.is_cancelled_directly(grant, *revocation)
+            };
+            if !revocations.last().is_some_and(is_covering) {
+                revocations.extend(self.find_canceller(grant, history));
+            }
+        }
+        revocations
+    }
+
+    /// Returns the first of one subject's live `grants` that have the highest rank among them.
+    pub fn find_highest_grant(&self, grants: impl Iterator<Item = u32> + Clone, history: ControlSet) -> Option<u32> {
+        (Role::Reader as u8..=Role::Owner as u8).rev().find_map(|rank| {
+            self.find_live_grant(grants.clone().filter(|&grant| self.get_grant(grant).rank == rank), history)
+        })
+    }
+
+    /// Tells whether `revoker`, a subject index, holds or is along the proof chain of an admin grant.
+    pub(super) fn has_seniority(&self, revoker: u32, grant: u32) -> bool {
+        self.get_grant(grant).rank < Role::Admin as u8
+            || self.iterate_chain(grant).any(|grant| self.get_grant(grant).subject == revoker)
+    }
+
+    /// R1 and R2, for a revocation that names the subject of `grant`.
+    pub fn is_cancelled_directly(&self, grant_index: u32, revocation_index: u32) -> bool {
+        let (grant, revocation) = (self.get_grant(grant_index), self.get_control(revocation_index));
+        if grant.is_key {
+            return true;
+        }
+        let (grant_past, proofs) = (self.get_control(grant.control).history, revocation.proofs);
+        grant.rank > revocation.kept_rank
+            && !self.sets.contains(grant_past, revocation_index)
+            && !self.is_shielded(grant.control, proofs.role_grant)
+            && !self.is_cancelled(proofs.key_grant, grant_past)
+            && self.has_seniority(self.get_grant(proofs.role_grant).subject, grant_index)
+    }
+
+    /// Returns the revocations from control index `minimum` on that end one of a feed post's `proofs`:
+    /// those that cancel its role (R3), and its author's notices of its key's revocation (R4).
+    pub fn list_ending_revocations(&self, proofs: Proofs, minimum: u32) -> Vec<u32> {
+        let mut revocations = self.list_cancellers(proofs.role_grant, minimum);
+        let notices = get_suffix(&self.get_grant_subject(proofs.role_grant).notices, minimum);
+        revocations
+            .extend(notices.filter(|&notice| self.is_cancelled(proofs.key_grant, self.get_control(notice).history)));
+        revocations
+    }
+
+    pub fn list_cancellers(&self, grant: u32, minimum: u32) -> Vec<u32> {
+        self.sets.list_members(self.get_cancellers(grant), ControlSet::EMPTY, minimum)
+    }
+
+    fn is_stale(&self, grant: u32) -> bool {
+        self.get_grant(grant).examined_count.get() < self.revocation_bound
+    }
+
+    /// Evaluates the revocations that are new to `grant`, whose proof must be up to date. For a role
+    /// this also updates key grants, which depend on no role, so the calls nest at most twice.
+    fn update_cancellers(&self, grant_index: u32) {
+        let grant = self.get_grant(grant_index);
+        let minimum = grant.examined_count.get();
+        let mut cancellers = match grant.is_key {
+            true => self.list_cancellers(grant.proof, minimum),
+            false => self.list_ending_revocations(self.get_control(grant.control).proofs, minimum),
+        };
+        if !(grant.is_key && grant.get_level() == KeyLevel::App) {
+            cancellers.retain(|&revocation| !self.sets.contains(self.get_control(revocation).history, grant.control));
+        }
+        let revocations = get_suffix(&self.get_grant_subject(grant_index).revocations, minimum);
+        cancellers.extend(revocations.filter(|&revocation| self.is_cancelled_directly(grant_index, revocation)));
+        cancellers.sort();
+        grant.cancellers.set(self.sets.insert_members(grant.cancellers.get(), &cancellers));
+        grant.examined_count.set(self.revocation_bound);
+    }
+
+    fn is_shielded(&self, grant_control: u32, revoker_grant: u32) -> bool {
+        let word = self.shielded_grants.get(&(revoker_grant, grant_control / 64));
+        word.is_some_and(|word| word >> (grant_control % 64) & 1 == 1)
+    }
+
+    /// R2 spares, or *shields*, a grant whose past cancels the revoker's role. Evaluating that on demand
+    /// would recurse through R2 without bound, so it is recorded when the later of the two posts arrives.
+    /// `post`, with control index `index`, must not have been added yet.
+    pub(super) fn record_shielded_grants(&mut self, post: &Post, index: u32, past: ControlSet, proofs: Proofs) {
+        let (Kind::Grant { identities, .. } | Kind::Revoke { identities, .. }) = post.kind() else { return };
+        let subjects = identities.iter().filter_map(|identity| self.find_subject(&post.tangle(), &identity.0));
+        let pairs: Vec<(u32, u32)> = if matches!(post.kind(), Kind::Grant { .. }) {
+            let revocations = subjects.flat_map(|subject| subject.revocations.iter().copied());
+            let revokers = deduplicate_indexes(revocations, self.controls.len())
+                .filter(|&revocation| !self.sets.contains(past, revocation))
+                .map(|revocation| self.get_control(revocation).proofs.role_grant);
+            deduplicate_indexes(revokers, self.grants.len())
+                .filter(|&revoker| self.is_cancelled(revoker, past))
+                .map(|revoker| (revoker, index))
+                .collect()
+        } else if self.get_cancellers(proofs.role_grant) == ControlSet::EMPTY {
+            return;
+        } else {
+            let controls = subjects.flat_map(|subject| &subject.grants).map(|&grant| self.get_grant(grant).control);
+            deduplicate_indexes(controls, self.controls.len())
+                .filter(|&control| self.is_cancelled(proofs.role_grant, self.get_control(control).history))
+                .map(|control| (proofs.role_grant, control))
+                .collect()
+        };
+        for (revoker, control) in pairs {
+            *self.shielded_grants.entry((revoker, control / 64)).or_default() |= 1 << (control % 64);
+        }
+    }
+}

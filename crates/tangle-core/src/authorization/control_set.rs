@@ -1,0 +1,273 @@
+//! Immutable sets of control indexes, stored as radix trees whose nodes are interned.
+//!
+//! A leaf is a 512-bit bitmap and an inner node has 16 children. Equal subtrees are one node, so equal
+//! sets have equal handles, and an operation skips every subtree that its operands share. Recursion
+//! is bounded by the height, which is at most 6.
+
+use std::cell::RefCell;
+
+use smallvec::SmallVec;
+
+use crate::index_table::{IndexTable, get_allocated_bytes};
+
+const FANOUT: usize = 16;
+const HEIGHT_SHIFT: u32 = 29;
+
+/// The words of a leaf, or the child node numbers of an inner node. Node 0 is all zeros.
+type Node = [u32; FANOUT];
+type NodeList = SmallVec<[u32; 16]>;
+
+/// A handle to a set in a [`SetArena`]: the least sufficient height, and the root's node number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ControlSet(u32);
+
+impl ControlSet {
+    pub const EMPTY: Self = Self(0);
+
+    fn new(height: u32, node: u32) -> Self {
+        Self(height << HEIGHT_SHIFT | node)
+    }
+
+    fn height(self) -> u32 {
+        self.0 >> HEIGHT_SHIFT
+    }
+
+    fn node(self) -> u32 {
+        self.0 & ((1 << HEIGHT_SHIFT) - 1)
+    }
+}
+
+/// Returns the base-2 logarithm of the number of members that one slot covers at `height`.
+fn get_slot_shift(height: u32) -> u32 {
+    5 + 4 * height
+}
+
+fn get_slot(member: u32, height: u32) -> usize {
+    (member >> get_slot_shift(height)) as usize % FANOUT
+}
+
+fn get_required_height(member: u32) -> u32 {
+    (u32::BITS - (member >> 9).leading_zeros()).div_ceil(4)
+}
+
+/// Owns the nodes. Creating a set changes no existing one, so every method takes `&self`.
+#[derive(Clone, Default)]
+pub(crate) struct SetArena(RefCell<Nodes>);
+
+#[derive(Clone, Default)]
+struct Nodes {
+    /// Node `n` is at index `n - 1`.
+    nodes: Vec<Node>,
+    table: IndexTable,
+}
+
+impl SetArena {
+    pub fn contains(&self, set: ControlSet, member: u32) -> bool {
+        if get_required_height(member) > set.height() {
+            return false;
+        }
+        let nodes = self.0.borrow();
+        let word = (0..=set.height()).rev().fold(set.node(), |node, height| nodes.get(node)[get_slot(member, height)]);
+        word >> (member % 32) & 1 == 1
+    }
+
+    /// Returns `set` with `members`, which must be ascending.
+    pub fn insert_members(&self, set: ControlSet, members: &[u32]) -> ControlSet {
+        let Some(&last) = members.last() else { return set };
+        let height = set.height().max(get_required_height(last));
+        let mut nodes = self.0.borrow_mut();
+        let root = nodes.raise_root(set, height);
+        ControlSet::new(height, nodes.insert_members(root, height, members))
+    }
+
+    pub fn compute_union(&self, sets: impl IntoIterator<Item = ControlSet>) -> ControlSet {
+        let mut handles = NodeList::new();
+        for set in sets {
+            if set != ControlSet::EMPTY && handles.last() != Some(&set.0) {
+                handles.push(set.0);
+            }
+        }
+        if handles.len() < 2 {
+            return handles.first().map_or(ControlSet::EMPTY, |&handle| ControlSet(handle));
+        }
+        let height = handles.iter().map(|&handle| ControlSet(handle).height()).fold(0, u32::max);
+        let mut nodes = self.0.borrow_mut();
+        handles.iter_mut().for_each(|handle| *handle = nodes.raise_root(ControlSet(*handle), height));
+        ControlSet::new(height, nodes.compute_union(&handles, height))
+    }
+
+    /// Returns the least member of both sets.
+    pub fn find_first_common(&self, left: ControlSet, right: ControlSet) -> Option<u32> {
+        self.find_common::<false>(left, right)
+    }
+
+    /// Returns the greatest member of both sets.
+    pub fn find_last_common(&self, left: ControlSet, right: ControlSet) -> Option<u32> {
+        self.find_common::<true>(left, right)
+    }
+
+    fn find_common<const IS_LAST: bool>(&self, left: ControlSet, right: ControlSet) -> Option<u32> {
+        if left == ControlSet::EMPTY {
+            return None;
+        }
+        let (nodes, height) = (self.0.borrow(), left.height().min(right.height()));
+        nodes.find_common::<IS_LAST>(nodes.lower_root(left, height), nodes.lower_root(right, height), height)
+    }
+
+    /// Returns the members of `set` that are at least `minimum` and not in `excluded`, ascending.
+    pub fn list_members(&self, set: ControlSet, excluded: ControlSet, minimum: u32) -> Vec<u32> {
+        let (mut nodes, height) = (self.0.borrow_mut(), set.height().max(excluded.height()));
+        let roots = (nodes.raise_root(set, height), nodes.raise_root(excluded, height));
+        let mut members = Vec::new();
+        nodes.collect_members(roots, height, 0, minimum.into(), &mut members);
+        members
+    }
+
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let nodes = self.0.borrow();
+        get_allocated_bytes(&nodes.nodes) + nodes.table.estimate_memory_bytes()
+    }
+}
+
+impl Nodes {
+    fn get(&self, node: u32) -> &Node {
+        self.nodes.get((node as usize).wrapping_sub(1)).unwrap_or(&[0; FANOUT])
+    }
+
+    /// Returns the number of a nonzero node.
+    fn intern_node(&mut self, node: Node) -> u32 {
+        if let Some(number) = self.table.find_index(&node, |number| &self.nodes[number as usize - 1]) {
+            return number;
+        }
+        self.nodes.push(node);
+        assert!(self.nodes.len() < 1 << HEIGHT_SHIFT, "the authorization states of one tangle exceed 32 GiB");
+        let number = self.nodes.len() as u32;
+        self.table.insert_index(number, |number| &self.nodes[number as usize - 1]);
+        number
+    }
+
+    /// Returns the root of `set` as a tree of `height`, which is at least its own.
+    fn raise_root(&mut self, set: ControlSet, height: u32) -> u32 {
+        if set == ControlSet::EMPTY {
+            return 0;
+        }
+        (set.height()..height).fold(set.node(), |child, _| {
+            let mut node = [0; FANOUT];
+            node[0] = child;
+            self.intern_node(node)
+        })
+    }
+
+    /// Returns the root of the part of `set` that a tree of `height` can hold.
+    fn lower_root(&self, set: ControlSet, height: u32) -> u32 {
+        (height..set.height()).fold(set.node(), |node, _| self.get(node)[0])
+    }
+
+    fn insert_members(&mut self, root: u32, height: u32, members: &[u32]) -> u32 {
+        let mut node = *self.get(root);
+        for group in members.chunk_by(|left, right| get_slot(*left, height) == get_slot(*right, height)) {
+            let slot = &mut node[get_slot(group[0], height)];
+            *slot = match height {
+                0 => group.iter().fold(*slot, |word, member| word | 1 << (member % 32)),
+                _ => self.insert_members(*slot, height - 1, group),
+            };
+        }
+        self.intern_node(node)
+    }
+
+    /// Unites all roots in one pass, so that no intermediate union is stored. One must be nonzero.
+    fn compute_union(&mut self, roots: &[u32], height: u32) -> u32 {
+        let mut node = *self.get(roots[0]);
+        if height == 0 {
+            for &root in &roots[1..] {
+                node.iter_mut().zip(self.get(root)).for_each(|(word, other)| *word |= other);
+            }
+        } else {
+            let mut differences = [0; FANOUT];
+            for &root in &roots[1..] {
+                let other = self.get(root);
+                (0..FANOUT).for_each(|slot| differences[slot] |= node[slot] ^ other[slot]);
+            }
+            let mut children = NodeList::new();
+            for slot in (0..FANOUT).filter(|&slot| differences[slot] != 0) {
+                children.clear();
+                for child in roots.iter().map(|&root| self.get(root)[slot]) {
+                    if child != 0 && children.last() != Some(&child) {
+                        children.push(child);
+                    }
+                }
+                node[slot] = if children.len() == 1 { children[0] } else { self.compute_union(&children, height - 1) };
+            }
+        }
+        roots.iter().copied().find(|&root| *self.get(root) == node).unwrap_or_else(|| self.intern_node(node))
+    }
+
+    fn find_common<const IS_LAST: bool>(&self, left: u32, right: u32, height: u32) -> Option<u32> {
+        let (left, right) = (self.get(left), self.get(right));
+        (0..FANOUT).map(|step| if IS_LAST { FANOUT - 1 - step } else { step }).find_map(|slot| {
+            let offset = match (height, left[slot], right[slot]) {
+                (_, 0, _) | (_, _, 0) => None,
+                (0, left, right) if left & right == 0 => None,
+                (0, left, right) if IS_LAST => Some((left & right).ilog2()),
+                (0, left, right) => Some((left & right).trailing_zeros()),
+                (_, left, right) => self.find_common::<IS_LAST>(left, right, height - 1),
+            };
+            offset.map(|offset| (slot as u32) << get_slot_shift(height) | offset)
+        })
+    }
+
+    fn collect_members(&self, roots: (u32, u32), height: u32, base: u64, minimum: u64, members: &mut Vec<u32>) {
+        let slot_size = 1 << get_slot_shift(height);
+        for (slot, (&included, &excluded)) in self.get(roots.0).iter().zip(self.get(roots.1)).enumerate() {
+            let start = base + slot as u64 * slot_size;
+            if included == 0 || included == excluded || start + slot_size <= minimum {
+                continue;
+            }
+            if height > 0 {
+                self.collect_members((included, excluded), height - 1, start, minimum, members);
+                continue;
+            }
+            let mut word = included & !excluded & (u32::MAX << minimum.saturating_sub(start));
+            while word != 0 {
+                members.push(start as u32 + word.trailing_zeros());
+                word &= word - 1;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn agrees_with_btree_sets_at_every_height() {
+        let (arena, mut rng) = (SetArena::default(), ChaCha8Rng::seed_from_u64(1));
+        let mut sets = vec![(ControlSet::EMPTY, BTreeSet::new())];
+        for _ in 0..2000 {
+            let [left, right, third] = [(); 3].map(|()| sets[rng.random_range(0..sets.len())].clone());
+            let member = rng.random::<u32>() >> rng.random_range(0..32);
+            assert_eq!(arena.contains(left.0, member), left.1.contains(&member));
+            let common: Vec<u32> = left.1.intersection(&right.1).copied().collect();
+            assert_eq!(arena.find_first_common(left.0, right.0), common.first().copied());
+            assert_eq!(arena.find_last_common(left.0, right.0), common.last().copied());
+            let expected: Vec<u32> = left.1.difference(&right.1).copied().filter(|&other| other >= member).collect();
+            assert_eq!(arena.list_members(left.0, right.0, member), expected);
+
+            let (set, members) = if rng.random_bool(0.7) {
+                (arena.insert_members(left.0, &[member]), &left.1 | &BTreeSet::from([member]))
+            } else {
+                (arena.compute_union([left.0, right.0, third.0]), &(&left.1 | &right.1) | &third.1)
+            };
+            assert!(members.iter().all(|&member| arena.contains(set, member)));
+            let sorted: Vec<u32> = members.iter().copied().collect();
+            assert_eq!(arena.insert_members(ControlSet::EMPTY, &sorted), set, "equal sets have equal handles");
+            sets.push((set, members));
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Chooses the parents and links of a feed post.
+
+use rand::RngCore;
+use rand::seq::SliceRandom;
+
+use crate::authorization::ControlSet;
+use crate::limits::SAMPLED_PARENT_COUNT;
+use crate::{Graph, PostId, VerifiedPost};
+
+/// The ancestors of the next post. They may exceed the limits of one post.
+pub(super) struct Ancestors {
+    pub parents: Vec<PostId>,
+    pub links: Vec<PostId>,
+    /// The identity posts in the past of `links` that the feed lacks, ancestors first.
+    pub identity_posts: Vec<VerifiedPost>,
+    /// The control posts of the feed's log in the past of `parents` and `links`.
+    history: ControlSet,
+}
+
+impl Ancestors {
+    /// Starts from `parents`, and adds the ancestors that put every control post of `feed` in the past.
+    pub fn new(feed: &Graph, parents: &[u32]) -> Self {
+        let sets = &feed.authority.sets;
+        let mut ancestors = Self {
+            parents: parents.iter().map(|&parent| feed.get_id(parent)).collect(),
+            links: Vec::new(),
+            identity_posts: Vec::new(),
+            history: sets.compute_union(parents.iter().map(|&parent| feed.get_history(parent))),
+        };
+        // Descendants have greater indexes, so a descending pass adds only posts that no other covers.
+        for index in sets.list_members(feed.history, ancestors.history, 0).into_iter().rev() {
+            if !sets.contains(ancestors.history, index) {
+                let control = feed.authority.get_control(index);
+                let is_link = control.post.tangle() != feed.tangle();
+                if is_link { &mut ancestors.links } else { &mut ancestors.parents }.push(control.id);
+                ancestors.history = sets.compute_union([ancestors.history, control.history]);
+            }
+        }
+        ancestors
+    }
+
+    /// Links the heads of `identity_log` that `feed` lacks. The others are already in the past.
+    pub fn link_identity_log(&mut self, feed: &Graph, identity_log: &Graph) {
+        let is_new = |id: &PostId| feed.get_index(id).is_none();
+        self.links.extend(identity_log.list_heads().into_iter().map(|head| identity_log.get_id(head)).filter(is_new));
+        let controls = identity_log.iterate_identity_controls(&identity_log.tangle());
+        self.identity_posts.extend(controls.filter(|control| is_new(&control.id)).map(|control| control.post.clone()));
+    }
+}
+
+/// Returns the parents of a key's next post, whose previous post is `previous`, and up to
+/// `spare_count` other heads in random order.
+pub(super) fn sample_parents(
+    feed: &Graph,
+    previous: Option<u32>,
+    spare_count: usize,
+    rng: &mut dyn RngCore,
+) -> (Vec<u32>, Vec<u32>) {
+    let mut heads = feed.list_heads();
+    if heads.len() <= SAMPLED_PARENT_COUNT {
+        return (heads, Vec::new());
+    }
+    heads.retain(|&head| Some(head) != previous);
+    let sample = heads.partial_shuffle(rng, SAMPLED_PARENT_COUNT + spare_count).0;
+    let mut parents: Vec<u32> = previous.into_iter().chain(sample.iter().copied()).collect();
+    let spare_heads = parents.split_off(SAMPLED_PARENT_COUNT);
+    (parents, spare_heads)
+}

@@ -1,0 +1,76 @@
+//! Signs a sequence of posts under one pair of proofs, inserting merges where the limits require.
+
+use bytes::Bytes;
+
+use super::Composition;
+use crate::limits::{MAX_LINKS, MAX_PARENTS};
+use crate::{FormatError, Header, IdentityId, Kind, PostId, SecretKey, sign_post};
+
+pub(super) struct Signer<'a> {
+    pub secret_key: &'a SecretKey,
+    pub identity: IdentityId,
+    pub timestamp: u64,
+    pub key_proof: PostId,
+    pub role_proof: Option<PostId>,
+    pub composition: Composition,
+}
+
+/// Moves `id` to the end of `ids`, adding it if it is absent.
+fn move_to_end(ids: &mut Vec<PostId>, id: PostId) {
+    ids.retain(|other| *other != id);
+    ids.push(id);
+}
+
+impl Signer<'_> {
+    /// Signs a requested post that has all of `parents` and `links` in its past, and returns its ID.
+    pub fn sign_with_merges(
+        &mut self,
+        kind: Kind,
+        body: Bytes,
+        mut parents: Vec<PostId>,
+        mut links: Vec<PostId>,
+    ) -> Result<PostId, FormatError> {
+        let is_over_limit =
+            |parents: &[PostId], links: &[PostId]| parents.len() > MAX_PARENTS || links.len() > MAX_LINKS;
+        if is_over_limit(&parents, &links) {
+            // The first merge takes the end of each list, and needs its own proofs in its past.
+            move_to_end(&mut parents, self.role_proof.unwrap_or(self.key_proof));
+            if self.role_proof.is_some() {
+                move_to_end(&mut links, self.key_proof);
+            }
+        }
+        while is_over_limit(&parents, &links) {
+            let merge_kind = if self.role_proof.is_some() { Kind::Merge } else { Kind::IdentityMerge };
+            let merged_parents = parents.split_off(parents.len().saturating_sub(MAX_PARENTS));
+            let merged_links = links.split_off(links.len().saturating_sub(MAX_LINKS));
+            parents.push(self.sign_one(merge_kind, Bytes::new(), merged_parents, merged_links)?);
+        }
+        let id = self.sign_one(kind, body, parents, links)?;
+        self.composition.ids.push(id);
+        Ok(id)
+    }
+
+    pub fn sign_one(
+        &mut self,
+        kind: Kind,
+        body: Bytes,
+        parents: Vec<PostId>,
+        links: Vec<PostId>,
+    ) -> Result<PostId, FormatError> {
+        let header = Header {
+            tangle: (!kind.is_root()).then_some(self.composition.tangle),
+            identity: Some(self.identity),
+            key: self.secret_key.public_key(),
+            timestamp: self.timestamp,
+            parents,
+            links,
+            key_proof: Some(self.key_proof),
+            role_proof: self.role_proof,
+            kind,
+        };
+        let post = sign_post(header, body, self.secret_key)?;
+        let id = post.id();
+        self.composition.posts.push(post);
+        Ok(id)
+    }
+}

@@ -1,0 +1,209 @@
+//! The posts that wait for an ancestor, or for a valid post that links them.
+//!
+//! An ancestor is *available* when it is valid, or when it is a held identity post whose own ancestors
+//! are available. Such identity posts are judged only when a feed post needs them, so that a stranger
+//! cannot add to a feed's permanent state.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use foldhash::{HashMap, HashSet};
+use smallvec::SmallVec;
+
+use super::Graph;
+use super::append::iterate_ancestors;
+use crate::authorization::estimate_post_bytes;
+use crate::{Post, PostId, VerifiedPost};
+
+/// The pool's own memory for each post and for each of its ancestors.
+const INDEX_BYTES: usize = 96;
+
+fn estimate_held_bytes(post: &Post) -> usize {
+    estimate_post_bytes(post) + INDEX_BYTES * (1 + post.header().parents.len() + post.header().links.len())
+}
+
+#[derive(Clone)]
+pub(super) struct HeldPost {
+    pub post: VerifiedPost,
+    /// The number of parents and links that are not available.
+    pub unavailable_count: u32,
+}
+
+pub(super) type SlotList = SmallVec<[u32; 4]>;
+
+#[derive(Clone, Default)]
+pub(super) struct HeldPool {
+    /// In arrival order. A slot is never reused, so `dependents` may name vacant ones.
+    slots: Vec<Option<HeldPost>>,
+    slot_by_id: HashMap<PostId, u32>,
+    /// For each ancestor that has not been judged, the slots of the posts that name it.
+    dependents: HashMap<PostId, SlotList>,
+    /// The keys of `dependents` that are not held.
+    missing: HashSet<PostId>,
+    byte_count: usize,
+}
+
+impl HeldPool {
+    pub fn is_unused(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    pub fn find_slot(&self, id: &PostId) -> Option<u32> {
+        self.slot_by_id.get(id).copied()
+    }
+
+    pub fn get_slot(&self, slot: u32) -> Option<&HeldPost> {
+        self.slots[slot as usize].as_ref()
+    }
+
+    pub fn find_post(&self, id: &PostId) -> Option<&HeldPost> {
+        self.get_slot(self.find_slot(id)?)
+    }
+
+    /// Holds `post`, whose ancestors `unjudged` have no verdict yet. Returns its slot.
+    pub fn insert_post(&mut self, post: HeldPost, unjudged: &[PostId]) -> u32 {
+        let (slot, id) = (self.slots.len() as u32, post.post.id());
+        for ancestor in unjudged {
+            self.dependents.entry(*ancestor).or_default().push(slot);
+            if !self.slot_by_id.contains_key(ancestor) {
+                self.missing.insert(*ancestor);
+            }
+        }
+        self.missing.remove(&id);
+        self.slot_by_id.insert(id, slot);
+        self.byte_count += estimate_held_bytes(&post.post);
+        self.slots.push(Some(post));
+        slot
+    }
+
+    pub fn remove_post(&mut self, slot: u32) -> Option<VerifiedPost> {
+        let post = self.slots[slot as usize].take()?.post;
+        self.slot_by_id.remove(&post.id());
+        self.byte_count -= estimate_held_bytes(&post);
+        Some(post)
+    }
+
+    /// Makes a held post own its body, so that it does not keep a whole network chunk allocated.
+    pub fn detach_post(&mut self, id: &PostId) {
+        if let Some(held) = self.find_slot(id).and_then(|slot| self.slots[slot as usize].as_mut()) {
+            held.post = held.post.detach();
+        }
+    }
+
+    pub fn list_dependents(&self, id: &PostId) -> SlotList {
+        self.dependents.get(id).cloned().unwrap_or_default()
+    }
+
+    /// Forgets the dependents of a post that now has a verdict, and returns them.
+    pub fn take_dependents(&mut self, id: &PostId) -> SlotList {
+        self.missing.remove(id);
+        self.dependents.remove(id).unwrap_or_default()
+    }
+
+    /// Counts one more ancestor of `slot` as available, and returns whether it was the last.
+    pub fn decrement_unavailable(&mut self, slot: u32) -> bool {
+        self.slots[slot as usize].as_mut().is_some_and(|held| {
+            held.unavailable_count -= 1;
+            held.unavailable_count == 0
+        })
+    }
+
+    pub fn is_mostly_vacant(&self) -> bool {
+        self.slots.len() > 2 * self.slot_by_id.len()
+    }
+
+    pub fn into_posts(self) -> impl Iterator<Item = VerifiedPost> {
+        self.slots.into_iter().flatten().map(|held| held.post)
+    }
+
+    fn iterate_posts(&self) -> impl Iterator<Item = &VerifiedPost> {
+        self.slots.iter().flatten().map(|held| &held.post)
+    }
+}
+
+impl Graph {
+    pub fn get_held_count(&self) -> usize {
+        self.held.slot_by_id.len() + self.unlinked_controls.len()
+    }
+
+    /// Returns about the memory of the held posts that can be discarded.
+    pub fn get_held_bytes(&self) -> usize {
+        self.held.byte_count
+    }
+
+    pub fn get_held_post(&self, id: &PostId) -> Option<&VerifiedPost> {
+        let held = self.held.find_post(id).map(|held| &held.post);
+        held.or_else(|| self.find_unlinked_control(id).map(|control| &self.authority.get_control(control).post))
+    }
+
+    pub(super) fn find_unlinked_control(&self, id: &PostId) -> Option<u32> {
+        if self.unlinked_controls.is_empty() {
+            return None;
+        }
+        self.authority.find_control(id).filter(|control| self.unlinked_controls.contains(control))
+    }
+
+    /// Returns every held post. Inserting them into the restored graph holds them again.
+    pub fn list_held_posts(&self) -> Vec<VerifiedPost> {
+        let unlinked = self.unlinked_controls.iter().map(|&control| &self.authority.get_control(control).post);
+        unlinked.chain(self.held.iterate_posts()).cloned().collect()
+    }
+
+    /// Returns the sorted IDs that held posts name as parents or links and that have not arrived.
+    pub fn list_missing_ancestors(&self) -> Vec<PostId> {
+        let is_needed = |id: &&PostId| self.held.dependents[*id].iter().any(|&slot| self.held.get_slot(slot).is_some());
+        let mut missing: Vec<PostId> = self.held.missing.iter().filter(is_needed).copied().collect();
+        missing.sort_unstable();
+        missing
+    }
+
+    /// Returns the sorted IDs of the missing posts in the causal past of the held post `id`.
+    pub(super) fn list_missing_ancestors_of(&self, id: &PostId) -> Vec<PostId> {
+        let (mut visited, mut stack) = (BTreeSet::new(), vec![*id]);
+        while let Some(id) = stack.pop() {
+            if let Some(held) = self.held.find_post(&id) {
+                stack.extend(iterate_ancestors(&held.post).filter(|&ancestor| visited.insert(*ancestor)));
+            }
+        }
+        visited.into_iter().filter(|id| self.held.missing.contains(id)).collect()
+    }
+
+    /// Forgets held posts, in time linear in the number of all held posts. This is not a verdict.
+    /// An identity post that has already been judged valid stays.
+    pub fn discard_held(&mut self, ids: &[PostId]) {
+        let slots: Vec<u32> = ids.iter().filter_map(|id| self.held.find_slot(id)).collect();
+        if !slots.is_empty() {
+            slots.into_iter().for_each(|slot| drop(self.held.remove_post(slot)));
+            self.rebuild_held_pool();
+        }
+    }
+
+    /// If the held posts exceed a limit, discards them down to 7/8 of both limits and returns their IDs.
+    /// Posts of keys that the log does not know go first, then those of the keys with the most held
+    /// posts, so that neither a stranger nor one member can displace the posts of the others.
+    pub fn trim_held(&mut self, max_count: usize, max_bytes: usize) -> Vec<PostId> {
+        let (mut count, mut byte_count) = (self.held.slot_by_id.len(), self.held.byte_count);
+        if count <= max_count && byte_count <= max_bytes {
+            return Vec::new();
+        }
+        let mut bytes_by_key: HashMap<_, usize> = HashMap::default();
+        for post in self.held.iterate_posts() {
+            *bytes_by_key.entry(post.header().key).or_default() += estimate_held_bytes(post);
+        }
+        let mut candidates: Vec<&VerifiedPost> = self.held.iterate_posts().collect();
+        candidates.sort_by_cached_key(|post| {
+            let key = post.header().key;
+            (self.authority.find_subject(&post.identity(), &key.0).is_some(), Reverse(bytes_by_key[&key]))
+        });
+        let mut ids = Vec::new();
+        for post in candidates {
+            if count <= max_count - max_count / 8 && byte_count <= max_bytes - max_bytes / 8 {
+                break;
+            }
+            (count, byte_count) = (count - 1, byte_count - estimate_held_bytes(post));
+            ids.push(post.id());
+        }
+        self.discard_held(&ids);
+        ids
+    }
+}

@@ -1,0 +1,196 @@
+//! The valid posts in arrival order: 80 bytes a post, 4 bytes an edge, and a hash index.
+
+use std::cell::Cell;
+
+use super::Checkpoint;
+use crate::PostId;
+use crate::authorization::{ControlSet, NONE, Proofs};
+use crate::index_table::{IndexTable, get_allocated_bytes};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum EntryKind {
+    Content,
+    Merge,
+    /// A control post of the graph's own tangle.
+    Control,
+    /// An identity post in a feed's log.
+    Linked,
+}
+
+/// What a child reads from its parent. It fills one cache line.
+#[derive(Clone)]
+#[repr(align(64))]
+pub(super) struct Entry {
+    pub id: PostId,
+    pub order_time: u64,
+    pub depth: u32,
+    /// The control posts in the causal past, including this post if it is one.
+    pub history: ControlSet,
+    /// The first entry that names this one as a parent or link, or [`NONE`].
+    first_child: u32,
+    pub proofs: Proofs,
+    pub kind: EntryKind,
+}
+
+#[derive(Clone)]
+pub(super) struct EntryDetail {
+    pub timestamp: u64,
+    /// The entry's parents and then its links start at this position of `Log::edges`.
+    edge_start: u32,
+    parent_count: u16,
+    link_count: u16,
+}
+
+pub(super) struct NewEntry<'a> {
+    pub id: PostId,
+    pub kind: EntryKind,
+    pub timestamp: u64,
+    pub parents: &'a [u32],
+    pub links: &'a [u32],
+    pub history: ControlSet,
+    pub proofs: Proofs,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Log {
+    entries: Vec<Entry>,
+    details: Vec<EntryDetail>,
+    edges: Vec<u32>,
+    table: IndexTable,
+    /// Ascending: every entry without a child, and a bounded number of former heads.
+    head_candidates: Vec<u32>,
+    head_count: usize,
+    content_count: u32,
+    /// The last checkpoints computed for a proper prefix and for the whole log.
+    checkpoints: [Cell<Checkpoint>; 2],
+}
+
+impl Log {
+    pub fn len(&self) -> u32 {
+        self.entries.len() as u32
+    }
+
+    pub fn get_entry(&self, index: u32) -> &Entry {
+        &self.entries[index as usize]
+    }
+
+    pub fn get_timestamp(&self, index: u32) -> u64 {
+        self.details[index as usize].timestamp
+    }
+
+    pub fn find_index(&self, id: &PostId) -> Option<u32> {
+        self.table.find_index(id, |index| &self.get_entry(index).id)
+    }
+
+    /// Returns the parents and then the links.
+    pub fn get_edges(&self, index: u32) -> &[u32] {
+        let detail = &self.details[index as usize];
+        &self.edges[detail.edge_start as usize..][..usize::from(detail.parent_count + detail.link_count)]
+    }
+
+    pub fn split_edges(&self, index: u32) -> (&[u32], &[u32]) {
+        self.get_edges(index).split_at(self.details[index as usize].parent_count.into())
+    }
+
+    pub fn get_head_count(&self) -> usize {
+        self.head_count
+    }
+
+    pub fn get_content_count(&self) -> u32 {
+        self.content_count
+    }
+
+    pub fn iterate_heads(&self) -> impl Iterator<Item = u32> {
+        self.head_candidates.iter().copied().filter(|&index| self.get_entry(index).first_child == NONE)
+    }
+
+    pub fn reserve(&mut self, entry_count: usize) {
+        self.entries.reserve(entry_count);
+        self.details.reserve(entry_count);
+        self.edges.reserve(entry_count);
+        self.table.reserve(entry_count, |index| &self.entries[index as usize].id);
+    }
+
+    /// Appends a post that is not in the log, and returns its index.
+    pub fn append_entry(&mut self, entry: NewEntry) -> u32 {
+        let NewEntry { id, kind, timestamp, parents, links, history, proofs } = entry;
+        let index = self.len();
+        let (mut order_time, mut depth) = (timestamp, 0);
+        for &parent in parents {
+            let parent = self.get_entry(parent);
+            order_time = order_time.max(parent.order_time);
+            depth = depth.max(parent.depth + 1);
+        }
+        for &ancestor in parents.iter().chain(links) {
+            let first_child = &mut self.entries[ancestor as usize].first_child;
+            self.head_count -= usize::from(*first_child == NONE);
+            *first_child = index.min(*first_child);
+        }
+        let edge_start = u32::try_from(self.edges.len()).expect("one tangle has fewer than 2^32 edges");
+        let (parent_count, link_count) = (parents.len() as u16, links.len() as u16);
+        self.details.push(EntryDetail { timestamp, edge_start, parent_count, link_count });
+        self.edges.extend_from_slice(parents);
+        self.edges.extend_from_slice(links);
+        self.entries.push(Entry { id, order_time, depth, history, first_child: NONE, proofs, kind });
+        self.table.insert_index(index, |index| &self.entries[index as usize].id);
+        self.content_count += u32::from(kind == EntryKind::Content);
+
+        if self.head_candidates.len() > 2 * self.head_count + 2 {
+            self.head_candidates.retain(|&index| self.entries[index as usize].first_child == NONE);
+        }
+        self.head_candidates.push(index);
+        self.head_count += 1;
+        index
+    }
+
+    pub fn get_checkpoint(&self, count: u32) -> Checkpoint {
+        if count == 0 {
+            return Checkpoint::default();
+        }
+        if let Some(cached) = self.checkpoints.iter().map(Cell::get).find(|cached| cached.count == count) {
+            return cached;
+        }
+        let mut heads: Vec<[u8; 32]> =
+            self.list_prefix_heads(count).into_iter().map(|index| self.get_entry(index).id.0).collect();
+        // The leading word orders IDs like their bytes, and almost always decides without a `memcmp`.
+        let get_prefix = |id: &[u8; 32]| id.first_chunk().copied().map(u64::from_be_bytes);
+        heads.sort_unstable_by(|left, right| get_prefix(left).cmp(&get_prefix(right)).then_with(|| left.cmp(right)));
+        let checkpoint = Checkpoint { count, digest: blake3::hash(heads.as_flattened()).into() };
+        self.checkpoints[usize::from(count == self.len())].set(checkpoint);
+        checkpoint
+    }
+
+    /// Returns the entries below `count` that have no child below `count`, scanning the shorter side.
+    fn list_prefix_heads(&self, count: u32) -> Vec<u32> {
+        let is_head = |&index: &u32| index < count && self.get_entry(index).first_child >= count;
+        if count <= self.len() - count {
+            return (0..count).filter(is_head).collect();
+        }
+        let later_edges =
+            self.details.get(count as usize).map_or(&[][..], |next| &self.edges[next.edge_start as usize..]);
+        let mut heads: Vec<u32> = self.head_candidates.iter().chain(later_edges).copied().filter(is_head).collect();
+        heads.sort_unstable();
+        heads.dedup();
+        heads
+    }
+
+    pub fn list_causal_past(&self, indexes: &[u32]) -> Vec<u32> {
+        let bound = indexes.iter().max().map_or(0, |last| last + 1);
+        let mut is_included = vec![false; bound as usize];
+        indexes.iter().for_each(|&index| is_included[index as usize] = true);
+        for index in (0..bound).rev() {
+            if is_included[index as usize] {
+                self.get_edges(index).iter().for_each(|&ancestor| is_included[ancestor as usize] = true);
+            }
+        }
+        (0..bound).filter(|&index| is_included[index as usize]).collect()
+    }
+
+    pub fn estimate_memory_bytes(&self) -> usize {
+        get_allocated_bytes(&self.entries)
+            + get_allocated_bytes(&self.details)
+            + get_allocated_bytes(&self.edges)
+            + get_allocated_bytes(&self.head_candidates)
+            + self.table.estimate_memory_bytes()
+    }
+}

@@ -1,0 +1,40 @@
+//! The most recent rejections of a graph.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+
+use crate::limits::MAX_REMEMBERED_REJECTIONS;
+use crate::{PostId, Rejection};
+
+#[derive(Clone, Default)]
+pub(super) struct RejectedPosts {
+    rejections: HashMap<PostId, Rejection>,
+    order: VecDeque<PostId>,
+}
+
+impl RejectedPosts {
+    pub fn get_rejection(&self, id: &PostId) -> Option<&Rejection> {
+        self.rejections.get(id)
+    }
+
+    pub fn insert_rejection(&mut self, id: PostId, rejection: Rejection) {
+        if self.rejections.insert(id, rejection).is_some() {
+            return;
+        }
+        if self.order.len() == MAX_REMEMBERED_REJECTIONS
+            && let Some(oldest) = self.order.pop_front()
+        {
+            self.rejections.remove(&oldest);
+        }
+        self.order.push_back(id);
+    }
+
+    pub fn list_rejections(&self) -> Vec<(PostId, Rejection)> {
+        self.order.iter().map(|id| (*id, self.rejections[id].clone())).collect()
+    }
+
+    pub fn estimate_memory_bytes(&self) -> usize {
+        self.rejections.capacity() * size_of::<(PostId, Rejection)>() + self.order.capacity() * size_of::<PostId>()
+    }
+}
