@@ -41,7 +41,15 @@ impl FeedGenerator {
         }
         let (key, key_proof) = &keys[key_count - 1];
         let (links, kind) = (vec![*key_proof], Kind::FeedRoot { is_public: false, nonce: rng.random() });
-        header = Header { tangle: None, key: key.public_key(), parents: vec![], links, key_proof: Some(*key_proof), kind, ..header };
+        header = Header {
+            tangle: None,
+            key: key.public_key(),
+            parents: vec![],
+            links,
+            key_proof: Some(*key_proof),
+            kind,
+            ..header
+        };
         setup_posts.push(sign_post(header.clone(), Bytes::new(), key)?);
         let id = setup_posts[key_count + 1].id();
         let template = Header { tangle: Some(id), links: vec![], role_proof: Some(id), kind: Kind::Content, ..header };

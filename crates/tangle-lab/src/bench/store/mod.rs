@@ -1,6 +1,7 @@
 //! The store alone, on real files: ingest cost, disk use and the time to open.
 
 mod feed;
+mod redb_rows;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -37,6 +38,9 @@ pub struct Args {
     /// Tangles in the relay's store.
     #[arg(long, default_value_t = 70_000)]
     tangle_count: usize,
+    /// Compare commits with redb instead.
+    #[arg(long)]
+    compare_redb: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -58,6 +62,9 @@ struct Report {
 }
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    if args.compare_redb {
+        return output.print_report(&redb_rows::compare_engines()?);
+    }
     let mut report = Report::default();
     for measure in [measure_many_tangles, measure_ingest, measure_single_commits, measure_large_feed] {
         measure(&args, tempfile::tempdir()?.path(), &mut report)?;
@@ -148,15 +155,21 @@ fn measure_single_commits(args: &Args, directory: &Path, report: &mut Report) ->
 fn measure_large_feed(args: &Args, directory: &Path, report: &mut Report) -> anyhow::Result<()> {
     let (mut store, mut feed) = create_feed(args, directory, StoreOptions::for_device())?;
     for first in (0..args.post_count).step_by(MAX_BATCH_POSTS) {
-        store.insert_verified(feed.id, feed.generate_posts(MAX_BATCH_POSTS.min(args.post_count - first), false)?, SOURCE)?;
+        store.insert_verified(
+            feed.id,
+            feed.generate_posts(MAX_BATCH_POSTS.min(args.post_count - first), false)?,
+            SOURCE,
+        )?;
         store.run_until_idle()?;
     }
-    report.batched_overhead_bytes_per_post = store.get_statistics().disk_bytes as f64 / args.post_count as f64 - BODY_BYTES as f64;
+    report.batched_overhead_bytes_per_post =
+        store.get_statistics().disk_bytes as f64 / args.post_count as f64 - BODY_BYTES as f64;
     drop(store);
 
     let start = Instant::now();
     let mut store = open_store(directory, StoreOptions::for_device())?;
-    let page = store.get_graph(&feed.id)?.context("the feed is missing")?.list_page_before(None, 50, PageFilter::Content);
+    let page =
+        store.get_graph(&feed.id)?.context("the feed is missing")?.list_page_before(None, 50, PageFilter::Content);
     ensure!(store.read_posts_at(&feed.id, &page)?.len() == args.post_count.min(50), "the newest page is incomplete");
     report.large_feed_open_ms = start.elapsed().as_secs_f64() * 1e3;
 
