@@ -102,19 +102,3 @@ fn store_of_format_version_1_is_readable() {
     assert_eq!(store.get_held_count(&feed.id).unwrap(), 1);
     assert_eq!(store.list_values(b""), [(&b"kept"[..], &b"value"[..])]);
 }
-
-#[test]
-fn zz_write_fixture() {
-    let Ok(path) = std::env::var("FIXTURE") else { return };
-    let (feed, other) = (Feed::new(1, 12, 100), Feed::new(2, 0, 0));
-    let options = StoreOptions { snapshot_interval_bytes: 3000, ..StoreOptions::for_device() };
-    let mut store = Store::open(Arc::new(FileDisk::open(path).unwrap()), options).unwrap();
-    store.put_value(b"deleted", vec![1]);
-    ingest_posts(&mut store, other.id, other.get_posts(..));
-    ingest_posts(&mut store, feed.id, feed.get_posts(..12));
-    ingest_posts(&mut store, feed.id, feed.get_posts(14..));
-    store.delete_value(b"deleted");
-    store.put_value(b"kept", b"value".to_vec());
-    store.drop_tangle(&other.id).unwrap();
-    ingest_posts(&mut store, feed.id, feed.get_posts(12..13));
-}
