@@ -1,0 +1,7 @@
+//! Two engines on an in-memory connection.
+
+mod access;
+mod broadcast;
+mod faults;
+mod support;
+mod transfer;

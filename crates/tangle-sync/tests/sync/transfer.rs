@@ -1,0 +1,129 @@
+//! What a sync between honest peers sends.
+
+use tangle_sync::limits::{SEND_QUEUE_BYTES, TRANSFER_WINDOW_BUDGET_BYTES};
+use tangle_sync::{Access, OpenOptions, Readiness, SyncStatus};
+
+use crate::support::*;
+
+const CURRENT: SyncStatus = SyncStatus { access: Access::Full, is_current: true };
+
+#[test]
+fn unchanged_feeds_cost_one_round_trip_and_64_bytes_each() {
+    let (mut pair, mut owner) = (create_pair(), Person::new(1));
+    let feeds: Vec<_> = (0..2000).map(|_| owner.create_feed(&mut pair.acceptor)).collect();
+    for is_first_sync in [true, false] {
+        disconnect(&mut pair);
+        for &feed in &feeds {
+            pair.opener.open_channel(OpenOptions { batch_size: feeds.len(), ..pair.opener.create_open_options(feed) });
+        }
+        assert_eq!(pair.run_until_idle(), 1, "is_first_sync = {is_first_sync}");
+    }
+    let length_prefix_bytes = pair.opener.received.len() + pair.acceptor.received.len();
+    let total_bytes = get_received_bytes(&pair.opener) + get_received_bytes(&pair.acceptor) + length_prefix_bytes;
+    assert!(total_bytes <= 64 * feeds.len(), "total_bytes = {total_bytes}");
+}
+
+#[test]
+fn missed_and_unconfirmed_posts_cross_in_the_first_round_trip() {
+    let (mut owner, mut writer) = (Person::new(1), Person::new(2));
+    let (mut pair, feed) = create_shared_feed(&mut owner, &writer, 10);
+    let first_unconfirmed_index = Some(get_count(&pair.opener, feed));
+    writer.publish(&mut pair.opener, feed, 20);
+    owner.publish(&mut pair.acceptor, feed, 1000);
+
+    let options = OpenOptions { first_unconfirmed_index, batch_size: 30, ..pair.opener.create_open_options(feed) };
+    let channel = pair.opener.open_channel(options);
+    pair.run_round_trip();
+
+    assert_converged(&mut pair, feed);
+    assert_eq!(find_last_status(&pair.opener), Some(CURRENT));
+    assert!(pair.opener.engine.is_delivered(channel));
+    pair.run_until_idle();
+    assert_eq!((get_received_post_count(&pair.opener), get_received_post_count(&pair.acceptor)), (1000, 20));
+}
+
+#[test]
+fn diverged_peers_reconcile_and_send_each_post_once() {
+    let (mut owner, mut writer) = (Person::new(1), Person::new(2));
+    let (mut pair, feed) = create_shared_feed(&mut owner, &writer, 300);
+    writer.publish(&mut pair.opener, feed, 70);
+    owner.publish(&mut pair.acceptor, feed, 50);
+    connect(&mut pair, feed);
+
+    assert_converged(&mut pair, feed);
+    assert_eq!((get_received_post_count(&pair.opener), get_received_post_count(&pair.acceptor)), (50, 70));
+    assert_eq!(find_last_status(&pair.acceptor), Some(CURRENT));
+}
+
+#[test]
+fn wiped_acceptor_is_refilled_despite_a_wrong_unconfirmed_index() {
+    let (mut pair, mut owner) = (create_pair(), Person::new(1));
+    let feed = owner.create_feed(&mut pair.opener);
+    owner.publish(&mut pair.opener, feed, 3000);
+    pair.opener
+        .open_channel(OpenOptions { first_unconfirmed_index: Some(1000), ..pair.opener.create_open_options(feed) });
+    pair.run_until_idle();
+    assert_converged(&mut pair, feed);
+}
+
+#[test]
+fn live_posts_flow_both_ways_without_an_echo() {
+    let (mut owner, mut writer) = (Person::new(1), Person::new(2));
+    let (mut pair, feed) = create_shared_feed(&mut owner, &writer, 1);
+    connect(&mut pair, feed);
+    for _ in 0..5 {
+        writer.publish(&mut pair.opener, feed, 1);
+        owner.publish(&mut pair.acceptor, feed, 2);
+        pair.run_until_idle();
+    }
+    assert_converged(&mut pair, feed);
+    assert_eq!((get_received_post_count(&pair.opener), get_received_post_count(&pair.acceptor)), (10, 5));
+}
+
+#[test]
+fn backlog_respects_the_window_and_resumes_after_a_disconnect() {
+    let (mut owner, writer) = (Person::new(1), Person::new(2));
+    let (mut pair, feed) = create_shared_feed(&mut owner, &writer, 1);
+    owner.publish(&mut pair.acceptor, feed, 12_000);
+    pair.opener.open_channel(pair.opener.create_open_options(feed));
+    pair.run_round_trip();
+    let first_count = get_received_post_count(&pair.opener);
+    assert!(get_received_bytes(&pair.opener) as u64 <= TRANSFER_WINDOW_BUDGET_BYTES + 4096);
+    assert_eq!(find_last_status(&pair.opener), None);
+
+    disconnect(&mut pair);
+    connect(&mut pair, feed);
+    assert_converged(&mut pair, feed);
+    assert_eq!(first_count + get_received_post_count(&pair.opener), 12_000);
+}
+
+#[test]
+fn full_send_queue_defers_posts_without_losing_them() {
+    let (mut owner, writer) = (Person::new(1), Person::new(2));
+    let (mut pair, feed) = create_shared_feed(&mut owner, &writer, 1);
+    connect(&mut pair, feed);
+    pair.acceptor.io.backlog_bytes = SEND_QUEUE_BYTES;
+    owner.publish(&mut pair.acceptor, feed, 100);
+    assert!(pair.acceptor.io.frames.is_empty());
+
+    pair.acceptor.io.backlog_bytes = 0;
+    pair.run_until_idle();
+    assert_converged(&mut pair, feed);
+}
+
+#[test]
+fn acceptor_claims_to_be_current_only_when_it_is() {
+    let (mut owner, writer) = (Person::new(1), Person::new(2));
+    let (mut pair, feed) = create_shared_feed(&mut owner, &writer, 1);
+    owner.publish(&mut pair.acceptor, feed, 3);
+    pair.acceptor.readiness = Readiness::Syncing;
+    connect(&mut pair, feed);
+    assert!(pair.opener.received.is_empty());
+
+    for (readiness, is_current) in [(Readiness::Stale, false), (Readiness::Current, true)] {
+        pair.acceptor.engine.set_readiness(&mut pair.acceptor.io, &feed, readiness);
+        pair.run_until_idle();
+        assert_converged(&mut pair, feed);
+        assert_eq!(find_last_status(&pair.opener), Some(SyncStatus { is_current, ..CURRENT }));
+    }
+}

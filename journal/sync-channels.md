@@ -1,0 +1,47 @@
+# The shape of the sync protocol
+
+**Problem.** A reconnect has to finish in one round trip after the handshake, for 30 feeds or 2,000, through a gateway
+that stores none of them. The same code has to replicate between relays and sync two phones.
+
+The options below were compared by arithmetic before any was built; only the chosen ones were measured.
+
+## What a checkpoint hashes
+
+| Option | Cost for each post | Cost of one prefix digest | Stored state |
+| --- | --- | --- | --- |
+| XOR or sum of IDs | none | none | ruled out: a writer can solve for a collision |
+| LtHash | a 2 KiB expansion, and again on every load unless persisted | roll from a stored snapshot | 2 KiB for each snapshot; 140 MB for 70,000 tangles |
+| **Hash of the sorted heads** | none | heads plus suffix length | none |
+
+A causally closed set is determined by its heads, and the heads of a prefix follow from the present heads and the
+suffix's parents. The suffix is about to be sent anyway, so the digest costs no more than the difference plus the frontier.
+Keying it with the connection's salt lets 8 bytes do; 16 unkeyed bytes would have had only 64-bit collision resistance.
+
+## Naming tangles in messages
+
+Repeating the 32-byte ID in the answer costs 32 + 12 + 32 bytes before any framing, above the 64 bytes allowed for an
+unchanged feed. A channel number takes 1 to 2 bytes, also on every live delivery, and a reopened channel gets a new
+number, so late messages of the old one need no further rule. The test of 2,000 unchanged feeds asserts the 64 bytes.
+
+## What a gateway is
+
+- *A caching replica* would verify and store most of the city's feeds on every relay.
+- *A tunnel of whole sessions* would make each home keep a session for each device, with its own handshake.
+- **A channel proxy** rewrites one number and copies the rest. The home keeps the reader's key for each channel, so it
+  ends access itself, in order with the posts, and the gateway holds no authorization logic.
+
+The handover from catching up to live broadcast is the risky part. A channel joins its link's group only when both the
+channel and the group have sent the whole log, and `Live` marks that point on the same ordered connection.
+
+## The unconfirmed suffix
+
+A device that posted offline has a set that is no prefix of any relay's log. The first idea was a checkpoint that
+excludes an arbitrary set of unacknowledged posts, with per-channel tracking of what the relay had confirmed. Offering
+the prefix before the first unconfirmed post does the same with the existing prefix digest, and a wrong guess only falls
+back to reconciliation, so the tracking was dropped.
+
+## Access changes
+
+Closing and reopening a channel on each change was the first design. It fails for a new device that downloads a feed from
+a direct peer: the peer's own grant appears in the middle of the stream, so its access flips twice and the transfer restarts
+twice. A channel now keeps the ranges that it withheld and requeues them. Only a member of a broadcast group is closed.
