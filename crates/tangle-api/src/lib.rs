@@ -1,3 +1,19 @@
-//! The HTTP API and web page of a device.
+//! The HTTP API and web page of a device. `docs/api.md` describes the API for its users.
+//!
+//! A request passes the guards in `access`, and then a handler in `routes`, which calls the
+//! [`Device`](tangle_device::Device) and converts the result to one of [`types`].
 
+mod access;
+mod caller;
+mod convert;
+mod error;
+mod extract;
+pub mod limits;
+mod openapi;
+mod routes;
+mod server;
 pub mod types;
+mod web;
+
+pub use access::generate_token;
+pub use server::{create_router, serve};

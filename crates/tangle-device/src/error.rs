@@ -41,3 +41,9 @@ pub enum Error {
     #[error("the device has been shut down")]
     ShutDown,
 }
+
+impl From<tangle_store::StoreError> for Error {
+    fn from(error: tangle_store::StoreError) -> Self {
+        Self::Storage(error.to_string())
+    }
+}

@@ -10,6 +10,7 @@ mod node;
 mod phrase;
 pub mod profile;
 mod types;
+pub mod view;
 
 pub use error::{Error, Result};
 pub use handle::{Device, get_invite_network};

@@ -9,7 +9,7 @@ pub struct Problem {
     /// The reason phrase of the HTTP status code.
     pub title: String,
     pub status: u16,
-    /// A stable identifier of the cause, such as `unknown_feed`.
+    /// A stable identifier of the cause, such as `not_found`.
     pub code: String,
     /// The cause, in one sentence.
     pub detail: String,

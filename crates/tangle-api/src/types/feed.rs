@@ -78,7 +78,7 @@ pub struct RevocationRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RevocationResponse {
     pub id: String,
-    /// The remaining members that the revoked identities had added.
+    /// The members that the revoked identities had added. With `cascade` they have been revoked too.
     pub added_members: Vec<Member>,
 }
 

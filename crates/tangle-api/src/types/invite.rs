@@ -80,3 +80,9 @@ pub struct QrCode {
     /// One string per row, with `1` for a dark module and `0` for a light one.
     pub rows: Vec<String>,
 }
+
+impl TicketRequest {
+    pub(crate) fn get_timeout(&self) -> std::time::Duration {
+        std::time::Duration::from_secs(self.timeout_s.unwrap_or(0).into())
+    }
+}

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 /// A shown content post, and the data of the events `post` and `post_update`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Post {
     pub id: String,
     pub feed: String,
@@ -19,9 +19,6 @@ pub struct Post {
     pub author_name: String,
     pub state: PostState,
     pub reply_to: Option<String>,
-    /// Whether the edit, deletion or hiding that determines `state` is concurrent with its key's revocation.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_change_concurrent_with_revocation: bool,
     /// Present if this device signed the post.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub receipt_count: Option<u32>,
@@ -31,7 +28,7 @@ pub struct Post {
 }
 
 /// What a post's `text` holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PostState {
     Original,
@@ -41,6 +38,7 @@ pub enum PostState {
     /// An admin hid the post.
     Hidden,
     /// The post has no text that this version can decode.
+    #[default]
     Unsupported,
 }
 
@@ -116,7 +114,8 @@ pub struct PostPage {
     pub event_cursor: String,
 }
 
-/// The response of `GET /v1/posts/{id}`. A held or rejected post has no text.
+/// The response of `GET /v1/posts/{id}`. A held post has no text. Of a rejected post only `id`, `feed`
+/// and `verdict` are stored; its other fields are empty.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct PostDetail {
     #[serde(flatten)]
@@ -165,6 +164,10 @@ pub struct PostSummary {
     pub key: String,
     pub timestamp: u64,
     pub parents: Vec<String>,
+    /// The names of the people, or the keys, that a control post grants or revokes.
+    pub subjects: Vec<String>,
+    /// The role or key level that the post grants, or the role that a `revoke` keeps.
+    pub level: Option<String>,
     /// What the post does, such as `grants writer to Wu Lin`.
     pub description: String,
 }
@@ -184,4 +187,6 @@ pub struct EventQuery {
     pub after: Option<String>,
     /// Limits the stream to one feed.
     pub feed: Option<String>,
+    /// Sends only `change` events, at most a few a second, after anything on the device has changed.
+    pub changes_only: Option<bool>,
 }

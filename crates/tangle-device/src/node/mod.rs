@@ -20,7 +20,9 @@ pub struct NodeOptions {
 }
 
 /// A device without sockets, threads or a clock. Each [`Device`] method has a synchronous counterpart here.
-pub struct DeviceNode {}
+pub struct DeviceNode {
+    pub(crate) view: view::ViewState,
+}
 
 impl DeviceNode {
     /// Creates an identity in the empty `store`. The identity and the device key are functions of `seed`.
@@ -57,6 +59,9 @@ impl DeviceNode {
     }
     /// Returns the followed feeds in ID order, without the feed list.
     pub fn list_followed_feeds(&self) -> Vec<TangleId> {
+        todo!()
+    }
+    pub fn get_feed_list_id(&self) -> Option<TangleId> {
         todo!()
     }
     pub fn is_feed_followed(&self, feed: &TangleId) -> bool {

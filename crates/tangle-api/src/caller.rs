@@ -1,0 +1,93 @@
+//! The authenticated caller. Handlers get feed and post IDs only from it, which enforces an app's scope.
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use tangle_core::{IdentityId, PostId, PublicKey, TangleId};
+use tangle_device::view::{matches_prefix, select_unique_match};
+use tangle_device::{App, Device, DeviceNode, Error};
+
+use crate::error::{ApiError, ApiResult};
+
+#[derive(Clone)]
+pub(crate) struct Caller {
+    pub device: Device,
+    /// `None` for the device's own token.
+    pub app: Option<App>,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Caller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        parts.extensions.get().cloned().ok_or_else(|| ApiError::forbidden("the route has no authenticated caller"))
+    }
+}
+
+impl Caller {
+    pub fn get_app_key(&self) -> Option<PublicKey> {
+        self.app.as_ref().map(|app| app.key)
+    }
+
+    /// Returns the feeds that the caller is limited to, if any.
+    pub fn get_scope(&self) -> Option<Vec<TangleId>> {
+        self.app.as_ref().map(|app| app.scope.clone())
+    }
+
+    /// Returns the feed whose ID, ID prefix or name is `query`. A whole ID need not be known to the device.
+    pub async fn resolve_feed(&self, query: &str) -> ApiResult<TangleId> {
+        let (query, scope) = (query.trim().to_owned(), self.get_scope());
+        if let Ok(feed) = query.parse() {
+            if scope.is_some_and(|scope| !scope.contains(&feed)) {
+                return Err(ApiError::forbidden(format!("feed {feed} is not in the scope of this app's key")));
+            }
+            return Ok(feed);
+        }
+        let result = self.device.call(move |node, _| find_feed(node, &query, scope.as_deref())).await;
+        result.map_err(|error| ApiError::from(error).with_hint("`tangle feed list` shows the feeds' names and IDs"))
+    }
+
+    /// Returns the tangle and the ID of the post whose ID or ID prefix is `query`.
+    pub async fn resolve_post(&self, query: String) -> ApiResult<(TangleId, PostId)> {
+        let scope = self.get_scope();
+        Ok(self.device.call(move |node, _| node.find_post(&query, scope.as_deref())).await?)
+    }
+
+    /// Replaces names and ID prefixes of people in `feed` by identity IDs, and leaves contact tickets as they are.
+    pub async fn resolve_people(&self, feed: TangleId, queries: Vec<String>) -> ApiResult<Vec<String>> {
+        let resolve_person = move |node: &mut DeviceNode, query: String| {
+            if let Ok(identity) = query.trim().parse::<IdentityId>() {
+                return Ok(identity.to_string());
+            }
+            let is_longer_than_id = query.len() > feed.to_string().len();
+            match node.find_person(feed, &query) {
+                Err(Error::NotFound(_)) if is_longer_than_id => Ok(query),
+                result => result.map(|identity| identity.to_string()),
+            }
+        };
+        Ok(self
+            .device
+            .call(move |node, _| queries.into_iter().map(|query| resolve_person(node, query)).collect())
+            .await?)
+    }
+}
+
+/// Lists the followed feeds, limited to `scope` if there is one.
+pub(crate) fn list_visible_feeds(node: &DeviceNode, scope: Option<&[TangleId]>) -> Vec<TangleId> {
+    let mut feeds = node.list_followed_feeds();
+    feeds.retain(|feed| scope.is_none_or(|scope| scope.contains(feed)));
+    feeds
+}
+
+/// An exact name wins over a name in another case or an ID prefix.
+fn find_feed(node: &mut DeviceNode, query: &str, scope: Option<&[TangleId]>) -> tangle_device::Result<TangleId> {
+    let (mut exact_matches, mut other_matches) = (Vec::new(), Vec::new());
+    for feed in list_visible_feeds(node, scope) {
+        let name = node.get_feed(feed)?.name;
+        if name.as_deref() == Some(query) {
+            exact_matches.push(feed);
+        } else if name.is_some_and(|name| name.to_lowercase() == query.to_lowercase()) || matches_prefix(&feed, query) {
+            other_matches.push(feed);
+        }
+    }
+    select_unique_match("feed", query, if exact_matches.is_empty() { other_matches } else { exact_matches })
+}

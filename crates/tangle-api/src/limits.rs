@@ -1,0 +1,22 @@
+//! The limits of the HTTP API. Those of text and pages are in [`tangle_device::view::limits`].
+
+use std::time::Duration;
+
+/// The posts in one batch.
+pub const MAX_BATCH_POST_COUNT: usize = 1000;
+/// The JSON body of a request with a token. A full batch of the longest texts fits.
+pub const MAX_BODY_BYTES: usize = 96 << 20;
+/// The JSON body of a request without a token.
+pub const MAX_PUBLIC_BODY_BYTES: usize = 1024;
+/// The length of an `Idempotency-Key`.
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
+/// The posts in a page whose request has no `limit`.
+pub const DEFAULT_PAGE_POST_COUNT: u32 = 100;
+/// How long `?wait=saved` waits without `timeout_s`.
+pub const DEFAULT_SAVE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long the code of a web login stays usable.
+pub const WEB_LOGIN_LIFETIME: Duration = Duration::from_secs(600);
+/// The least time between two `change` events of a stream.
+pub const CHANGE_EVENT_INTERVAL: Duration = Duration::from_millis(200);
+/// How long running requests may delay a shutdown.
+pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);

@@ -1,0 +1,154 @@
+//! The person's device keys and app keys.
+
+use std::collections::BTreeSet;
+
+use axum::Json;
+use tangle_device::KeyInfo;
+use tangle_device::view::{matches_prefix, select_unique_match};
+
+use super::members::handle_added_members;
+use crate::caller::Caller;
+use crate::convert::{convert_all, format_ids};
+use crate::error::{ApiError, ApiResult};
+use crate::extract::{JsonBody, Path, Query};
+use crate::types::*;
+
+/// Lists the person's device keys.
+#[utoipa::path(get, path = "/v1/devices", responses((status = 200, body = DeviceList)))]
+pub async fn list_devices(caller: Caller) -> ApiResult<Json<DeviceList>> {
+    let keys = caller.device.list_keys().await?;
+    Ok(Json(DeviceList { devices: convert_all(keys.into_iter().filter(|info| !is_app_key(info))) }))
+}
+
+/// Creates a single-use ticket for `tangle init --link`.
+#[utoipa::path(
+    post,
+    path = "/v1/devices/invites",
+    request_body = DeviceInviteRequest,
+    responses((status = 200, body = DeviceInvite))
+)]
+pub async fn invite_device(
+    caller: Caller,
+    JsonBody(request): JsonBody<DeviceInviteRequest>,
+) -> ApiResult<Json<DeviceInvite>> {
+    let level = request.level.unwrap_or(KeyLevel::Standard);
+    if !matches!(level, KeyLevel::Standard | KeyLevel::Manage) {
+        return Err(ApiError::invalid_input("level must be `standard` or `manage`"));
+    }
+    Ok(Json(DeviceInvite { ticket: caller.device.invite_device(level.into(), Vec::new()).await? }))
+}
+
+/// Waits up to `timeout_s` for a device invite to be used.
+#[utoipa::path(
+    post,
+    path = "/v1/devices/links",
+    request_body = TicketRequest,
+    responses((status = 200, body = DeviceLink))
+)]
+pub async fn wait_for_link(caller: Caller, JsonBody(request): JsonBody<TicketRequest>) -> ApiResult<Json<DeviceLink>> {
+    let key = caller.device.wait_until_linked(&request.ticket, request.get_timeout()).await?;
+    Ok(Json(DeviceLink { key: key.map(|key| key.to_string()) }))
+}
+
+/// Revokes a key, and reports what it had added. When online, it returns after the key notices are posted.
+#[utoipa::path(
+    delete,
+    path = "/v1/devices/{key}",
+    params(("key" = String, Path), KeyRevocationQuery),
+    responses((status = 200, body = KeyRevocationResponse))
+)]
+pub async fn revoke_device(
+    caller: Caller,
+    Path(key): Path<String>,
+    Query(query): Query<KeyRevocationQuery>,
+) -> ApiResult<Json<KeyRevocationResponse>> {
+    let keys = caller.device.list_keys().await?;
+    revoke_key(&caller, select_key("key", &key, keys.iter())?, query.cascade.unwrap_or(false)).await
+}
+
+/// Posts the pending key notices without waiting to catch up with a relay.
+#[utoipa::path(post, path = "/v1/key-notices", responses((status = 200, body = IdsResponse)))]
+pub async fn post_key_notices(caller: Caller) -> ApiResult<Json<IdsResponse>> {
+    Ok(Json(IdsResponse { ids: format_ids(&caller.device.post_key_notices().await?) }))
+}
+
+/// Lists the person's app keys.
+#[utoipa::path(get, path = "/v1/apps", responses((status = 200, body = AppList)))]
+pub async fn list_apps(caller: Caller) -> ApiResult<Json<AppList>> {
+    Ok(Json(AppList { apps: convert_all(caller.device.list_keys().await?.into_iter().filter(is_app_key)) }))
+}
+
+/// Adds an app key for some feeds, and returns its token.
+#[utoipa::path(
+    post,
+    path = "/v1/apps",
+    request_body = CreateAppRequest,
+    responses((status = 200, body = CreateAppResponse))
+)]
+pub async fn add_app(
+    caller: Caller,
+    JsonBody(request): JsonBody<CreateAppRequest>,
+) -> ApiResult<Json<CreateAppResponse>> {
+    let mut scope = BTreeSet::new();
+    for feed in &request.feeds {
+        scope.insert(caller.resolve_feed(feed).await?);
+    }
+    let (app, token) = caller.device.add_app(request.name, Vec::from_iter(scope)).await?;
+    Ok(Json(CreateAppResponse { key: app.key.to_string(), token }))
+}
+
+/// Revokes an app's key, given the key or the app's name. Its token stops working.
+#[utoipa::path(
+    delete,
+    path = "/v1/apps/{key}",
+    params(("key" = String, Path)),
+    responses((status = 200, body = KeyRevocationResponse))
+)]
+pub async fn revoke_app(caller: Caller, Path(key): Path<String>) -> ApiResult<Json<KeyRevocationResponse>> {
+    let keys = caller.device.list_keys().await?;
+    revoke_key(&caller, select_key("app", &key, keys.iter().filter(|info| is_app_key(info)))?, false).await
+}
+
+fn is_app_key(info: &KeyInfo) -> bool {
+    info.level == tangle_core::KeyLevel::App
+}
+
+/// A name selects only live keys, so that it can be used again after a revocation.
+fn select_key<'a>(
+    noun: &str,
+    query: &str,
+    keys: impl Iterator<Item = &'a KeyInfo>,
+) -> ApiResult<tangle_core::PublicKey> {
+    let query = query.trim();
+    let matches = keys
+        .filter(|info| matches_prefix(&info.key, query) || (!info.is_revoked && info.name.as_deref() == Some(query)));
+    Ok(select_unique_match(noun, query, matches.map(|info| info.key).collect())?)
+}
+
+async fn revoke_key(
+    caller: &Caller,
+    key: tangle_core::PublicKey,
+    cascade: bool,
+) -> ApiResult<Json<KeyRevocationResponse>> {
+    let report = caller.device.revoke_keys(vec![key]).await?;
+    let mut other_keys = report.added_keys.clone();
+    other_keys.retain(|key| *key != caller.device.get_key());
+    if cascade && !other_keys.is_empty() {
+        caller.device.revoke_keys(other_keys).await?;
+    }
+    let mut added_members = Vec::new();
+    for feed in report.added_members.iter().map(|membership| membership.feed).collect::<BTreeSet<_>>() {
+        added_members.push(FeedMembers {
+            feed: feed.to_string(),
+            feed_name: caller.device.get_feed(feed).await?.name.unwrap_or_default(),
+            members: handle_added_members(caller, feed, &report.added_members, cascade).await?,
+        });
+    }
+    let keys = caller.device.list_keys().await?;
+    Ok(Json(KeyRevocationResponse {
+        id: report.id.to_string(),
+        added_keys: convert_all(keys.into_iter().filter(|info| report.added_keys.contains(&info.key))),
+        added_members,
+        pending_notice_feeds: format_ids(&report.pending_notice_feeds),
+    }))
+}

@@ -1,0 +1,88 @@
+//! Server-sent events. A stream reads the store from its position, so it has no queue that could overflow.
+
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::response::{IntoResponse, Response};
+use futures_util::{Stream, StreamExt, stream};
+use tangle_device::Error;
+use tangle_device::view::{PostEvent, PostStream};
+
+use crate::caller::Caller;
+use crate::error::{ApiError, ApiResult};
+use crate::extract::Query;
+use crate::limits::CHANGE_EVENT_INTERVAL;
+use crate::server::ApiState;
+use crate::types::*;
+
+/// Streams posts in arrival order. Event `post` carries a shown post, and `post_update` one that was edited, deleted
+/// or hidden. An event's ID resumes the stream after it, also across restarts.
+#[utoipa::path(
+    get,
+    path = "/v1/events",
+    params(EventQuery),
+    responses((status = 200, content_type = "text/event-stream"))
+)]
+pub async fn stream_events(
+    State(state): State<ApiState>,
+    caller: Caller,
+    Query(query): Query<EventQuery>,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    let feeds = match &query.feed {
+        Some(feed) => Some(vec![caller.resolve_feed(feed).await?]),
+        None => caller.get_scope(),
+    };
+    // A browser reconnects to the same URL, so the header overrides `after`.
+    let last_event_id = headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()));
+    let after_sequence = resolve_cursor(&caller, last_event_id.as_deref().or(query.after.as_deref())).await?;
+    let events = match query.changes_only {
+        Some(true) if caller.app.is_some() => return Err(ApiError::forbidden("changes_only needs the device's token")),
+        Some(true) => create_change_events(&caller).boxed(),
+        _ => create_post_events(PostStream::new(caller.device.clone(), after_sequence, feeds), caller).boxed(),
+    };
+    // The comment makes clients that wait for the first bytes of the body see that the stream is open.
+    let events = stream::iter([Ok(Event::default().comment("open"))]).chain(events);
+    let events = events.take_until(state.shutdown.cancelled_owned());
+    Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
+}
+
+async fn resolve_cursor(caller: &Caller, cursor: Option<&str>) -> ApiResult<u64> {
+    let last_sequence = caller.device.call(|node, _| Ok(node.get_store().get_last_sequence())).await?;
+    let sequence = match cursor.unwrap_or_default().trim() {
+        "" => 0,
+        "now" => last_sequence,
+        text => text.parse().map_err(|_| ApiError::invalid_input(format!("after is {text:?}, not an event ID")))?,
+    };
+    if sequence > last_sequence {
+        let detail = format!("after is {sequence}, but this device's last event ID is {last_sequence}");
+        return Err(ApiError::from(Error::Conflict(detail))
+            .with_hint("the ID is from another device or from before a restore; start again from 0"));
+    }
+    Ok(sequence)
+}
+
+/// Ends at the first error, after which the client resumes from its last event.
+fn create_post_events(posts: PostStream, caller: Caller) -> impl Stream<Item = Result<Event, axum::Error>> {
+    let batches = stream::unfold((posts, caller), |(mut posts, caller)| async {
+        let events = posts.receive_events().await.inspect_err(|error| tracing::debug!(%error, "an event stream ended"));
+        if let Some(app_key) = caller.get_app_key() {
+            caller.device.list_apps().await.ok()?.iter().find(|app| app.key == app_key && !app.is_revoked)?;
+        }
+        Some((stream::iter(events.ok()?), (posts, caller)))
+    });
+    batches.flatten().map(|PostEvent { sequence, is_update, post }| {
+        let name = if is_update { "post_update" } else { "post" };
+        Event::default().id(sequence.to_string()).event(name).json_data(Post::from(post))
+    })
+}
+
+fn create_change_events(caller: &Caller) -> impl Stream<Item = Result<Event, axum::Error>> + use<> {
+    let pacing = (caller.device.watch_changes(), tokio::time::Instant::now());
+    stream::unfold(pacing, |(mut changes, earliest_time)| async move {
+        tokio::time::sleep_until(earliest_time).await;
+        changes.changed().await.ok()?;
+        let event = Event::default().event("change").data("{}");
+        Some((Ok(event), (changes, tokio::time::Instant::now() + CHANGE_EVENT_INTERVAL)))
+    })
+}

@@ -1,0 +1,101 @@
+//! Creating, following and inspecting feeds.
+
+use axum::Json;
+use axum::http::StatusCode;
+use tangle_core::TangleId;
+use tangle_device::DeviceNode;
+
+use crate::caller::{Caller, list_visible_feeds};
+use crate::error::ApiResult;
+use crate::extract::{JsonBody, Path};
+use crate::types::*;
+
+/// Creates a feed, members-only by default.
+#[utoipa::path(
+    post,
+    path = "/v1/feeds",
+    request_body = CreateFeedRequest,
+    responses((status = 200, body = IdResponse))
+)]
+pub async fn create_feed(
+    caller: Caller,
+    JsonBody(request): JsonBody<CreateFeedRequest>,
+) -> ApiResult<Json<IdResponse>> {
+    Ok(Json(caller.device.create_feed(request.name, request.is_public.unwrap_or(false)).await?.into()))
+}
+
+/// Lists the followed feeds by name.
+#[utoipa::path(get, path = "/v1/feeds", responses((status = 200, body = FeedList)))]
+pub async fn list_feeds(caller: Caller) -> ApiResult<Json<FeedList>> {
+    let scope = caller.get_scope();
+    let describe_feeds = move |node: &mut DeviceNode, _| {
+        list_visible_feeds(node, scope.as_deref()).into_iter().map(|feed| describe_feed(node, feed)).collect()
+    };
+    let mut feeds: Vec<Feed> = caller.device.call(describe_feeds).await?;
+    feeds.sort_by_cached_key(|feed| feed.name.to_lowercase());
+    Ok(Json(FeedList { feeds }))
+}
+
+/// Returns a feed's state.
+#[utoipa::path(get, path = "/v1/feeds/{feed}", params(("feed" = String, Path)), responses((status = 200, body = Feed)))]
+pub async fn get_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<Feed>> {
+    let feed = caller.resolve_feed(&feed).await?;
+    Ok(Json(caller.device.call(move |node, _| describe_feed(node, feed)).await?))
+}
+
+/// Follows a feed on all of the person's devices. It works offline and before a grant.
+#[utoipa::path(
+    put,
+    path = "/v1/feeds/{feed}/subscription",
+    params(("feed" = String, Path)),
+    responses((status = 200, body = Feed))
+)]
+pub async fn follow_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<Feed>> {
+    let feed = caller.resolve_feed(&feed).await?;
+    caller.device.follow_feed(feed).await?;
+    get_feed(caller, Path(feed.to_string())).await
+}
+
+/// Stops following a feed on all of the person's devices, and keeps the role.
+#[utoipa::path(
+    delete,
+    path = "/v1/feeds/{feed}/subscription",
+    params(("feed" = String, Path)),
+    responses((status = 204))
+)]
+pub async fn unfollow_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<StatusCode> {
+    caller.device.unfollow_feed(caller.resolve_feed(&feed).await?).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Gives up the person's role and stops following.
+#[utoipa::path(post, path = "/v1/feeds/{feed}/leave", params(("feed" = String, Path)), responses((status = 204)))]
+pub async fn leave_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<StatusCode> {
+    caller.device.leave_feed(caller.resolve_feed(&feed).await?).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Marks all of a feed's posts as read on this device.
+#[utoipa::path(put, path = "/v1/feeds/{feed}/read-marker", params(("feed" = String, Path)), responses((status = 204)))]
+pub async fn mark_read(caller: Caller, Path(feed): Path<String>) -> ApiResult<StatusCode> {
+    let feed = caller.resolve_feed(&feed).await?;
+    caller.device.call_and_commit(move |node, _| node.get_feed(feed).and_then(|_| node.mark_read(feed))).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn describe_feed(node: &mut DeviceNode, feed: TangleId) -> tangle_device::Result<Feed> {
+    let status = node.get_feed(feed)?;
+    Ok(Feed {
+        id: feed.to_string(),
+        name: status.name.unwrap_or_default(),
+        role: status.role.map(Into::into),
+        is_public: status.is_public.unwrap_or(false),
+        is_followed: node.is_feed_followed(&feed),
+        post_count: status.post_count,
+        unread_count: node.get_unread_count(feed)?,
+        held_count: status.held_count,
+        head_count: status.head_count,
+        digest: status.digest,
+        is_current: status.is_current,
+    })
+}

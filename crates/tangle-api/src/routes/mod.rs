@@ -1,0 +1,69 @@
+//! The route tables, by who may call them. The router and the OpenAPI document are both built from these.
+
+mod archives;
+mod devices;
+mod events;
+mod explanations;
+mod feeds;
+mod invites;
+pub(crate) mod login;
+mod members;
+mod posts;
+mod status;
+
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::server::ApiState;
+
+/// The routes that need no token.
+pub(crate) fn create_public_routes() -> OpenApiRouter<ApiState> {
+    OpenApiRouter::new().routes(routes!(login::redeem_web_login))
+}
+
+/// The routes that an app's token may call too, within its scope.
+pub(crate) fn create_app_routes() -> OpenApiRouter<ApiState> {
+    OpenApiRouter::new()
+        .routes(routes!(status::get_status))
+        .routes(routes!(feeds::list_feeds))
+        .routes(routes!(feeds::get_feed))
+        .routes(routes!(members::list_members))
+        .routes(routes!(posts::list_posts, posts::create_post))
+        .routes(routes!(posts::create_post_batch))
+        .routes(routes!(posts::get_post, posts::edit_post, posts::delete_post))
+        .routes(routes!(explanations::explain_post))
+        .routes(routes!(explanations::get_neighborhood))
+        .routes(routes!(events::stream_events))
+}
+
+/// The routes that only the device's token may call.
+pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
+    OpenApiRouter::new()
+        .routes(routes!(status::set_network))
+        .routes(routes!(status::set_profile))
+        .routes(routes!(status::sync_with_peer))
+        .routes(routes!(status::run_checks))
+        .routes(routes!(archives::export_feeds))
+        .routes(routes!(archives::import_feeds))
+        .routes(routes!(login::create_web_login))
+        .routes(routes!(feeds::create_feed))
+        .routes(routes!(feeds::follow_feed, feeds::unfollow_feed))
+        .routes(routes!(feeds::leave_feed))
+        .routes(routes!(feeds::mark_read))
+        .routes(routes!(members::grant_role))
+        .routes(routes!(members::revoke_members))
+        .routes(routes!(members::list_lapsed_members))
+        .routes(routes!(members::restore_members))
+        .routes(routes!(posts::set_visibility))
+        .routes(routes!(invites::list_invites, invites::create_invite))
+        .routes(routes!(invites::withdraw_invite))
+        .routes(routes!(invites::list_joins, invites::join_feed))
+        .routes(routes!(invites::create_qr_code))
+        .routes(routes!(devices::list_devices))
+        .routes(routes!(devices::invite_device))
+        .routes(routes!(devices::wait_for_link))
+        .routes(routes!(devices::revoke_device))
+        .routes(routes!(devices::post_key_notices))
+        .routes(routes!(devices::list_apps, devices::add_app))
+        .routes(routes!(devices::revoke_app))
+}

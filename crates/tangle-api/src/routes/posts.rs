@@ -1,0 +1,204 @@
+//! Publishing, reading and changing posts.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::http::HeaderMap;
+use tangle_core::{PostId, TangleId};
+use tangle_device::view::{PageCursor, PostChange, encode_message};
+use tangle_device::{DeviceNode, Error, PublishRequest};
+
+use crate::caller::Caller;
+use crate::convert::{convert_all, format_ids};
+use crate::error::{ApiError, ApiResult};
+use crate::extract::{JsonBody, Path, Query};
+use crate::limits::*;
+use crate::types::*;
+
+/// Publishes a post, and returns it once it is on the device's disk.
+#[utoipa::path(
+    post,
+    path = "/v1/feeds/{feed}/posts",
+    params(("feed" = String, Path), CreatePostQuery, ("Idempotency-Key" = Option<String>, Header, nullable = false)),
+    request_body = CreatePostRequest,
+    responses((status = 200, body = Post))
+)]
+pub async fn create_post(
+    caller: Caller,
+    Path(feed): Path<String>,
+    Query(query): Query<CreatePostQuery>,
+    headers: HeaderMap,
+    JsonBody(request): JsonBody<CreatePostRequest>,
+) -> ApiResult<Json<Post>> {
+    let feed = caller.resolve_feed(&feed).await?;
+    let ids = publish_posts(&caller, feed, &query, &headers, vec![request]).await?;
+    Ok(Json(read_post(&caller, feed, ids[0]).await?.post))
+}
+
+/// Publishes up to 1,000 posts: all of them or none.
+#[utoipa::path(
+    post,
+    path = "/v1/feeds/{feed}/posts/batch",
+    params(("feed" = String, Path), CreatePostQuery, ("Idempotency-Key" = Option<String>, Header, nullable = false)),
+    request_body = CreatePostBatchRequest,
+    responses((status = 200, body = IdsResponse))
+)]
+pub async fn create_post_batch(
+    caller: Caller,
+    Path(feed): Path<String>,
+    Query(query): Query<CreatePostQuery>,
+    headers: HeaderMap,
+    JsonBody(request): JsonBody<CreatePostBatchRequest>,
+) -> ApiResult<Json<IdsResponse>> {
+    let feed = caller.resolve_feed(&feed).await?;
+    let post_count = request.posts.len();
+    if post_count > MAX_BATCH_POST_COUNT {
+        return Err(ApiError::too_large(format!(
+            "posts has {post_count} entries; the limit is {MAX_BATCH_POST_COUNT}"
+        )));
+    }
+    Ok(Json(IdsResponse { ids: format_ids(&publish_posts(&caller, feed, &query, &headers, request.posts).await?) }))
+}
+
+/// Lists content posts in display order.
+#[utoipa::path(
+    get,
+    path = "/v1/feeds/{feed}/posts",
+    params(("feed" = String, Path), PostPageQuery),
+    responses((status = 200, body = PostPage))
+)]
+pub async fn list_posts(
+    caller: Caller,
+    Path(feed): Path<String>,
+    Query(query): Query<PostPageQuery>,
+) -> ApiResult<Json<PostPage>> {
+    let feed = caller.resolve_feed(&feed).await?;
+    let cursor = parse_cursor(&query)?;
+    let limit = query.limit.unwrap_or(DEFAULT_PAGE_POST_COUNT) as usize;
+    let page = caller.device.call(move |node, _| node.list_posts(feed, cursor, limit)).await?;
+    let (has_previous, has_next) = match cursor {
+        PageCursor::After(start) => (start.is_some(), page.has_more),
+        PageCursor::Before(start) => (page.has_more, start.is_some()),
+    };
+    Ok(Json(PostPage {
+        previous: page.posts.first().filter(|_| has_previous).map(|post| post.id.to_string()),
+        next: page.posts.last().filter(|_| has_next).map(|post| post.id.to_string()),
+        posts: convert_all(page.posts),
+        event_cursor: page.sequence.to_string(),
+    }))
+}
+
+/// Returns a post of any kind, with its verdict.
+#[utoipa::path(
+    get,
+    path = "/v1/posts/{id}",
+    params(("id" = String, Path)),
+    responses((status = 200, body = PostDetail))
+)]
+pub async fn get_post(caller: Caller, Path(id): Path<String>) -> ApiResult<Json<PostDetail>> {
+    let (tangle, id) = caller.resolve_post(id).await?;
+    Ok(Json(read_post(&caller, tangle, id).await?))
+}
+
+/// Replaces the text of an own post.
+#[utoipa::path(
+    patch,
+    path = "/v1/posts/{id}",
+    params(("id" = String, Path)),
+    request_body = EditPostRequest,
+    responses((status = 200, body = Post))
+)]
+pub async fn edit_post(
+    caller: Caller,
+    Path(id): Path<String>,
+    JsonBody(request): JsonBody<EditPostRequest>,
+) -> ApiResult<Json<Post>> {
+    change_post(&caller, id, PostChange::Edit { text: request.text }).await
+}
+
+/// Permanently stops showing the text of an own post.
+#[utoipa::path(delete, path = "/v1/posts/{id}", params(("id" = String, Path)), responses((status = 200, body = Post)))]
+pub async fn delete_post(caller: Caller, Path(id): Path<String>) -> ApiResult<Json<Post>> {
+    change_post(&caller, id, PostChange::Delete).await
+}
+
+/// Hides a post or shows it again. It requires the role `admin`.
+#[utoipa::path(
+    put,
+    path = "/v1/posts/{id}/visibility",
+    params(("id" = String, Path)),
+    request_body = VisibilityRequest,
+    responses((status = 200, body = Post))
+)]
+pub async fn set_visibility(
+    caller: Caller,
+    Path(id): Path<String>,
+    JsonBody(request): JsonBody<VisibilityRequest>,
+) -> ApiResult<Json<Post>> {
+    change_post(&caller, id, PostChange::SetHidden { is_hidden: request.is_hidden }).await
+}
+
+async fn publish_posts(
+    caller: &Caller,
+    feed: TangleId,
+    query: &CreatePostQuery,
+    headers: &HeaderMap,
+    posts: Vec<CreatePostRequest>,
+) -> ApiResult<Vec<PostId>> {
+    let (idempotency_key, app_key) = (parse_idempotency_key(headers)?, caller.get_app_key());
+    let mut bodies = Vec::with_capacity(posts.len());
+    for post in posts {
+        let reply_to = match post.reply_to {
+            Some(id) => Some(caller.device.call(move |node, _| node.find_post(&id, Some(&[feed]))).await?.1),
+            None => None,
+        };
+        bodies.push(encode_message(post.text, reply_to)?);
+    }
+    let request = PublishRequest { bodies, idempotency_key, app_key, ..PublishRequest::default() };
+    let ids = caller.device.publish(feed, request).await?;
+    // A receipt for the last post covers the others, which are in its past.
+    if let (Some(WaitCondition::Saved), Some(&id)) = (query.wait, ids.last()) {
+        let timeout = query.timeout_s.map_or(DEFAULT_SAVE_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
+        if !caller.device.wait_until_saved(feed, id, timeout).await? {
+            let detail = format!("post {id} is on this device, but lacks two receipts after {} s", timeout.as_secs());
+            return Err(ApiError::from(Error::TimedOut(detail))
+                .with_hint("the device keeps sending it, so do not post it again; `tangle status` names the cause"));
+        }
+    }
+    Ok(ids)
+}
+
+async fn change_post(caller: &Caller, id: String, change: PostChange) -> ApiResult<Json<Post>> {
+    let (feed, id) = caller.resolve_post(id).await?;
+    let app_key = caller.get_app_key();
+    caller.device.call_and_commit(move |node, now| node.change_post(now, feed, id, change, app_key)).await?;
+    Ok(Json(read_post(caller, feed, id).await?.post))
+}
+
+async fn read_post(caller: &Caller, tangle: TangleId, id: PostId) -> ApiResult<PostDetail> {
+    Ok(caller.device.call(move |node: &mut DeviceNode, _| node.get_post(tangle, id)).await?.into())
+}
+
+fn parse_idempotency_key(headers: &HeaderMap) -> ApiResult<Option<String>> {
+    let Some(value) = headers.get("idempotency-key") else { return Ok(None) };
+    match str::from_utf8(value.as_bytes()) {
+        Ok(key) if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => Ok(Some(key.to_owned())),
+        _ => Err(ApiError::invalid_input(format!(
+            "Idempotency-Key must be 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes of UTF-8"
+        ))),
+    }
+}
+
+/// An empty parameter is an absent one, so that a client can always fill in `?after=`.
+fn parse_cursor(query: &PostPageQuery) -> ApiResult<PageCursor> {
+    let parse_id = |name, text: &str| {
+        text.parse().map(Some).map_err(|error| ApiError::invalid_input(format!("{name} is not a post ID: {error}")))
+    };
+    match (query.after.as_deref().unwrap_or_default(), query.before.as_deref().unwrap_or_default()) {
+        ("", "") => Ok(PageCursor::After(None)),
+        ("", "end") => Ok(PageCursor::Before(None)),
+        ("", before) => parse_id("before", before).map(PageCursor::Before),
+        (after, "") => parse_id("after", after).map(PageCursor::After),
+        _ => Err(ApiError::invalid_input("after and before cannot be used together")),
+    }
+}

@@ -1,0 +1,67 @@
+//! The device's state, connections and diagnostics.
+
+use axum::Json;
+use tangle_core::NetworkTicket;
+use tangle_device::{Error, PublishRequest};
+
+use crate::caller::Caller;
+use crate::convert::convert_all;
+use crate::error::{ApiError, ApiResult};
+use crate::extract::JsonBody;
+use crate::types::*;
+
+/// Returns the device's state. An app gets no tickets and no figures about other feeds.
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status)))]
+pub async fn get_status(caller: Caller) -> ApiResult<Json<Status>> {
+    let status = Status::from(caller.device.get_status().await?);
+    let Some(app) = caller.app else { return Ok(Json(status)) };
+    Ok(Json(Status {
+        identity: status.identity,
+        key: app.key.to_string(),
+        level: Some(KeyLevel::App),
+        name: status.name,
+        is_revoked: status.is_revoked,
+        is_online: status.is_online,
+        is_connected: status.is_connected,
+        is_current: status.is_current,
+        unsaved_count: status.unsaved_count,
+        ..Status::default()
+    }))
+}
+
+/// Opens or closes the relay connections. Direct sync keeps working.
+#[utoipa::path(put, path = "/v1/network", request_body = NetworkRequest, responses((status = 200, body = Status)))]
+pub async fn set_network(caller: Caller, JsonBody(request): JsonBody<NetworkRequest>) -> ApiResult<Json<Status>> {
+    if let Some(ticket) = request.ticket {
+        caller.device.set_network(ticket.parse::<NetworkTicket>().map_err(ApiError::invalid_input)?).await?;
+    }
+    caller.device.set_online(request.is_online).await?;
+    get_status(caller).await
+}
+
+/// Changes the person's display name in all feeds.
+#[utoipa::path(put, path = "/v1/profile", request_body = NameRequest, responses((status = 200, body = IdResponse)))]
+pub async fn set_profile(caller: Caller, JsonBody(request): JsonBody<NameRequest>) -> ApiResult<Json<IdResponse>> {
+    let id = caller.device.set_display_name(request.name).await?;
+    // A feed knows only the identity posts that it links, and an empty `merge` links the new name.
+    for feed in caller.device.list_feeds().await?.into_iter().filter(|feed| feed.role.is_some()) {
+        let request = PublishRequest { bodies: vec![Default::default()], is_merge: true, ..PublishRequest::default() };
+        match caller.device.publish(feed.id, request).await {
+            Ok(_) | Err(Error::Forbidden(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(Json(id.into()))
+}
+
+/// Syncs directly with another device, and returns once both have committed.
+#[utoipa::path(post, path = "/v1/sync", request_body = SyncRequest, responses((status = 200, body = SyncResponse)))]
+pub async fn sync_with_peer(caller: Caller, JsonBody(request): JsonBody<SyncRequest>) -> ApiResult<Json<SyncResponse>> {
+    Ok(Json(caller.device.sync_with_peer(&request.peer).await?.into()))
+}
+
+/// Checks the keys, the disk, the clock, the relays and the outbox.
+#[utoipa::path(get, path = "/v1/doctor", responses((status = 200, body = DoctorReport)))]
+pub async fn run_checks(caller: Caller) -> ApiResult<Json<DoctorReport>> {
+    Ok(Json(DoctorReport { checks: convert_all(caller.device.run_checks().await?) }))
+}

@@ -1,0 +1,92 @@
+//! Assembles the router and serves it.
+
+use std::io;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::DefaultBodyLimit;
+use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::{from_fn, from_fn_with_state, map_response};
+use axum::routing::get;
+use axum::serve::ListenerExt;
+use tangle_device::Device;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+use crate::error::ApiError;
+use crate::limits::{MAX_BODY_BYTES, MAX_PUBLIC_BODY_BYTES, SHUTDOWN_TIMEOUT};
+use crate::routes::login::LoginCodes;
+use crate::{access, openapi, routes, web};
+
+#[derive(Clone)]
+pub(crate) struct ApiState {
+    pub device: Device,
+    pub token: Arc<str>,
+    pub is_loopback_only: bool,
+    pub login_codes: LoginCodes,
+    /// Ends the event streams, which would otherwise delay a shutdown.
+    pub shutdown: CancellationToken,
+}
+
+impl ApiState {
+    fn new(device: Device, token: &str, is_loopback_only: bool) -> Self {
+        let (login_codes, shutdown) = Default::default();
+        Self { device, token: token.into(), is_loopback_only, login_codes, shutdown }
+    }
+}
+
+/// Returns the API of `device` for calls within the process. Requests need `Authorization: Bearer token`.
+pub fn create_router(device: Device, token: &str) -> Router {
+    build_router(ApiState::new(device, token, true))
+}
+
+/// Serves the API and the web page of `device` on `listener` until `shutdown` completes.
+pub async fn serve(
+    listener: TcpListener,
+    device: Device,
+    token: &str,
+    shutdown: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let state = ApiState::new(device, token, listener.local_addr()?.ip().is_loopback());
+    let cancellation = state.shutdown.clone();
+    // With Nagle's algorithm an event would wait for the acknowledgement of the one before it.
+    let listener = listener.tap_io(|stream| {
+        if let Err(error) = stream.set_nodelay(true) {
+            tracing::debug!(%error, "cannot set TCP_NODELAY");
+        }
+    });
+    let server =
+        axum::serve(listener, build_router(state)).with_graceful_shutdown(cancellation.clone().cancelled_owned());
+    let wait_for_deadline = async {
+        shutdown.await;
+        cancellation.cancel();
+        tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
+    };
+    tokio::select! {
+        result = server => result,
+        () = wait_for_deadline => Ok(()),
+    }
+}
+
+fn build_router(state: ApiState) -> Router {
+    let authenticated_routes = Router::from(routes::create_device_routes())
+        .route_layer(from_fn(access::refuse_apps))
+        .merge(routes::create_app_routes())
+        .route_layer(from_fn_with_state(state.clone(), access::authenticate))
+        .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
+    Router::from(routes::create_public_routes())
+        .route("/v1/openapi.json", get(openapi::get_document))
+        .route_layer(DefaultBodyLimit::max(MAX_PUBLIC_BODY_BYTES))
+        .merge(authenticated_routes)
+        .merge(web::create_routes())
+        .fallback(async |uri: Uri| {
+            ApiError::new(StatusCode::NOT_FOUND, "unknown_route", format!("there is no route {}", uri.path()))
+                .with_hint("/v1/openapi.json lists the routes")
+        })
+        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "unknown_method", format!("{} has no {method}", uri.path()))
+        })
+        .layer(from_fn_with_state(state.clone(), access::check_origin))
+        .layer(map_response(web::add_security_headers))
+        .with_state(state)
+}

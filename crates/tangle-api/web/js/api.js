@@ -1,0 +1,62 @@
+// Calls the daemon's API with the token from `tangle web`.
+
+const TOKEN_KEY = "tangle.token";
+const RECONNECT_DELAY_MS = 1000;
+
+export class ApiError extends Error {
+  /** @param {{status: number, code: string, detail: string}} problem */
+  constructor(problem) {
+    super(problem.detail);
+    this.status = problem.status;
+    this.code = problem.code;
+  }
+}
+
+/**
+ * @param {string} method
+ * @param {string} path The part after `/v1`.
+ * @param {object} [body]
+ * @param {Record<string, string>} [headers]
+ */
+async function sendRequest(method, path, body, headers) {
+  const response = await fetch(`/v1${path}`, {
+    method,
+    body: body && JSON.stringify(body),
+    headers: { Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`, "Content-Type": "application/json", ...headers },
+  });
+  if (!response.ok) throw new ApiError(await response.json());
+  return response;
+}
+
+/** @type {(...parameters: Parameters<typeof sendRequest>) => Promise<any>} */
+export async function callApi(...parameters) {
+  const response = await sendRequest(...parameters);
+  return response.status === 204 ? undefined : response.json();
+}
+
+/** Exchanges a login code in the URL for the token. After a failure an earlier token may still work. */
+export async function redeemLoginCode() {
+  const code = new URLSearchParams(location.hash.slice(1)).get("login");
+  if (!code) return;
+  history.replaceState(null, "", "/");
+  const response = await callApi("POST", "/web-logins/redemptions", { code }).catch(() => null);
+  if (response) localStorage.setItem(TOKEN_KEY, response.token);
+}
+
+/**
+ * Calls `onChange` after anything on the device has changed, and when the stream opens or breaks.
+ * @param {() => void} onChange
+ */
+export async function watchChanges(onChange) {
+  for (;;) {
+    try {
+      // `EventSource` cannot send a token. The events have no data, so the chunks need no parsing.
+      const reader = (await sendRequest("GET", "/events?changes_only=true")).body?.getReader();
+      while (reader && !(await reader.read()).done) onChange();
+    } catch {
+      // The requests of `onChange` fail in the same way, and report it.
+    }
+    onChange();
+    await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
+  }
+}

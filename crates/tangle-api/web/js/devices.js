@@ -1,0 +1,82 @@
+// The dialog of the person's devices: linking one, and revoking a stolen one.
+
+/** @import { DeviceKey, KeyRevocation, Status } from "./types.js" */
+import { callApi } from "./api.js";
+import { confirmAction, openDialog, renderLiveSection, runAction } from "./dialog.js";
+import { html, renderButton } from "./dom.js";
+import { formatTime, messages } from "./i18n.js";
+import { openTicket } from "./ticket.js";
+
+const KEY_PREFIX_LENGTH = 6;
+
+/** @param {Status} status */
+export function openDevices(status) {
+  const canManage = status.level === "manage" && !status.is_revoked;
+  /** @type {() => Promise<DeviceKey[]>} */
+  const listDevices = async () => (await callApi("GET", "/devices")).devices;
+  const linkDevice = async () => {
+    const { ticket } = await callApi("POST", "/devices/invites", { level: "standard" });
+    await openTicket(messages.linkDevice, messages.linkInstructions, ticket);
+  };
+  openDialog(
+    messages.devices,
+    renderLiveSection(listDevices, (devices) => devices.map((device) => renderDevice(device, canManage))),
+    canManage ? renderButton(messages.linkDevice, () => runAction(linkDevice), "primary") : html("p", { class: "muted" }, messages.manageNeeded),
+  );
+}
+
+/** @param {string} key */
+export function abbreviateKey(key) {
+  return key.slice(0, KEY_PREFIX_LENGTH);
+}
+
+/** @param {DeviceKey} device */
+function getDeviceName(device) {
+  return device.name ? `${device.name} (${abbreviateKey(device.key)})` : messages.deviceName(abbreviateKey(device.key));
+}
+
+/** @type {(device: DeviceKey, canManage: boolean) => HTMLElement} */
+function renderDevice(device, canManage) {
+  const name = getDeviceName(device);
+  const details = `${messages.levels[device.level]} · ${messages.addedAt(formatTime(device.added_at))}`;
+  const revokeDevice = async () => openRevocationReport(await callApi("DELETE", `/devices/${device.key}`));
+  const confirmRevocation = () => confirmAction(messages.revoke, messages.stolenWarning(name), revokeDevice);
+  return html(
+    "div",
+    { class: "row entry" },
+    html("div", { class: "grow" }, html("bdi", {}, name), html("p", { class: "muted" }, details)),
+    device.is_this_device && html("span", { class: "badge" }, messages.thisDevice),
+    device.is_revoked && html("span", { class: "badge warning" }, messages.revoked),
+    canManage && !device.is_this_device && !device.is_revoked && renderButton(messages.stolen, confirmRevocation, "danger"),
+  );
+}
+
+/** @param {KeyRevocation} report */
+function openRevocationReport(report) {
+  const additions = [
+    ...report.added_keys
+      .filter((device) => !device.is_this_device)
+      .map((device) => renderAddition(getDeviceName(device), () => callApi("DELETE", `/devices/${device.key}`))),
+    ...report.added_members.flatMap(({ feed, feed_name, members }) =>
+      members.map(({ identity, name }) =>
+        renderAddition(`${name} · ${feed_name}`, () => callApi("POST", `/feeds/${feed}/revocations`, { identities: [identity] })),
+      ),
+    ),
+  ];
+  openDialog(
+    messages.revokedDevice,
+    html("p", {}, additions.length > 0 ? messages.additions : messages.addedNothing),
+    ...additions,
+    report.pending_notice_feeds.length > 0 && html("p", { class: "muted" }, messages.noticesPending),
+  );
+}
+
+/** @type {(label: string, revoke: () => Promise<unknown>) => HTMLElement} */
+function renderAddition(label, revoke) {
+  const revokeAddition = async () => {
+    await revoke();
+    button.replaceWith(html("span", { class: "badge warning" }, messages.revoked));
+  };
+  const button = renderButton(messages.revoke, () => runAction(revokeAddition), "danger");
+  return html("div", { class: "row entry" }, html("bdi", { class: "grow" }, label), button);
+}

@@ -1,0 +1,79 @@
+// Modal dialogs, forms and the reporting of failed actions.
+
+/** @import { Child } from "./dom.js" */
+import { ApiError } from "./api.js";
+import { html, renderButton, renderIfChanged } from "./dom.js";
+import { messages } from "./i18n.js";
+import { refreshers, requestRefresh } from "./refresh.js";
+
+/** @param {unknown} error */
+export function describeError(error) {
+  return error instanceof ApiError ? `${messages.failed}: ${error.message}` : messages.daemonUnreachable;
+}
+
+/** @type {(title: string, ...children: Child[]) => HTMLDialogElement} */
+export function openDialog(title, ...children) {
+  const dialog = html(
+    "dialog",
+    { "aria-label": title, onclose: () => dialog.remove() },
+    html("header", { class: "row" }, html("h2", { class: "grow truncate" }, title), renderButton(messages.close, () => dialog.close(), "quiet")),
+    html("div", { class: "stack" }, ...children),
+  );
+  document.body.append(dialog);
+  dialog.showModal();
+  return dialog;
+}
+
+/**
+ * Returns an element that shows the current result of `load` for as long as it is in the document.
+ * @type {<T>(load: () => Promise<T>, render: (data: T) => Child[]) => HTMLElement}
+ */
+export function renderLiveSection(load, render) {
+  const section = html("div", { class: "stack" });
+  const refresh = async () => {
+    const data = await load();
+    if (section.isConnected) renderIfChanged(section, data, () => render(data));
+    else refreshers.delete(refresh);
+  };
+  refreshers.add(refresh);
+  void requestRefresh();
+  return section;
+}
+
+/** @param {() => Promise<unknown>} action A failure opens a dialog. */
+export async function runAction(action) {
+  try {
+    await action();
+  } catch (error) {
+    openDialog(messages.failed, html("p", { class: "error", role: "alert" }, describeError(error)));
+  }
+  void requestRefresh();
+}
+
+/**
+ * Opens a form that closes once `submit` succeeds. A failure is shown in the form, which keeps its input.
+ * @type {(title: string, submitLabel: string, submit: () => Promise<unknown>, ...children: Child[]) => void}
+ */
+export function openForm(title, submitLabel, submit, ...children) {
+  const errorText = html("p", { class: "error", role: "alert" });
+  const button = html("button", { class: "primary" }, submitLabel);
+  /** @param {Event} event */
+  const onsubmit = async (event) => {
+    event.preventDefault();
+    button.disabled = true;
+    try {
+      await submit();
+      dialog.close();
+    } catch (error) {
+      errorText.textContent = describeError(error);
+    }
+    button.disabled = false;
+    void requestRefresh();
+  };
+  const dialog = openDialog(title, html("form", { class: "stack", onsubmit }, ...children, errorText, button));
+}
+
+/** @type {(label: string, warning: string, action: () => Promise<unknown>) => void} */
+export function confirmAction(label, warning, action) {
+  openForm(label, label, action, html("p", {}, warning));
+}

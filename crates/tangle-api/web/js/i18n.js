@@ -1,0 +1,25 @@
+// The page's language: the user's choice, or else the browser's.
+
+import { chinese } from "./messages-zh.js";
+import { english } from "./messages-en.js";
+
+const LANGUAGE_KEY = "tangle.language";
+const isChinese = (localStorage.getItem(LANGUAGE_KEY) ?? navigator.language).startsWith("zh");
+
+export const language = isChinese ? "zh-CN" : "en";
+export const messages = isChinese ? chinese : english;
+
+export function toggleLanguage() {
+  localStorage.setItem(LANGUAGE_KEY, isChinese ? "en" : "zh");
+  location.reload();
+}
+
+const timeFormat = new Intl.DateTimeFormat(language, { timeStyle: "short" });
+const dateTimeFormat = new Intl.DateTimeFormat(language, { dateStyle: "medium", timeStyle: "short" });
+
+/** @param {number} timestamp Unix milliseconds. An author can claim a time that `Date` cannot represent. */
+export function formatTime(timestamp) {
+  const date = new Date(timestamp);
+  if (Number.isNaN(date.getTime())) return messages.invalidTime;
+  return (date.toDateString() === new Date().toDateString() ? timeFormat : dateTimeFormat).format(date);
+}

@@ -1,0 +1,57 @@
+// The dialog that creates, shows and withdraws a feed's invites.
+
+/** @import { Feed, Invite } from "./types.js" */
+import { callApi } from "./api.js";
+import { openForm, renderLiveSection, runAction } from "./dialog.js";
+import { html, renderButton, renderField } from "./dom.js";
+import { formatTime, messages } from "./i18n.js";
+import { renderRoleOptions } from "./members.js";
+import { openTicket } from "./ticket.js";
+
+const SECONDS_PER_DAY = 24 * 3600;
+
+/** @param {Feed} feed */
+export function openInvites(feed) {
+  const path = `/feeds/${feed.id}/invites`;
+  const role = html("select", { autofocus: true }, ...renderRoleOptions("writer"));
+  const useCount = html("input", { type: "number", min: 1, value: 1, required: true });
+  const lifetimeDays = html("input", { type: "number", min: 1, value: 7, required: true });
+  const createInvite = async () => {
+    const request = { role: role.value, max_use_count: useCount.valueAsNumber, expires_in_s: lifetimeDays.valueAsNumber * SECONDS_PER_DAY };
+    await showInvite(await callApi("POST", path, request));
+  };
+  /** @type {() => Promise<Invite[]>} */
+  const listOpenInvites = async () => (await callApi("GET", path)).invites.filter(isOpen);
+  openForm(
+    messages.invite,
+    messages.createInvite,
+    createInvite,
+    renderLiveSection(listOpenInvites, (invites) => [
+      invites.length > 0 && html("h3", {}, messages.openInvites),
+      ...invites.map((invite) => renderInvite(path, invite)),
+    ]),
+    html("div", { class: "row" }, renderField(messages.role, role), renderField(messages.useCount, useCount), renderField(messages.lifetimeDays, lifetimeDays)),
+  );
+}
+
+/** @param {Invite} invite */
+function isOpen(invite) {
+  return !invite.is_withdrawn && invite.use_count < invite.max_use_count && invite.expires_at > Date.now();
+}
+
+/** @param {Invite} invite */
+function showInvite(invite) {
+  return openTicket(messages.inviteCode, messages.inviteInstructions, invite.ticket);
+}
+
+/** @type {(path: string, invite: Invite) => HTMLElement} */
+function renderInvite(path, invite) {
+  const summary = messages.inviteSummary(invite.use_count, invite.max_use_count, formatTime(invite.expires_at));
+  return html(
+    "div",
+    { class: "row entry" },
+    html("div", { class: "grow" }, messages.levels[invite.role], html("p", { class: "muted" }, summary)),
+    renderButton(messages.show, () => runAction(() => showInvite(invite))),
+    renderButton(messages.withdraw, () => runAction(() => callApi("DELETE", `${path}/${invite.id}`)), "danger"),
+  );
+}

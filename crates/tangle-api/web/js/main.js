@@ -1,0 +1,73 @@
+// Starts the page, and follows the feed that the URL's fragment selects.
+
+/** @import { Feed, Join, Status } from "./types.js" */
+import { ApiError, callApi, redeemLoginCode, watchChanges } from "./api.js";
+import { describeError } from "./dialog.js";
+import { html, renderIfChanged, setChildren } from "./dom.js";
+import { FeedPane } from "./feed.js";
+import { formatTime, language, messages } from "./i18n.js";
+import { refreshers, requestRefresh, setRefreshOutcomeHandler } from "./refresh.js";
+import { renderSidebar, sidebar } from "./sidebar.js";
+
+/** A delivery problem can begin by the passing of time alone, with no `change` event. */
+const POLL_INTERVAL_MS = 5000;
+
+const errorBanner = html("p", { class: "banner", hidden: true });
+const statusBanners = html("div");
+const emptyNotice = html("p", { class: "notice" }, messages.selectFeed);
+const main = html("main", {}, emptyNotice);
+/** @type {FeedPane | undefined} */
+let pane;
+
+async function refreshPage() {
+  // The fragment is read before the list, so that a feed that was just created is in it.
+  const selectedId = new URLSearchParams(location.hash.slice(1)).get("feed");
+  /** @type {[Status, {feeds: Feed[]}, {joins: Join[]}]} */
+  const [status, { feeds }, { joins }] = await Promise.all([callApi("GET", "/status"), callApi("GET", "/feeds"), callApi("GET", "/joins")]);
+  const feed = feeds.find(({ id }) => id === selectedId);
+  if (pane?.feedId !== feed?.id) {
+    pane = feed && new FeedPane(feed.id);
+    setChildren(main, pane?.elements ?? [emptyNotice]);
+    document.body.classList.toggle("has-feed", Boolean(feed));
+  }
+  const warnings = listWarnings(status, feed?.role === null ? joins.findLast((join) => join.feed === feed.id) : undefined);
+  renderIfChanged(statusBanners, warnings, () => warnings.map((warning) => html("p", { class: "banner" }, warning)));
+  if (feed && (await pane?.refresh(feed, status))) feed.unread_count = 0;
+  renderSidebar(status, feeds, feed?.id);
+  const unreadCount = feeds.reduce((sum, { unread_count }) => sum + unread_count, 0);
+  document.title = unreadCount > 0 ? `(${unreadCount}) tangle` : "tangle";
+}
+
+/** @type {(status: Status, join: Join | undefined) => string[]} */
+function listWarnings(status, join) {
+  const problem = status.delivery_problem;
+  return [
+    status.is_revoked && messages.deviceRevoked,
+    problem && messages.deliveryProblem(formatTime(problem.since), messages.problemCauses[problem.code] ?? problem.detail),
+    join?.state === "pending" && messages.joinPending(join.feed_name),
+    join?.state === "refused" && `${messages.joinRefused}: ${join.detail}`,
+  ].flatMap((warning) => warning || []);
+}
+
+/** @param {unknown} error */
+function showRefreshOutcome(error) {
+  const isLoggedOut = error instanceof ApiError && error.status === 401;
+  errorBanner.hidden = !error;
+  errorBanner.textContent = isLoggedOut ? messages.loginNeeded : error ? describeError(error) : "";
+  sidebar.hidden = main.hidden = isLoggedOut;
+}
+
+async function handleNavigation() {
+  await redeemLoginCode();
+  await requestRefresh();
+}
+
+document.documentElement.lang = language;
+document.body.append(html("div", { class: "banners", role: "status" }, errorBanner, statusBanners), sidebar, main);
+refreshers.add(refreshPage);
+setRefreshOutcomeHandler(showRefreshOutcome);
+addEventListener("hashchange", handleNavigation);
+document.addEventListener("visibilitychange", requestRefresh);
+await handleNavigation();
+setInterval(requestRefresh, POLL_INTERVAL_MS);
+void watchChanges(requestRefresh);

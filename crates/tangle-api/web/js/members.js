@@ -1,0 +1,70 @@
+// The dialog of a feed's members and their roles.
+
+/** @import { Feed, Member, Role } from "./types.js" */
+import { callApi } from "./api.js";
+import { confirmAction, openDialog, renderLiveSection, runAction } from "./dialog.js";
+import { html, renderAvatar, renderButton } from "./dom.js";
+import { messages } from "./i18n.js";
+
+/** @type {Role[]} */
+const GRANTABLE_ROLES = ["reader", "writer", "admin"];
+
+/** @param {Role | null} role */
+export function isAdmin(role) {
+  return role === "admin" || role === "owner";
+}
+
+/** @param {Role} selectedRole */
+export function renderRoleOptions(selectedRole) {
+  return GRANTABLE_ROLES.map((role) => html("option", { value: role, selected: role === selectedRole }, messages.levels[role]));
+}
+
+/** @type {(feed: Feed, ownIdentity: string) => void} */
+export function openMembers(feed, ownIdentity) {
+  const path = `/feeds/${feed.id}`;
+  /** @type {(route: string) => Promise<Member[]>} */
+  const listMembers = async (route) => (await callApi("GET", `${path}/${route}`)).members;
+  /** @type {(member: Member) => HTMLElement} */
+  const renderPresentMember = (member) =>
+    isAdmin(feed.role) && member.role !== "owner" && member.identity !== ownIdentity
+      ? renderMember(member, ...renderRoleControls(path, member))
+      : renderMember(member, html("span", { class: "badge" }, messages.levels[member.role]));
+  /** @type {(member: Member) => HTMLElement} */
+  const renderLapsedMember = (member) => {
+    const restoreMember = () => callApi("POST", `${path}/restorations`, { identities: [member.identity] });
+    return renderMember(member, renderButton(messages.restore, () => runAction(restoreMember)));
+  };
+  const leaveFeed = async () => {
+    await callApi("POST", `${path}/leave`);
+    dialog.close();
+    location.hash = "";
+  };
+  const dialog = openDialog(
+    messages.members,
+    renderLiveSection(() => listMembers("members"), (members) => members.map(renderPresentMember)),
+    isAdmin(feed.role) &&
+      renderLiveSection(
+        () => listMembers("lapsed-members"),
+        (members) => [members.length > 0 && html("h3", {}, messages.lapsedMembers), ...members.map(renderLapsedMember)],
+      ),
+    feed.role !== "owner" && renderButton(messages.leave, () => confirmAction(messages.leave, messages.leaveWarning, leaveFeed), "danger"),
+  );
+}
+
+/** @type {(member: Member, ...controls: HTMLElement[]) => HTMLElement} */
+function renderMember(member, ...controls) {
+  return html("div", { class: "row entry" }, renderAvatar(member.identity, member.name), html("bdi", { class: "grow" }, member.name), ...controls);
+}
+
+/** @type {(path: string, member: Member) => HTMLElement[]} */
+function renderRoleControls(path, member) {
+  const identities = [member.identity];
+  const grantRole = () =>
+    callApi("POST", `${path}/grants`, { identities, role: select.value }).catch((error) => {
+      select.value = member.role;
+      throw error;
+    });
+  const removeMember = () => callApi("POST", `${path}/revocations`, { identities });
+  const select = html("select", { "aria-label": messages.roleOf(member.name), onchange: () => runAction(grantRole) }, ...renderRoleOptions(member.role));
+  return [select, renderButton(messages.remove, () => confirmAction(messages.remove, messages.removeWarning(member.name), removeMember), "danger")];
+}

@@ -1,0 +1,73 @@
+// One post of the timeline.
+
+/** @import { Child } from "./dom.js" */
+/** @import { Post } from "./types.js" */
+import { callApi } from "./api.js";
+import { confirmAction, runAction } from "./dialog.js";
+import { html, renderAvatar, renderButton } from "./dom.js";
+import { formatTime, messages } from "./i18n.js";
+import { openInspector } from "./inspector.js";
+
+const QUOTE_LENGTH = 200;
+
+/** @typedef {{identity: string, canWrite: boolean, canHide: boolean}} Rights */
+/** @typedef {{startReply(post: Post): void, startEdit(post: Post): void, showPost(id: string): Promise<void>}} PostActions */
+
+/** @param {Post} post */
+function getPlaceholder(post) {
+  return post.state === "original" || post.state === "edited" ? null : messages.absentTexts[post.state];
+}
+
+/**
+ * @param {Post} post
+ * @param {Post | undefined} repliedPost The post that `post` replies to, if it is in the timeline's window.
+ * @param {Rights} rights
+ * @param {PostActions} actions
+ * @returns {Child[]}
+ */
+export function renderPost(post, repliedPost, rights, actions) {
+  const placeholder = getPlaceholder(post);
+  const header = html(
+    "header",
+    { class: "row" },
+    html("bdi", { class: "author" }, post.author_name),
+    html("time", { class: "muted" }, formatTime(post.timestamp)),
+    post.state === "edited" && html("span", { class: "muted" }, messages.edited),
+    renderDeliveryState(post),
+    post.concurrent_with_revocation && html("span", { class: "badge warning", title: messages.lateDescription }, messages.late),
+  );
+  const text = html("p", { class: placeholder ? "text absent" : "text", dir: "auto" }, placeholder ?? post.text);
+  return [
+    renderAvatar(post.identity, post.author_name),
+    html("div", { class: "grow" }, header, post.reply_to && renderQuote(post.reply_to, repliedPost, actions), text),
+    html("div", { class: "actions" }, ...renderActions(post, rights, actions)),
+  ];
+}
+
+/** @param {Post} post */
+function renderDeliveryState(post) {
+  if (post.is_saved === undefined) return null;
+  if (post.is_saved) return html("span", { class: "delivery saved" }, messages.saved);
+  return html("span", { class: "delivery" }, post.receipt_count ? messages.onOneRelay : messages.onDevice);
+}
+
+/** @type {(id: string, post: Post | undefined, actions: PostActions) => HTMLElement} */
+function renderQuote(id, post, actions) {
+  const label = post ? `${post.author_name}: ${getPlaceholder(post) ?? post.text.slice(0, QUOTE_LENGTH)}` : messages.earlierPost;
+  return renderButton(label, () => runAction(() => actions.showPost(id)), "quiet quote truncate");
+}
+
+/** @type {(post: Post, rights: Rights, actions: PostActions) => Child[]} */
+function renderActions(post, rights, actions) {
+  const path = `/posts/${post.id}`;
+  const [isOwn, isHidden, isDeleted] = [post.identity === rights.identity, post.state === "hidden", post.state === "deleted"];
+  const toggleVisibility = () => callApi("PUT", `${path}/visibility`, { is_hidden: !isHidden });
+  const confirmDeletion = () => confirmAction(messages.delete, messages.deleteWarning, () => callApi("DELETE", path));
+  return [
+    rights.canWrite && renderButton(messages.reply, () => actions.startReply(post), "quiet"),
+    rights.canWrite && isOwn && !getPlaceholder(post) && renderButton(messages.edit, () => actions.startEdit(post), "quiet"),
+    isOwn && !isDeleted && renderButton(messages.delete, confirmDeletion, "quiet"),
+    rights.canHide && !isDeleted && (!isOwn || isHidden) && renderButton(isHidden ? messages.unhide : messages.hide, () => runAction(toggleVisibility), "quiet"),
+    renderButton(messages.inspect, () => runAction(() => openInspector(post.id)), "quiet"),
+  ];
+}

@@ -1,0 +1,31 @@
+// Keeps the page equal to the device: after each change, every visible part loads its data again.
+
+/** @type {Set<() => Promise<void>>} */
+export const refreshers = new Set();
+
+/** @type {(error: unknown) => void} */
+let reportOutcome = () => {};
+let isRunning = false;
+let isRequested = false;
+
+/** @param {typeof reportOutcome} handler Gets each pass's error, or null. */
+export function setRefreshOutcomeHandler(handler) {
+  reportOutcome = handler;
+}
+
+/** Requests during a pass are merged into one further pass, so a busy feed cannot build a queue. */
+export async function requestRefresh() {
+  isRequested = true;
+  if (isRunning) return;
+  isRunning = true;
+  while (isRequested) {
+    isRequested = false;
+    try {
+      for (const refresh of refreshers) await refresh();
+      reportOutcome(null);
+    } catch (error) {
+      reportOutcome(error);
+    }
+  }
+  isRunning = false;
+}

@@ -1,0 +1,102 @@
+// The list of feeds, and the person's name, connection and devices.
+
+/** @import { Feed, Status } from "./types.js" */
+import { callApi } from "./api.js";
+import { openDevices } from "./devices.js";
+import { openForm, runAction } from "./dialog.js";
+import { html, renderAvatar, renderButton, renderField, renderIfChanged } from "./dom.js";
+import { messages, toggleLanguage } from "./i18n.js";
+
+/** How long the join form stays open for the inviter's answer. The request outlives it. */
+const JOIN_TIMEOUT_S = 3;
+
+const feedList = html("ul", { class: "feeds" });
+const footer = html("footer");
+
+export const sidebar = html(
+  "nav",
+  { "aria-label": messages.feeds },
+  html(
+    "div",
+    { class: "row" },
+    html("img", { src: "/icon.svg", alt: "tangle", width: 28, height: 28 }),
+    html("h1", { class: "grow" }, "tangle"),
+    renderButton(messages.otherLanguage, toggleLanguage, "quiet"),
+  ),
+  html("div", { class: "row" }, renderButton(messages.newFeed, openFeedForm, "grow"), renderButton(messages.join, openJoinForm, "grow")),
+  feedList,
+  footer,
+);
+
+/** @type {(status: Status, feeds: Feed[], selectedId: string | undefined) => void} */
+export function renderSidebar(status, feeds, selectedId) {
+  const entries = feeds.map(({ id, name, unread_count }) => ({ id, name, unread_count }));
+  renderIfChanged(feedList, [entries, selectedId], () => feeds.map((feed) => renderFeedLink(feed, feed.id === selectedId)));
+
+  const connection = describeConnection(status);
+  const toggleOnline = () => callApi("PUT", "/network", { is_online: !status.is_online });
+  renderIfChanged(footer, [status.name, status.level, status.is_online, connection], () => [
+    html(
+      "div",
+      { class: "row" },
+      renderAvatar(status.identity, status.name),
+      html(
+        "div",
+        { class: "grow" },
+        html("p", { class: "truncate" }, html("strong", {}, status.name)),
+        html("p", { class: connection === messages.connections.current ? "muted connection current" : "muted connection" }, connection),
+      ),
+    ),
+    html(
+      "div",
+      { class: "row wrap" },
+      renderButton(messages.devices, () => openDevices(status), "quiet"),
+      renderButton(messages.rename, () => openNameForm(status.name), "quiet"),
+      renderButton(status.is_online ? messages.goOffline : messages.goOnline, () => runAction(toggleOnline), "quiet"),
+    ),
+  ]);
+}
+
+/** @param {Status} status */
+function describeConnection(status) {
+  if (status.is_revoked) return messages.connections.revoked;
+  if (!status.network) return messages.connections.local;
+  if (!status.is_online) return messages.connections.offline;
+  if (!status.is_connected) return messages.connections.connecting;
+  return status.is_current ? messages.connections.current : messages.catchingUp(status.current_feed_count, status.feed_count);
+}
+
+/** @type {(feed: Feed, isSelected: boolean) => HTMLElement} */
+function renderFeedLink(feed, isSelected) {
+  const count = feed.unread_count;
+  const link = html(
+    "a",
+    { class: "row", href: `#feed=${feed.id}`, "aria-current": isSelected && "page" },
+    html("bdi", { class: "grow truncate" }, feed.name || messages.unnamedFeed),
+    count > 0 && html("span", { class: "badge count", role: "img", "aria-label": messages.unreadCount(count) }, count.toLocaleString()),
+  );
+  return html("li", {}, link);
+}
+
+function openFeedForm() {
+  const name = html("input", { required: true, autofocus: true });
+  const isPublic = html("input", { type: "checkbox" });
+  const createFeed = async () => {
+    location.hash = `feed=${(await callApi("POST", "/feeds", { name: name.value, is_public: isPublic.checked })).id}`;
+  };
+  openForm(messages.newFeed, messages.create, createFeed, renderField(messages.name, name), html("label", { class: "row" }, isPublic, messages.isPublic));
+}
+
+function openJoinForm() {
+  const ticket = html("textarea", { rows: 5, required: true, autofocus: true, spellcheck: "false" });
+  const joinFeed = async () => {
+    location.hash = `feed=${(await callApi("POST", "/joins", { ticket: ticket.value, timeout_s: JOIN_TIMEOUT_S })).feed}`;
+  };
+  openForm(messages.joinFeed, messages.join, joinFeed, renderField(messages.inviteCode, ticket));
+}
+
+/** @param {string} currentName */
+function openNameForm(currentName) {
+  const name = html("input", { required: true, autofocus: true, value: currentName });
+  openForm(messages.rename, messages.save, () => callApi("PUT", "/profile", { name: name.value }), renderField(messages.displayName, name));
+}

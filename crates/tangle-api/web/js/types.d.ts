@@ -1,0 +1,101 @@
+// The fields of the API's responses that the page reads. /v1/openapi.json has all of them.
+
+export type Role = "reader" | "writer" | "admin" | "owner";
+export type KeyLevel = "app" | "standard" | "manage" | "recovery";
+export type ProblemCode = "no_network" | "offline" | "relays_unreachable" | "refused" | "too_few_receipts" | "storage_failed";
+
+export interface Status {
+  identity: string;
+  name: string;
+  level: KeyLevel | null;
+  network: string | null;
+  is_revoked: boolean;
+  is_online: boolean;
+  is_connected: boolean;
+  is_current: boolean;
+  feed_count: number;
+  current_feed_count: number;
+  delivery_problem: { code: ProblemCode; since: number; detail: string } | null;
+}
+
+export interface Feed {
+  id: string;
+  name: string;
+  role: Role | null;
+  post_count: number;
+  unread_count: number;
+}
+
+export interface Post {
+  id: string;
+  identity: string;
+  author_name: string;
+  timestamp: number;
+  text: string;
+  state: "original" | "edited" | "deleted" | "hidden" | "unsupported";
+  reply_to: string | null;
+  concurrent_with_revocation: boolean;
+  receipt_count?: number;
+  is_saved?: boolean;
+}
+
+export interface PostPage {
+  posts: Post[];
+  next: string | null;
+  previous: string | null;
+}
+
+export interface Member {
+  identity: string;
+  name: string;
+  role: Role;
+}
+
+export interface Invite {
+  id: string;
+  ticket: string;
+  role: Role;
+  use_count: number;
+  max_use_count: number;
+  expires_at: number;
+  is_withdrawn: boolean;
+}
+
+export interface Join {
+  feed: string;
+  feed_name: string;
+  state: "pending" | "joined" | "refused";
+  detail: string | null;
+}
+
+export interface DeviceKey {
+  key: string;
+  name: string | null;
+  level: KeyLevel;
+  added_at: number;
+  is_revoked: boolean;
+  is_this_device: boolean;
+}
+
+export interface KeyRevocation {
+  added_keys: DeviceKey[];
+  added_members: { feed: string; feed_name: string; members: Member[] }[];
+  pending_notice_feeds: string[];
+}
+
+export interface PostSummary {
+  id: string;
+  kind: "identity_root" | "add_key" | "revoke_key" | "identity_merge" | "feed_root" | "grant" | "revoke" | "key_notice" | "content" | "merge";
+  identity: string;
+  author_name: string;
+  parents: string[];
+  subjects: string[];
+  level: Role | KeyLevel | null;
+}
+
+export interface Explanation {
+  verdict: "valid" | "held" | "rejected";
+  key_chain: PostSummary[];
+  role_chain: PostSummary[];
+  revocations: PostSummary[];
+}

@@ -1,0 +1,157 @@
+//! One post of any kind: its header, the evidence for its verdict, and the posts around it.
+
+use std::collections::{BTreeSet, BinaryHeap};
+
+use tangle_core::{Explanation, Kind, Post, PostId, Rejection, TangleId, Verdict};
+
+use super::limits::{DESCENDANT_SEARCH_LENGTH, NEIGHBOR_COUNT};
+use super::reader::FeedReader;
+use super::{PostDetail, PostExplanation, PostSummary};
+use crate::{DeviceNode, Error, Result};
+
+impl DeviceNode {
+    /// Returns the post `id` of `tangle`. A valid post is unknown until it is on disk.
+    pub fn get_post(&mut self, tangle: TangleId, id: PostId) -> Result<PostDetail> {
+        self.read_feed(tangle, |reader| {
+            let verdict = reader.get_verdict(&id)?;
+            let stored = if let Some(index) = reader.find_durable_index(&id) {
+                let post = reader.read_posts(&[index])?.remove(0);
+                Some((reader.render_posts(&[index])?.remove(0), reader.summarize_post(&post)))
+            } else {
+                let held_post = reader.get_graph().get_held_post(&id);
+                held_post.map(|post| (reader.render_header(post), reader.summarize_post(post)))
+            };
+            Ok(PostDetail { id, tangle, verdict, stored })
+        })
+    }
+
+    /// Returns the grants that make the post valid, the revocation that rejects it, or the ancestors that it lacks.
+    pub fn explain_post(&mut self, tangle: TangleId, id: PostId) -> Result<PostExplanation> {
+        self.read_feed(tangle, |reader| reader.explain_post(&id))
+    }
+
+    /// Lists the valid post `id` with its nearest ancestors and descendants, parents first.
+    pub fn list_neighbors(&mut self, tangle: TangleId, id: PostId) -> Result<Vec<PostSummary>> {
+        self.read_feed(tangle, |reader| {
+            reader.get_verdict(&id)?;
+            let indexes = reader.find_durable_index(&id).map(|index| reader.list_neighbors(index)).unwrap_or_default();
+            Ok(reader.read_posts(&indexes)?.iter().map(|post| reader.summarize_post(post)).collect())
+        })
+    }
+}
+
+impl FeedReader<'_> {
+    fn get_verdict(&self, id: &PostId) -> Result<Verdict> {
+        let verdict = self.get_graph().get_verdict(id);
+        verdict
+            .filter(|verdict| *verdict != Verdict::Valid || self.find_durable_index(id).is_some())
+            .ok_or_else(|| Error::NotFound(format!("this device knows no post {id}")))
+    }
+
+    fn explain_post(&self, id: &PostId) -> Result<PostExplanation> {
+        let graph = self.get_graph();
+        let summarize_control_post =
+            |id: PostId| Some(self.summarize_post(graph.get_control_post(graph.get_index(&id)?)?));
+        let mut explanation = PostExplanation {
+            verdict: self.get_verdict(id)?,
+            reason: String::new(),
+            key_chain: Vec::new(),
+            role_chain: Vec::new(),
+            revocation: None,
+            missing: Vec::new(),
+        };
+        explanation.reason = match graph.explain_post(id) {
+            Some(Explanation::Valid { key_chain, role_chain, concurrent_revocation }) => {
+                explanation.key_chain =
+                    key_chain.iter().filter_map(|step| summarize_control_post(step.grant)).collect();
+                explanation.role_chain =
+                    role_chain.iter().filter_map(|step| summarize_control_post(step.grant)).collect();
+                explanation.revocation = concurrent_revocation.and_then(summarize_control_post);
+                match concurrent_revocation {
+                    None => "the author was authorized in the post's causal past".to_owned(),
+                    Some(revocation) => format!(
+                        "the author was authorized in the post's causal past; revocation {revocation} is concurrent with it"
+                    ),
+                }
+            }
+            Some(Explanation::Held { missing }) if !missing.is_empty() => {
+                explanation.missing = missing;
+                format!("the post waits for missing ancestors ({})", explanation.missing.len())
+            }
+            Some(Explanation::Held { .. }) | None => {
+                "no valid post of the feed links this identity post yet".to_owned()
+            }
+            Some(Explanation::Rejected(rejection)) => {
+                if let Rejection::RevokedKey { revocation, .. } | Rejection::RevokedRole { revocation, .. } = rejection
+                {
+                    explanation.revocation = summarize_control_post(revocation);
+                }
+                rejection.to_string()
+            }
+        };
+        Ok(explanation)
+    }
+
+    /// Returns ascending log indexes.
+    fn list_neighbors(&self, center: u32) -> Vec<u32> {
+        let graph = self.get_graph();
+        let mut ancestors = BTreeSet::new();
+        let mut frontier = BinaryHeap::from([center]);
+        while let Some(index) = frontier.pop().filter(|_| ancestors.len() <= NEIGHBOR_COUNT) {
+            if ancestors.insert(index) {
+                frontier.extend(graph.get_parents(index));
+            }
+        }
+        let mut descendants = vec![center];
+        for index in center + 1..self.get_durable_count().min(center.saturating_add(DESCENDANT_SEARCH_LENGTH)) {
+            if descendants.len() > NEIGHBOR_COUNT {
+                break;
+            }
+            if graph.get_parents(index).iter().any(|parent| descendants.contains(parent)) {
+                descendants.push(index);
+            }
+        }
+        ancestors.into_iter().chain(descendants.into_iter().skip(1)).collect()
+    }
+
+    fn summarize_post(&self, post: &Post) -> PostSummary {
+        let list_names = |identities: &[_]| identities.iter().map(|identity| self.get_name(identity)).collect();
+        let (subjects, level): (Vec<String>, _) = match post.kind() {
+            Kind::AddKey { key, level, .. } => (vec![key.to_string()], Some(level.to_string())),
+            Kind::RevokeKey { keys } => (keys.iter().map(ToString::to_string).collect(), None),
+            Kind::Grant { identities, role } => (list_names(identities), Some(role.to_string())),
+            Kind::Revoke { identities, kept_role } => (list_names(identities), kept_role.map(|role| role.to_string())),
+            _ => (Vec::new(), None),
+        };
+        let header = post.header();
+        PostSummary {
+            id: post.id(),
+            kind: post.kind().name(),
+            identity: post.identity(),
+            author_name: self.get_name(&post.identity()),
+            key: header.key,
+            timestamp: header.timestamp,
+            parents: header.parents.clone(),
+            links: header.links.clone(),
+            description: describe_post(post.kind(), &subjects.join(", ")),
+            subjects,
+            level,
+        }
+    }
+}
+
+fn describe_post(kind: &Kind, subjects: &str) -> String {
+    match kind {
+        Kind::IdentityRoot => "creates the identity".to_owned(),
+        Kind::AddKey { level, .. } => format!("adds the {level} key {subjects}"),
+        Kind::RevokeKey { .. } => format!("revokes the key {subjects}"),
+        Kind::IdentityMerge => "updates the identity log".to_owned(),
+        Kind::FeedRoot { .. } => "creates the feed".to_owned(),
+        Kind::Grant { role, .. } => format!("grants {role} to {subjects}"),
+        Kind::Revoke { kept_role: Some(role), .. } => format!("demotes {subjects} to {role}"),
+        Kind::Revoke { .. } => format!("removes {subjects}"),
+        Kind::KeyNotice => "announces a revoked key".to_owned(),
+        Kind::Content => "posts a message".to_owned(),
+        Kind::Merge => "merges branches or changes a message".to_owned(),
+    }
+}

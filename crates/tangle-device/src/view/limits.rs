@@ -1,0 +1,19 @@
+//! The limits of messages and of reading them.
+
+/// The size of a message's text, in bytes of UTF-8.
+pub const MAX_TEXT_BYTES: usize = 64 * 1024;
+/// The posts in one page.
+pub const MAX_PAGE_POST_COUNT: usize = 1000;
+/// A page ends early, with more to follow, once its text reaches this size.
+pub const MAX_PAGE_TEXT_BYTES: usize = 8 << 20;
+/// A longer display name is truncated when shown.
+pub const MAX_SHOWN_NAME_CHARACTERS: usize = 100;
+/// The shortest ID prefix that selects a post, feed, identity or key.
+pub const MIN_PREFIX_LENGTH: usize = 4;
+
+/// The posts that one read loads, which bounds the memory for their bodies.
+pub(super) const READ_CHUNK_POST_COUNT: usize = 128;
+/// The ancestors, and the descendants, in a post's neighborhood.
+pub(super) const NEIGHBOR_COUNT: usize = 10;
+/// The log entries after a post that are searched for its descendants.
+pub(super) const DESCENDANT_SEARCH_LENGTH: u32 = 100_000;

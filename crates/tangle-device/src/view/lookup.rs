@@ -1,0 +1,75 @@
+//! Finds posts and people from what a user types.
+
+use std::fmt::Display;
+
+use tangle_core::{Graph, IdentityId, PostId, TangleId, Verdict};
+
+use super::limits::MIN_PREFIX_LENGTH;
+use crate::{DeviceNode, Error, Result};
+
+/// Returns whether the text form of `id` starts with `query`, which must not be too short to be deliberate.
+pub fn matches_prefix(id: &impl Display, query: &str) -> bool {
+    query.len() >= MIN_PREFIX_LENGTH && id.to_string().starts_with(&query.to_ascii_lowercase())
+}
+
+/// Returns the one candidate that `query` matched. `noun` names what was searched, such as `feed`.
+pub fn select_unique_match<T: Display + Ord>(noun: &str, query: &str, mut matches: Vec<T>) -> Result<T> {
+    const LISTED_MATCH_COUNT: usize = 5;
+    matches.sort();
+    matches.dedup();
+    if matches.len() > 1 {
+        let ids: Vec<_> = matches.iter().take(LISTED_MATCH_COUNT).map(T::to_string).collect();
+        let (match_count, ids) = (matches.len(), ids.join(", "));
+        return Err(Error::Conflict(format!("{noun} {query:?} has {match_count} matches; use an ID, such as {ids}")));
+    }
+    matches.pop().ok_or_else(|| Error::NotFound(format!("this device knows no {noun} {query:?}")))
+}
+
+impl DeviceNode {
+    /// Returns the tangle and the ID of the post whose ID is or starts with `query`, in `feeds` or else in all tangles.
+    pub fn find_post(&mut self, query: &str, feeds: Option<&[TangleId]>) -> Result<(TangleId, PostId)> {
+        let query = query.trim();
+        let mut tangles = feeds.map_or_else(|| self.get_store().list_tangles(), <[_]>::to_vec);
+        tangles.sort_by_key(|tangle| self.get_store().get_loaded_graph(tangle).is_none());
+        let id = match query.parse() {
+            Ok(id) => id,
+            Err(_) => {
+                let mut matches = Vec::new();
+                for tangle in &tangles {
+                    if let Some(graph) = self.get_store_mut().get_graph(tangle)? {
+                        matches.extend(list_ids_with_prefix(graph, query));
+                    }
+                }
+                select_unique_match("post", query, matches)?
+            }
+        };
+        // An identity post can be held in one feed and valid in another tangle.
+        let mut tangles_with_post = Vec::new();
+        for tangle in tangles {
+            match self.get_store_mut().get_graph(&tangle)?.and_then(|graph| graph.get_verdict(&id)) {
+                Some(Verdict::Valid) => return Ok((tangle, id)),
+                Some(_) => tangles_with_post.push((tangle, id)),
+                None => {}
+            }
+        }
+        tangles_with_post.pop().ok_or_else(|| Error::NotFound(format!("this device knows no post {id}")))
+    }
+
+    /// Returns the person in `feed` whom `query` names: by display name, with or without its suffix, or by ID prefix.
+    pub fn find_person(&mut self, feed: TangleId, query: &str) -> Result<IdentityId> {
+        let matches = self.read_feed(feed, |reader| Ok(reader.index.names.find_identities(query.trim())))?;
+        select_unique_match("person", query, matches)
+    }
+}
+
+fn list_ids_with_prefix(graph: &Graph, prefix: &str) -> Vec<PostId> {
+    // Comparing the first two bytes avoids formatting every ID of a large feed.
+    let id_length = PostId([0; 32]).to_string().len();
+    let Ok(padded_id) = format!("{prefix:a<id_length$}").parse::<PostId>() else { return Vec::new() };
+    (0..graph.len())
+        .map(|index| graph.get_id(index))
+        .chain(graph.list_held_posts().iter().map(|post| post.id()))
+        .chain(graph.list_rejected().into_iter().map(|(id, _)| id))
+        .filter(|id| id.0[..2] == padded_id.0[..2] && matches_prefix(id, prefix))
+        .collect()
+}

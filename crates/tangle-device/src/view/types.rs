@@ -1,0 +1,127 @@
+//! Posts as a reader sees them.
+
+use tangle_core::{IdentityId, PostId, PublicKey, TangleId, Verdict};
+
+use crate::OwnPostState;
+
+/// A post with every edit, deletion and hiding applied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RenderedPost {
+    pub id: PostId,
+    pub feed: TangleId,
+    pub identity: IdentityId,
+    pub key: PublicKey,
+    pub timestamp: u64,
+    /// The display name, with a suffix if another person in the feed has a similar one.
+    pub author_name: String,
+    /// Empty unless `state` is `Original` or `Edited`.
+    pub text: String,
+    pub state: TextState,
+    pub reply_to: Option<PostId>,
+    pub is_concurrent_with_revocation: bool,
+    /// Present if a key on this device signed the post.
+    pub own_state: Option<OwnPostState>,
+}
+
+/// What [`RenderedPost::text`] holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TextState {
+    Original,
+    Edited,
+    Deleted,
+    Hidden,
+    /// The post is held, is not a message, or has a body that this version cannot decode.
+    Unsupported,
+}
+
+/// Where a page starts and in which direction it extends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PageCursor {
+    /// Forwards from this post, or from the oldest one.
+    After(Option<PostId>),
+    /// Backwards from this post, or from the newest one.
+    Before(Option<PostId>),
+}
+
+/// Consecutive messages of a feed, in ascending display order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    pub posts: Vec<RenderedPost>,
+    /// Whether more posts follow in the direction of the cursor.
+    pub has_more: bool,
+    /// The arrival sequence number at the time of the page. Later posts are the events after it.
+    pub sequence: u64,
+}
+
+/// A message that became visible or changed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PostEvent {
+    /// The position in the device's arrival order. It survives restarts.
+    pub sequence: u64,
+    /// Whether an edit, deletion or hiding arrived, and not the post itself.
+    pub is_update: bool,
+    /// The post as it is now, so a replayed event never has deleted text.
+    pub post: RenderedPost,
+}
+
+/// The events of a range of the arrival order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EventBatch {
+    pub events: Vec<PostEvent>,
+    /// The end of the range: the `after_sequence` of the next call.
+    pub sequence: u64,
+    pub has_more: bool,
+}
+
+/// A change to a message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PostChange {
+    Edit { text: String },
+    Delete,
+    SetHidden { is_hidden: bool },
+}
+
+/// A post of any kind and verdict.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PostDetail {
+    pub id: PostId,
+    pub tangle: TangleId,
+    pub verdict: Verdict,
+    /// `None` for a rejected post, of which only the ID and the reason are stored.
+    pub stored: Option<(RenderedPost, PostSummary)>,
+}
+
+/// The header of a post, with names in place of identities.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PostSummary {
+    pub id: PostId,
+    pub kind: &'static str,
+    pub identity: IdentityId,
+    pub author_name: String,
+    pub key: PublicKey,
+    pub timestamp: u64,
+    pub parents: Vec<PostId>,
+    pub links: Vec<PostId>,
+    /// The names of the people, or the keys, that a control post grants or revokes.
+    pub subjects: Vec<String>,
+    /// The role or key level that the post grants, or the role that a `revoke` keeps.
+    pub level: Option<String>,
+    /// What the post does, in English.
+    pub description: String,
+}
+
+/// The evidence for a post's verdict.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PostExplanation {
+    pub verdict: Verdict,
+    /// One sentence in English.
+    pub reason: String,
+    /// The grants of the signing key, up to the `identity_root`.
+    pub key_chain: Vec<PostSummary>,
+    /// The grants of the author's role, up to the `feed_root`.
+    pub role_chain: Vec<PostSummary>,
+    /// The revocation that rejects or labels the post.
+    pub revocation: Option<PostSummary>,
+    /// The ancestors that a held post waits for.
+    pub missing: Vec<PostId>,
+}
