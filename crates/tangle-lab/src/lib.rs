@@ -3,6 +3,8 @@
 //! Each command is a module with a clap `Args` type and `run(Args, Output)`.
 
 pub mod bench;
+pub mod history;
 pub mod output;
 pub mod process_usage;
+pub mod replay;
 pub mod statistics;

@@ -19,6 +19,8 @@ enum Command {
     /// Run a benchmark on fresh data, check the result and print its figures.
     #[command(subcommand)]
     Bench(tangle_lab::bench::Benchmark),
+    /// Sign the posts of test scenarios, ingest them, and print their verdicts and display order.
+    Replay(tangle_lab::replay::Args),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -28,5 +30,6 @@ fn main() -> anyhow::Result<()> {
     let output = Output::new(arguments.json);
     match arguments.command {
         Command::Bench(benchmark) => tangle_lab::bench::run(benchmark, output),
+        Command::Replay(args) => tangle_lab::replay::run(args, output),
     }
 }

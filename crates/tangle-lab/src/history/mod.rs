@@ -1,0 +1,12 @@
+//! Generates identities and large feeds for benchmarks, deterministically from a seed.
+//!
+//! A post's ID does not depend on its signature, so a history is first built as [`Draft`]s and then
+//! signed on all cores, or left unsigned where no signature is verified.
+
+mod draft;
+mod feed;
+mod person;
+
+pub use draft::{Author, Draft, sign_drafts, trust_drafts};
+pub use feed::{BacklogKind, FeedGenerator, FeedShape};
+pub use person::{Device, Person, START_TIME_MS};

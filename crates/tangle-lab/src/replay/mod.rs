@@ -1,0 +1,111 @@
+//! `tangle-lab replay`: judges test vectors with the product's ingest path and store.
+
+mod delivery;
+mod scenario;
+mod signing;
+
+use std::collections::{HashMap, HashSet};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, bail};
+use serde::Serialize;
+use tangle_core::{PageFilter, Post, PostId, Verdict};
+use tangle_store::Store;
+
+pub use self::scenario::{Scenario, SymbolicPost, Verdicts};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A file with one JSON scenario a line.
+    file: PathBuf,
+    /// Randomize the order and the batch sizes, and add duplicates and restarts.
+    #[arg(long, value_name = "SEED")]
+    shuffle: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct ResultLine<'a> {
+    name: &'a str,
+    #[serde(flatten)]
+    verdicts: &'a Verdicts,
+}
+
+/// Prints one JSON line for each scenario. Differences from `expected` are reported on stderr.
+pub fn run(args: Args, _output: Output) -> anyhow::Result<()> {
+    let path = args.file.display();
+    let reader = BufReader::new(File::open(&args.file).with_context(|| format!("cannot open {path}"))?);
+    let mut mismatches = Vec::new();
+    for (index, line) in reader.lines().enumerate() {
+        let line = line.with_context(|| format!("cannot read {path}"))?;
+        let line = line.trim_start_matches('\u{feff}').trim();
+        if line.is_empty() {
+            continue;
+        }
+        let scenario: Scenario =
+            serde_json::from_str(line).with_context(|| format!("{path}:{} is not a scenario", index + 1))?;
+        let shuffle_seed = args.shuffle.map(|seed| seed.rotate_left(32) ^ index as u64);
+        let verdicts =
+            replay_scenario(&scenario, shuffle_seed).with_context(|| format!("scenario {}", scenario.name))?;
+        writeln!(
+            std::io::stdout(),
+            "{}",
+            serde_json::to_string(&ResultLine { name: &scenario.name, verdicts: &verdicts })?
+        )?;
+        if scenario.expected.is_some_and(|expected| expected != verdicts) {
+            mismatches.push(scenario.name);
+        }
+    }
+    if !mismatches.is_empty() {
+        bail!("the result differs from `expected` in {} scenarios: {}", mismatches.len(), mismatches.join(", "));
+    }
+    Ok(())
+}
+
+pub fn replay_scenario(scenario: &Scenario, shuffle_seed: Option<u64>) -> anyhow::Result<Verdicts> {
+    let signed = signing::sign_symbolic_posts(&scenario.posts);
+    let mut store = delivery::deliver_posts(&signed.iter().flatten().cloned().collect::<Vec<_>>(), shuffle_seed)?;
+    let mut verdicts =
+        Verdicts { rejected: list_rejected(scenario, &signed, &mut store)?, order: Vec::new(), labelled: Vec::new() };
+
+    let pairs = signed.iter().zip(&scenario.posts);
+    let names: HashMap<PostId, &String> =
+        pairs.filter_map(|(post, symbolic)| Some((post.as_ref()?.id(), &symbolic.id))).collect();
+    if let Some((feed, _)) = names.iter().find(|(_, name)| ***name == scenario.feed)
+        && let Some(graph) = store.get_graph(feed)?
+    {
+        for index in graph.list_page_after(None, usize::MAX, PageFilter::AllKinds) {
+            let name = names[&graph.get_id(index)];
+            verdicts.order.push(name.clone());
+            verdicts.labelled.extend(graph.is_concurrent_with_revocation(index).then(|| name.clone()));
+        }
+    }
+    Ok(verdicts)
+}
+
+/// A post that the format cannot express never arrives, so the store holds its descendants for ever.
+/// The test vectors count all of those as rejected. Any other post must have a final verdict.
+fn list_rejected(scenario: &Scenario, signed: &[Option<Post>], store: &mut Store) -> anyhow::Result<Vec<String>> {
+    let (mut rejected, mut deliverable) = (Vec::new(), HashSet::new());
+    for (symbolic, post) in scenario.posts.iter().zip(signed) {
+        let verdict = match post {
+            Some(post) => store.get_graph(&post.tangle())?.and_then(|graph| graph.get_verdict(&post.id())),
+            None => None,
+        };
+        let is_deliverable =
+            post.is_some() && symbolic.parents.iter().chain(&symbolic.links).all(|name| deliverable.contains(name));
+        if is_deliverable {
+            deliverable.insert(&symbolic.id);
+        }
+        match verdict {
+            Some(Verdict::Valid) => {}
+            Some(Verdict::Held) | None if is_deliverable => {
+                bail!("post {} has no final verdict although all of its ancestors were delivered", symbolic.id)
+            }
+            _ => rejected.push(symbolic.id.clone()),
+        }
+    }
+    Ok(rejected)
+}

@@ -1,0 +1,4 @@
+//! Integration tests of tangle-lab.
+
+mod history;
+mod replay;
