@@ -8,10 +8,15 @@ use tangle_sync::limits::PROTOCOL_VERSION;
 
 use crate::limits;
 
+pub type OutboundKeySelector = Box<dyn Fn() -> SecretKey + Send>;
+
 /// The parameters of [`Transport::bind`](crate::Transport::bind).
 pub struct TransportOptions {
     /// The key that authenticates this end of every connection.
     pub secret_key: SecretKey,
+    /// Replaces `secret_key` for one outbound connection; it is called within each `Io::connect`. A load generator uses
+    /// it to run many devices on one thread.
+    pub select_outbound_key: Option<OutboundKeySelector>,
     /// `HOST:PORT` for inbound connections. Port 0 picks a free port.
     pub listen_address: Option<String>,
     /// Announces the listener by mDNS and reports other devices. A loopback listener does neither.
@@ -32,6 +37,7 @@ impl TransportOptions {
     pub fn new(secret_key: SecretKey) -> Self {
         Self {
             secret_key,
+            select_outbound_key: None,
             listen_address: None,
             is_discovery_enabled: false,
             max_connections: limits::MAX_CONNECTIONS,

@@ -67,6 +67,7 @@ impl Transport {
         tracing::debug!(file_limit, max_connections, "starting the transport");
         let settings = NetworkSettings {
             tls_config,
+            select_outbound_key: options.select_outbound_key,
             protocol_version: options.protocol_version,
             handshake_timeout: options.handshake_timeout,
         };

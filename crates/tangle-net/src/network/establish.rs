@@ -9,6 +9,7 @@ use tangle_core::PublicKey;
 use tangle_sync::{ConnectionId, DisconnectReason, Event};
 
 use super::Network;
+use crate::TlsConfig;
 use crate::connection::{Connection, Phase};
 use crate::handle::Notification;
 use crate::limits::CONNECT_TIMEOUT;
@@ -17,7 +18,13 @@ use crate::session::{Direction, REFUSAL_PREAMBLE, Session, describe_failure};
 
 impl Network {
     fn create_session(&self, direction: Direction) -> Result<Session, DisconnectReason> {
-        Session::new(&self.settings.tls_config, self.settings.protocol_version, direction)
+        let version = self.settings.protocol_version;
+        match (&self.settings.select_outbound_key, direction) {
+            (Some(select_key), Direction::Outbound { .. }) => {
+                Session::new(&TlsConfig::new(&select_key(), version).map_err(describe_failure)?, version, direction)
+            }
+            _ => Session::new(&self.settings.tls_config, version, direction),
+        }
     }
 
     pub(super) fn start_connecting(&mut self, address: &str, expected_key: Option<PublicKey>) -> ConnectionId {

@@ -29,6 +29,7 @@ use crate::{TlsConfig, TrafficCounters};
 
 pub(crate) struct NetworkSettings {
     pub tls_config: TlsConfig,
+    pub select_outbound_key: Option<crate::options::OutboundKeySelector>,
     pub protocol_version: u32,
     pub handshake_timeout: Duration,
 }
