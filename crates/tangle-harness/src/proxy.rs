@@ -45,7 +45,7 @@ impl Proxy {
         Ok(Self { address, conditions })
     }
 
-    /// Delays data by half of `round_trip` each way. The TCP handshake itself is not delayed.
+    /// Delays data by half of `round_trip` each way. A new connection first waits one round trip, as TCP does.
     pub fn set_round_trip(&self, round_trip: Duration) {
         self.conditions.send_modify(|conditions| conditions.one_way_delay = round_trip / 2);
     }
@@ -91,6 +91,11 @@ async fn forward_connection(
     mut conditions: watch::Receiver<Conditions>,
 ) -> std::io::Result<()> {
     wait_until_open(&mut conditions, Direction::ToTarget).await;
+    // The local TCP handshake was immediate, so its round trip is added here.
+    let round_trip = conditions.borrow().one_way_delay * 2;
+    if !round_trip.is_zero() {
+        tokio::time::sleep(round_trip).await;
+    }
     let server = TcpStream::connect(target).await?;
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
