@@ -7,4 +7,5 @@ pub mod history;
 pub mod output;
 pub mod process_usage;
 pub mod replay;
+pub mod reference;
 pub mod statistics;

@@ -9,9 +9,10 @@ mod read;
 mod repair;
 mod values;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use tangle_core::{Checkpoint, TangleId};
 
 use self::commit::CommitQueue;
@@ -40,7 +41,8 @@ pub struct Store {
     index: Arc<Index>,
     /// `None` while a disk job is in flight.
     writer: Option<LogWriter>,
-    tangles: BTreeMap<TangleId, TangleState>,
+    /// Iteration order is random, and must not affect behaviour.
+    tangles: HashMap<TangleId, TangleState>,
     next_tangle_number: TangleNumber,
     graph_cache: GraphCache,
     verification: VerificationQueue,
@@ -156,7 +158,10 @@ impl Store {
 
     /// Lists the tangles of which anything is stored or being committed, in ascending order.
     pub fn list_tangles(&self) -> Vec<TangleId> {
-        self.tangles.iter().filter(|(_, state)| state.number.is_some()).map(|(id, _)| *id).collect()
+        let stored = self.tangles.iter().filter(|(_, state)| state.number.is_some());
+        let mut ids: Vec<_> = stored.map(|(id, _)| *id).collect();
+        ids.sort_unstable();
+        ids
     }
 
     pub fn contains_tangle(&self, tangle: &TangleId) -> bool {

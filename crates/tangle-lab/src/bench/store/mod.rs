@@ -1,7 +1,6 @@
 //! The store alone, on real files: ingest cost, disk use and the time to open.
 
 mod feed;
-mod redb_rows;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -38,9 +37,6 @@ pub struct Args {
     /// Tangles in the relay's store.
     #[arg(long, default_value_t = 70_000)]
     tangle_count: usize,
-    /// Compare commits with redb instead.
-    #[arg(long)]
-    compare_redb: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -62,9 +58,6 @@ struct Report {
 }
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    if args.compare_redb {
-        return output.print_report(&redb_rows::compare_engines()?);
-    }
     let mut report = Report::default();
     for measure in [measure_many_tangles, measure_ingest, measure_single_commits, measure_large_feed] {
         measure(&args, tempfile::tempdir()?.path(), &mut report)?;
