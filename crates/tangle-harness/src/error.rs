@@ -17,6 +17,8 @@ pub enum Error {
     Json { origin: String, cause: serde_json::Error, text: String },
     #[error("timed out after {timeout:?} waiting until {description}\n{details}")]
     Timeout { description: String, timeout: Duration, details: String },
+    #[error("the harness was cancelled")]
+    Cancelled,
     #[error("{0}")]
     UnexpectedState(String),
 }

@@ -5,7 +5,7 @@ use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
@@ -27,6 +27,7 @@ pub struct Harness {
 struct Shared {
     binary: PathBuf,
     path_count: AtomicUsize,
+    is_cancelled: AtomicBool,
     // Declared before `directory`, so that the processes end before their files go.
     watchdog: Watchdog,
     directory: TempDir,
@@ -41,7 +42,15 @@ impl Harness {
             eprintln!("keeping {}", directory.path().display());
         }
         let (binary, watchdog) = (binary.into(), Watchdog::start()?);
-        Ok(Self { shared: Arc::new(Shared { binary, path_count: AtomicUsize::new(0), watchdog, directory }) })
+        Ok(Self {
+            shared: Arc::new(Shared {
+                binary,
+                path_count: AtomicUsize::new(0),
+                is_cancelled: AtomicBool::new(false),
+                watchdog,
+                directory,
+            }),
+        })
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -77,6 +86,7 @@ impl Harness {
         let mut command = Command::new(program);
         command.env("TANGLE_DATA_DIR", self.get_directory().join("default"));
         command.env("TANGLE_LISTEN", "127.0.0.1:0").env("TANGLE_NO_DISCOVERY", "true");
+        command.env_remove("TANGLE_OFFLINE");
         self.shared.watchdog.adopt_command(&mut command);
         command
     }
@@ -91,9 +101,14 @@ impl Harness {
         command
     }
 
-    /// Kills every process, from any thread. The harness cannot start processes afterwards.
-    pub fn kill_all(&self) {
+    /// Kills every process, from any thread. Later starts and waits fail at once.
+    pub fn cancel(&self) {
+        self.shared.is_cancelled.store(true, Ordering::SeqCst);
         self.shared.watchdog.kill_group();
+    }
+
+    pub(crate) fn check_not_cancelled(&self) -> Result<()> {
+        if self.shared.is_cancelled.load(Ordering::SeqCst) { Err(Error::Cancelled) } else { Ok(()) }
     }
 
     /// Polls `check` until it returns true. An error counts as false. A timeout reports the last error and the logs.
@@ -115,6 +130,7 @@ impl Harness {
     ) -> Result<T> {
         let deadline = Instant::now() + timeout;
         loop {
+            self.check_not_cancelled()?;
             let last_error = match poll() {
                 Ok(Some(value)) => return Ok(value),
                 Ok(None) => String::new(),

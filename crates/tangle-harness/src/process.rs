@@ -91,6 +91,7 @@ impl Process {
     /// Starts the process without waiting for it, after killing a previous one. Its stderr continues the same log.
     pub fn spawn(&mut self) -> Result<()> {
         self.kill();
+        self.harness.check_not_cancelled()?;
         let mut command = self.harness.create_command(&self.invocation.prefix);
         command.args(&self.invocation.arguments).envs(self.invocation.environment.iter().cloned());
         self.redirect_streams(&mut command)?;

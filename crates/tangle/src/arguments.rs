@@ -36,6 +36,9 @@ pub struct GlobalOptions {
     /// Directory of the keys and posts [default: the platform's data directory]
     #[arg(long, global = true, env = "TANGLE_DATA_DIR", value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
+    /// Do not connect to the relays; a daemon that is already running stays as it is
+    #[arg(long, global = true, env = "TANGLE_OFFLINE", value_parser = clap::builder::FalseyValueParser::new())]
+    pub offline: bool,
     /// Format of the log on stderr; TANGLE_LOG sets its level, such as `debug`
     #[arg(long, global = true, env = "TANGLE_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
     pub log_format: LogFormat,

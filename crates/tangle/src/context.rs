@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use crate::arguments::GlobalOptions;
 use crate::error::create_error;
 use crate::output::Output;
 
@@ -9,11 +10,16 @@ pub struct Context {
     pub output: Output,
     /// `--data-dir` or `TANGLE_DATA_DIR`, if given.
     pub explicit_data_directory: Option<PathBuf>,
+    pub is_offline: bool,
 }
 
 impl Context {
-    pub fn new(explicit_data_directory: Option<PathBuf>, is_json: bool) -> Self {
-        Self { output: Output::new(is_json), explicit_data_directory }
+    pub fn new(options: &GlobalOptions) -> Self {
+        Self {
+            output: Output::new(options.json),
+            explicit_data_directory: options.data_dir.clone(),
+            is_offline: options.offline,
+        }
     }
 
     /// Returns the given data directory, or `tangle` in the platform's data directory.

@@ -4,8 +4,10 @@ mod arguments;
 mod commands;
 mod context;
 mod error;
+mod input;
 mod logging;
 mod output;
+mod session;
 mod signal;
 
 use std::process::ExitCode;
@@ -16,7 +18,7 @@ use crate::context::Context;
 fn main() -> ExitCode {
     let Arguments { global, command } = Arguments::parse_or_exit();
     logging::init_logging(global.log_format, command.is_service());
-    let context = Context::new(global.data_dir, global.json);
+    let context = Context::new(&global);
     match run_command(command, &context) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => error::report_error(&error, global.json),

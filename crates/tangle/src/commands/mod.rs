@@ -1,14 +1,51 @@
-//! One module per command group. Each has a clap `Args` and an async `run`.
+//! One module per command or command group, each with its clap `Args` and its `run`.
 
+mod app;
+mod archive;
 mod cluster;
 mod completions;
+mod daemon;
+mod demo;
+mod device;
+mod doctor;
+mod explain;
+mod feed;
+mod init;
+mod log;
 mod network;
+mod post;
+mod profile;
 mod relay;
+mod status;
+mod sync;
+mod ticket;
+mod web;
 
 use crate::context::Context;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Init(init::Args),
+    Post(post::PostArgs),
+    Log(log::Args),
+    Edit(post::EditArgs),
+    Delete(post::DeleteArgs),
+    Hide(post::HideArgs),
+    Feed(feed::Args),
+    Device(device::Args),
+    App(app::Args),
+    Name(profile::NameArgs),
+    Contact(profile::ContactArgs),
+    Connect(sync::ConnectArgs),
+    Sync(sync::SyncArgs),
+    Export(archive::ExportArgs),
+    Import(archive::ImportArgs),
+    Status(status::Args),
+    Explain(explain::Args),
+    Doctor(doctor::Args),
+    Web(web::Args),
+    Daemon(daemon::Args),
+    Demo(demo::Args),
     Cluster(cluster::Args),
     Network(network::Args),
     Relay(relay::Args),
@@ -18,11 +55,32 @@ pub enum Command {
 impl Command {
     /// Whether the command runs until a signal, and logs meanwhile.
     pub fn is_service(&self) -> bool {
-        matches!(self, Self::Cluster(_) | Self::Relay(_))
+        matches!(self, Self::Daemon(_) | Self::Cluster(_) | Self::Relay(_))
     }
 
     pub async fn run(self, context: &Context) -> anyhow::Result<()> {
         match self {
+            Self::Init(args) => init::run(args, context).await,
+            Self::Post(args) => post::run_post(args, context).await,
+            Self::Log(args) => log::run(args, context).await,
+            Self::Edit(args) => post::run_edit(args, context).await,
+            Self::Delete(args) => post::run_delete(args, context).await,
+            Self::Hide(args) => post::run_hide(args, context).await,
+            Self::Feed(args) => feed::run(args, context).await,
+            Self::Device(args) => device::run(args, context).await,
+            Self::App(args) => app::run(args, context).await,
+            Self::Name(args) => profile::run_name(args, context).await,
+            Self::Contact(args) => profile::run_contact(args, context).await,
+            Self::Connect(args) => sync::run_connect(args, context).await,
+            Self::Sync(args) => sync::run_sync(args, context).await,
+            Self::Export(args) => archive::run_export(args, context).await,
+            Self::Import(args) => archive::run_import(args, context).await,
+            Self::Status(args) => status::run(args, context).await,
+            Self::Explain(args) => explain::run(args, context).await,
+            Self::Doctor(args) => doctor::run(args, context).await,
+            Self::Web(args) => web::run(args, context).await,
+            Self::Daemon(args) => daemon::run(args, context).await,
+            Self::Demo(args) => demo::run(args, context).await,
             Self::Cluster(args) => cluster::run(args, context).await,
             Self::Network(args) => network::run(args, context).await,
             Self::Relay(args) => relay::run(args, context).await,

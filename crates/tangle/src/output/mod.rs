@@ -1,7 +1,10 @@
 //! Results on stdout, as JSON or for a person.
 
 mod escape;
+pub mod format;
 mod palette;
+mod progress;
+mod qr_code;
 
 use std::io::{ErrorKind, IsTerminal, Write};
 
@@ -9,6 +12,8 @@ use serde::Serialize;
 
 pub use self::escape::{escape_line, escape_text};
 pub use self::palette::Palette;
+pub use self::progress::Progress;
+pub use self::qr_code::format_qr_code;
 use crate::error::ClosedPipe;
 
 #[derive(Clone, Copy)]
@@ -43,8 +48,12 @@ impl Output {
 
 /// Unlike `println!`, turns a closed pipe into [`ClosedPipe`].
 pub fn write_line(text: &str) -> anyhow::Result<()> {
+    write_bytes(format!("{text}\n").as_bytes())
+}
+
+pub fn write_bytes(bytes: &[u8]) -> anyhow::Result<()> {
     let mut stdout = std::io::stdout().lock();
-    writeln!(stdout, "{text}").and_then(|()| stdout.flush()).map_err(|error| match error.kind() {
+    stdout.write_all(bytes).and_then(|()| stdout.flush()).map_err(|error| match error.kind() {
         ErrorKind::BrokenPipe => ClosedPipe.into(),
         _ => anyhow::Error::new(error).context("cannot write to stdout"),
     })

@@ -1,0 +1,70 @@
+//! `tangle daemon`.
+
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+use tangle_device::{Device, Error};
+
+use crate::context::Context;
+use crate::session::{ServerOptions, Session};
+use crate::signal::ShutdownSignal;
+
+const EXAMPLES: &str = "\
+Examples:
+  tangle daemon
+  tangle daemon --api 127.0.0.1:7700 --listen 0.0.0.0:7701
+  tangle daemon --offline              sync only with devices on the local network";
+
+/// A short command, or a daemon that was just killed, holds the lock for a moment.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(15);
+
+/// Run the device: keep its feeds current, and serve the HTTP API
+///
+/// The API's address and token are in api.json in the data directory. Other commands use the daemon while it runs.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    server: ServerOptions,
+}
+
+pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    let mut shutdown = ShutdownSignal::install()?;
+    let device = open_device(&args.server, context).await?;
+    let session = Session::from_device(context, device.clone(), Some(&args.server)).await?;
+    let serve = async |session: &Session| {
+        let (api_url, listen_address) =
+            (&session.client.url, device.get_listen_address().unwrap_or(args.server.listen));
+        let ready = json!({ "api_url": api_url, "listen_address": listen_address });
+        context
+            .output
+            .print_result(&ready, || format!("The device is ready. API: {api_url}, peers: {listen_address}"))?;
+        tracing::info!(identity = %device.get_identity(), key = %device.get_key(), "the device is running");
+        tokio::select! {
+            () = shutdown.wait() => Ok(()),
+            () = wait_for_device_stop(&device) => anyhow::bail!("the device has stopped; the log above has the cause"),
+        }
+    };
+    session.run(serve).await
+}
+
+async fn open_device(options: &ServerOptions, context: &Context) -> anyhow::Result<Device> {
+    let (directory, started_at) = (context.get_data_directory()?, Instant::now());
+    loop {
+        match Device::open(&directory, options.get_device_options(context)).await {
+            Err(Error::DataDirectoryLocked(_)) if started_at.elapsed() < LOCK_TIMEOUT => {
+                tokio::time::sleep(LOCK_RETRY_INTERVAL).await;
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
+/// Completes if the device's thread ends. It polls, so that a busy device does not wake this task at each change.
+async fn wait_for_device_stop(device: &Device) {
+    let changes = device.watch_changes();
+    while changes.has_changed().is_ok() {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
+}

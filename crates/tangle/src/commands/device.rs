@@ -1,0 +1,168 @@
+//! `tangle device`: the person's devices.
+
+use std::time::Duration;
+
+use axum::http::Method;
+use tangle_api::types::{
+    DeviceInvite, DeviceInviteRequest, DeviceLink, DeviceList, IdsResponse, KeyLevel, KeyRevocationResponse,
+    TicketRequest,
+};
+
+use super::ticket::print_ticket;
+use crate::context::Context;
+use crate::error::create_error;
+use crate::output::escape_line;
+use crate::output::format::{format_count, format_table, format_time, format_variant, quote_argument, shorten_id};
+use crate::session::{ServerOptions, Session, encode_component, run_synced};
+use crate::signal::ShutdownSignal;
+
+const EXAMPLES: &str = "\
+Examples:
+  tangle device invite                 then, on the new device: tangle init --link TICKET
+  tangle device list
+  tangle device revoke k3f9x           a lost device
+  tangle device revoke k3f9x --cascade a stolen one: also remove the keys and members that it added";
+
+const LINK_TIMEOUT_S: u32 = 600;
+const PEER_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Link, list and revoke your devices
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Print a single-use ticket that links another device
+    ///
+    /// This device must run when the ticket is used. Without a daemon, the command waits for that.
+    Invite {
+        /// Let the new device link and revoke devices too
+        #[arg(long)]
+        manage: bool,
+        #[command(flatten)]
+        server: ServerOptions,
+    },
+    /// List the devices' keys
+    List,
+    /// Revoke a device for good, in all of your feeds
+    Revoke {
+        /// A key prefix from `tangle device list`
+        key: String,
+        /// Also revoke the keys and members that the device added, directly or not
+        #[arg(long)]
+        cascade: bool,
+    },
+    /// Post the pending notices of revoked keys now, without catching up with a relay first
+    ///
+    /// A device posts them by itself once it has caught up. Members whom the revoked key added, and of whom this device
+    /// has not heard, lose their roles; `tangle feed restore` brings them back.
+    Notify,
+}
+
+pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    match args.command {
+        Command::Invite { manage, server } => {
+            let level = if manage { KeyLevel::Manage } else { KeyLevel::Standard };
+            Session::open(context, Some(&server)).await?.run(async |session| invite_device(session, level).await).await
+        }
+        Command::List => run_synced(context, list_devices).await,
+        Command::Revoke { key, cascade } => {
+            run_synced(context, async |session| revoke_device(session, &key, cascade).await).await
+        }
+        Command::Notify => {
+            let post_notices = async |session: &Session| session.client.call(Method::POST, "/v1/key-notices").await;
+            let notices: IdsResponse = run_synced(context, post_notices).await?;
+            context
+                .output
+                .print_result(&notices, || format!("Posted {}.", format_count(notices.ids.len() as u64, "notice")))
+        }
+    }
+}
+
+async fn invite_device(session: &Session, level: KeyLevel) -> anyhow::Result<()> {
+    let mut shutdown = ShutdownSignal::install()?;
+    session.catch_up().await?;
+    let invite: DeviceInvite =
+        session.client.post("/v1/devices/invites", &DeviceInviteRequest { level: Some(level) }).await?;
+    let instructions = "On the new device, run `tangle init --link TICKET`. Whoever does so first can post as you.";
+    print_ticket(session, &invite, &invite.ticket, instructions).await?;
+    if session.server.is_none() {
+        return Ok(());
+    }
+    session.output.print_note("Waiting for the new device.");
+    tokio::select! {
+        () = shutdown.wait() => Ok(()),
+        result = wait_for_link(session, invite.ticket) => result,
+    }
+}
+
+async fn wait_for_link(session: &Session, ticket: String) -> anyhow::Result<()> {
+    let request = TicketRequest { ticket, timeout_s: Some(LINK_TIMEOUT_S) };
+    let link: DeviceLink = session.client.post("/v1/devices/links", &request).await?;
+    let Some(key) = &link.key else {
+        return Err(create_error("no device has used the ticket", "run `tangle device invite` again"));
+    };
+    session.flush_outbox().await?;
+    session.output.print_result(&link, || format!("Linked the device {}.", shorten_id(key)))?;
+    // The new device may still be copying feeds over a direct connection.
+    while session.get_status().await?.local_peer_count > 0 {
+        tokio::time::sleep(PEER_POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn list_devices(session: &Session) -> anyhow::Result<()> {
+    let mut list: DeviceList = session.client.get("/v1/devices").await?;
+    list.devices.sort_by_key(|device| device.added_at);
+    session.output.print_result(&list, || {
+        let rows = list.devices.iter().map(|device| {
+            let state = if device.is_revoked { "revoked" } else { "live" };
+            let state = format!("{state}{}", if device.is_this_device { ", this device" } else { "" });
+            [shorten_id(&device.key).to_owned(), format_variant(device.level), format_time(device.added_at), state]
+        });
+        format_table(["KEY", "LEVEL", "ADDED", "STATE"], rows)
+    })
+}
+
+async fn revoke_device(session: &Session, key: &str, is_cascading: bool) -> anyhow::Result<()> {
+    let path = format!("/v1/devices/{}?cascade={is_cascading}", encode_component(key));
+    let revocation: KeyRevocationResponse = session.client.call(Method::DELETE, &path).await?;
+    session.output.print_result(&revocation, || {
+        let additions = format_additions(&revocation);
+        let report = match (additions.is_empty(), is_cascading) {
+            (true, _) => String::new(),
+            (false, true) => format!("\nIt had added:\n{additions}"),
+            (false, false) => format!(
+                "\nIt had added these, which stay:\n{additions}\nTo revoke them too: tangle device revoke {} --cascade",
+                quote_argument(key)
+            ),
+        };
+        format!("Revoked the device {}.{report}", escape_line(shorten_id(key)))
+    })?;
+    if !session.get_status().await?.is_connected {
+        session.output.print_note("No relay is connected. Others learn of the revocation when this device next syncs.");
+    }
+    Ok(())
+}
+
+fn format_additions(revocation: &KeyRevocationResponse) -> String {
+    let keys = additions
+        .added_keys
+        .iter()
+        .map(|key| format!("  the {} key {}", format_variant(key.level), shorten_id(&key.key)));
+    let members = revocation.added_members.iter().flat_map(|feed| {
+        feed.members.iter().map(|member| {
+            format!(
+                "  {}, {} in {}",
+                escape_line(&member.name),
+                format_variant(member.role),
+                escape_line(&feed.feed_name)
+            )
+        })
+    });
+    keys.chain(members).collect::<Vec<_>>().join("\n")
+}

@@ -1,0 +1,114 @@
+//! `tangle feed invite`, `invites`, `withdraw` and `join`.
+
+use std::time::Duration;
+
+use axum::http::Method;
+use serde_json::json;
+use tangle_api::types::{CreateInviteRequest, Invite, InviteList, Join, JoinList, JoinState, Role, TicketRequest};
+
+use super::{create_role_parser, get_feed_path};
+use crate::commands::ticket::print_ticket;
+use crate::error::create_error;
+use crate::input::join_ticket;
+use crate::output::escape_line;
+use crate::output::format::{format_count, format_table, format_time, format_variant};
+use crate::session::{BRIEF_TIMEOUT, Session, encode_component};
+
+/// Print a code with which a newcomer joins the network and the feed
+///
+/// This device signs the newcomer's grant when it is next online; the two need not be online together.
+#[derive(clap::Args)]
+pub struct InviteArgs {
+    feed: String,
+    #[arg(long, default_value = "writer", ignore_case = true, value_parser = create_role_parser())]
+    role: Role,
+    /// How many people may use the code
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    uses: u32,
+    /// How long the code works, such as `30min`, `12h` or `2days`
+    #[arg(long, value_name = "DURATION", default_value = "7days", value_parser = humantime::parse_duration)]
+    expires: Duration,
+}
+
+/// Join a feed with an invite; without an identity, use `tangle init --name NAME --join TICKET`
+#[derive(clap::Args)]
+pub struct JoinArgs {
+    #[arg(required = true)]
+    ticket: Vec<String>,
+}
+
+pub async fn create_invite(session: &Session, args: InviteArgs) -> anyhow::Result<()> {
+    let request = CreateInviteRequest {
+        role: Some(args.role),
+        max_use_count: Some(args.uses),
+        expires_in_s: Some(args.expires.as_secs()),
+    };
+    let invite: Invite = session.client.post(&format!("{}/invites", get_feed_path(&args.feed)), &request).await?;
+    let instructions = format!(
+        "This code admits {} until {}.\n\
+         A newcomer runs `tangle init --name NAME --join TICKET`; others run `tangle feed join TICKET`.",
+        format_count(invite.max_use_count.into(), &format_variant(invite.role)),
+        format_time(invite.expires_at)
+    );
+    print_ticket(session, &invite, &invite.ticket, &instructions).await
+}
+
+pub async fn list_invites(session: &Session, feed: &str) -> anyhow::Result<()> {
+    let list: InviteList = session.client.get(&format!("{}/invites", get_feed_path(feed))).await?;
+    session.output.print_result(&list, || {
+        let rows = list.invites.iter().map(|invite| {
+            let expiry = if invite.is_withdrawn { "withdrawn".to_owned() } else { format_time(invite.expires_at) };
+            let uses = format!("{} of {}", invite.use_count, invite.max_use_count);
+            [invite.id.clone(), format_variant(invite.role), uses, expiry]
+        });
+        format_table(["ID", "ROLE", "USES", "EXPIRES"], rows)
+    })
+}
+
+pub async fn withdraw_invite(session: &Session, feed: &str, invite: &str) -> anyhow::Result<()> {
+    session
+        .client
+        .call::<()>(Method::DELETE, &format!("{}/invites/{}", get_feed_path(feed), encode_component(invite)))
+        .await?;
+    session.output.print_result(&json!({ "is_withdrawn": true }), || "Withdrew the invite.".to_owned())
+}
+
+pub async fn run_join(session: &Session, args: JoinArgs) -> anyhow::Result<()> {
+    let join = join_feed(session, &join_ticket(&args.ticket)).await?;
+    session.output.print_result(&join, || format_join(&join))
+}
+
+/// Asks to join, and waits briefly for the inviter's answer. A refusal is an error.
+pub async fn join_feed(session: &Session, ticket: &str) -> anyhow::Result<Join> {
+    let mut join: Join =
+        session.client.post("/v1/joins", &TicketRequest { ticket: ticket.to_owned(), timeout_s: None }).await?;
+    let check_answered = async |_: &_| {
+        let JoinList { joins } = session.client.get("/v1/joins").await?;
+        if let Some(latest) = joins.into_iter().find(|other| other.feed == join.feed) {
+            join = latest;
+        }
+        Ok(join.state != JoinState::Pending)
+    };
+    session.get_relay_wait().wait_until(BRIEF_TIMEOUT, check_answered).await?;
+    match join.state {
+        JoinState::Refused => {
+            return Err(create_error(format_join(&join), "ask an admin of the feed for a new invite"));
+        }
+        JoinState::Joined => session.catch_up().await?,
+        JoinState::Pending => {}
+    }
+    Ok(join)
+}
+
+pub fn format_join(join: &Join) -> String {
+    let name = escape_line(&join.feed_name);
+    match join.state {
+        JoinState::Joined => format!("Joined {name}."),
+        JoinState::Pending => {
+            format!("Asked to join {name}. You become a member when the inviter's device is next online.")
+        }
+        JoinState::Refused => {
+            format!("Could not join {name}: {}", escape_line(join.detail.as_deref().unwrap_or("refused")))
+        }
+    }
+}

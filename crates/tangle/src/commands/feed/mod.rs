@@ -1,0 +1,188 @@
+//! `tangle feed`: feeds, their members and their invites.
+
+mod invites;
+mod members;
+
+use axum::http::Method;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use serde_json::json;
+use tangle_api::types::{CreateFeedRequest, Feed, FeedList, IdResponse, NameRequest, Role};
+
+pub use self::invites::{format_join, join_feed};
+use crate::context::Context;
+use crate::input::parse_variant;
+use crate::output::escape_line;
+use crate::output::format::{format_table, format_variant, shorten_id};
+use crate::session::{Session, encode_component, run_synced};
+
+const EXAMPLES: &str = "\
+Examples:
+  tangle feed create Garden
+  tangle feed invite Garden --uses 20 --expires 2days
+  tangle feed join TICKET
+  tangle feed grant Garden \"Zhao Min\" --role admin
+  tangle feed revoke Garden \"Zhao Min\"
+  tangle feed restore Garden           give members back the roles that lapsed with a revocation
+
+FEED is a feed's name or a prefix of its ID.";
+
+/// Create, join and manage feeds
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Create a feed that you own
+    Create {
+        name: String,
+        /// Let anyone who knows the feed's ID read it; this cannot be changed later
+        #[arg(long)]
+        public: bool,
+    },
+    /// List the feeds that you follow
+    List,
+    /// Show a feed's full ID, your role and its state
+    Show {
+        feed: String,
+    },
+    /// Give a feed another name, as an admin
+    Rename {
+        feed: String,
+        name: String,
+    },
+    /// Follow a feed on all of your devices; works offline and before you have a role
+    Follow {
+        /// The full ID, from `tangle feed show` on a member's device
+        feed: String,
+    },
+    /// Stop following a feed, and keep your role
+    Unfollow {
+        feed: String,
+    },
+    /// Give up your role, and stop following
+    Leave {
+        feed: String,
+    },
+    /// List the members and their roles
+    Members {
+        feed: String,
+    },
+    Grant(members::GrantArgs),
+    Revoke(members::RevokeArgs),
+    Restore(members::RestoreArgs),
+    Invite(invites::InviteArgs),
+    /// List the invites that this device made for a feed
+    Invites {
+        feed: String,
+    },
+    /// Withdraw an invite; people who have used it stay members
+    Withdraw {
+        feed: String,
+        /// An ID from `tangle feed invites`
+        invite: String,
+    },
+    Join(invites::JoinArgs),
+}
+
+pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    run_synced(context, async |session| match args.command {
+        Command::Create { name, public } => create_feed(session, name, public).await,
+        Command::List => list_feeds(session).await,
+        Command::Show { feed } => show_feed(session, &feed).await,
+        Command::Rename { feed, name } => rename_feed(session, &feed, name).await,
+        Command::Follow { feed } => follow_feed(session, &feed).await,
+        Command::Unfollow { feed } => {
+            stop_following(session, &feed, Method::DELETE, "subscription", "Unfollowed").await
+        }
+        Command::Leave { feed } => stop_following(session, &feed, Method::POST, "leave", "Left").await,
+        Command::Members { feed } => members::list_members(session, &feed).await,
+        Command::Grant(args) => members::grant_role(session, args).await,
+        Command::Revoke(args) => members::revoke_members(session, args).await,
+        Command::Restore(args) => members::restore_members(session, args).await,
+        Command::Invite(args) => invites::create_invite(session, args).await,
+        Command::Invites { feed } => invites::list_invites(session, &feed).await,
+        Command::Withdraw { feed, invite } => invites::withdraw_invite(session, &feed, &invite).await,
+        Command::Join(args) => invites::run_join(session, args).await,
+    })
+    .await
+}
+
+fn get_feed_path(feed: &str) -> String {
+    format!("/v1/feeds/{}", encode_component(feed))
+}
+
+fn create_role_parser() -> impl TypedValueParser<Value = Role> {
+    PossibleValuesParser::new(["reader", "writer", "admin"]).try_map(parse_variant::<Role>)
+}
+
+fn format_feed_name(feed: &Feed) -> String {
+    if feed.name.is_empty() { shorten_id(&feed.id).to_owned() } else { escape_line(&feed.name) }
+}
+
+fn format_role(role: Option<Role>) -> String {
+    role.map_or_else(|| "none".to_owned(), format_variant)
+}
+
+async fn create_feed(session: &Session, name: String, is_public: bool) -> anyhow::Result<()> {
+    let request = CreateFeedRequest { name, is_public: Some(is_public) };
+    let feed: IdResponse = session.client.post("/v1/feeds", &request).await?;
+    session.output.print_result(&feed, || {
+        let access = if is_public { "public" } else { "members-only" };
+        format!("Created the {access} feed {} ({}).", escape_line(&request.name), shorten_id(&feed.id))
+    })
+}
+
+async fn list_feeds(session: &Session) -> anyhow::Result<()> {
+    let mut list: FeedList = session.client.get("/v1/feeds").await?;
+    list.feeds.sort_by_cached_key(|feed| feed.name.to_lowercase());
+    session.output.print_result(&list, || {
+        let rows = list.feeds.iter().map(|feed| {
+            let (post_count, unread_count) = (feed.post_count.to_string(), feed.unread_count.to_string());
+            [shorten_id(&feed.id).to_owned(), format_role(feed.role), post_count, unread_count, format_feed_name(feed)]
+        });
+        format_table(["ID", "ROLE", "POSTS", "UNREAD", "NAME"], rows)
+    })
+}
+
+async fn show_feed(session: &Session, feed: &str) -> anyhow::Result<()> {
+    let feed: Feed = session.client.get(&get_feed_path(feed)).await?;
+    session.output.print_result(&feed, || {
+        let lines = [
+            format!("Name     {}", format_feed_name(&feed)),
+            format!("ID       {}", feed.id),
+            format!("Readers  {}", if feed.is_public { "anyone with the ID" } else { "members only" }),
+            format!("Role     {}", format_role(feed.role)),
+            format!("Posts    {} shown, {} unread, {} held", feed.post_count, feed.unread_count, feed.held_count),
+            format!(
+                "Digest   {} ({})",
+                feed.digest,
+                if feed.is_current { "current" } else { "not known to be current" }
+            ),
+        ];
+        lines.join("\n")
+    })
+}
+
+async fn rename_feed(session: &Session, feed: &str, name: String) -> anyhow::Result<()> {
+    let (path, request) = (format!("{}/name", get_feed_path(feed)), NameRequest { name });
+    let post: IdResponse = session.client.call_with(Method::PUT, &path, &request).await?;
+    session.output.print_result(&post, || format!("The feed is now called {}.", escape_line(&request.name)))
+}
+
+async fn follow_feed(session: &Session, feed: &str) -> anyhow::Result<()> {
+    let feed: Feed = session.client.call(Method::PUT, &format!("{}/subscription", get_feed_path(feed))).await?;
+    session.catch_up().await?;
+    let feed: Feed = session.client.get(&get_feed_path(&feed.id)).await?;
+    session.output.print_result(&feed, || format!("Following {}.", format_feed_name(&feed)))
+}
+
+async fn stop_following(session: &Session, feed: &str, method: Method, route: &str, verb: &str) -> anyhow::Result<()> {
+    let feed: Feed = session.client.get(&get_feed_path(feed)).await?;
+    session.client.call::<()>(method, &format!("{}/{route}", get_feed_path(&feed.id))).await?;
+    let result = json!({ "feed": feed.id });
+    session.output.print_result(&result, || format!("{verb} {}.", format_feed_name(&feed)))
+}

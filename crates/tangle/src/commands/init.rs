@@ -1,0 +1,151 @@
+//! `tangle init`: the three ways to become a device.
+
+use std::io::{BufRead, IsTerminal};
+
+use anyhow::Context as _;
+use serde_json::json;
+use tangle_core::{NetworkTicket, PublicKey};
+use tangle_device::{Device, DeviceOptions, RecoveryPhrase};
+
+use super::feed::{format_join, join_feed};
+use crate::context::Context;
+use crate::input::{join_ticket, read_stdin};
+use crate::output::format::{format_count, quote_argument, shorten_id};
+use crate::output::{escape_line, print_to_stderr};
+use crate::session::{Session, get_brief_options};
+
+const EXAMPLES: &str = "\
+Examples:
+  tangle init --name \"Wu Lin\"                      a new identity; needs no connection
+  tangle init --name \"Wu Lin\" --network TICKET     the same, on a relay network
+  tangle init --name \"Zhao Min\" --join TICKET      the same, with a neighbour's feed invite
+  tangle init --link TICKET                        another device, with `tangle device invite` from the first
+  tangle init --recover --network TICKET           after losing the devices; asks for the 24 words";
+
+const PHRASE_WORD_COUNT: usize = 24;
+
+/// Create an identity, link this device to one, or recover one
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES, group = clap::ArgGroup::new("mode").required(true).args(["name", "link", "recover"]))]
+pub struct Args {
+    /// Create an identity with this display name
+    #[arg(long)]
+    name: Option<String>,
+    /// Become a device of the identity that made this ticket with `tangle device invite`
+    #[arg(long, value_name = "TICKET", num_args = 1..)]
+    link: Vec<String>,
+    /// Recover an identity from its 24 words, read from stdin; revokes its other keys
+    #[arg(long)]
+    recover: bool,
+    /// The ticket of the relay network
+    #[arg(long, value_name = "TICKET", num_args = 1.., conflicts_with = "link")]
+    network: Vec<String>,
+    /// Also join the network and the feed of this feed invite
+    #[arg(long, value_name = "TICKET", num_args = 1.., conflicts_with_all = ["link", "recover"])]
+    join: Vec<String>,
+    /// A key that --recover must not revoke; may be repeated
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["name", "link"])]
+    keep: Vec<PublicKey>,
+}
+
+pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    let network = (!args.network.is_empty()).then(|| join_ticket(&args.network).parse::<NetworkTicket>());
+    let network = network.transpose().context("--network is not a network ticket")?;
+    if let Some(name) = &args.name {
+        let invite = (!args.join.is_empty()).then(|| join_ticket(&args.join));
+        return create_identity(name, network, invite, context).await;
+    }
+    let (directory, options) = (context.get_data_directory()?, get_brief_options(context));
+    let device = if args.recover {
+        Device::recover(&directory, &read_phrase()?, network, args.keep, options).await?
+    } else {
+        Device::link(&directory, &join_ticket(&args.link), options).await?
+    };
+    Session::from_device(context, device, None).await?.run(report_new_device).await
+}
+
+async fn create_identity(
+    name: &str,
+    network: Option<NetworkTicket>,
+    invite: Option<String>,
+    context: &Context,
+) -> anyhow::Result<()> {
+    // A mistyped or expired invite must fail before the identity exists, so that the user can repeat the command.
+    let invite_network = invite.as_deref().map(tangle_device::get_invite_network).transpose()?.flatten();
+    let options = if invite.is_some() { get_brief_options(context) } else { DeviceOptions::offline() };
+    let (device, phrase) =
+        Device::create(&context.get_data_directory()?, name, network.or(invite_network), options).await?;
+    let report_identity = async |session: &Session| {
+        let status = device.get_status().await?;
+        let personal_feed = device.get_feed(status.personal_feed.context("the identity has no personal feed")?).await?;
+        let mut result = json!({
+            "identity": status.identity,
+            "key": status.key,
+            "personal_feed": personal_feed.id,
+            "recovery_phrase": phrase.to_string(),
+        });
+        // The phrase is shown only this once, so it is printed whatever becomes of the invite.
+        context.output.print_text(&format_new_identity(name, &phrase, &personal_feed.name.unwrap_or_default()))?;
+        let join = match &invite {
+            Some(invite) => join_feed(session, invite).await.map(Some),
+            None => Ok(None),
+        };
+        if let Ok(Some(join)) = &join {
+            result["join"] = json!(join);
+            context.output.print_text(&format!("\n{}", format_join(join)))?;
+        }
+        if context.output.is_json {
+            context.output.print_result(&result, String::new)?;
+        }
+        join.map(drop).context("the identity was created, but it did not join the feed")
+    };
+    Session::from_device(context, device.clone(), None).await?.run(report_identity).await
+}
+
+fn format_new_identity(name: &str, phrase: &RecoveryPhrase, feed_name: &str) -> String {
+    let phrase = phrase.to_string();
+    let words: Vec<_> = phrase.split(' ').zip(1..).map(|(word, number)| format!("{number:>4}. {word:8}")).collect();
+    let rows: Vec<_> = words.chunks(4).map(|row| row.concat().trim_end().to_owned()).collect();
+    format!(
+        "Created the identity of {}.\n\n\
+         Write down these 24 words. They recover the identity when every device is lost, and are not shown again.\n\
+         Whoever has them owns the identity.\n\n{}\n\n\
+         Your first post: tangle post {} \"Hello\"",
+        escape_line(name),
+        rows.join("\n"),
+        quote_argument(feed_name)
+    )
+}
+
+async fn report_new_device(session: &Session) -> anyhow::Result<()> {
+    session.catch_up().await?;
+    session.flush_outbox().await?;
+    let status = session.get_status().await?;
+    session.output.print_result(&json!({ "identity": status.identity, "key": status.key }), || {
+        let (name, key) = (escape_line(&status.name), shorten_id(&status.key));
+        format!("This is now a device of {name}, with the key {key} and {}.", format_count(status.feed_count, "feed"))
+    })?;
+    if status.network.is_some() && !status.is_current {
+        session.output.print_note("Not every post is here yet. `tangle sync` or `tangle daemon` fetches the rest.");
+    }
+    Ok(())
+}
+
+/// On a terminal, stops after 24 words or an empty line, so that the user need not know about Ctrl-D.
+fn read_phrase() -> anyhow::Result<RecoveryPhrase> {
+    const PROMPT: &str = "Type or paste the 24 words of the recovery phrase:";
+    if !std::io::stdin().is_terminal() {
+        return Ok(read_stdin(PROMPT)?.parse()?);
+    }
+    print_to_stderr(PROMPT);
+    let mut text = String::new();
+    for line in std::io::stdin().lock().lines() {
+        let line = line.context("cannot read the recovery phrase")?;
+        text = format!("{text} {line}");
+        let word_count = text.split(|letter: char| !letter.is_alphabetic()).filter(|word| !word.is_empty()).count();
+        if word_count >= PHRASE_WORD_COUNT || line.trim().is_empty() && word_count > 0 {
+            break;
+        }
+    }
+    Ok(text.parse()?)
+}

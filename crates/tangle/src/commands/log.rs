@@ -1,0 +1,146 @@
+//! `tangle log`.
+
+use axum::http::Method;
+use tangle_api::types::{Feed, Post, PostPage, PostState};
+
+use crate::context::Context;
+use crate::error::create_error;
+use crate::output::format::{format_count, format_time, shorten_id};
+use crate::output::{Output, Palette, escape_line, escape_text, write_bytes};
+use crate::session::{EventReader, ServerOptions, Session, encode_component};
+use crate::signal::ShutdownSignal;
+
+const EXAMPLES: &str = "\
+Examples:
+  tangle log Garden
+  tangle log Garden -n 5 --follow
+  tangle log Garden --all --json | jq -r '.posts[].text'";
+
+const MAX_PAGE_LENGTH: u32 = 1000;
+
+/// Print a feed's posts, oldest first
+///
+/// With --json the result is {"posts": [...]}; with --follow too, it is one post per line.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The feed's name or ID prefix
+    feed: String,
+    /// How many of the newest posts to print
+    #[arg(long, short = 'n', default_value_t = MAX_PAGE_LENGTH, value_parser = clap::value_parser!(u32).range(1..=MAX_PAGE_LENGTH.into()))]
+    limit: u32,
+    /// Print every post
+    #[arg(long, conflicts_with = "limit")]
+    all: bool,
+    /// Go on to print posts as they arrive, until Ctrl-C
+    #[arg(long, short)]
+    follow: bool,
+    #[command(flatten)]
+    server: ServerOptions,
+}
+
+pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    let print_log = async |session: &Session| {
+        let mut shutdown = args.follow.then(ShutdownSignal::install).transpose()?;
+        session.catch_up().await?;
+        let feed: Feed = session.client.get(&format!("/v1/feeds/{}", encode_component(&args.feed))).await?;
+        let event_cursor = print_history(session, &feed, &args).await?;
+        session.client.call::<()>(Method::PUT, &format!("/v1/feeds/{}/read-marker", feed.id)).await?;
+        print_notes(session, &feed, &args).await?;
+        let Some(shutdown) = &mut shutdown else { return Ok(()) };
+        tokio::select! {
+            () = shutdown.wait() => Ok(()),
+            result = print_arrivals(session, &feed, &event_cursor) => result,
+        }
+    };
+    Session::open(context, args.follow.then_some(&args.server)).await?.run(print_log).await
+}
+
+/// Returns the event cursor of the first page. Posts that arrive while later pages are read may thus be printed twice
+/// by `--all --follow`, but none is missed.
+async fn print_history(session: &Session, feed: &Feed, args: &Args) -> anyhow::Result<String> {
+    let path = format!("/v1/feeds/{}/posts?limit={}", feed.id, args.limit);
+    let mut page: PostPage =
+        session.client.get(&format!("{path}{}", if args.all { "" } else { "&before=end" })).await?;
+    let event_cursor = std::mem::take(&mut page.event_cursor);
+    let is_array = session.output.is_json && !args.follow;
+    let mut text = String::from(if is_array { r#"{"posts":["# } else { "" });
+    let mut separator = "";
+    loop {
+        for post in &page.posts {
+            if is_array {
+                text.push_str(std::mem::replace(&mut separator, ","));
+            }
+            text.push_str(&format_entry(post, session.output)?);
+            text.extend((!is_array).then_some('\n'));
+        }
+        write_bytes(std::mem::take(&mut text).as_bytes())?;
+        match page.next.filter(|_| args.all) {
+            Some(next) => page = session.client.get(&format!("{path}&after={next}")).await?,
+            None => break,
+        }
+    }
+    if is_array {
+        write_bytes(format!("],\"post_count\":{},\"is_current\":{}}}\n", feed.post_count, feed.is_current).as_bytes())?;
+    }
+    Ok(event_cursor)
+}
+
+async fn print_notes(session: &Session, feed: &Feed, args: &Args) -> anyhow::Result<()> {
+    let omitted_count = if args.all { 0 } else { feed.post_count.saturating_sub(args.limit.into()) };
+    let is_behind = !feed.is_current && session.get_status().await?.network.is_some();
+    let notes = [
+        (feed.post_count == 0 && !args.follow, "No posts yet.".to_owned()),
+        (omitted_count > 0, format!("{} not shown; --all prints them.", format_count(omitted_count, "earlier post"))),
+        (feed.held_count > 0, format!("{} held until their ancestors arrive.", format_count(feed.held_count, "post"))),
+        (is_behind, "This feed has not been reconciled with a relay, so newer posts may be missing.".to_owned()),
+    ];
+    notes.iter().filter(|(applies, _)| *applies).for_each(|(_, note)| session.output.print_note(note));
+    Ok(())
+}
+
+async fn print_arrivals(session: &Session, feed: &Feed, event_cursor: &str) -> anyhow::Result<()> {
+    let path = format!("/v1/events?feed={}&after={}", feed.id, encode_component(event_cursor));
+    let mut events = EventReader::new(session.client.open_stream(Method::GET, &path).await?);
+    while let Some(event) = events.read_event().await {
+        if matches!(event.name.as_str(), "post" | "post_update") {
+            crate::output::write_line(&format_entry(&serde_json::from_str(&event.data)?, session.output)?)?;
+        }
+    }
+    Err(create_error("the daemon has stopped", "run this command again; it also works without the daemon"))
+}
+
+fn format_entry(post: &Post, output: Output) -> anyhow::Result<String> {
+    Ok(if output.is_json { serde_json::to_string(post)? } else { format_post(post, output.palette) })
+}
+
+/// Only a header starts in the first column, so no text can pass for another person's post.
+fn format_post(post: &Post, palette: Palette) -> String {
+    let labels = [
+        post.reply_to.as_deref().map(|id| palette.paint_dim(format!("reply to {}", shorten_id(id)))),
+        (post.state == PostState::Edited).then(|| palette.paint_dim("edited")),
+        (post.concurrent_with_revocation || post.is_change_concurrent_with_revocation)
+            .then(|| palette.paint_warning("concurrent with its key's revocation")),
+        format_own_state(post, palette),
+    ];
+    let labels: String = labels.into_iter().flatten().map(|label| format!("  [{label}]")).collect();
+    let body = match post.state {
+        PostState::Original | PostState::Edited => {
+            escape_text(&post.text).trim_end_matches('\n').replace('\n', "\n    ")
+        }
+        PostState::Deleted => palette.paint_dim("(deleted by its author)"),
+        PostState::Hidden => palette.paint_dim("(hidden by an admin)"),
+        PostState::Unsupported => palette.paint_dim("(this version of tangle cannot show this post)"),
+    };
+    let prefix = palette.paint_dim(format!("{}  {}", shorten_id(&post.id), format_time(post.timestamp)));
+    format!("{prefix}  {}{labels}\n    {body}", palette.paint_strong(escape_line(&post.author_name)))
+}
+
+/// Returns how far a post has spread, if this device signed it.
+pub fn format_own_state(post: &Post, palette: Palette) -> Option<String> {
+    Some(match (post.is_saved?, post.receipt_count?) {
+        (true, _) => palette.paint_success("saved"),
+        (false, 0) => palette.paint_warning("on this device"),
+        (false, _) => palette.paint_warning("on one relay"),
+    })
+}

@@ -1,0 +1,48 @@
+//! Text from arguments and stdin.
+
+use std::io::{IsTerminal, Read};
+
+use anyhow::Context as _;
+use serde::de::DeserializeOwned;
+
+use crate::error::{WithHint, create_error};
+use crate::output::print_to_stderr;
+
+/// Above every text that the API accepts, so that the API names the real limit.
+const MAX_STDIN_BYTES: u64 = 1024 * 1024;
+
+/// Returns `argument`, or stdin byte for byte if it is absent or `-`.
+pub fn read_text(argument: Option<String>) -> anyhow::Result<String> {
+    let text = match argument {
+        Some(text) if text != "-" => text,
+        _ => read_stdin("Type the text, then press Ctrl-D on a new line.")?,
+    };
+    if text.is_empty() {
+        return Err(create_error("the text is empty", "pass it as an argument or on stdin"));
+    }
+    Ok(text)
+}
+
+/// Reads stdin to its end. `prompt` is shown if it is a terminal.
+pub fn read_stdin(prompt: &str) -> anyhow::Result<String> {
+    let stdin = std::io::stdin();
+    if stdin.is_terminal() {
+        print_to_stderr(prompt);
+    }
+    let mut bytes = Vec::new();
+    stdin.take(MAX_STDIN_BYTES + 1).read_to_end(&mut bytes).context("cannot read stdin")?;
+    if bytes.len() as u64 > MAX_STDIN_BYTES {
+        return Err(create_error("stdin is longer than 1 MiB", "a post has at most 64 KiB of text; split it"));
+    }
+    String::from_utf8(bytes).context("stdin is not UTF-8").with_hint("convert it, as in `iconv -f GB18030 -t UTF-8`")
+}
+
+/// Parses the API's name of an enum variant, such as `writer`, for clap.
+pub fn parse_variant<T: DeserializeOwned>(text: String) -> Result<T, serde_json::Error> {
+    serde_json::from_value(text.to_lowercase().into())
+}
+
+/// Joins a ticket that the shell split into words because it was pasted with line breaks or spaces.
+pub fn join_ticket(words: &[String]) -> String {
+    words.concat()
+}

@@ -1,0 +1,160 @@
+//! A command's access to the device: through the daemon if one runs, and otherwise in this process.
+//!
+//! Either way the command calls the same HTTP routes. The lock on the data directory decides which way it is, so a
+//! stale `api.json` is never trusted.
+
+mod api_file;
+mod client;
+mod events;
+mod relay_wait;
+mod server;
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use tangle_api::types::Status;
+use tangle_device::{Device, DeviceOptions};
+
+pub use self::client::{Client, encode_component};
+pub use self::events::EventReader;
+pub use self::relay_wait::{BRIEF_TIMEOUT, RelayWait};
+pub use self::server::{ApiServer, ServerOptions};
+use crate::context::Context;
+use crate::error::create_error;
+use crate::output::Output;
+
+/// How long a command waits for others that use the data directory without a daemon.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(120);
+const LOCK_NOTE_DELAY: Duration = Duration::from_secs(2);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(15);
+
+pub struct Session {
+    pub client: Client,
+    pub output: Output,
+    /// The device, if this process runs it.
+    pub device: Option<Device>,
+    /// Set if this process stands in for the daemon.
+    pub server: Option<ApiServer>,
+    relay_wait: RelayWait,
+}
+
+/// Runs a short command. Without a daemon, the device first catches up, and afterwards uploads what is unsaved;
+/// each step takes at most [`BRIEF_TIMEOUT`].
+pub async fn run_synced<T>(
+    context: &Context,
+    command: impl AsyncFnOnce(&Session) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let session = Session::open(context, None).await?;
+    let synced_command = async |session: &Session| {
+        session.catch_up().await?;
+        let value = command(session).await?;
+        session.flush_outbox().await?;
+        Ok(value)
+    };
+    session.run(synced_command).await
+}
+
+impl Session {
+    /// With `server_options`, a device in this process also serves the API, so that a long-running command does not
+    /// lock out the others.
+    pub async fn open(context: &Context, server_options: Option<&ServerOptions>) -> anyhow::Result<Self> {
+        let directory = context.get_data_directory()?;
+        let options = match server_options {
+            Some(server_options) => server_options.get_device_options(context),
+            None => get_brief_options(context),
+        };
+        let (started_at, mut has_noted_wait) = (Instant::now(), false);
+        loop {
+            match Device::open(&directory, options.clone()).await {
+                Ok(device) => return Self::from_device(context, device, server_options).await,
+                Err(tangle_device::Error::DataDirectoryLocked(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
+            if let Some(client) = connect_to_daemon(&directory).await {
+                let relay_wait = RelayWait::new(client.clone(), context.output);
+                return Ok(Self { client, output: context.output, device: None, server: None, relay_wait });
+            }
+            if started_at.elapsed() > LOCK_TIMEOUT {
+                return Err(create_error(
+                    format!("another process has used {} for {LOCK_TIMEOUT:?} without answering", directory.display()),
+                    "wait for that command to end, or restart the daemon if it is stuck",
+                ));
+            }
+            if started_at.elapsed() > LOCK_NOTE_DELAY && !std::mem::replace(&mut has_noted_wait, true) {
+                context.output.print_note("Waiting for another tangle process that uses this data directory.");
+            }
+            tokio::time::sleep(LOCK_RETRY_INTERVAL).await;
+        }
+    }
+
+    pub async fn from_device(
+        context: &Context,
+        device: Device,
+        server_options: Option<&ServerOptions>,
+    ) -> anyhow::Result<Self> {
+        api_file::remove_api_file(device.get_data_directory());
+        let (client, server) = match server_options {
+            Some(options) => match ApiServer::start(&device, options.api).await {
+                Ok(server) => (server.client.clone(), Some(server)),
+                Err(error) => {
+                    device.shutdown().await;
+                    return Err(error);
+                }
+            },
+            None => (server::create_local_client(&device), None),
+        };
+        let relay_wait = RelayWait::new(client.clone(), context.output);
+        Ok(Self { client, output: context.output, device: Some(device), server, relay_wait })
+    }
+
+    /// Runs `command`, and then shuts down what this process started, also after an error.
+    pub async fn run<T>(self, command: impl AsyncFnOnce(&Self) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let result = command(&self).await;
+        let server_task = self.server.map(ApiServer::stop_accepting);
+        if let Some(device) = self.device {
+            device.shutdown().await;
+        }
+        if let Some(server_task) = server_task {
+            server_task.await;
+        }
+        result
+    }
+
+    pub fn get_relay_wait(&self) -> &RelayWait {
+        &self.relay_wait
+    }
+
+    pub async fn get_status(&self) -> anyhow::Result<Status> {
+        self.client.get("/v1/status").await
+    }
+
+    /// Waits briefly until a device in this process is current. A daemon keeps itself current.
+    pub async fn catch_up(&self) -> anyhow::Result<()> {
+        if self.device.is_some() {
+            self.relay_wait.wait_for_status(BRIEF_TIMEOUT, |status| status.is_current).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits briefly until a device in this process has no unsaved posts. A daemon goes on after the command.
+    pub async fn flush_outbox(&self) -> anyhow::Result<()> {
+        if self.device.is_some() {
+            self.relay_wait.wait_for_status(BRIEF_TIMEOUT, |status| status.unsaved_count == 0).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the options of a device that runs for one short command.
+pub fn get_brief_options(context: &Context) -> DeviceOptions {
+    DeviceOptions { is_online: !context.is_offline, ..DeviceOptions::default() }
+}
+
+/// Returns a client for the daemon in `api.json`, if that daemon answers.
+async fn connect_to_daemon(directory: &Path) -> Option<Client> {
+    const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+    let file = api_file::read_api_file(directory)?;
+    let client = Client::connect(file.url, file.token);
+    tokio::time::timeout(PROBE_TIMEOUT, client.get::<Status>("/v1/status")).await.ok()?.ok()?;
+    Some(client)
+}

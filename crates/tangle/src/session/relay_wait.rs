@@ -1,0 +1,89 @@
+//! Waits for an exchange with the relays, as long as it makes progress.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use tangle_api::types::Status;
+
+use super::Client;
+use crate::output::format::format_bytes;
+use crate::output::{Output, Progress};
+
+/// The longest that a command waits for the relays when the user did not ask it to.
+pub const BRIEF_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a brief wait goes on without a relay connection.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long any wait goes on without progress. It covers a relay failover.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct RelayWait {
+    client: Client,
+    output: Output,
+    /// False once a wait has found no relay, so that one command waits for that only once.
+    is_relay_expected: Cell<bool>,
+}
+
+impl RelayWait {
+    pub fn new(client: Client, output: Output) -> Self {
+        Self { client, output, is_relay_expected: Cell::new(true) }
+    }
+
+    /// Returns the status once it satisfies `is_done`, or the last one when waiting ends.
+    pub async fn wait_for_status(
+        &self,
+        timeout: Duration,
+        is_done: impl Fn(&Status) -> bool,
+    ) -> anyhow::Result<Status> {
+        self.wait_until(timeout, async |status| Ok(is_done(status))).await
+    }
+
+    /// Like [`Self::wait_for_status`], for a condition that needs more calls.
+    pub async fn wait_until(
+        &self,
+        timeout: Duration,
+        mut is_done: impl AsyncFnMut(&Status) -> anyhow::Result<bool>,
+    ) -> anyhow::Result<Status> {
+        let connect_timeout = if timeout > BRIEF_TIMEOUT { STALL_TIMEOUT } else { CONNECT_TIMEOUT };
+        let mut progress = Progress::new(self.output);
+        let started_at = Instant::now();
+        let (mut progressed_at, mut previous_counts) = (started_at, None);
+        loop {
+            let status: Status = self.client.get("/v1/status").await?;
+            if is_done(&status).await? {
+                return Ok(status);
+            }
+            let counts = Some((status.received_post_count, status.current_feed_count, status.unsaved_count));
+            if std::mem::replace(&mut previous_counts, counts) != counts {
+                progressed_at = Instant::now();
+            }
+            if !status.is_connected && progressed_at.elapsed() > connect_timeout {
+                self.is_relay_expected.set(false);
+            }
+            let may_connect = status.network.is_some() && status.is_online && self.is_relay_expected.get();
+            if status.is_revoked
+                || !(status.is_connected || may_connect)
+                || started_at.elapsed() > timeout
+                || progressed_at.elapsed() > STALL_TIMEOUT
+            {
+                return Ok(status);
+            }
+            progress.update(|| format_progress(&status));
+            tokio::time::sleep((started_at.elapsed() / 10).clamp(Duration::from_millis(2), MAX_POLL_INTERVAL)).await;
+        }
+    }
+}
+
+fn format_progress(status: &Status) -> String {
+    if !status.is_connected {
+        return "Connecting to a relay".to_owned();
+    }
+    format!(
+        "{} of {} feeds current, {} posts received, {} unsaved, {} downloaded",
+        status.current_feed_count,
+        status.feed_count,
+        status.received_post_count,
+        status.unsaved_count,
+        format_bytes(status.bytes_received)
+    )
+}

@@ -1,0 +1,101 @@
+//! Serves the HTTP API of a device in this process.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use clap::builder::FalseyValueParser;
+use tangle_api::generate_token;
+use tangle_device::{Device, DeviceOptions};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+
+use super::Client;
+use super::api_file::{ApiFile, remove_api_file, write_api_file};
+use crate::context::Context;
+use crate::error::WithHint;
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The options of the daemon, and of the commands that stand in for it.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options of the running device")]
+pub struct ServerOptions {
+    /// Address of the HTTP API; port 0 picks a free port
+    #[arg(long, env = "TANGLE_API", value_name = "ADDR", default_value = "127.0.0.1:0", value_parser = parse_address)]
+    pub api: SocketAddr,
+    /// Address at which other devices connect directly
+    #[arg(long, env = "TANGLE_LISTEN", value_name = "ADDR", default_value = "0.0.0.0:0", value_parser = parse_address)]
+    pub listen: SocketAddr,
+    /// Do not look for devices on the local network, nor announce this one
+    #[arg(long, env = "TANGLE_NO_DISCOVERY", value_parser = FalseyValueParser::new())]
+    pub no_discovery: bool,
+}
+
+fn parse_address(text: &str) -> Result<SocketAddr, String> {
+    let addresses = std::net::ToSocketAddrs::to_socket_addrs(text.trim());
+    let address =
+        addresses.map_err(|error| error.to_string()).map(|addresses| addresses.min_by_key(SocketAddr::is_ipv6));
+    address
+        .and_then(|address| address.ok_or_else(|| "the host has no address".to_owned()))
+        .map_err(|cause| format!("{cause}; expected HOST:PORT, such as 127.0.0.1:7700"))
+}
+
+impl ServerOptions {
+    pub fn get_device_options(&self, context: &Context) -> DeviceOptions {
+        DeviceOptions {
+            listen_address: Some(self.listen),
+            is_discovery_enabled: !self.no_discovery,
+            ..super::get_brief_options(context)
+        }
+    }
+}
+
+pub struct ApiServer {
+    pub client: Client,
+    data_directory: PathBuf,
+    stop_sender: oneshot::Sender<()>,
+    task: JoinHandle<std::io::Result<()>>,
+}
+
+impl ApiServer {
+    /// Listens on `address` with a new token, and writes `api.json`.
+    pub async fn start(device: &Device, address: SocketAddr) -> anyhow::Result<Self> {
+        let listener = tokio::net::TcpListener::bind(address).await;
+        let listener = listener
+            .with_context(|| format!("cannot serve the API on {address}"))
+            .with_hint("pass another address with --api; port 0 picks a free port")?;
+        let address = listener.local_addr()?;
+        if !address.ip().is_loopback() {
+            tracing::warn!(%address, "the API is reachable from other machines, and its token travels unencrypted");
+        }
+        let file = ApiFile { url: format!("http://{}", get_connect_address(address)), token: generate_token() };
+        let data_directory = device.get_data_directory().to_owned();
+        write_api_file(&data_directory, &file)?;
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let (device, token, stop) = (device.clone(), file.token.clone(), async { drop(stop_receiver.await) });
+        let task = tokio::spawn(async move { tangle_api::serve(listener, device, &token, stop).await });
+        Ok(Self { client: Client::connect(file.url, file.token), data_directory, stop_sender, task })
+    }
+
+    /// Removes `api.json` and closes the listener. The returned future waits briefly for the open requests.
+    pub fn stop_accepting(self) -> impl Future<Output = ()> {
+        remove_api_file(&self.data_directory);
+        let _ = self.stop_sender.send(());
+        async { drop(tokio::time::timeout(DRAIN_TIMEOUT, self.task).await) }
+    }
+}
+
+/// Returns a client that calls the routes of `device` without a socket.
+pub fn create_local_client(device: &Device) -> Client {
+    let token = generate_token();
+    Client::from_router(tangle_api::create_router(device.clone(), &token), token)
+}
+
+fn get_connect_address(mut address: SocketAddr) -> SocketAddr {
+    if address.ip().is_unspecified() {
+        address.set_ip(if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
+    }
+    address
+}
