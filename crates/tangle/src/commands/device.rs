@@ -150,7 +150,7 @@ async fn revoke_device(session: &Session, key: &str, is_cascading: bool) -> anyh
 }
 
 fn format_additions(revocation: &KeyRevocationResponse) -> String {
-    let keys = additions
+    let keys = revocation
         .added_keys
         .iter()
         .map(|key| format!("  the {} key {}", format_variant(key.level), shorten_id(&key.key)));

@@ -4,4 +4,9 @@
 
 mod support;
 
+mod bad_input;
 mod cluster;
+mod commands;
+mod main_job;
+mod session;
+mod tutorial;

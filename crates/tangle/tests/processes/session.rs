@@ -1,0 +1,101 @@
+//! Commands with a daemon, without one, and beside each other.
+
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
+
+use serde_json::Value;
+use tangle_harness::Result;
+
+use crate::support::{CONVERGENCE_TIMEOUT, assert_contains, create_harness, run_failing_command};
+
+#[test]
+fn concurrent_commands_take_turns_despite_a_stale_api_file() -> Result<()> {
+    let harness = create_harness()?;
+    let mut device = harness.start_person("Wu Lin", None)?;
+    device.process.kill();
+    assert!(device.data_directory.join("api.json").exists());
+    let spawn_post = |index: usize| harness.spawn_process("post", device.create_invocation(&["post", "Wu Lin", &index.to_string()]));
+    for mut process in (0..12).map(spawn_post).collect::<Result<Vec<_>>>()? {
+        process.wait_for_exit()?.into_stdout()?;
+    }
+    assert_eq!(device.run_json(&["log", "Wu Lin"])?["posts"].as_array().unwrap().len(), 12);
+    Ok(())
+}
+
+#[test]
+fn daemon_keeps_its_files_private_and_its_directory_to_itself() -> Result<()> {
+    let harness = create_harness()?;
+    let mut device = harness.start_person("Wu Lin", None)?;
+    let api_path = device.data_directory.join("api.json");
+    assert_eq!(api_path.metadata()?.permissions().mode() & 0o777, 0o600);
+    assert_eq!(device.data_directory.metadata()?.permissions().mode() & 0o077, 0);
+
+    assert_contains(&run_failing_command(&device, &["daemon", "--no-discovery"]), "another process");
+    assert_eq!(device.run_json(&["status"])?["is_daemon_running"], true);
+
+    let _open_stream = device.api.open_events(None)?;
+    device.process.terminate()?;
+    assert_eq!(device.process.read_stdout()?.lines().count(), 1);
+    assert!(!api_path.exists());
+    assert_eq!(device.run_json(&["status"])?["is_daemon_running"], false);
+    Ok(())
+}
+
+#[test]
+fn following_without_a_daemon_serves_other_commands() -> Result<()> {
+    let harness = create_harness()?;
+    let mut device = harness.create_device("phone");
+    device.init_identity("Wu Lin", None)?;
+    device.run_json(&["post", "Wu Lin", "before"])?;
+    let invocation = device.create_invocation(&["log", "Wu Lin", "--follow", "--json", "--no-discovery"]);
+    let mut follower = harness.spawn_process("log", invocation)?;
+    follower.wait_until_ready()?;
+    device.run_json(&["post", "Wu Lin", "after"])?;
+    harness.wait_until("the post is printed", CONVERGENCE_TIMEOUT, || Ok(follower.read_stdout()?.contains("after")))?;
+    follower.terminate()?;
+    let stdout = follower.read_stdout()?;
+    let texts: Vec<_> = stdout.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["text"].clone()).collect();
+    assert_eq!(texts, ["before", "after"]);
+    Ok(())
+}
+
+#[test]
+fn long_log_is_paged_and_ends_quietly_on_a_closed_pipe() -> Result<()> {
+    let harness = create_harness()?;
+    let device = harness.start_person("Wu Lin", None)?;
+    let feed = device.api.create_feed("Garden", false)?;
+    let ids = device.api.publish_batch(&feed, &vec!["x".repeat(200); 2500])?;
+    for (option, expected_ids) in [("--all", &ids[..]), ("-n3", &ids[2497..])] {
+        let log = device.run_json(&["log", &feed[..6], option])?;
+        assert!(log["posts"].as_array().unwrap().iter().map(|post| post["id"].as_str().unwrap()).eq(expected_ids));
+    }
+
+    let mut command = harness.create_command(&[]);
+    command.args(device.create_invocation(&["log", "Garden", "--all"]).arguments);
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    assert_contains(&BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap()?, "Wu Lin");
+    let output = child.wait_with_output()?;
+    assert_eq!((output.status.code(), output.stderr), (Some(0), Vec::new()));
+    Ok(())
+}
+
+#[test]
+fn unreachable_relays_are_reported_and_the_post_is_kept() -> Result<()> {
+    let harness = create_harness()?;
+    let mut network = harness.create_network(2)?;
+    let mut device = harness.create_device("phone");
+    device.init_identity("Wu Lin", Some(&network))?;
+    let output = device.run_command(&["post", "Wu Lin", "Hello"])?;
+    assert_contains(&output.stderr, "have not been saved since");
+    assert_contains(&output.into_stdout()?, "on this device");
+    assert_eq!(device.run_json(&["status"])?["delivery_problem"]["code"], "relays_unreachable");
+    let doctor = device.run_command(&["doctor"])?;
+    assert_eq!(doctor.status.code(), Some(1));
+    assert_contains(&doctor.stdout, "error  relays");
+
+    network.start_relays()?;
+    assert_eq!(device.run_json(&["sync"])?["unsaved_count"], 0);
+    assert_contains(&device.run_command(&["log", "Wu Lin"])?.into_stdout()?, "[saved]");
+    device.run_json(&["doctor"]).map(drop)
+}
