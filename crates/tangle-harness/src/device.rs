@@ -67,6 +67,16 @@ impl Harness {
         Ok(device)
     }
 
+    /// Waits until every post that `device` has signed has two receipts.
+    pub fn wait_until_saved(&self, device: &Device, timeout: Duration) -> Result<()> {
+        self.wait_until(&format!("the posts of {} are saved", device.name), timeout, || {
+            match device.api.get_status()? {
+                status if status.unsaved_count == 0 => Ok(true),
+                status => Err(Error::UnexpectedState(format!("{} unsaved; {:?}", status.unsaved_count, status.extra))),
+            }
+        })
+    }
+
     /// Waits until `devices` have the same digest and the same timeline of `feed`, and returns that timeline.
     pub fn wait_until_converged(&self, feed: &str, devices: &[&Device], timeout: Duration) -> Result<Vec<Post>> {
         self.wait_for_value(&format!("all devices agree on feed {feed}"), timeout, || {

@@ -16,7 +16,10 @@ fn unauthorized_write_names_the_right_and_changes_nothing() -> Result<()> {
     let digest = phone.api.get_feed(feed)?.digest;
 
     assert_eq!(neighbour.api.publish(feed, "text").unwrap_err().get_status(), Some(403));
-    assert_eq!(neighbour.api.grant_role(feed, &[&neighbour.account.identity], "admin").unwrap_err().get_status(), Some(403));
+    assert_eq!(
+        neighbour.api.grant_role(feed, &[&neighbour.account.identity], "admin").unwrap_err().get_status(),
+        Some(403)
+    );
     assert_eq!(laptop.api.revoke_device(&phone.account.key).unwrap_err().get_status(), Some(403));
     assert_contains(&run_failing_command(neighbour, &["post", "Garden", "text"]), "writer");
     assert_contains(&run_failing_command(neighbour, &["feed", "invite", "Garden"]), "admin");
@@ -65,7 +68,8 @@ fn oversized_or_undecodable_text_is_refused() -> Result<()> {
     let oversized_text = "x".repeat(MAX_TEXT_BYTES + 1);
     assert_eq!(device.api.publish(&feed, &oversized_text).unwrap_err().get_status(), Some(413));
     assert_eq!(device.api.publish_batch(&feed, &["fine", &oversized_text]).unwrap_err().get_status(), Some(413));
-    let inputs: [(&[u8], _); 3] = [(oversized_text.as_bytes(), "65536"), (b"\xce\xe4\xba\xba", "UTF-8"), (b"", "empty")];
+    let inputs: [(&[u8], _); 3] =
+        [(oversized_text.as_bytes(), "65536"), (b"\xce\xe4\xba\xba", "UTF-8"), (b"", "empty")];
     for (stdin, expected) in inputs {
         let output = harness.run_command(device.create_invocation(&["post", "Garden"]).with_stdin(stdin))?;
         assert_eq!(output.status.code(), Some(1));
@@ -97,7 +101,10 @@ fn tickets_work_as_people_paste_them() -> Result<()> {
     let mistyped = format!("{start}{}{}", if end.starts_with('a') { 'b' } else { 'a' }, &end[1..]);
     assert_contains(&run_failing_command(&device, &["init", "--name", "Wu Lin", "--network", &mistyped]), "mistyped");
     assert_contains(&run_failing_command(&device, &["init", "--link", &network.ticket]), "`network`");
-    assert_contains(&run_failing_command(&device, &["init", "--name", "Wu Lin", "--join", &network.ticket]), "`network`");
+    assert_contains(
+        &run_failing_command(&device, &["init", "--name", "Wu Lin", "--join", &network.ticket]),
+        "`network`",
+    );
 
     device.init(&["--name", "Wu Lin", "--network", &format!(" {}\r\n", start.to_uppercase()), end], "")?;
     device.start()?;

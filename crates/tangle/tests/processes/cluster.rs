@@ -11,7 +11,10 @@ use crate::support::{CONVERGENCE_TIMEOUT, create_harness};
 /// Returns an invocation whose temporary files go to `directory`.
 fn create_invocation(arguments: &[&str], directory: &Path) -> Result<Invocation> {
     std::fs::create_dir(directory)?;
-    Ok(Invocation { environment: vec![("TMPDIR".into(), directory.display().to_string())], ..Invocation::new(arguments) })
+    Ok(Invocation {
+        environment: vec![("TMPDIR".into(), directory.display().to_string())],
+        ..Invocation::new(arguments)
+    })
 }
 
 /// Counts the live processes that inherited `TMPDIR=directory`. Without `/proc` it finds none.
@@ -19,7 +22,9 @@ fn count_descendants(directory: &Path) -> usize {
     let variable = format!("TMPDIR={}", directory.display());
     let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
     let environments = entries.filter_map(|entry| std::fs::read(entry.path().join("environ")).ok());
-    environments.filter(|environment| environment.split(|byte| *byte == 0).any(|entry| entry == variable.as_bytes())).count()
+    environments
+        .filter(|environment| environment.split(|byte| *byte == 0).any(|entry| entry == variable.as_bytes()))
+        .count()
 }
 
 fn assert_nothing_is_left(directory: &Path) -> Result<()> {
@@ -34,7 +39,9 @@ fn count_listening_relays(ready: &Value) -> usize {
 }
 
 fn wait_for_descendants(harness: &Harness, directory: &Path, is_expected: impl Fn(usize) -> bool) -> Result<()> {
-    harness.wait_until("the process count is as expected", CONVERGENCE_TIMEOUT, || Ok(is_expected(count_descendants(directory))))
+    harness.wait_until("the process count is as expected", CONVERGENCE_TIMEOUT, || {
+        Ok(is_expected(count_descendants(directory)))
+    })
 }
 
 #[test]
@@ -62,7 +69,8 @@ fn interrupted_demo_leaves_nothing_behind() -> Result<()> {
 fn cluster_saves_posts_and_stops_on_sigterm() -> Result<()> {
     let harness = create_harness()?;
     let directory = harness.allocate_path("temporary");
-    let mut cluster = harness.spawn_process("cluster", create_invocation(&["cluster", "--relays", "4", "--json"], &directory)?)?;
+    let mut cluster =
+        harness.spawn_process("cluster", create_invocation(&["cluster", "--relays", "4", "--json"], &directory)?)?;
     let ready = cluster.wait_until_ready()?;
     assert_eq!(count_listening_relays(&ready), 4);
     let mut device = harness.create_device("phone");

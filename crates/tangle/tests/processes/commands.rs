@@ -19,7 +19,8 @@ fn every_command_has_examples_documentation_and_completions() -> Result<()> {
     let run = |arguments: &[&str]| harness.run_command(Invocation::new(arguments))?.into_stdout();
     let (help, script) = (run(&["--help"])?, run(&["completions", "bash"])?);
     let lines = help.lines().skip_while(|line| *line != "Commands:").skip(1).take_while(|line| !line.is_empty());
-    let commands: Vec<_> = lines.filter_map(|line| line.split_whitespace().next()).filter(|name| *name != "help").collect();
+    let commands: Vec<_> =
+        lines.filter_map(|line| line.split_whitespace().next()).filter(|name| *name != "help").collect();
     assert!(commands.len() > 20, "{commands:?}");
     for command in commands {
         assert_contains(&run(&[command, "--help"])?, "Examples:");
@@ -68,7 +69,9 @@ fn members_are_managed_by_name() -> Result<()> {
     neighbours.wait_until_converged()?;
     run_text(neighbour, &["feed", "leave", feed])?;
     assert!(!run_text(neighbour, &["feed", "list"])?.contains("花园"));
-    neighbours.harness.wait_until("the member has left", CONVERGENCE_TIMEOUT, || Ok(phone.api.list_members(feed)?.len() == 1))
+    neighbours
+        .harness
+        .wait_until("the member has left", CONVERGENCE_TIMEOUT, || Ok(phone.api.list_members(feed)?.len() == 1))
 }
 
 #[test]
@@ -117,10 +120,11 @@ fn lapsed_members_are_restored_with_one_command() -> Result<()> {
 fn recovery_restores_the_feeds_and_revokes_all_but_the_kept_key() -> Result<()> {
     let Neighbours { harness, network, mut phone, laptop, feed, .. } = Neighbours::start(3)?;
     phone.api.publish_saved(&feed, "before the loss")?;
-    harness.wait_until("everything is saved", CONVERGENCE_TIMEOUT, || Ok(phone.api.get_status()?.unsaved_count == 0))?;
+    harness.wait_until_saved(&phone, CONVERGENCE_TIMEOUT)?;
     phone.wipe()?;
     let words = phone.account.recovery_phrase.as_deref().unwrap().split(' ');
-    let pasted_phrase: String = words.zip(1..).map(|(word, number)| format!("{number}. {}\r\n", word.to_uppercase())).collect();
+    let pasted_phrase: String =
+        words.zip(1..).map(|(word, number)| format!("{number}. {}\r\n", word.to_uppercase())).collect();
 
     let mut recovered = harness.create_device("recovered");
     recovered.init(&["--recover", "--network", &network.ticket, "--keep", &laptop.account.key], &pasted_phrase)?;
@@ -180,7 +184,8 @@ fn devices_link_without_a_daemon_or_a_network() -> Result<()> {
     let (mut phone, mut laptop) = (harness.create_device("phone"), harness.create_device("laptop"));
     phone.init_identity("Wu Lin", None)?;
     run_text(&phone, &["post", "Wu Lin", "from the phone"])?;
-    let mut inviter = harness.spawn_process("invite", phone.create_invocation(&["device", "invite", "--json", "--no-discovery"]))?;
+    let mut inviter =
+        harness.spawn_process("invite", phone.create_invocation(&["device", "invite", "--json", "--no-discovery"]))?;
     laptop.init(&["--link", get_text(&inviter.wait_until_ready()?, "ticket")], "")?;
     assert_contains(&inviter.wait_for_exit()?.into_stdout()?, &laptop.account.key);
     assert_contains(&run_text(&laptop, &["log", "Wu Lin"])?, "from the phone");

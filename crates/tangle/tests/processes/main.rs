@@ -8,5 +8,6 @@ mod bad_input;
 mod cluster;
 mod commands;
 mod main_job;
+mod modified_client;
 mod session;
 mod tutorial;

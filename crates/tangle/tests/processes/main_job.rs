@@ -46,9 +46,7 @@ fn check_timelines_converge(relay_count: usize) -> Result<()> {
 
     let tablet = harness.link_device("tablet", neighbour, "standard")?;
     assert_eq!(harness.wait_until_converged(feed, &[phone, &tablet], CONVERGENCE_TIMEOUT)?.len(), 1203);
-    devices.iter().try_for_each(|device| {
-        harness.wait_until("every post is saved", CONVERGENCE_TIMEOUT, || Ok(device.api.get_status()?.unsaved_count == 0))
-    })
+    neighbours.wait_until_saved()
 }
 
 #[test]
@@ -80,10 +78,14 @@ fn check_saved_post_survives(survivor: Holder) -> Result<()> {
     author.api.grant_role(&feed, &[contact["contact"].as_str().unwrap()], "reader")?;
     let post = author.api.publish(&feed, "irreplaceable")?;
 
-    harness.wait_until("one relay has the post", CONVERGENCE_TIMEOUT, || Ok(author.api.get_post(&post.id)?["receipt_count"] == 1))?;
+    harness.wait_until("one relay has the post", CONVERGENCE_TIMEOUT, || {
+        Ok(author.api.get_post(&post.id)?["receipt_count"] == 1)
+    })?;
     // A second receipt from the restarted relay must not count.
     network.relays[0].start()?;
-    harness.wait_until("the author is current", CONVERGENCE_TIMEOUT, || Ok(author.api.get_status()?.extra["is_connected"] == true))?;
+    harness.wait_until("the author is current", CONVERGENCE_TIMEOUT, || {
+        Ok(author.api.get_status()?.extra["is_connected"] == true)
+    })?;
     std::thread::sleep(Duration::from_secs(2));
     let state = author.api.get_post(&post.id)?;
     assert_eq!((&state["receipt_count"], &state["is_saved"]), (&json!(1), &json!(false)));
@@ -176,7 +178,5 @@ fn sigkill_at_random_moments_loses_no_accepted_post() -> Result<()> {
     assert_eq!(accepted_ids.difference(&shown_ids).count(), 0, "accepted posts are lost");
     // Each killed daemon may have stored one post whose response it never sent.
     assert!(shown_ids.len() <= accepted_ids.len() + ROUND_COUNT / 2);
-    neighbours.list_devices().iter().try_for_each(|device| {
-        neighbours.harness.wait_until("every post is saved", CONVERGENCE_TIMEOUT, || Ok(device.api.get_status()?.unsaved_count == 0))
-    })
+    neighbours.wait_until_saved()
 }

@@ -15,7 +15,8 @@ fn concurrent_commands_take_turns_despite_a_stale_api_file() -> Result<()> {
     let mut device = harness.start_person("Wu Lin", None)?;
     device.process.kill();
     assert!(device.data_directory.join("api.json").exists());
-    let spawn_post = |index: usize| harness.spawn_process("post", device.create_invocation(&["post", "Wu Lin", &index.to_string()]));
+    let spawn_post =
+        |index: usize| harness.spawn_process("post", device.create_invocation(&["post", "Wu Lin", &index.to_string()]));
     for mut process in (0..12).map(spawn_post).collect::<Result<Vec<_>>>()? {
         process.wait_for_exit()?.into_stdout()?;
     }
@@ -55,7 +56,8 @@ fn following_without_a_daemon_serves_other_commands() -> Result<()> {
     harness.wait_until("the post is printed", CONVERGENCE_TIMEOUT, || Ok(follower.read_stdout()?.contains("after")))?;
     follower.terminate()?;
     let stdout = follower.read_stdout()?;
-    let texts: Vec<_> = stdout.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["text"].clone()).collect();
+    let texts: Vec<_> =
+        stdout.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["text"].clone()).collect();
     assert_eq!(texts, ["before", "after"]);
     Ok(())
 }

@@ -41,6 +41,12 @@ impl Neighbours {
         [&self.phone, &self.laptop, &self.neighbour]
     }
 
+    pub fn wait_until_saved(&self) -> Result<()> {
+        self.list_devices()
+            .into_iter()
+            .try_for_each(|device| self.harness.wait_until_saved(device, CONVERGENCE_TIMEOUT))
+    }
+
     /// Waits until the three devices have one timeline, and returns it.
     pub fn wait_until_converged(&self) -> Result<Vec<Post>> {
         self.harness.wait_until_converged(&self.feed, &self.list_devices(), CONVERGENCE_TIMEOUT)
