@@ -119,8 +119,7 @@ fn format_post(post: &Post, palette: Palette) -> String {
     let labels = [
         post.reply_to.as_deref().map(|id| palette.paint_dim(format!("reply to {}", shorten_id(id)))),
         (post.state == PostState::Edited).then(|| palette.paint_dim("edited")),
-        (post.concurrent_with_revocation || post.is_change_concurrent_with_revocation)
-            .then(|| palette.paint_warning("concurrent with its key's revocation")),
+        post.concurrent_with_revocation.then(|| palette.paint_warning("concurrent with its key's revocation")),
         format_own_state(post, palette),
     ];
     let labels: String = labels.into_iter().flatten().map(|label| format!("  [{label}]")).collect();
