@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::node::Keepalive;
+
 /// The version of the wire protocol, which the transport's handshake compares.
 pub const PROTOCOL_VERSION: u32 = 1;
 
@@ -43,3 +45,12 @@ pub const MAX_FETCH_QUEUE_RANGES: usize = 4096;
 
 /// The ranges that a broadcast group queues. Beyond it they merge, and an uploader may get its posts back.
 pub const MAX_BROADCAST_QUEUE_RANGES: usize = 64;
+
+/// The failure detection of a device towards its gateway. The device must notice silence quickly, but the gateway need
+/// not, so a device's heartbeats are rare.
+pub const DEVICE_KEEPALIVE: Keepalive =
+    Keepalive { interval: Duration::from_secs(10), timeout: Duration::from_secs(3) };
+
+/// The failure detection of a gateway towards its devices.
+pub const GATEWAY_KEEPALIVE: Keepalive =
+    Keepalive { interval: Duration::from_millis(1500), timeout: Duration::from_secs(30) };
