@@ -56,6 +56,8 @@ pub(crate) struct Connection {
     pub keepalive: Keepalive,
     pub last_receive_time: Duration,
     pub last_write_time: Duration,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
     /// The end of every phase but [`Phase::Open`].
     pub phase_deadline: Duration,
     /// The time of this connection's one valid entry in the timer heap.
@@ -79,6 +81,8 @@ impl Connection {
             keepalive: DEFAULT_KEEPALIVE,
             last_receive_time: Duration::ZERO,
             last_write_time: Duration::ZERO,
+            bytes_sent: 0,
+            bytes_received: 0,
             phase_deadline,
             timer_time: Duration::MAX,
         }
@@ -134,6 +138,7 @@ impl Connection {
                 Err(error) => return Err(error),
             }
         };
+        self.bytes_sent += written_bytes as u64;
         counters.bytes_sent.fetch_add(written_bytes as u64, Ordering::Relaxed);
         counters.write_count.fetch_add(u64::from(written_bytes > 0), Ordering::Relaxed);
         self.unsent_bytes = scratch[written_bytes..].to_vec();

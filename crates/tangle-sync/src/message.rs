@@ -115,6 +115,8 @@ pub enum ControlMessage {
     },
     /// The sender declines a request or the connection.
     Refused(Refusal),
+    /// A message between two devices, which the device crate defines.
+    Peer(Bytes),
 }
 
 /// What a server knows of the key that a connection was made with.

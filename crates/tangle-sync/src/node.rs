@@ -93,6 +93,11 @@ pub trait Io {
     /// Returns the number of queued bytes that the operating system has not yet accepted.
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize;
 
+    /// Returns the bytes written to and read from the connection's socket, or zeros if the driver does not count them.
+    fn get_traffic(&self, _connection: ConnectionId) -> (u64, u64) {
+        (0, 0)
+    }
+
     fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive);
 
     /// Closes the connection after one attempt to write its queue. No further event names it.

@@ -191,6 +191,10 @@ impl Io for Network {
         self.connections.get(&id).map_or(0, |connection| connection.get_queued_bytes())
     }
 
+    fn get_traffic(&self, id: ConnectionId) -> (u64, u64) {
+        self.connections.get(&id).map_or((0, 0), |connection| (connection.bytes_sent, connection.bytes_received))
+    }
+
     fn set_keepalive(&mut self, id: ConnectionId, keepalive: Keepalive) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         // A shorter timeout counts from now: the peer may not yet send heartbeats at the matching interval.

@@ -86,6 +86,7 @@ impl Network {
             }
         };
         self.counters.bytes_received.fetch_add(length as u64, Ordering::Relaxed);
+        connection.bytes_received += length as u64;
         connection.last_receive_time = self.now;
         // A short read empties a stream socket, which saves the read that would return `WouldBlock`.
         let has_more_input = length == self.read_buffer.len() || connection.is_read_closed;
