@@ -1,6 +1,7 @@
 //! A network of relay processes.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde_json::Value;
 
@@ -35,6 +36,27 @@ impl Harness {
 
     /// Like [`Self::start_network`], with a [`Proxy`] at each roster address.
     pub fn start_proxied_network(&self, relay_count: usize) -> Result<Network> {
+        let mut network = self.create_proxied_network(relay_count)?;
+        network.start_relays()?;
+        Ok(network)
+    }
+
+    /// Like [`Self::start_network`], with `round_trip` between devices and relays. Relays reach each other directly.
+    pub fn start_delayed_network(&self, relay_count: usize, round_trip: Duration) -> Result<Network> {
+        let mut network = self.create_proxied_network(relay_count)?;
+        let mut table = String::from("\n[peer_addresses]\n");
+        for proxy in network.relays.iter().filter_map(|relay| relay.proxy.as_ref()) {
+            proxy.set_round_trip(round_trip);
+            table += &format!("\"{}\" = \"{}\"\n", proxy.address, proxy.target);
+        }
+        for relay in &network.relays {
+            std::fs::write(&relay.config_path, std::fs::read_to_string(&relay.config_path)? + &table)?;
+        }
+        network.start_relays()?;
+        Ok(network)
+    }
+
+    fn create_proxied_network(&self, relay_count: usize) -> Result<Network> {
         let ports = reserve_ports(relay_count)?;
         let proxies = ports.iter().map(|port| Proxy::start(port.address)).collect::<Result<Vec<_>>>()?;
         let addresses: Vec<_> = proxies.iter().map(|proxy| proxy.address.to_string()).collect();
@@ -43,7 +65,6 @@ impl Harness {
             relay.process.invocation.arguments.extend(["--listen".into(), port.address.to_string().into()]);
             (relay.reserved_port, relay.proxy) = (Some(port), Some(proxy));
         }
-        network.start_relays()?;
         Ok(network)
     }
 

@@ -30,6 +30,7 @@ struct Conditions {
 /// Dropping the proxy closes its connections.
 pub struct Proxy {
     pub address: SocketAddr,
+    pub target: SocketAddr,
     conditions: watch::Sender<Conditions>,
 }
 
@@ -42,7 +43,7 @@ impl Proxy {
         let (conditions, receiver) = watch::channel(Conditions::default());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::spawn(move || runtime.block_on(accept_connections(listener, target, receiver)));
-        Ok(Self { address, conditions })
+        Ok(Self { address, target, conditions })
     }
 
     /// Delays data by half of `round_trip` each way. A new connection first waits one round trip, as TCP does.

@@ -4,8 +4,10 @@
 
 pub mod bench;
 pub mod history;
+pub mod load;
 pub mod output;
 pub mod process_usage;
-pub mod replay;
+pub mod processes;
 pub mod reference;
+pub mod replay;
 pub mod statistics;

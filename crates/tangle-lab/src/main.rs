@@ -19,6 +19,9 @@ enum Command {
     /// Run a benchmark on fresh data, check the result and print its figures.
     #[command(subcommand)]
     Bench(tangle_lab::bench::Benchmark),
+    /// The baseline process of `bench fanout`.
+    #[command(hide = true)]
+    BareServer(tangle_lab::load::bare_server::Args),
     /// Sign the posts of test scenarios, ingest them, and print their verdicts and display order.
     Replay(tangle_lab::replay::Args),
 }
@@ -30,6 +33,7 @@ fn main() -> anyhow::Result<()> {
     let output = Output::new(arguments.json);
     match arguments.command {
         Command::Bench(benchmark) => tangle_lab::bench::run(benchmark, output),
+        Command::BareServer(args) => tangle_lab::load::bare_server::run(args, output),
         Command::Replay(args) => tangle_lab::replay::run(args, output),
     }
 }

@@ -1,17 +1,33 @@
 //! Benchmarks. Each runs on fresh data, checks its result and prints one object.
 
+pub mod fanout;
+pub mod ingest;
+pub mod reconnect;
+pub mod share;
 pub mod store;
 
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Benchmark {
+    /// Deliveries per relay CPU-second, against a bare TLS server.
+    Fanout(fanout::Args),
+    /// One relay from the socket to the receipt, against signature verification alone.
+    Ingest(ingest::Args),
+    /// Reconnect to current, against a bare download of the same bytes.
+    Reconnect(reconnect::Args),
+    /// Relays with their full share of the city's connections and tangles.
+    Share(share::Args),
     /// The store alone: ingest cost, disk use and the time to open.
     Store(store::Args),
 }
 
 pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
     match benchmark {
+        Benchmark::Fanout(args) => fanout::run(args, output),
+        Benchmark::Ingest(args) => ingest::run(args, output),
+        Benchmark::Reconnect(args) => reconnect::run(args, output),
+        Benchmark::Share(args) => share::run(args, output),
         Benchmark::Store(args) => store::run(args, output),
     }
 }

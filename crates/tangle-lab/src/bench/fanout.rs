@@ -1,0 +1,139 @@
+//! One relay core that delivers to thousands of connections, against a bare server with one TLS write per delivery.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+use tangle_harness::{Harness, Invocation};
+
+use crate::load::bare_server::start_sink;
+use crate::load::{FeedSpec, Load, LoadOptions, Population, Progress, SessionSpec, create_schedule};
+use crate::output::Output;
+use crate::processes::{create_affinity_prefix, create_harness, get_core_count, measure_cpu_time};
+use crate::statistics::LatencySummary;
+
+const FEED_COUNT: usize = 10;
+const WRITER_COUNT: usize = 50;
+const BASELINE_DELIVERY_COUNT: usize = 500_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Each connection follows one of 10 feeds.
+    #[arg(long, default_value_t = 10_000)]
+    connection_count: usize,
+    /// The offered deliveries a second of the saturated run.
+    #[arg(long, default_value_t = 3_000_000)]
+    deliveries_per_s: usize,
+    /// The same for the sparse run, in which a connection's deliveries are too far apart to share a write.
+    #[arg(long, default_value_t = 40_000)]
+    sparse_deliveries_per_s: usize,
+    #[arg(long, default_value_t = 8)]
+    duration_s: u64,
+}
+
+#[derive(Serialize)]
+struct Report {
+    connection_count: usize,
+    #[serde(flatten)]
+    saturated: RunReport,
+    sparse: RunReport,
+    baseline_deliveries_per_cpu_s: f64,
+}
+
+#[derive(Serialize)]
+struct RunReport {
+    deliveries_per_cpu_s: f64,
+    /// The share of its core that the relay used. It includes verifying, storing and receipts.
+    cpu_share: f64,
+    delivery_bytes: usize,
+    latency: LatencySummary,
+    resync_count: u64,
+}
+
+pub fn run(args: Args, output: Output) -> Result<()> {
+    let saturated = measure_relay(&args, args.deliveries_per_s)?;
+    let sparse = measure_relay(&args, args.sparse_deliveries_per_s)?;
+    let baseline_deliveries_per_cpu_s = measure_baseline(args.connection_count, saturated.delivery_bytes)?;
+    output.print_report(&Report {
+        connection_count: args.connection_count,
+        saturated,
+        sparse,
+        baseline_deliveries_per_cpu_s,
+    })
+}
+
+fn get_thread_count() -> usize {
+    (get_core_count() / 2).clamp(1, 8)
+}
+
+fn measure_relay(args: &Args, deliveries_per_s: usize) -> Result<RunReport> {
+    let (mut rng, duration) = (ChaCha8Rng::seed_from_u64(args.seed), Duration::from_secs(args.duration_s));
+    let first_reader = FEED_COUNT + WRITER_COUNT;
+    let writers: Vec<_> = (FEED_COUNT..first_reader).collect();
+    let create_spec = |owner| FeedSpec { owner, writers: writers.clone(), readers: Vec::new(), is_public: true };
+    let specs: Vec<_> = (0..FEED_COUNT).map(create_spec).collect();
+    let post_count = deliveries_per_s * args.duration_s as usize * FEED_COUNT / args.connection_count;
+    let schedule = create_schedule(&mut rng, 0..FEED_COUNT, 0.0, post_count, duration)?;
+    let population = Arc::new(Population::create(args.seed, first_reader + args.connection_count, &specs, &schedule)?);
+
+    let harness = create_harness()?;
+    let mut network = harness.create_network(1)?;
+    network.relays[0].process.invocation.prefix = create_affinity_prefix(1)?;
+    network.start_relays()?;
+    let options = LoadOptions::new(&network, get_thread_count());
+    Load::create_feeds(&population, &options)?;
+    let create_reader = |index| SessionSpec {
+        person: first_reader + index,
+        relay_index: 0,
+        feeds: vec![index * FEED_COUNT / args.connection_count],
+        is_uploader: false,
+    };
+    let uploaders = SessionSpec::list_uploaders(&population, 0..FEED_COUNT, 0);
+    let load =
+        Load::connect(&population, &options, (0..args.connection_count).map(create_reader).chain(uploaders).collect())?;
+
+    let start = std::time::Instant::now();
+    let (progress, cpu_time) = measure_cpu_time(&network.relays[0].process, || {
+        load.start_schedule()?;
+        std::thread::sleep(duration);
+        load.wait_until("every follower has every post", Progress::is_complete)
+    })?;
+    let chunk_bytes: usize =
+        population.feeds.iter().flat_map(|feed| &feed.uploads).map(|upload| upload.chunk.len()).sum();
+    Ok(RunReport {
+        deliveries_per_cpu_s: progress.delivered.get_count() as f64 / cpu_time.as_secs_f64(),
+        cpu_share: cpu_time.div_duration_f64(start.elapsed()),
+        delivery_bytes: chunk_bytes / post_count.max(1),
+        latency: progress.delivered.summarize(),
+        resync_count: progress.resync_count,
+    })
+}
+
+fn measure_baseline(connection_count: usize, delivery_bytes: usize) -> Result<f64> {
+    let harness = Harness::new(std::env::current_exe()?)?;
+    let mut invocation = Invocation::new(["bare-server", "--json"]).with_arguments([
+        format!("--connection-count={connection_count}"),
+        format!("--delivery-bytes={delivery_bytes}"),
+        format!("--delivery-count={BASELINE_DELIVERY_COUNT}"),
+    ]);
+    invocation.prefix = create_affinity_prefix(1)?;
+    let mut server = harness.spawn_process("bare-server", invocation)?;
+    let address = server.wait_until_ready()?["listen_address"].as_str().context("no listen_address")?.to_owned();
+    let sinks = (0..get_thread_count()).map(|_| start_sink(None)).collect::<Result<Vec<_>>>()?;
+    for sink in sinks.iter().cycle().take(connection_count) {
+        let address = address.clone();
+        sink.get_handle().submit(move |_, _, io| {
+            io.connect(&address, None);
+        })?;
+        // The server accepts one connection at a time.
+        std::thread::sleep(Duration::from_micros(500));
+    }
+    let stdout = server.wait_for_exit()?.into_stdout()?;
+    let report: serde_json::Value = serde_json::from_str(stdout.lines().last().unwrap_or_default())?;
+    Ok(BASELINE_DELIVERY_COUNT as f64 / report["cpu_s"].as_f64().context("no cpu_s")?)
+}

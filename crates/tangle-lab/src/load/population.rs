@@ -1,0 +1,217 @@
+//! People, feeds and signed posts for the load generator.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Zipf;
+use rayon::prelude::*;
+use tangle_core::{
+    Checkpoint, Composer, Graph, IdentityId, KeyLevel, Kind, Post, PostId, Role, SecretKey, TangleId, VerifiedPost,
+    create_identity_root, encode_posts, sign_consent,
+};
+use tangle_device::body::Body;
+
+pub const BODY_BYTES: usize = 200;
+/// The length of the decimal microsecond offset that ends each body.
+const OFFSET_DIGIT_COUNT: usize = 12;
+/// Grants and setup chunks cover this many members or posts.
+const SETUP_BATCH_COUNT: usize = 200;
+
+/// An identity with one device.
+pub struct Person {
+    pub key: SecretKey,
+    pub identity: IdentityId,
+    log: Vec<VerifiedPost>,
+}
+
+/// A feed to create. People are indexes into the population.
+#[derive(Clone, Default)]
+pub struct FeedSpec {
+    /// Creates the feed, and uploads the posts of all of its writers.
+    pub owner: usize,
+    /// The authors. The owner writes if this is empty.
+    pub writers: Vec<usize>,
+    pub readers: Vec<usize>,
+    pub is_public: bool,
+}
+
+/// The feed index and the time, from the start of the load, of a post to sign.
+#[derive(Clone, Copy)]
+pub struct ScheduledPost {
+    pub feed: usize,
+    pub offset: Duration,
+}
+
+/// A self-contained chunk of posts, and the post whose receipt covers it.
+#[derive(Clone)]
+pub struct Upload {
+    pub feed: usize,
+    pub offset: Duration,
+    pub id: PostId,
+    pub chunk: Bytes,
+}
+
+/// The count and an order-independent checksum of some posts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub count: u64,
+    checksum: u64,
+}
+
+impl Tally {
+    pub fn add_post(&mut self, id: &PostId) {
+        self.count += 1;
+        self.checksum = self.checksum.wrapping_add(u64::from_le_bytes(std::array::from_fn(|index| id.0[index])));
+    }
+}
+
+pub struct Feed {
+    pub id: TangleId,
+    pub owner: usize,
+    /// The root and the grants.
+    pub setup_uploads: Vec<Upload>,
+    pub setup_checkpoint: Checkpoint,
+    /// The scheduled posts, in order.
+    pub uploads: Vec<Upload>,
+    pub expected: Tally,
+}
+
+pub struct Population {
+    pub people: Vec<Person>,
+    pub feeds: Vec<Feed>,
+}
+
+/// Spreads `post_count` posts evenly over `duration`, and over `feeds` by a Zipf law with `exponent` (0 is uniform).
+pub fn create_schedule(
+    rng: &mut impl Rng,
+    feeds: std::ops::Range<usize>,
+    exponent: f64,
+    post_count: usize,
+    duration: Duration,
+) -> Result<Vec<ScheduledPost>> {
+    let ranks = Zipf::new(feeds.len() as f64, exponent)?;
+    let create_post = |index| ScheduledPost {
+        feed: feeds.start + rng.sample(ranks) as usize - 1,
+        offset: duration.mul_f64(index as f64 / post_count as f64),
+    };
+    Ok((0..post_count).map(create_post).collect())
+}
+
+/// Returns the scheduled time of a post of the load.
+pub fn read_offset(post: &Post) -> Option<Duration> {
+    let digits = post.body().last_chunk::<OFFSET_DIGIT_COUNT>()?;
+    Some(Duration::from_micros(str::from_utf8(digits).ok()?.parse().ok()?))
+}
+
+impl Population {
+    pub fn create(seed: u64, person_count: usize, specs: &[FeedSpec], schedule: &[ScheduledPost]) -> Result<Self> {
+        let create_rng = |stream: usize| {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            rng.set_stream(stream as u64);
+            rng
+        };
+        let people: Vec<_> =
+            (0..person_count).into_par_iter().map(|index| Person::create(create_rng(index))).collect::<Result<_>>()?;
+        let mut offsets = vec![Vec::new(); specs.len()];
+        schedule.iter().for_each(|post| offsets[post.feed].push(post.offset));
+        let create_feed = |(index, spec)| {
+            let rng = create_rng(person_count + index);
+            FeedBuilder { people: &people, index, spec, rng, timestamp: START_TIMESTAMP }.build(&offsets[index])
+        };
+        let feeds = specs.par_iter().enumerate().with_max_len(8).map(create_feed).collect::<Result<_>>()?;
+        Ok(Self { people, feeds })
+    }
+}
+
+const START_TIMESTAMP: u64 = 1_790_000_000_000;
+
+impl Person {
+    fn create(mut rng: ChaCha8Rng) -> Result<Self> {
+        let (recovery_key, key) = (SecretKey::generate(&mut rng), SecretKey::generate(&mut rng));
+        let root = create_identity_root(&recovery_key);
+        let identity = root.id();
+        let consent = sign_consent(&key, &identity, &recovery_key.public_key(), KeyLevel::Manage, &[]);
+        let kind = Kind::AddKey { key: key.public_key(), level: KeyLevel::Manage, scope: Vec::new(), consent };
+        let mut person = Self { key, identity, log: vec![root] };
+        let identity_log = &person.create_graph();
+        let mut composer =
+            Composer { secret_key: &recovery_key, identity_log, timestamp: START_TIMESTAMP, rng: &mut rng };
+        person.log.extend(composer.compose_identity_post(kind, Bytes::new())?.posts);
+        Ok(person)
+    }
+
+    fn create_graph(&self) -> Graph {
+        let mut graph = Graph::new(self.identity);
+        graph.insert(self.log.clone());
+        graph
+    }
+
+    pub fn encode_log(&self) -> Bytes {
+        encode_chunk(&self.log)
+    }
+}
+
+fn encode_chunk(posts: &[VerifiedPost]) -> Bytes {
+    encode_posts(&posts.iter().map(|post| Post::clone(post)).collect::<Vec<_>>()).into()
+}
+
+struct FeedBuilder<'a> {
+    people: &'a [Person],
+    index: usize,
+    spec: &'a FeedSpec,
+    rng: ChaCha8Rng,
+    timestamp: u64,
+}
+
+impl<'a> FeedBuilder<'a> {
+    fn build(mut self, offsets: &[Duration]) -> Result<Feed> {
+        let (people, spec) = (self.people, self.spec);
+        let owner = (&people[spec.owner], people[spec.owner].create_graph());
+        let root = self.create_composer(&owner).compose_feed_root(spec.is_public, Bytes::new())?;
+        let mut graph = Graph::new(root.tangle);
+        let mut setup_uploads = vec![self.append_posts(&mut graph, root.posts, Duration::ZERO)];
+        for (members, role) in [(&spec.readers, Role::Reader), (&spec.writers, Role::Writer)] {
+            for batch in members.chunks(SETUP_BATCH_COUNT) {
+                let identities = batch.iter().map(|&index| people[index].identity).collect();
+                let logs: Vec<_> = batch.iter().flat_map(|&index| people[index].log.clone()).collect();
+                let grant =
+                    self.create_composer(&owner).compose_grant(&graph, identities, role, &logs, Bytes::new())?;
+                setup_uploads.push(self.append_posts(&mut graph, grant.posts, Duration::ZERO));
+            }
+        }
+        let setup_checkpoint = graph.get_checkpoint(graph.len());
+
+        let writers = spec.writers.iter().filter(|_| !offsets.is_empty());
+        let writers: Vec<_> = writers.map(|&index| (&people[index], people[index].create_graph())).collect();
+        let (mut uploads, mut expected) = (Vec::new(), Tally::default());
+        for &offset in offsets {
+            let (author, body) = (writers.choose(&mut self.rng).unwrap_or(&owner), self.create_body(offset));
+            let content = self.create_composer(author).compose_content(&graph, vec![body])?;
+            content.posts.iter().for_each(|post| expected.add_post(&post.id()));
+            uploads.push(self.append_posts(&mut graph, content.posts, offset));
+        }
+        Ok(Feed { id: root.tangle, owner: spec.owner, setup_uploads, setup_checkpoint, uploads, expected })
+    }
+
+    fn create_composer<'b>(&'b mut self, (person, identity_log): &'b (&Person, Graph)) -> Composer<'b> {
+        self.timestamp += 1000;
+        Composer { secret_key: &person.key, identity_log, timestamp: self.timestamp, rng: &mut self.rng }
+    }
+
+    fn append_posts(&self, graph: &mut Graph, posts: Vec<VerifiedPost>, offset: Duration) -> Upload {
+        let appended = graph.insert(posts).appended;
+        Upload { feed: self.index, offset, id: graph.get_id(graph.len() - 1), chunk: encode_chunk(&appended) }
+    }
+
+    /// Returns a text body of [`BODY_BYTES`] that ends with `offset`.
+    fn create_body(&mut self, offset: Duration) -> Bytes {
+        let encode_text = |text: String| Body::from_text(text).encode();
+        let filler_length = BODY_BYTES - OFFSET_DIGIT_COUNT - encode_text(String::new()).len();
+        let filler: String = (0..filler_length).map(|_| char::from(b'!' + (self.rng.next_u32() % 94) as u8)).collect();
+        encode_text(format!("{filler}{:0OFFSET_DIGIT_COUNT$}", offset.as_micros()))
+    }
+}

@@ -1,0 +1,146 @@
+//! One simulated device: its connection, its channels and its uploads.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tangle_core::{Graph, PostDecoder, PostId, PublicKey};
+use tangle_sync::limits::{INITIAL_UPLOAD_WINDOW_BYTES, MAX_RECEIPT_REQUEST_IDS, TRANSFER_WINDOW_BUDGET_BYTES};
+use tangle_sync::message::shorten_digest;
+use tangle_sync::{
+    ChannelId, ChannelMessage, ConnectionId, ControlMessage, Io, Open, Salt, send_channel_message, send_control_message,
+};
+
+use super::population::{Population, Tally, Upload};
+
+/// The channel of one feed. It always opens from the feed's setup checkpoint, so it starts its tally again.
+#[derive(Default)]
+pub(super) struct Subscription {
+    pub feed: usize,
+    pub channel: Option<ChannelId>,
+    pub is_current: bool,
+    pub tally: Tally,
+    /// The highest count of `tally`. Posts up to it are repetitions after a reopening, and have no latency.
+    pub seen_count: u64,
+    pub decoder: Option<Box<PostDecoder>>,
+    pub received_bytes: u64,
+    sent_bytes: u64,
+    pub limit_bytes: u64,
+}
+
+pub(super) struct Session {
+    pub person: usize,
+    pub relay_index: usize,
+    /// Whether the session checks the posts that it receives.
+    pub is_reader: bool,
+    pub connection: Option<(ConnectionId, Salt)>,
+    /// Sorted by feed.
+    pub subscriptions: Vec<Subscription>,
+    /// The subscription index of each channel number of the present connection.
+    pub subscription_indexes: Vec<usize>,
+    /// Due and not yet sent on the present channel.
+    pub queue: VecDeque<Upload>,
+    /// Sent and not yet saved, with its position in the order of sending and the relays that gave a receipt.
+    pub unsaved: BTreeMap<PostId, (u64, Upload, BTreeSet<PublicKey>)>,
+    sent_count: u64,
+}
+
+impl Session {
+    pub fn new(person: usize, relay_index: usize, is_reader: bool, mut feeds: Vec<usize>) -> Self {
+        feeds.sort_unstable();
+        Self {
+            person,
+            relay_index,
+            is_reader,
+            connection: None,
+            subscriptions: feeds.into_iter().map(|feed| Subscription { feed, ..Subscription::default() }).collect(),
+            subscription_indexes: Vec::new(),
+            queue: VecDeque::new(),
+            unsaved: BTreeMap::new(),
+            sent_count: 0,
+        }
+    }
+
+    pub fn send_hello(&mut self, io: &mut dyn Io, population: &Population, connection: ConnectionId, salt: Salt) {
+        self.connection = Some((connection, salt));
+        let person = &population.people[self.person];
+        let (identity, identity_log) = (Some(person.identity), person.encode_log());
+        send_control_message(
+            io,
+            connection,
+            &ControlMessage::Hello { identity, identity_log, roster_version: u64::MAX },
+        );
+    }
+
+    /// Opens every channel that is closed. During the setup, the checkpoints are those of empty feeds.
+    pub fn open_channels(&mut self, io: &mut dyn Io, population: &Population, is_setup: bool) {
+        let Some((connection, salt)) = self.connection else { return };
+        for (index, subscription) in
+            self.subscriptions.iter_mut().enumerate().filter(|(_, entry)| entry.channel.is_none())
+        {
+            let feed = &population.feeds[subscription.feed];
+            let checkpoint = if is_setup { Graph::new(feed.id).get_checkpoint(0) } else { feed.setup_checkpoint };
+            let channel = ChannelId { connection, is_opener: true, number: self.subscription_indexes.len() as u64 };
+            self.subscription_indexes.push(index);
+            let open = Open {
+                tangle: feed.id,
+                count: checkpoint.count,
+                digest: shorten_digest(&checkpoint.digest, &salt),
+                window_log2: (TRANSFER_WINDOW_BUDGET_BYTES / 4).ilog2() as u8,
+                will_send_synced: false,
+                hint: &[],
+            };
+            send_channel_message(io, channel, &ChannelMessage::Open(open));
+            subscription.channel = Some(channel);
+            subscription.tally = Tally::default();
+            subscription.limit_bytes = INITIAL_UPLOAD_WINDOW_BYTES;
+        }
+    }
+
+    /// Forgets a channel, and queues its unsaved uploads again.
+    pub fn reset_subscription(&mut self, index: usize) {
+        let Subscription { feed, tally, seen_count, .. } = self.subscriptions[index];
+        self.subscriptions[index] = Subscription { feed, tally, seen_count, ..Subscription::default() };
+        let mut lost: Vec<_> =
+            self.unsaved.extract_if(.., |_, entry| entry.1.feed == feed).map(|entry| entry.1).collect();
+        lost.sort_unstable_by_key(|entry| entry.0);
+        lost.into_iter().rev().for_each(|entry| self.queue.push_front(entry.1));
+    }
+
+    pub fn reset_connection(&mut self) {
+        self.connection = None;
+        self.subscription_indexes.clear();
+        (0..self.subscriptions.len()).for_each(|index| self.reset_subscription(index));
+    }
+
+    /// Sends queued uploads, one frame each, and one request for their receipts.
+    pub fn send_uploads(&mut self, io: &mut dyn Io, population: &Population, max_unsaved_count: usize) {
+        let mut requests = Vec::new();
+        while let Some(upload) = self.queue.front().filter(|_| self.unsaved.len() < max_unsaved_count) {
+            let index = self.subscriptions.partition_point(|subscription| subscription.feed < upload.feed);
+            let subscription = &mut self.subscriptions[index];
+            let Some(channel) = subscription.channel.filter(|_| subscription.sent_bytes < subscription.limit_bytes)
+            else {
+                break;
+            };
+            subscription.sent_bytes += upload.chunk.len() as u64;
+            send_channel_message(io, channel, &ChannelMessage::Posts { is_last: true, data: &upload.chunk });
+            requests.push((population.feeds[upload.feed].id, upload.id));
+            self.sent_count += 1;
+            self.unsaved
+                .extend(self.queue.pop_front().map(|upload| (upload.id, (self.sent_count, upload, BTreeSet::new()))));
+        }
+        self.request_receipts(io, &requests);
+    }
+
+    pub fn repeat_receipt_requests(&self, io: &mut dyn Io, population: &Population) {
+        let requests: Vec<_> =
+            self.unsaved.iter().map(|(id, entry)| (population.feeds[entry.1.feed].id, *id)).collect();
+        self.request_receipts(io, &requests);
+    }
+
+    fn request_receipts(&self, io: &mut dyn Io, requests: &[(PostId, PostId)]) {
+        let Some((connection, _)) = self.connection else { return };
+        for batch in requests.chunks(MAX_RECEIPT_REQUEST_IDS) {
+            send_control_message(io, connection, &ControlMessage::ReceiptRequest(batch.to_vec()));
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! Starting and measuring the processes of a benchmark.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tangle_harness::{Harness, Process};
+
+use crate::process_usage::{ProcessUsage, read_process_usage};
+
+/// Returns a harness for the `tangle` binary in the directory of this one.
+pub fn create_harness() -> Result<Harness> {
+    let binary = std::env::current_exe()?.with_file_name("tangle");
+    ensure!(binary.exists(), "{} is missing; run `cargo build --release --workspace`", binary.display());
+    Ok(Harness::new(binary)?)
+}
+
+pub fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Returns the command prefix that confines a process to the last `core_count` cores of this one.
+pub fn create_affinity_prefix(core_count: usize) -> Result<Vec<String>> {
+    let allowed = rustix::thread::sched_getaffinity(None)?;
+    let cores = (0..rustix::thread::CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core)).take(core_count);
+    Ok(vec!["taskset".into(), "--cpu-list".into(), cores.map(|core| core.to_string()).collect::<Vec<_>>().join(",")])
+}
+
+pub fn read_usage(process: &Process) -> Result<ProcessUsage> {
+    read_process_usage(process.get_pid().context("the process is not running")?)
+}
+
+/// Runs `action`, and returns its result with the CPU time that `process` used meanwhile.
+pub fn measure_cpu_time<T>(process: &Process, action: impl FnOnce() -> Result<T>) -> Result<(T, Duration)> {
+    let start = read_usage(process)?.cpu_time;
+    let result = action()?;
+    Ok((result, read_usage(process)?.cpu_time - start))
+}
