@@ -22,7 +22,11 @@ async function sendRequest(method, path, body, headers) {
   const response = await fetch(`/v1${path}`, {
     method,
     body: body && JSON.stringify(body),
-    headers: { Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`, "Content-Type": "application/json", ...headers },
+    headers: {
+      Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`,
+      "Content-Type": "application/json",
+      ...headers,
+    },
   });
   if (!response.ok) throw new ApiError(await response.json());
   return response;

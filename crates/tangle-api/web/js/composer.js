@@ -29,7 +29,13 @@ export class Composer {
     onkeydown: (event) => this.#handleKey(event),
   });
   #button = renderButton(messages.send, () => this.#send(), "primary");
-  element = html("div", { class: "composer" }, this.#modeLine, this.#errorText, html("div", { class: "row input" }, this.#input, this.#button));
+  element = html(
+    "div",
+    { class: "composer" },
+    this.#modeLine,
+    this.#errorText,
+    html("div", { class: "row input" }, this.#input, this.#button),
+  );
 
   /**
    * @param {string} feedId
@@ -64,7 +70,10 @@ export class Composer {
     this.#idempotencyKey = generateKey();
     this.#input.value = drafts.get(this.#feedId) ?? "";
     this.#modeLine.hidden = !label;
-    setChildren(this.#modeLine, [html("span", { class: "grow truncate" }, label), renderButton(messages.cancel, () => this.#setMode({}), "quiet")]);
+    setChildren(this.#modeLine, [
+      html("span", { class: "grow truncate" }, label),
+      renderButton(messages.cancel, () => this.#setMode({}), "quiet"),
+    ]);
     this.#input.focus();
   }
 
@@ -93,7 +102,12 @@ export class Composer {
       if (editedId) {
         await callApi("PATCH", `/posts/${editedId}`, { text });
       } else {
-        await callApi("POST", `/feeds/${this.#feedId}/posts`, { text, reply_to: replyTo }, { "Idempotency-Key": this.#idempotencyKey });
+        await callApi(
+          "POST",
+          `/feeds/${this.#feedId}/posts`,
+          { text, reply_to: replyTo },
+          { "Idempotency-Key": this.#idempotencyKey },
+        );
         // Text that was typed during the request stays.
         const currentText = this.#input.value;
         drafts.set(this.#feedId, currentText.startsWith(text) ? currentText.slice(text.length) : currentText);

@@ -21,7 +21,9 @@ export function openDevices(status) {
   openDialog(
     messages.devices,
     renderLiveSection(listDevices, (devices) => devices.map((device) => renderDevice(device, canManage))),
-    canManage ? renderButton(messages.linkDevice, () => runAction(linkDevice), "primary") : html("p", { class: "muted" }, messages.manageNeeded),
+    canManage
+      ? renderButton(messages.linkDevice, () => runAction(linkDevice), "primary")
+      : html("p", { class: "muted" }, messages.manageNeeded),
   );
 }
 
@@ -47,7 +49,10 @@ function renderDevice(device, canManage) {
     html("div", { class: "grow" }, html("bdi", {}, name), html("p", { class: "muted" }, details)),
     device.is_this_device && html("span", { class: "badge" }, messages.thisDevice),
     device.is_revoked && html("span", { class: "badge warning" }, messages.revoked),
-    canManage && !device.is_this_device && !device.is_revoked && renderButton(messages.stolen, confirmRevocation, "danger"),
+    canManage &&
+      !device.is_this_device &&
+      !device.is_revoked &&
+      renderButton(messages.stolen, confirmRevocation, "danger"),
   );
 }
 
@@ -59,7 +64,9 @@ function openRevocationReport(report) {
       .map((device) => renderAddition(getDeviceName(device), () => callApi("DELETE", `/devices/${device.key}`))),
     ...report.added_members.flatMap(({ feed, feed_name, members }) =>
       members.map(({ identity, name }) =>
-        renderAddition(`${name} · ${feed_name}`, () => callApi("POST", `/feeds/${feed}/revocations`, { identities: [identity] })),
+        renderAddition(`${name} · ${feed_name}`, () =>
+          callApi("POST", `/feeds/${feed}/revocations`, { identities: [identity] }),
+        ),
       ),
     ),
   ];

@@ -16,7 +16,12 @@ export function openDialog(title, ...children) {
   const dialog = html(
     "dialog",
     { "aria-label": title, onclose: () => dialog.remove() },
-    html("header", { class: "row" }, html("h2", { class: "grow truncate" }, title), renderButton(messages.close, () => dialog.close(), "quiet")),
+    html(
+      "header",
+      { class: "row" },
+      html("h2", { class: "grow truncate" }, title),
+      renderButton(messages.close, () => dialog.close(), "quiet"),
+    ),
     html("div", { class: "stack" }, ...children),
   );
   document.body.append(dialog);

@@ -32,7 +32,12 @@ export class FeedPane {
     const subtitle = [messages.postCount(feed.post_count), role && messages.levels[role]].filter(Boolean).join(" · ");
     renderIfChanged(this.#header, [feed.name, subtitle], () => [
       html("a", { class: "back", href: "#", "aria-label": messages.feeds }, "‹"),
-      html("div", { class: "grow" }, html("h2", { class: "truncate" }, feed.name || messages.unnamedFeed), html("p", { class: "muted truncate" }, subtitle)),
+      html(
+        "div",
+        { class: "grow" },
+        html("h2", { class: "truncate" }, feed.name || messages.unnamedFeed),
+        html("p", { class: "muted truncate" }, subtitle),
+      ),
       renderButton(messages.members, () => openMembers({ ...feed, role }, status.identity)),
       isAdmin(role) && renderButton(messages.invite, () => openInvites(feed)),
     ]);

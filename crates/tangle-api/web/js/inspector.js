@@ -15,11 +15,16 @@ const LABEL_WIDTH = 400;
 /** @param {string} id */
 export async function openInspector(id) {
   /** @type {[Explanation, {posts: PostSummary[]}]} */
-  const [explanation, { posts }] = await Promise.all([callApi("GET", `/posts/${id}/explanation`), callApi("GET", `/posts/${id}/neighborhood`)]);
+  const [explanation, { posts }] = await Promise.all([
+    callApi("GET", `/posts/${id}/explanation`),
+    callApi("GET", `/posts/${id}/neighborhood`),
+  ]);
   openDialog(
     messages.inspect,
     html("p", {}, messages.verdicts[explanation.verdict]),
-    explanation.verdict === "valid" && explanation.revocations.length > 0 && html("p", { class: "banner" }, messages.lateDescription),
+    explanation.verdict === "valid" &&
+      explanation.revocations.length > 0 &&
+      html("p", { class: "banner" }, messages.lateDescription),
     renderChain(messages.revocation, explanation.revocations),
     html("h3", {}, messages.drawing),
     html("div", { class: "drawing", tabindex: 0 }, renderDrawing(posts, id)),
@@ -53,7 +58,10 @@ function layOutPosts(posts) {
     posts.map((post, row) => {
       const freeLane = laneEnds.findIndex((end) => end <= row);
       const lane = freeLane < 0 ? laneEnds.length : freeLane;
-      laneEnds[lane] = Math.max(row, posts.findLastIndex((other) => other.parents.includes(post.id)));
+      laneEnds[lane] = Math.max(
+        row,
+        posts.findLastIndex((other) => other.parents.includes(post.id)),
+      );
       return [post.id, { post, x: (lane + 1) * LANE_WIDTH, y: (row + 0.75) * ROW_HEIGHT }];
     }),
   );
@@ -66,7 +74,11 @@ function renderDrawing(posts, selectedId) {
   const edges = [...nodes.values()].flatMap(({ post, x, y }) =>
     post.parents
       .flatMap((parent) => nodes.get(parent) ?? [])
-      .map((from) => svg("path", { d: `M${from.x} ${from.y}V${y - ROW_HEIGHT}C${from.x} ${y - ROW_HEIGHT / 3} ${x} ${y - ROW_HEIGHT / 1.5} ${x} ${y}` })),
+      .map((from) =>
+        svg("path", {
+          d: `M${from.x} ${from.y}V${y - ROW_HEIGHT}C${from.x} ${y - ROW_HEIGHT / 3} ${x} ${y - ROW_HEIGHT / 1.5} ${x} ${y}`,
+        }),
+      ),
   );
   const shapes = [...nodes.values()].map(({ post, x, y }) => {
     const isControl = post.kind !== "content" && post.kind !== "merge";

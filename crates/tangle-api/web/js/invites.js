@@ -17,7 +17,11 @@ export function openInvites(feed) {
   const useCount = html("input", { type: "number", min: 1, value: 1, required: true });
   const lifetimeDays = html("input", { type: "number", min: 1, value: 7, required: true });
   const createInvite = async () => {
-    const request = { role: role.value, max_use_count: useCount.valueAsNumber, expires_in_s: lifetimeDays.valueAsNumber * SECONDS_PER_DAY };
+    const request = {
+      role: role.value,
+      max_use_count: useCount.valueAsNumber,
+      expires_in_s: lifetimeDays.valueAsNumber * SECONDS_PER_DAY,
+    };
     await showInvite(await callApi("POST", path, request));
   };
   /** @type {() => Promise<Invite[]>} */
@@ -30,7 +34,13 @@ export function openInvites(feed) {
       invites.length > 0 && html("h3", {}, messages.openInvites),
       ...invites.map((invite) => renderInvite(path, invite)),
     ]),
-    html("div", { class: "row" }, renderField(messages.role, role), renderField(messages.useCount, useCount), renderField(messages.lifetimeDays, lifetimeDays)),
+    html(
+      "div",
+      { class: "row" },
+      renderField(messages.role, role),
+      renderField(messages.useCount, useCount),
+      renderField(messages.lifetimeDays, lifetimeDays),
+    ),
   );
 }
 

@@ -23,14 +23,21 @@ async function refreshPage() {
   // The fragment is read before the list, so that a feed that was just created is in it.
   const selectedId = new URLSearchParams(location.hash.slice(1)).get("feed");
   /** @type {[Status, {feeds: Feed[]}, {joins: Join[]}]} */
-  const [status, { feeds }, { joins }] = await Promise.all([callApi("GET", "/status"), callApi("GET", "/feeds"), callApi("GET", "/joins")]);
+  const [status, { feeds }, { joins }] = await Promise.all([
+    callApi("GET", "/status"),
+    callApi("GET", "/feeds"),
+    callApi("GET", "/joins"),
+  ]);
   const feed = feeds.find(({ id }) => id === selectedId);
   if (pane?.feedId !== feed?.id) {
     pane = feed && new FeedPane(feed.id);
     setChildren(main, pane?.elements ?? [emptyNotice]);
     document.body.classList.toggle("has-feed", Boolean(feed));
   }
-  const warnings = listWarnings(status, feed?.role === null ? joins.findLast((join) => join.feed === feed.id) : undefined);
+  const warnings = listWarnings(
+    status,
+    feed?.role === null ? joins.findLast((join) => join.feed === feed.id) : undefined,
+  );
   renderIfChanged(statusBanners, warnings, () => warnings.map((warning) => html("p", { class: "banner" }, warning)));
   if (feed && (await pane?.refresh(feed, status))) feed.unread_count = 0;
   renderSidebar(status, feeds, feed?.id);
@@ -43,7 +50,8 @@ function listWarnings(status, join) {
   const problem = status.delivery_problem;
   return [
     status.is_revoked && messages.deviceRevoked,
-    problem && messages.deliveryProblem(formatTime(problem.since), messages.problemCauses[problem.code] ?? problem.detail),
+    problem &&
+      messages.deliveryProblem(formatTime(problem.since), messages.problemCauses[problem.code] ?? problem.detail),
     join?.state === "pending" && messages.joinPending(join.feed_name),
     join?.state === "refused" && `${messages.joinRefused}: ${join.detail}`,
   ].flatMap((warning) => warning || []);

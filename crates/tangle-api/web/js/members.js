@@ -16,7 +16,9 @@ export function isAdmin(role) {
 
 /** @param {Role} selectedRole */
 export function renderRoleOptions(selectedRole) {
-  return GRANTABLE_ROLES.map((role) => html("option", { value: role, selected: role === selectedRole }, messages.levels[role]));
+  return GRANTABLE_ROLES.map((role) =>
+    html("option", { value: role, selected: role === selectedRole }, messages.levels[role]),
+  );
 }
 
 /** @type {(feed: Feed, ownIdentity: string) => void} */
@@ -32,7 +34,10 @@ export function openMembers(feed, ownIdentity) {
   /** @type {(member: Member) => HTMLElement} */
   const renderLapsedMember = (member) => {
     const restoreMember = () => callApi("POST", `${path}/restorations`, { identities: [member.identity] });
-    return renderMember(member, renderButton(messages.restore, () => runAction(restoreMember)));
+    return renderMember(
+      member,
+      renderButton(messages.restore, () => runAction(restoreMember)),
+    );
   };
   const leaveFeed = async () => {
     await callApi("POST", `${path}/leave`);
@@ -41,19 +46,29 @@ export function openMembers(feed, ownIdentity) {
   };
   const dialog = openDialog(
     messages.members,
-    renderLiveSection(() => listMembers("members"), (members) => members.map(renderPresentMember)),
+    renderLiveSection(
+      () => listMembers("members"),
+      (members) => members.map(renderPresentMember),
+    ),
     isAdmin(feed.role) &&
       renderLiveSection(
         () => listMembers("lapsed-members"),
         (members) => [members.length > 0 && html("h3", {}, messages.lapsedMembers), ...members.map(renderLapsedMember)],
       ),
-    feed.role !== "owner" && renderButton(messages.leave, () => confirmAction(messages.leave, messages.leaveWarning, leaveFeed), "danger"),
+    feed.role !== "owner" &&
+      renderButton(messages.leave, () => confirmAction(messages.leave, messages.leaveWarning, leaveFeed), "danger"),
   );
 }
 
 /** @type {(member: Member, ...controls: HTMLElement[]) => HTMLElement} */
 function renderMember(member, ...controls) {
-  return html("div", { class: "row entry" }, renderAvatar(member.identity, member.name), html("bdi", { class: "grow" }, member.name), ...controls);
+  return html(
+    "div",
+    { class: "row entry" },
+    renderAvatar(member.identity, member.name),
+    html("bdi", { class: "grow" }, member.name),
+    ...controls,
+  );
 }
 
 /** @type {(path: string, member: Member) => HTMLElement[]} */
@@ -65,6 +80,17 @@ function renderRoleControls(path, member) {
       throw error;
     });
   const removeMember = () => callApi("POST", `${path}/revocations`, { identities });
-  const select = html("select", { "aria-label": messages.roleOf(member.name), onchange: () => runAction(grantRole) }, ...renderRoleOptions(member.role));
-  return [select, renderButton(messages.remove, () => confirmAction(messages.remove, messages.removeWarning(member.name), removeMember), "danger")];
+  const select = html(
+    "select",
+    { "aria-label": messages.roleOf(member.name), onchange: () => runAction(grantRole) },
+    ...renderRoleOptions(member.role),
+  );
+  return [
+    select,
+    renderButton(
+      messages.remove,
+      () => confirmAction(messages.remove, messages.removeWarning(member.name), removeMember),
+      "danger",
+    ),
+  ];
 }

@@ -53,7 +53,7 @@ export const english = {
   /** @type {(count: number) => string} */
   unreadCount: (count) => `${count} unread`,
   /** @type {(count: number) => string} */
-  postCount: (count) => `${count.toLocaleString('en')} ${count === 1 ? 'post' : 'posts'}`,
+  postCount: (count) => `${count.toLocaleString("en")} ${count === 1 ? "post" : "posts"}`,
   timeline: "Posts; use the arrow keys to move between them",
   jumpToNewest: "Jump to newest",
   writePost: "Write a post",
@@ -69,7 +69,8 @@ export const english = {
   replyingTo: (name) => `Replying to ${name}`,
   editing: "Editing your post",
   earlierPost: "Reply to an earlier post",
-  deleteWarning: "The post will no longer be shown to anyone. Its text stays on the disks of members' devices and of relays.",
+  deleteWarning:
+    "The post will no longer be shown to anyone. Its text stays on the disks of members' devices and of relays.",
   edited: "edited",
   absentTexts: {
     deleted: "Deleted by its author",
@@ -80,7 +81,8 @@ export const english = {
   onOneRelay: "◐ On one relay",
   saved: "✓ Saved",
   late: "Concurrent with a revocation",
-  lateDescription: "This post's device or author was revoked by someone who had not seen the post. It may come from a stolen device.",
+  lateDescription:
+    "This post's device or author was revoked by someone who had not seen the post. It may come from a stolen device.",
   members: "Members",
   role: "Role",
   remove: "Remove",
@@ -120,7 +122,8 @@ export const english = {
   deviceName: (prefix) => `Device ${prefix}`,
   /** @type {(time: string) => string} */
   addedAt: (time) => `added ${time}`,
-  linkInstructions: "On the new device, run `tangle init --link` with this code. It works once. Keep this device running.",
+  linkInstructions:
+    "On the new device, run `tangle init --link` with this code. It works once. Keep this device running.",
   stolen: "This device was stolen",
   revoke: "Revoke",
   /** @type {(name: string) => string} */

@@ -49,7 +49,7 @@ export const chinese = {
   selectFeed: "请选择一个频道。",
   noPosts: "还没有帖子。",
   unreadCount: (count) => `${count} 条未读`,
-  postCount: (count) => `${count.toLocaleString('zh')} 条帖子`,
+  postCount: (count) => `${count.toLocaleString("zh")} 条帖子`,
   timeline: "帖子；可用方向键切换",
   jumpToNewest: "跳到最新",
   writePost: "写点什么",

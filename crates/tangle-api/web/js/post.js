@@ -34,7 +34,8 @@ export function renderPost(post, repliedPost, rights, actions) {
     html("time", { class: "muted" }, formatTime(post.timestamp)),
     post.state === "edited" && html("span", { class: "muted" }, messages.edited),
     renderDeliveryState(post),
-    post.concurrent_with_revocation && html("span", { class: "badge warning", title: messages.lateDescription }, messages.late),
+    post.concurrent_with_revocation &&
+      html("span", { class: "badge warning", title: messages.lateDescription }, messages.late),
   );
   const text = html("p", { class: placeholder ? "text absent" : "text", dir: "auto" }, placeholder ?? post.text);
   return [
@@ -53,21 +54,33 @@ function renderDeliveryState(post) {
 
 /** @type {(id: string, post: Post | undefined, actions: PostActions) => HTMLElement} */
 function renderQuote(id, post, actions) {
-  const label = post ? `${post.author_name}: ${getPlaceholder(post) ?? post.text.slice(0, QUOTE_LENGTH)}` : messages.earlierPost;
+  const label = post
+    ? `${post.author_name}: ${getPlaceholder(post) ?? post.text.slice(0, QUOTE_LENGTH)}`
+    : messages.earlierPost;
   return renderButton(label, () => runAction(() => actions.showPost(id)), "quiet quote truncate");
 }
 
 /** @type {(post: Post, rights: Rights, actions: PostActions) => Child[]} */
 function renderActions(post, rights, actions) {
   const path = `/posts/${post.id}`;
-  const [isOwn, isHidden, isDeleted] = [post.identity === rights.identity, post.state === "hidden", post.state === "deleted"];
+  const [isOwn, isHidden, isDeleted] = [
+    post.identity === rights.identity,
+    post.state === "hidden",
+    post.state === "deleted",
+  ];
   const toggleVisibility = () => callApi("PUT", `${path}/visibility`, { is_hidden: !isHidden });
   const confirmDeletion = () => confirmAction(messages.delete, messages.deleteWarning, () => callApi("DELETE", path));
   return [
     rights.canWrite && renderButton(messages.reply, () => actions.startReply(post), "quiet"),
-    rights.canWrite && isOwn && !getPlaceholder(post) && renderButton(messages.edit, () => actions.startEdit(post), "quiet"),
+    rights.canWrite &&
+      isOwn &&
+      !getPlaceholder(post) &&
+      renderButton(messages.edit, () => actions.startEdit(post), "quiet"),
     isOwn && !isDeleted && renderButton(messages.delete, confirmDeletion, "quiet"),
-    rights.canHide && !isDeleted && (!isOwn || isHidden) && renderButton(isHidden ? messages.unhide : messages.hide, () => runAction(toggleVisibility), "quiet"),
+    rights.canHide &&
+      !isDeleted &&
+      (!isOwn || isHidden) &&
+      renderButton(isHidden ? messages.unhide : messages.hide, () => runAction(toggleVisibility), "quiet"),
     renderButton(messages.inspect, () => runAction(() => openInspector(post.id)), "quiet"),
   ];
 }

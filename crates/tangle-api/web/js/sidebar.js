@@ -23,7 +23,12 @@ export const sidebar = html(
     html("h1", { class: "grow" }, "tangle"),
     renderButton(messages.otherLanguage, toggleLanguage, "quiet"),
   ),
-  html("div", { class: "row" }, renderButton(messages.newFeed, openFeedForm, "grow"), renderButton(messages.join, openJoinForm, "grow")),
+  html(
+    "div",
+    { class: "row" },
+    renderButton(messages.newFeed, openFeedForm, "grow"),
+    renderButton(messages.join, openJoinForm, "grow"),
+  ),
   feedList,
   footer,
 );
@@ -31,7 +36,9 @@ export const sidebar = html(
 /** @type {(status: Status, feeds: Feed[], selectedId: string | undefined) => void} */
 export function renderSidebar(status, feeds, selectedId) {
   const entries = feeds.map(({ id, name, unread_count }) => ({ id, name, unread_count }));
-  renderIfChanged(feedList, [entries, selectedId], () => feeds.map((feed) => renderFeedLink(feed, feed.id === selectedId)));
+  renderIfChanged(feedList, [entries, selectedId], () =>
+    feeds.map((feed) => renderFeedLink(feed, feed.id === selectedId)),
+  );
 
   const connection = describeConnection(status);
   const toggleOnline = () => callApi("PUT", "/network", { is_online: !status.is_online });
@@ -44,7 +51,11 @@ export function renderSidebar(status, feeds, selectedId) {
         "div",
         { class: "grow" },
         html("p", { class: "truncate" }, html("strong", {}, status.name)),
-        html("p", { class: connection === messages.connections.current ? "muted connection current" : "muted connection" }, connection),
+        html(
+          "p",
+          { class: connection === messages.connections.current ? "muted connection current" : "muted connection" },
+          connection,
+        ),
       ),
     ),
     html(
@@ -63,7 +74,9 @@ function describeConnection(status) {
   if (!status.network) return messages.connections.local;
   if (!status.is_online) return messages.connections.offline;
   if (!status.is_connected) return messages.connections.connecting;
-  return status.is_current ? messages.connections.current : messages.catchingUp(status.current_feed_count, status.feed_count);
+  return status.is_current
+    ? messages.connections.current
+    : messages.catchingUp(status.current_feed_count, status.feed_count);
 }
 
 /** @type {(feed: Feed, isSelected: boolean) => HTMLElement} */
@@ -73,7 +86,12 @@ function renderFeedLink(feed, isSelected) {
     "a",
     { class: "row", href: `#feed=${feed.id}`, "aria-current": isSelected && "page" },
     html("bdi", { class: "grow truncate" }, feed.name || messages.unnamedFeed),
-    count > 0 && html("span", { class: "badge count", role: "img", "aria-label": messages.unreadCount(count) }, count.toLocaleString()),
+    count > 0 &&
+      html(
+        "span",
+        { class: "badge count", role: "img", "aria-label": messages.unreadCount(count) },
+        count.toLocaleString(),
+      ),
   );
   return html("li", {}, link);
 }
@@ -84,7 +102,13 @@ function openFeedForm() {
   const createFeed = async () => {
     location.hash = `feed=${(await callApi("POST", "/feeds", { name: name.value, is_public: isPublic.checked })).id}`;
   };
-  openForm(messages.newFeed, messages.create, createFeed, renderField(messages.name, name), html("label", { class: "row" }, isPublic, messages.isPublic));
+  openForm(
+    messages.newFeed,
+    messages.create,
+    createFeed,
+    renderField(messages.name, name),
+    html("label", { class: "row" }, isPublic, messages.isPublic),
+  );
 }
 
 function openJoinForm() {
@@ -98,5 +122,10 @@ function openJoinForm() {
 /** @param {string} currentName */
 function openNameForm(currentName) {
   const name = html("input", { required: true, autofocus: true, value: currentName });
-  openForm(messages.rename, messages.save, () => callApi("PUT", "/profile", { name: name.value }), renderField(messages.displayName, name));
+  openForm(
+    messages.rename,
+    messages.save,
+    () => callApi("PUT", "/profile", { name: name.value }),
+    renderField(messages.displayName, name),
+  );
 }

@@ -14,7 +14,13 @@ export async function openTicket(title, instructions, ticket) {
     await navigator.clipboard.writeText(ticket);
     copyButton.textContent = messages.copied;
   });
-  openDialog(title, html("p", {}, instructions), renderQrCode(rows), html("code", { class: "ticket" }, ticket), navigator.clipboard && copyButton);
+  openDialog(
+    title,
+    html("p", {}, instructions),
+    renderQrCode(rows),
+    html("code", { class: "ticket" }, ticket),
+    navigator.clipboard && copyButton,
+  );
 }
 
 /** @param {string[]} rows */
@@ -22,5 +28,9 @@ function renderQrCode(rows) {
   const size = rows.length + 2 * QUIET_ZONE_MODULES;
   const squares = rows.flatMap((row, y) => [...row].map((bit, x) => (bit === "1" ? `M${x} ${y}h1v1h-1z` : "")));
   const viewBox = `${-QUIET_ZONE_MODULES} ${-QUIET_ZONE_MODULES} ${size} ${size}`;
-  return svg("svg", { class: "qr-code", viewBox, role: "img", "aria-label": messages.qrCode }, svg("path", { d: squares.join("") }));
+  return svg(
+    "svg",
+    { class: "qr-code", viewBox, role: "img", "aria-label": messages.qrCode },
+    svg("path", { d: squares.join("") }),
+  );
 }

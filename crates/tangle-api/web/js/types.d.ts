@@ -2,7 +2,8 @@
 
 export type Role = "reader" | "writer" | "admin" | "owner";
 export type KeyLevel = "app" | "standard" | "manage" | "recovery";
-export type ProblemCode = "no_network" | "offline" | "relays_unreachable" | "refused" | "too_few_receipts" | "storage_failed";
+export type ProblemCode =
+  "no_network" | "offline" | "relays_unreachable" | "refused" | "too_few_receipts" | "storage_failed";
 
 export interface Status {
   identity: string;
@@ -85,7 +86,17 @@ export interface KeyRevocation {
 
 export interface PostSummary {
   id: string;
-  kind: "identity_root" | "add_key" | "revoke_key" | "identity_merge" | "feed_root" | "grant" | "revoke" | "key_notice" | "content" | "merge";
+  kind:
+    | "identity_root"
+    | "add_key"
+    | "revoke_key"
+    | "identity_merge"
+    | "feed_root"
+    | "grant"
+    | "revoke"
+    | "key_notice"
+    | "content"
+    | "merge";
   identity: string;
   author_name: string;
   parents: string[];

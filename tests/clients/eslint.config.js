@@ -1,0 +1,15 @@
+import js from "@eslint/js";
+import globals from "globals";
+
+const MARKUP_PROPERTIES = ["innerHTML", "outerHTML", "insertAdjacentHTML"];
+
+export default [
+  js.configs.recommended,
+  { rules: { eqeqeq: "error", "no-var": "error", "prefer-const": "error" } },
+  {
+    files: ["crates/**"],
+    languageOptions: { globals: globals.browser },
+    rules: { "no-restricted-properties": ["error", ...MARKUP_PROPERTIES.map((property) => ({ property }))] },
+  },
+  { files: ["examples/**", "tests/**"], languageOptions: { globals: globals.node } },
+].map((config) => ({ ...config, ignores: ["**/*.{css,html,svg,ts}"] }));

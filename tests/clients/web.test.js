@@ -1,0 +1,235 @@
+// The web page in headless Chromium. Screenshots go to target/screenshots.
+
+/** @import { TestContext } from "node:test" */
+/** @import { BrowserContextOptions, Page } from "playwright-core" */
+/** @import { Device } from "./support.js" */
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { test } from "node:test";
+import { chromium } from "playwright-core";
+import { Harness, REPOSITORY, TIMEOUT_MS, waitUntil } from "./support.js";
+
+const DESKTOP = { viewport: { width: 960, height: 600 }, locale: "en-GB" };
+const CHINESE_PHONE = { viewport: { width: 360, height: 680 }, locale: "zh-CN", hasTouch: true, isMobile: true };
+
+/** @param {TestContext} context It fails on any script error, policy violation or request to another origin. */
+async function startBrowser(context) {
+  const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  const browser = await chromium.launch({ executablePath });
+  /** @type {string[]} */
+  const faults = [];
+  context.after(() => browser.close());
+  /** @type {(device: Device, options: BrowserContextOptions) => Promise<Page>} */
+  const openPage = async (device, options) => {
+    const page = await (await browser.newContext(options)).newPage();
+    const { url } = await device.runCommand("web");
+    page.setDefaultTimeout(TIMEOUT_MS);
+    page.on("pageerror", (error) => faults.push(error.stack ?? error.message));
+    page.on("console", (message) => /Security Policy|Trusted/.test(message.text()) && faults.push(message.text()));
+    page.on("request", (request) => request.url().startsWith(new URL(url).origin) || faults.push(request.url()));
+    await page.goto(url);
+    return page;
+  };
+  return { openPage, checkNoFaults: () => assert.deepEqual(faults, []) };
+}
+
+/** @type {(page: Page, name: string) => Promise<void>} */
+const clickButton = (page, name) => page.getByRole("button", { name, exact: true }).last().click();
+/** @type {(page: Page, text: string) => ReturnType<Page["locator"]>} */
+const findPost = (page, text) => page.locator("article", { has: page.locator(".text", { hasText: text }) });
+/** @type {(page: Page) => Promise<string[]>} */
+const listTexts = (page) => page.locator("article .text").allTextContents();
+
+/** @type {(page: Page, name: string) => Promise<void>} */
+async function takeScreenshot(page, name) {
+  await page.screenshot({ path: join(REPOSITORY, `target/screenshots/${name}.png`) });
+  assert.ok(await page.evaluate("document.documentElement.scrollWidth <= screen.width"), `${name} is too wide`);
+}
+
+/** @type {(page: Page, text: string) => Promise<void>} */
+async function publishPost(page, text) {
+  await page.locator(".composer textarea").fill(text);
+  await page.keyboard.press("Enter");
+  await findPost(page, text).waitFor();
+}
+
+/** @type {(page: Page, text: string, action: string) => Promise<void>} */
+async function clickPostAction(page, text, action) {
+  await findPost(page, text).hover();
+  await findPost(page, text).getByRole("button", { name: action, exact: true }).click();
+}
+
+/** @param {Page} page */
+async function closeDialogs(page) {
+  while ((await page.locator("dialog[open]").count()) > 0) await page.keyboard.press("Escape");
+}
+
+test("two people with three devices share a feed, and one device is revoked", async (context) => {
+  const { openPage, checkNoFaults } = await startBrowser(context);
+  const harness = new Harness(context);
+  const owner = await openPage(
+    await harness.startDevice("--name", "Wu Lin", "--network", await harness.startNetwork()),
+    DESKTOP,
+  );
+  await clickButton(owner, "New feed");
+  await owner.keyboard.type("Community garden\n");
+  await owner.getByRole("heading", { name: "Community garden" }).waitFor();
+  await publishPost(owner, "The tomatoes are ripe. Come and pick some on Sunday!");
+  await findPost(owner, "tomatoes").getByText("Saved").waitFor();
+
+  // A newcomer without a network joins with one code, on a phone and in Chinese.
+  await clickButton(owner, "Invite");
+  await clickButton(owner, "Create an invite");
+  const inviteCode = await owner.locator(".ticket").innerText();
+  await takeScreenshot(owner, "invite");
+  await closeDialogs(owner);
+  const neighbor = await openPage(await harness.startDevice("--name", "赵敏"), CHINESE_PHONE);
+  await clickButton(neighbor, "加入");
+  await neighbor.getByLabel("邀请码").fill(inviteCode.slice(0, -3));
+  await clickButton(neighbor, "加入");
+  await neighbor.getByRole("alert").getByText("操作失败").waitFor();
+  await neighbor.getByLabel("邀请码").fill(` ${inviteCode}\n`);
+  await clickButton(neighbor, "加入");
+  await clickPostAction(neighbor, "tomatoes", "回复");
+  await publishPost(neighbor, "太好了，我带两个篮子来 🧺");
+  await findPost(owner, "篮子").getByRole("button", { name: "Wu Lin: The tomatoes" }).waitFor();
+
+  // A second device is linked with one code.
+  await clickButton(owner, "Devices");
+  await clickButton(owner, "Link a device");
+  const laptop = await openPage(
+    await harness.startDevice("--link", await owner.locator(".ticket").innerText()),
+    DESKTOP,
+  );
+  await closeDialogs(owner);
+  await laptop.getByRole("link", { name: "Community garden" }).getByLabel("1 unread").click();
+  await laptop.getByLabel("1 unread").waitFor({ state: "detached" });
+  await publishPost(laptop, "Watering starts at six.");
+
+  // Edits, deletions and hiding reach the other devices.
+  await clickPostAction(owner, "Watering", "Edit");
+  await publishPost(owner, "Watering starts at seven.");
+  await findPost(neighbor, "at seven").getByText("已编辑").waitFor();
+  await publishPost(neighbor, "门锁密码是 4821");
+  await clickPostAction(owner, "4821", "Hide");
+  await clickPostAction(neighbor, "管理员已隐藏", "删除");
+  await neighbor.getByRole("dialog").getByRole("button", { name: "删除" }).click();
+  await findPost(laptop, "Deleted by its author").waitFor();
+
+  // The laptop is stolen and posts offline, while its owner revokes it.
+  await clickButton(laptop, "Go offline");
+  await laptop.getByRole("button", { name: "Go online" }).waitFor();
+  await publishPost(laptop, "Please send me the gate code again.");
+  await findPost(laptop, "gate code").getByText("On this device").waitFor();
+  await laptop.getByText(/not been saved since .* set to offline/).waitFor();
+  await takeScreenshot(laptop, "offline");
+  await clickButton(owner, "Devices");
+  await owner.getByRole("button", { name: "This device was stolen" }).waitFor();
+  await takeScreenshot(owner, "devices");
+  await clickButton(owner, "This device was stolen");
+  await clickButton(owner, "Revoke");
+  await owner.getByText("It had added no device and no member.").waitFor();
+  await closeDialogs(owner);
+  await clickButton(laptop, "Go online");
+  await laptop.getByText("This device has been revoked.").waitFor();
+  await laptop.locator(".composer textarea:disabled").waitFor();
+  await findPost(owner, "gate code").getByText("Concurrent with a revocation").waitFor();
+  await findPost(neighbor, "gate code").getByText("与撤销同时发生").waitFor();
+  assert.equal(await findPost(owner, "Watering").getByText("Concurrent with a revocation").count(), 0);
+
+  await publishPost(owner, "My laptop was stolen, so ignore that request.");
+  await findPost(owner, "ignore").getByText("Saved").waitFor();
+  await findPost(neighbor, "ignore").waitFor();
+  const ownerTexts = (await listTexts(owner)).map((text) => text.replace("Deleted by its author", "作者已删除"));
+  assert.deepEqual(await listTexts(neighbor), ownerTexts);
+  await owner.mouse.move(0, 0);
+  await takeScreenshot(owner, "timeline");
+  await takeScreenshot(neighbor, "phone");
+
+  await clickPostAction(owner, "gate code", "Details");
+  await owner.locator(".drawing .selected").waitFor();
+  await owner.locator(".chain").getByText("Wu Lin created the feed").waitFor();
+  await takeScreenshot(owner, "details");
+  await closeDialogs(owner);
+
+  await clickButton(owner, "Members");
+  await owner.getByLabel("Role of 赵敏").selectOption("reader");
+  await neighbor.getByPlaceholder("你不能在此频道发帖。").waitFor();
+  await takeScreenshot(owner, "members");
+  checkNoFaults();
+});
+
+test("markup in posts, names and feed titles is displayed as text", async (context) => {
+  const { openPage, checkNoFaults } = await startBrowser(context);
+  const markup = "<img src=/x onerror=x()><b>&amp;</b>";
+  const device = await new Harness(context).startDevice("--name", markup);
+  const feed = (await device.callApi("POST", "/feeds", { name: `${markup}!` })).id;
+  await device.callApi("POST", `/feeds/${feed}/posts`, { text: markup });
+  const page = await openPage(device, { ...DESKTOP, colorScheme: "dark" });
+  await page.getByRole("link", { name: `${markup}!` }).click();
+  await clickPostAction(page, markup, "Details");
+  await page.locator(".drawing").getByText(`${markup} posted`).waitFor();
+  assert.deepEqual(await page.locator("main :is(h2, .author, .text)").allTextContents(), [
+    `${markup}!`,
+    markup,
+    markup,
+  ]);
+  assert.equal(await page.locator("b, img[src='/x']").count(), 0);
+  await takeScreenshot(page, "markup");
+  await closeDialogs(page);
+
+  await clickButton(page, "中文");
+  await page.getByRole("button", { name: "新建频道" }).waitFor();
+  await page.evaluate("localStorage.clear()");
+  await page.reload();
+  await page.getByText("Run `tangle web`").waitFor();
+  checkNoFaults();
+});
+
+test("a long feed is read by keyboard through a bounded window", async (context) => {
+  const { openPage, checkNoFaults } = await startBrowser(context);
+  const device = await new Harness(context).startDevice("--name", "Wu Lin");
+  const feed = (await device.callApi("POST", "/feeds", { name: "Archive" })).id;
+  /** @type {(start: number, count: number) => Promise<unknown>} */
+  const publishNumbers = (start, count) => {
+    const posts = Array.from({ length: count }, (_, index) => ({ text: `<${start + index}>` }));
+    return device.callApi("POST", `/feeds/${feed}/posts/batch`, { posts });
+  };
+  await publishNumbers(0, 1000);
+  const page = await openPage(device, DESKTOP);
+  await page.getByRole("link", { name: "Archive" }).press("Enter");
+  await findPost(page, "<999>").waitFor();
+  await page.locator(".composer textarea").press("Shift+Tab");
+
+  const getFocusedNumber = async () => Number((await page.locator("article:focus .text").innerText()).slice(1, -1));
+  /** @type {(key: string, isDone: (number: number) => boolean) => Promise<void>} */
+  const pressUntil = async (key, isDone) => {
+    await page.keyboard.press(key);
+    let number = await getFocusedNumber();
+    for (let pressCount = 0; !isDone(number); pressCount++) {
+      await page.keyboard.press(key);
+      const previousNumber = number;
+      number = await getFocusedNumber();
+      assert.ok(Math.abs(number - previousNumber) <= 1 && pressCount < 2000, `from ${previousNumber} to ${number}`);
+    }
+  };
+  await pressUntil("ArrowUp", (number) => number === 750);
+  assert.ok((await listTexts(page)).length <= 120);
+
+  // New posts do not move the one that is being read.
+  const getPosition = async () => (await findPost(page, "<750>").boundingBox())?.y;
+  const position = await getPosition();
+  await publishNumbers(1000, 500);
+  await page.getByText("1,500 posts").waitFor();
+  assert.ok(Math.abs(Number(await getPosition()) - Number(position)) < 2);
+
+  await pressUntil("ArrowDown", (number) => number === 950);
+  await page.keyboard.press("Tab");
+  await page.keyboard.press("Enter");
+  await page.keyboard.type("A reply by keyboard\n");
+  await waitUntil("the newest post is shown", async () => (await listTexts(page)).at(-1) === "A reply by keyboard");
+  await page.getByRole("button", { name: "Reply to an earlier post" }).click();
+  assert.equal(await getFocusedNumber(), 950);
+  checkNoFaults();
+});
