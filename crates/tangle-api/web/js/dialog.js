@@ -13,6 +13,7 @@ export function describeError(error) {
 
 /** @type {(title: string, ...children: Child[]) => HTMLDialogElement} */
 export function openDialog(title, ...children) {
+  /** @type {HTMLDialogElement} */
   const dialog = html(
     "dialog",
     { "aria-label": title, onclose: () => dialog.remove() },

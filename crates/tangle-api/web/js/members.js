@@ -80,6 +80,7 @@ function renderRoleControls(path, member) {
       throw error;
     });
   const removeMember = () => callApi("POST", `${path}/revocations`, { identities });
+  /** @type {HTMLSelectElement} */
   const select = html(
     "select",
     { "aria-label": messages.roleOf(member.name), onchange: () => runAction(grantRole) },

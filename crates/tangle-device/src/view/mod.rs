@@ -12,6 +12,8 @@ mod names;
 mod page;
 mod reader;
 mod stream;
+#[cfg(test)]
+mod tests;
 mod types;
 mod write;
 

@@ -1,0 +1,183 @@
+//! Rendering on several offline devices, which exchange posts in chosen orders.
+
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+use tangle_core::{Post, PostId, Role, TangleId};
+use tempfile::TempDir;
+
+use super::{PageCursor, PostChange, RenderedPost, TextState};
+use crate::body::Body;
+use crate::{Device, DeviceOptions, Error, PublishRequest, Result};
+
+/// A device that follows one feed.
+struct Peer {
+    device: Device,
+    feed: TangleId,
+    _directory: TempDir,
+}
+
+impl Peer {
+    /// Follows `feed`, or creates one.
+    async fn create(name: &str, feed: Option<TangleId>) -> Self {
+        let directory = TempDir::new().unwrap();
+        let (device, _) = Device::create(directory.path(), name, None, DeviceOptions::offline()).await.unwrap();
+        let feed = match feed {
+            Some(feed) => device.follow_feed(feed).await.map(|()| feed),
+            None => device.create_feed("Garden".to_owned(), false).await,
+        };
+        Self { device, feed: feed.unwrap(), _directory: directory }
+    }
+
+    async fn add_member(&self, name: &str, role: Role) -> Self {
+        let member = Self::create(name, Some(self.feed)).await;
+        let contact = member.device.get_status().await.unwrap().contact;
+        self.device.grant_role(self.feed, vec![contact], role).await.unwrap();
+        member.pull_from(self).await;
+        member
+    }
+
+    async fn read_log(&self) -> Vec<Post> {
+        let feed = self.feed;
+        self.device
+            .call(move |node, _| Ok(node.get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX)?))
+            .await
+            .unwrap()
+    }
+
+    async fn pull_from(&self, source: &Self) {
+        self.device.import_posts(self.feed, source.read_log().await).await.unwrap();
+    }
+
+    /// Signs any body without the checks of `change_post`, as a modified client would.
+    async fn publish_body(&self, body: Body) -> PostId {
+        let is_merge = !matches!(body, Body::Text { .. });
+        let request = PublishRequest { bodies: vec![body.encode()], is_merge, ..PublishRequest::default() };
+        self.device.publish(self.feed, request).await.unwrap()[0]
+    }
+
+    async fn change_post(&self, target: PostId, change: PostChange) -> Result<()> {
+        let feed = self.feed;
+        self.device.call_and_commit(move |node, now| node.change_post(now, feed, target, change, None)).await
+    }
+
+    async fn list_posts(&self) -> Vec<RenderedPost> {
+        let feed = self.feed;
+        self.device.call(move |node, _| node.list_posts(feed, PageCursor::After(None), 1000)).await.unwrap().posts
+    }
+
+    async fn get_text(&self, id: PostId) -> (TextState, String) {
+        self.list_posts().await.into_iter().find(|post| post.id == id).map(|post| (post.state, post.text)).unwrap()
+    }
+}
+
+fn create_edit(text: &str) -> PostChange {
+    PostChange::Edit { text: text.to_owned() }
+}
+
+#[tokio::test]
+async fn changes_without_the_right_are_refused_and_ignored() {
+    let owner = Peer::create("Wu Lin", None).await;
+    let target = owner.publish_body(Body::from_text("original")).await;
+    let writer = owner.add_member("Zhao Min", Role::Writer).await;
+    for change in [create_edit("forged"), PostChange::Delete, PostChange::SetHidden { is_hidden: true }] {
+        assert!(matches!(writer.change_post(target, change).await, Err(Error::Forbidden(_))));
+    }
+    writer.publish_body(Body::Edit { target, text: "forged".to_owned() }).await;
+    writer.publish_body(Body::Deletion { target }).await;
+    writer.publish_body(Body::Hiding { target, is_hidden: true }).await;
+    let own_post = writer.publish_body(Body::from_text("before the demotion")).await;
+    owner.pull_from(&writer).await;
+
+    owner.device.grant_role(owner.feed, vec![writer.device.get_identity().to_string()], Role::Reader).await.unwrap();
+    writer.pull_from(&owner).await;
+    writer.publish_body(Body::Edit { target: own_post, text: "after the demotion".to_owned() }).await;
+    owner.pull_from(&writer).await;
+    assert_eq!(owner.get_text(target).await, (TextState::Original, "original".to_owned()));
+    assert_eq!(owner.get_text(own_post).await, (TextState::Original, "before the demotion".to_owned()));
+
+    writer.change_post(own_post, PostChange::Delete).await.unwrap();
+    assert_eq!(writer.get_text(own_post).await, (TextState::Deleted, String::new()));
+}
+
+// posts ─┬─ edit 1 ── edit 2 ── deletion ── edit of the deleted post   (writer)
+//        ├─ hide ── unhide                                             (owner)
+//        └─ hide ── hide another                                       (admin)
+#[tokio::test]
+async fn every_arrival_order_renders_alike() {
+    let owner = Peer::create("Wu Lin", None).await;
+    let writer = owner.add_member("WU LIN", Role::Writer).await;
+    let mut ids = Vec::new();
+    for text in ["edited", "deleted", "contested", "hidden"] {
+        ids.push(writer.publish_body(Body::from_text(text)).await);
+    }
+    owner.pull_from(&writer).await;
+    let admin = owner.add_member("Zhao Min", Role::Admin).await;
+    writer.change_post(ids[0], create_edit("edit 1")).await.unwrap();
+    writer.change_post(ids[0], create_edit("edit 2")).await.unwrap();
+    writer.change_post(ids[1], PostChange::Delete).await.unwrap();
+    writer.publish_body(Body::Edit { target: ids[1], text: "revived".to_owned() }).await;
+    for (peer, index, is_hidden) in [(&owner, 2, true), (&admin, 2, true), (&owner, 2, false), (&admin, 3, true)] {
+        peer.change_post(ids[index], PostChange::SetHidden { is_hidden }).await.unwrap();
+    }
+    owner.pull_from(&writer).await;
+    owner.pull_from(&admin).await;
+
+    let expected_posts = owner.list_posts().await;
+    assert_eq!(owner.get_text(ids[0]).await, (TextState::Edited, "edit 2".to_owned()));
+    assert_eq!(owner.get_text(ids[1]).await, (TextState::Deleted, String::new()));
+    assert_eq!(owner.get_text(ids[3]).await, (TextState::Hidden, String::new()));
+    assert!(expected_posts[0].author_name.starts_with("WU LIN #"), "{}", expected_posts[0].author_name);
+    for seed in 0..8 {
+        let follower = Peer::create("Follower", Some(owner.feed)).await;
+        let mut posts = owner.read_log().await;
+        posts.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        for chunk in posts.chunks(3) {
+            follower.device.import_posts(owner.feed, chunk.to_vec()).await.unwrap();
+            // Each read extends the index from a different prefix.
+            follower.list_posts().await;
+        }
+        assert_eq!(follower.list_posts().await, expected_posts, "seed {seed}");
+    }
+}
+
+// posts ─┬─ revoke                        (owner)
+//        └─ hide ── edit ── deletion      (admin)
+#[tokio::test]
+async fn a_removed_member_can_only_delete_behind_its_revocation() {
+    let owner = Peer::create("Wu Lin", None).await;
+    let hidden = owner.publish_body(Body::from_text("visible")).await;
+    let admin = owner.add_member("Zhao Min", Role::Admin).await;
+    let edited = admin.publish_body(Body::from_text("original")).await;
+    let deleted = admin.publish_body(Body::from_text("secret")).await;
+    owner.pull_from(&admin).await;
+    owner.device.revoke_members(owner.feed, vec![admin.device.get_identity().to_string()]).await.unwrap();
+    admin.change_post(hidden, PostChange::SetHidden { is_hidden: true }).await.unwrap();
+    admin.change_post(edited, create_edit("rewritten")).await.unwrap();
+    admin.change_post(deleted, PostChange::Delete).await.unwrap();
+
+    owner.pull_from(&admin).await;
+    assert_eq!(owner.get_text(hidden).await, (TextState::Original, "visible".to_owned()));
+    assert_eq!(owner.get_text(edited).await, (TextState::Original, "original".to_owned()));
+    assert_eq!(owner.get_text(deleted).await, (TextState::Deleted, String::new()));
+}
+
+#[tokio::test]
+async fn a_post_is_not_shown_before_it_is_durable() {
+    let Peer { device, feed, _directory } = &Peer::create("Wu Lin", None).await;
+    let feed = *feed;
+    let request = PublishRequest { bodies: vec![vec![200, 0xff].into()], ..PublishRequest::default() };
+    let publish_and_read = move |node: &mut crate::DeviceNode, now| {
+        let id = node.publish(now, feed, request)?[0];
+        let page = node.list_posts(feed, PageCursor::Before(None), 10)?;
+        Ok((id, page.posts.len(), node.list_events(0, None)?.events.len(), node.get_post(feed, id).is_ok()))
+    };
+    let (id, post_count, event_count, is_found) = device.call_and_commit(publish_and_read).await.unwrap();
+    assert_eq!((post_count, event_count, is_found), (0, 0, false));
+
+    // The body has an unknown tag.
+    let events = device.call(|node, _| node.list_events(0, None)).await.unwrap().events;
+    let shown: Vec<_> =
+        events.iter().map(|event| (event.post.id, event.post.state, event.post.text.as_str())).collect();
+    assert_eq!(shown, [(id, TextState::Unsupported, "")]);
+}

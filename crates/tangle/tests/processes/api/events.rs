@@ -1,0 +1,39 @@
+//! The event stream.
+
+use tangle_harness::{Event, EventStream, Result};
+
+use super::start_owner;
+use crate::support::CONVERGENCE_TIMEOUT;
+
+pub fn receive_events(stream: &EventStream, event_count: usize) -> Result<Vec<Event>> {
+    (0..event_count).map(|_| Ok(stream.receive_event(CONVERGENCE_TIMEOUT)?.expect("an event"))).collect()
+}
+
+pub fn list_post_ids(events: &[Event]) -> Result<Vec<String>> {
+    events.iter().map(|event| Ok(event.parse_post()?.expect("a `post` event").id)).collect()
+}
+
+#[test]
+fn a_stream_resumes_after_any_event_across_a_crash() -> Result<()> {
+    let (_harness, mut owner, feed) = start_owner()?;
+    let mut ids = owner.api.publish_batch(&feed, &["before the stream"; 300])?;
+    let stream = owner.api.open_events(None)?;
+    let other_feed = owner.api.create_feed("Orchard", false)?;
+    ids.extend(owner.api.publish_batch(&other_feed, &["live\r\n\r\ndata: x"; 200])?);
+    let events = receive_events(&stream, ids.len())?;
+    assert_eq!(list_post_ids(&events)?, ids);
+
+    owner.process.kill();
+    owner.start()?;
+    let live_stream = owner.api.open_events(Some("now"))?;
+    ids.push(owner.api.publish(&feed, "after the crash")?.id);
+    assert_eq!(list_post_ids(&receive_events(&live_stream, 1)?)?, ids[500..]);
+    for index in [0, 150, 299, 499] {
+        let stream = owner.api.open_events(events[index].id.as_deref())?;
+        assert_eq!(list_post_ids(&receive_events(&stream, ids.len() - index - 1)?)?, ids[index + 1..]);
+    }
+
+    owner.process.terminate()?;
+    assert_eq!(live_stream.count(), 0);
+    Ok(())
+}
