@@ -5,6 +5,7 @@ pub mod ingest;
 pub mod reconnect;
 pub mod share;
 pub mod store;
+pub mod timeline;
 
 use crate::output::Output;
 
@@ -20,6 +21,8 @@ pub enum Benchmark {
     Share(share::Args),
     /// The store alone: ingest cost, disk use and the time to open.
     Store(store::Args),
+    /// Pages of a feed with a million posts, after a restart.
+    Timeline(timeline::Args),
 }
 
 pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
@@ -29,5 +32,6 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
         Benchmark::Reconnect(args) => reconnect::run(args, output),
         Benchmark::Share(args) => share::run(args, output),
         Benchmark::Store(args) => store::run(args, output),
+        Benchmark::Timeline(args) => timeline::run(args, output),
     }
 }
