@@ -7,6 +7,7 @@ use crate::disk::{Disk, FileName};
 use crate::log::compaction::CompactionStep;
 use crate::log::index::{Change, Index};
 use crate::log::record::TangleNumber;
+use crate::log::scrub::{ScrubCursor, ScrubStep, scrub_records};
 use crate::log::snapshot::{encode_snapshot, write_snapshot};
 use crate::log::writer::LogWriter;
 use crate::operation::{Operation, ValueChange, build_frame};
@@ -37,6 +38,7 @@ pub(crate) enum DiskTask {
     Commit { operations: Vec<Operation>, value_changes: Vec<ValueChange> },
     Compact { index: Arc<Index>, segment: u32 },
     Snapshot { index: Arc<Index> },
+    Scrub { index: Arc<Index>, cursor: ScrubCursor },
 }
 
 pub(crate) enum Outcome {
@@ -49,6 +51,7 @@ pub(crate) enum DiskOutcome {
     CommitFailed { operations: Vec<Operation>, error: io::Error },
     Compacted { changes: Vec<Change>, damaged_tangles: Vec<TangleNumber> },
     SnapshotWritten { snapshot_bytes: u64, removed_segments: Vec<u32> },
+    Scrubbed(ScrubStep),
     MaintenanceFailed { error: io::Error },
 }
 
@@ -98,6 +101,7 @@ impl DiskTask {
                 let CompactionStep { frame, damaged_tangles } = CompactionStep::read_segment(disk, &index, segment)?;
                 Ok(DiskOutcome::Compacted { changes: writer.append_frame(disk, frame)?, damaged_tangles })
             }
+            Self::Scrub { index, cursor } => scrub_records(disk, &index, cursor).map(DiskOutcome::Scrubbed),
             Self::Snapshot { index } => {
                 let snapshot = encode_snapshot(&index);
                 write_snapshot(disk, &snapshot)?;

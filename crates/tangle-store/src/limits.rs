@@ -16,6 +16,8 @@ pub const MAX_STORED_REJECTIONS: usize = 100_000;
 pub const TARGET_RECORD_BYTES: usize = 32 << 10;
 /// Bytes that one compaction job moves, which bounds how long it delays a commit.
 pub const MAX_COMPACTION_STEP_BYTES: usize = 2 << 20;
+/// Bytes that one scrub job reads.
+pub const MAX_SCRUB_STEP_BYTES: usize = 1 << 20;
 /// Bytes of intact posts after a damaged record that a repair keeps. The rest is fetched again.
 pub const MAX_SALVAGED_BYTES: usize = 256 << 20;
 /// File descriptors that a store keeps open.

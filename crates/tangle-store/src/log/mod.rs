@@ -7,5 +7,6 @@ pub(crate) mod frame;
 pub(crate) mod index;
 pub(crate) mod record;
 pub(crate) mod recovery;
+pub(crate) mod scrub;
 pub(crate) mod snapshot;
 pub(crate) mod writer;

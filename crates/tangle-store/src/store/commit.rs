@@ -203,6 +203,7 @@ impl Store {
             DiskOutcome::SnapshotWritten { snapshot_bytes, removed_segments } => {
                 self.finish_snapshot(snapshot_bytes, removed_segments)
             }
+            DiskOutcome::Scrubbed(step) => self.finish_scrub_step(step),
             DiskOutcome::MaintenanceFailed { error } => self.postpone_maintenance(&error),
         }
     }

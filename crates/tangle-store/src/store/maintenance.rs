@@ -1,4 +1,4 @@
-//! Schedules snapshots and compaction on the disk lane, between commits.
+//! Schedules snapshots, compaction and scrubbing on the disk lane, between commits.
 
 use std::io;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use crate::log::compaction::select_segment;
 use crate::log::frame::LogPosition;
 use crate::log::index::Change;
 use crate::log::record::TangleNumber;
+use crate::log::scrub::{ScrubCursor, ScrubStep};
 
 /// The log grows by at least this many times the snapshot's size between snapshots, which bounds their cost.
 const LOG_BYTES_PER_SNAPSHOT_BYTE: u64 = 8;
@@ -35,6 +36,9 @@ pub(super) struct Maintenance {
     is_idle: bool,
     /// The segment being emptied. Its first step changes the figures by which it was selected.
     compacted_segment: Option<u32>,
+    scrub_cursor: ScrubCursor,
+    is_scrub_step_due: bool,
+    is_scrub_pass_complete: bool,
 }
 
 impl Maintenance {
@@ -68,14 +72,39 @@ impl Store {
         let is_blocked = self.get_write_error().is_some()
             || !self.damaged_tangles.is_empty()
             || !self.commits.is_durable(self.maintenance.awaited_commit);
-        let maintenance = &mut self.maintenance;
-        if is_blocked
-            || maintenance.backoff_commit_count > 0
-            || (maintenance.is_idle && !maintenance.is_snapshot_requested)
-        {
+        if is_blocked {
             return None;
         }
-        maintenance.commit_count = 0;
+        self.maintenance.commit_count = 0;
+        let task = self.start_scrub_step().or_else(|| self.start_snapshot_or_compaction());
+        self.maintenance.is_running = task.is_some();
+        task
+    }
+
+    /// Lets the store check the checksums of its next megabyte of records, and returns false once at the end of each
+    /// pass. Calling it on a timer finds damage in tangles that nobody reads.
+    pub fn continue_scrub(&mut self) -> bool {
+        self.maintenance.is_scrub_step_due = !std::mem::take(&mut self.maintenance.is_scrub_pass_complete);
+        self.maintenance.is_scrub_step_due
+    }
+
+    fn start_scrub_step(&mut self) -> Option<DiskTask> {
+        let cursor = self.maintenance.scrub_cursor;
+        std::mem::take(&mut self.maintenance.is_scrub_step_due)
+            .then(|| DiskTask::Scrub { index: self.index.clone(), cursor })
+    }
+
+    pub(super) fn finish_scrub_step(&mut self, step: ScrubStep) {
+        self.maintenance.scrub_cursor = step.next_cursor.unwrap_or_default();
+        self.maintenance.is_scrub_pass_complete = step.next_cursor.is_none();
+        self.report_damaged_numbers(step.damaged_tangles);
+    }
+
+    fn start_snapshot_or_compaction(&mut self) -> Option<DiskTask> {
+        let maintenance = &mut self.maintenance;
+        if maintenance.backoff_commit_count > 0 || (maintenance.is_idle && !maintenance.is_snapshot_requested) {
+            return None;
+        }
         let min_interval = self.options.snapshot_interval_bytes;
         let interval = min_interval.max(LOG_BYTES_PER_SNAPSHOT_BYTE * maintenance.snapshot_bytes);
         let has_live_records =
@@ -91,7 +120,6 @@ impl Store {
                 maintenance.compacted_segment.or_else(|| select_segment(&self.index, interval));
             maintenance.compacted_segment.map(|segment| DiskTask::Compact { index: self.index.clone(), segment })
         };
-        self.maintenance.is_running = task.is_some();
         self.maintenance.is_idle = task.is_none();
         task
     }
@@ -123,7 +151,11 @@ impl Store {
     pub(super) fn finish_compaction(&mut self, changes: Vec<Change>, damaged_tangles: Vec<TangleNumber>) {
         let index = Arc::make_mut(&mut self.index);
         changes.into_iter().for_each(|change| index.apply_change(change));
-        for number in damaged_tangles {
+        self.report_damaged_numbers(damaged_tangles);
+    }
+
+    fn report_damaged_numbers(&mut self, numbers: Vec<TangleNumber>) {
+        for number in numbers {
             // A tangle that was dropped meanwhile needs no repair.
             let id = self.index.tangles.get(&number).and_then(|indexed| indexed.id);
             if let Some(id) = id.filter(|id| self.tangles.get(id).is_some_and(|state| state.number == Some(number))) {

@@ -127,3 +127,18 @@ fn posts_survive_the_loss_of_both_snapshots_after_compaction() {
     assert!(store.get_open_report().is_damaged);
     assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
 }
+
+#[test]
+fn scrub_finds_damage_that_nobody_reads() {
+    let (disk, feeds) = (create_disk(), [Feed::new(1, 30, 100_000), Feed::new(2, 30, 100_000)]);
+    let mut store = open_store(&disk);
+    feeds.iter().for_each(|feed| commit_one_by_one(&mut store, feed));
+    disk.corrupt_byte(SEGMENT, find_offset(&disk, &feeds[1].posts[30].signature().0)).unwrap();
+    let (mut events, mut step_count) = (Vec::new(), 0);
+    while store.continue_scrub() {
+        events.extend(store.run_until_idle().unwrap());
+        step_count += 1;
+    }
+    assert_eq!((events, step_count), (vec![StoreEvent::Damaged { tangle: feeds[1].id }], 6));
+    assert_eq!(feeds.map(|feed| store.get_durable_count(&feed.id)), [33, 30]);
+}
