@@ -115,15 +115,17 @@ impl MemoryDisk {
         Self::default()
     }
 
-    /// Simulates a power loss: each file's unsynced writes are kept, lost or torn, and a suffix of the unsynced
-    /// directory changes is undone. Drop the store and its jobs first.
+    /// Simulates a power loss: each file's unsynced writes are kept, lost or torn, and each unsynced
+    /// directory change is kept or undone. Drop the store and its jobs first.
     pub fn crash(&self, seed: u64) {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut state = self.lock_state();
-        let directories = std::mem::take(&mut state.unsynced_directories);
-        let kept_change_count = rng.random_range(0..=directories.len());
-        if let Some(directory) = directories.into_iter().nth(kept_change_count) {
-            state.directory = directory;
+        let mut directories = std::mem::take(&mut state.unsynced_directories);
+        directories.push(state.directory.clone());
+        state.directory = directories[0].clone();
+        for [before, after] in directories.array_windows().filter(|_| rng.random()) {
+            state.directory.retain(|name, _| after.contains_key(name) || !before.contains_key(name));
+            state.directory.extend(after.iter().filter(|(name, number)| before.get(name) != Some(number)));
         }
         state.inodes.iter_mut().for_each(|inode| inode.lose_unsynced_writes(&mut rng));
     }
