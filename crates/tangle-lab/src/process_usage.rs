@@ -24,6 +24,13 @@ pub fn get_thread_cpu_time() -> Duration {
     read_clock(ClockId::ThreadCPUTime)
 }
 
+/// Calls `function`, and returns the calling thread's CPU time in it and its result.
+pub fn measure_thread_cpu<T>(function: impl FnOnce() -> T) -> (Duration, T) {
+    let start = get_thread_cpu_time();
+    let result = function();
+    (get_thread_cpu_time() - start, result)
+}
+
 fn read_clock(clock: ClockId) -> Duration {
     let time = clock_gettime(clock);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)

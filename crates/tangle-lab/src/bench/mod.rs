@@ -1,8 +1,11 @@
 //! Benchmarks. Each runs on fresh data, checks its result and prints one object.
 
+pub mod adversarial;
+pub mod backlog;
 pub mod fanout;
 pub mod ingest;
 pub mod reconnect;
+pub mod reopen;
 pub mod share;
 pub mod store;
 pub mod timeline;
@@ -19,6 +22,12 @@ pub enum Benchmark {
     Reconnect(reconnect::Args),
     /// Relays with their full share of the city's connections and tangles.
     Share(share::Args),
+    /// Histories that one member or stranger can sign to make authorization slow.
+    Adversarial(adversarial::Args),
+    /// A device returns with 40,000 posts for a feed with 2,000 writers and open branches.
+    Backlog(backlog::Args),
+    /// Opens a feed with a million posts after a crash, and reads its pages.
+    Reopen(reopen::Args),
     /// The store alone: ingest cost, disk use and the time to open.
     Store(store::Args),
     /// Pages of a feed with a million posts, after a restart.
@@ -31,6 +40,9 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
         Benchmark::Ingest(args) => ingest::run(args, output),
         Benchmark::Reconnect(args) => reconnect::run(args, output),
         Benchmark::Share(args) => share::run(args, output),
+        Benchmark::Adversarial(args) => adversarial::run(args, output),
+        Benchmark::Backlog(args) => backlog::run(args, output),
+        Benchmark::Reopen(args) => reopen::run(args, output),
         Benchmark::Store(args) => store::run(args, output),
         Benchmark::Timeline(args) => timeline::run(args, output),
     }

@@ -3,10 +3,12 @@
 //! A post's ID does not depend on its signature, so a history is first built as [`Draft`]s and then
 //! signed on all cores, or left unsigned where no signature is verified.
 
+mod adversarial;
 mod draft;
 mod feed;
 mod person;
 
+pub use adversarial::{ADVERSARIAL_CASES, AdversarialHistory};
 pub use draft::{Author, Draft, sign_drafts, trust_drafts};
 pub use feed::{BacklogKind, FeedGenerator, FeedShape};
 pub use person::{Device, Person, START_TIME_MS};

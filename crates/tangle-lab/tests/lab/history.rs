@@ -22,3 +22,9 @@ fn generated_posts_are_valid_and_keep_their_branches_open() {
         assert_eq!(graph.insert(joining).appended.len(), 50);
     }
 }
+
+#[test]
+fn adversarial_histories_get_their_verdicts_on_a_small_stack() {
+    let report = tangle_lab::bench::adversarial::measure_cases(300, 1).unwrap();
+    assert_eq!(report.cases.len(), tangle_lab::history::ADVERSARIAL_CASES.len());
+}
