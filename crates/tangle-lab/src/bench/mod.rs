@@ -9,6 +9,7 @@ pub mod reopen;
 pub mod share;
 pub mod store;
 pub mod timeline;
+pub mod transport;
 
 use crate::output::Output;
 
@@ -32,6 +33,8 @@ pub enum Benchmark {
     Store(store::Args),
     /// Pages of a feed with a million posts, after a restart.
     Timeline(timeline::Args),
+    /// The transport alone: handshakes, idle connections and small frames.
+    Transport(transport::Args),
 }
 
 pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
@@ -45,5 +48,6 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
         Benchmark::Reopen(args) => reopen::run(args, output),
         Benchmark::Store(args) => store::run(args, output),
         Benchmark::Timeline(args) => timeline::run(args, output),
+        Benchmark::Transport(args) => transport::run(args, output),
     }
 }
