@@ -1,6 +1,5 @@
 //! The transport's options, counters and errors.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -26,8 +25,6 @@ pub struct TransportOptions {
     pub max_connections: usize,
     /// The limit for each IPv4 address or IPv6 /64 prefix. Loopback addresses are exempt.
     pub max_connections_per_address: usize,
-    /// Maps an address that the node connects to, to the one that is dialled instead, such as a private address.
-    pub address_overrides: BTreeMap<String, String>,
     pub handshake_timeout: Duration,
     /// The version that the handshake presents and requires.
     pub protocol_version: u32,
@@ -45,7 +42,6 @@ impl TransportOptions {
             is_discovery_enabled: false,
             max_connections: limits::MAX_CONNECTIONS,
             max_connections_per_address: limits::MAX_CONNECTIONS_PER_ADDRESS,
-            address_overrides: BTreeMap::new(),
             handshake_timeout: limits::HANDSHAKE_TIMEOUT,
             protocol_version: PROTOCOL_VERSION,
             on_exit: None,

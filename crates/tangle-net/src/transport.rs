@@ -69,7 +69,6 @@ impl Transport {
             tls_config,
             select_outbound_key: options.select_outbound_key,
             protocol_version: options.protocol_version,
-            address_overrides: options.address_overrides,
             handshake_timeout: options.handshake_timeout,
         };
         let limiter = InboundLimiter::new(max_connections, options.max_connections_per_address);

@@ -40,7 +40,6 @@ impl Network {
     }
 
     fn resolve_address(&mut self, id: ConnectionId, address: &str) {
-        let address = self.settings.address_overrides.get(address).map_or(address, String::as_str);
         if let Ok(socket_address) = address.parse() {
             return self.handle_resolved(id, Ok(vec![socket_address]));
         }

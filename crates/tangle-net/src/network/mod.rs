@@ -6,7 +6,7 @@ mod timers;
 mod transfer;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -31,7 +31,6 @@ pub(crate) struct NetworkSettings {
     pub tls_config: TlsConfig,
     pub select_outbound_key: Option<crate::options::OutboundKeySelector>,
     pub protocol_version: u32,
-    pub address_overrides: BTreeMap<String, String>,
     pub handshake_timeout: Duration,
 }
 

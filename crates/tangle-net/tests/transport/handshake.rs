@@ -53,15 +53,6 @@ fn unexpected_key_fails_before_the_server_learns_the_client() {
 }
 
 #[test]
-fn address_override_redirects_a_connection() {
-    let server = Peer::start();
-    let address_overrides = [("public".to_owned(), server.address.clone())].into();
-    let client = Peer::start_with(TransportOptions { address_overrides, ..create_options() });
-    client.start_connecting("public", None);
-    assert_eq!(client.expect_connected().1.peer_key, server.key);
-}
-
-#[test]
 fn version_mismatch_names_both_versions() {
     let client = Peer::start();
     let server = Peer::start_with(TransportOptions { protocol_version: 77, ..create_options() });
