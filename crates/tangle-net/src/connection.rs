@@ -10,6 +10,7 @@ use mio::{Interest, Registry, Token};
 use tangle_sync::{ConnectionId, Keepalive};
 
 use crate::TrafficCounters;
+use crate::buffer_pool::BufferPool;
 use crate::limits::DEFAULT_KEEPALIVE;
 use crate::session::Session;
 
@@ -123,12 +124,17 @@ impl Connection {
     }
 
     /// Makes one `write` call, and returns false if the socket is full.
-    pub fn write_once(&mut self, scratch: &mut Vec<u8>, counters: &TrafficCounters) -> io::Result<bool> {
+    pub fn write_once(
+        &mut self,
+        scratch: &mut Vec<u8>,
+        pool: &mut BufferPool,
+        counters: &TrafficCounters,
+    ) -> io::Result<bool> {
         let Some(socket) = &mut self.socket else { return Ok(false) };
         scratch.clear();
         scratch.extend(std::mem::take(&mut self.unsent_bytes));
         if scratch.is_empty() {
-            self.session.encrypt(scratch)?;
+            self.session.encrypt(scratch, pool)?;
         }
         let written_bytes = loop {
             match socket.write(scratch) {

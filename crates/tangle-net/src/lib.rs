@@ -4,6 +4,7 @@
 //! thread. Bytes pass from `connection` (the socket) through `session` (preamble and TLS) and `frame` to the node.
 //! `docs/transport.md` specifies the wire format.
 
+mod buffer_pool;
 mod clock;
 mod connection;
 mod discovery;

@@ -8,6 +8,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use tangle_core::PublicKey;
 use tangle_sync::{ConnectionInfo, DisconnectReason};
 
+use crate::buffer_pool::BufferPool;
 use crate::frame::{decode_frame, encode_frame};
 use crate::limits::WRITE_CHUNK_BYTES;
 use crate::tls::{TlsConfig, parse_public_key};
@@ -78,7 +79,10 @@ impl Session {
         self.send_queue.len()
     }
 
-    pub fn queue_frame(&mut self, parts: &[&[u8]]) -> Result<(), DisconnectReason> {
+    pub fn queue_frame(&mut self, parts: &[&[u8]], pool: &mut BufferPool) -> Result<(), DisconnectReason> {
+        if self.send_queue.is_empty() {
+            self.send_queue = pool.take_buffer();
+        }
         encode_frame(parts, &mut self.send_queue).map_err(describe_failure)
     }
 
@@ -103,7 +107,7 @@ impl Session {
     }
 
     /// Appends the next bytes for the socket to `output`.
-    pub fn encrypt(&mut self, output: &mut Vec<u8>) -> std::io::Result<()> {
+    pub fn encrypt(&mut self, output: &mut Vec<u8>, pool: &mut BufferPool) -> std::io::Result<()> {
         if self.is_preamble_due() {
             self.is_preamble_sent = true;
             output.extend(PREAMBLE_MAGIC);
@@ -114,7 +118,7 @@ impl Session {
             self.tls.writer().write_all(&self.send_queue[..length])?;
             self.send_queue.advance(length);
             if self.send_queue.is_empty() {
-                self.discard_queue();
+                pool.return_buffer(std::mem::take(&mut self.send_queue));
             }
         }
         while self.is_tls_output_due() {
@@ -231,7 +235,7 @@ mod tests {
 
     fn take_flight(session: &mut Session) -> Vec<u8> {
         let mut flight = Vec::new();
-        session.encrypt(&mut flight).unwrap();
+        session.encrypt(&mut flight, &mut BufferPool::default()).unwrap();
         flight
     }
 
@@ -248,7 +252,7 @@ mod tests {
     fn first_frame_arrives_with_the_third_flight() {
         let mut client = create_session(1, Direction::Outbound { expected_key: None });
         let mut server = create_session(2, Direction::Inbound);
-        client.queue_frame(&[b"hello"]).unwrap();
+        client.queue_frame(&[b"hello"], &mut BufferPool::default()).unwrap();
         assert!(transfer_flight(&mut client, &mut server).unwrap().is_empty());
         assert!(matches!(transfer_flight(&mut server, &mut client).unwrap()[..], [Received::Handshake(_)]));
         let received = transfer_flight(&mut client, &mut server).unwrap();
@@ -260,7 +264,7 @@ mod tests {
         let expected_key = Some(SecretKey::from_bytes([3; 32]).public_key());
         let mut client = create_session(1, Direction::Outbound { expected_key });
         let mut server = create_session(2, Direction::Inbound);
-        client.queue_frame(&[b"secret"]).unwrap();
+        client.queue_frame(&[b"secret"], &mut BufferPool::default()).unwrap();
         transfer_flight(&mut client, &mut server).unwrap();
         assert!(transfer_flight(&mut server, &mut client).is_err());
         assert_eq!(take_flight(&mut client), b"");
@@ -273,7 +277,7 @@ mod tests {
         transfer_flight(&mut client, &mut server).unwrap();
         transfer_flight(&mut server, &mut client).unwrap();
         transfer_flight(&mut client, &mut server).unwrap();
-        client.queue_frame(&[b"hello"]).unwrap();
+        client.queue_frame(&[b"hello"], &mut BufferPool::default()).unwrap();
         let mut flight = take_flight(&mut client);
         flight[7] ^= 1;
         assert!(server.receive(&flight, IP, |_| panic!("a modified frame was delivered")).is_err());

@@ -20,6 +20,7 @@ use tangle_sync::{ConnectionId, DisconnectReason, Event, Io, Keepalive};
 
 use self::jobs::JobRunner;
 pub(crate) use self::transfer::ReadQueue;
+use crate::buffer_pool::BufferPool;
 use crate::connection::{Connection, Phase, WriteState};
 use crate::handle::{LoopSender, Notification};
 use crate::limits::{COALESCING_BYTES, COALESCING_DELAY, LINGER_TIMEOUT, MAX_RESOLVER_THREADS, READ_CHUNK_BYTES};
@@ -59,6 +60,7 @@ pub(crate) struct Network {
     /// All connections share these two buffers, so that an idle one has none.
     read_buffer: Box<[u8]>,
     write_buffer: Vec<u8>,
+    buffer_pool: BufferPool,
 }
 
 impl Network {
@@ -88,6 +90,7 @@ impl Network {
             delayed_writes: VecDeque::new(),
             read_buffer: vec![0; READ_CHUNK_BYTES].into(),
             write_buffer: Vec::new(),
+            buffer_pool: BufferPool::default(),
         }
     }
 
@@ -162,7 +165,7 @@ impl Io for Network {
         if connection.phase == Phase::Closing {
             return;
         }
-        if let Err(reason) = connection.session.queue_frame(parts) {
+        if let Err(reason) = connection.session.queue_frame(parts, &mut self.buffer_pool) {
             tracing::error!(connection = id.0, %reason, "cannot send a frame");
             return self.abort_connection(id, reason);
         }

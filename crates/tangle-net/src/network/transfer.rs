@@ -149,21 +149,22 @@ impl Network {
     fn write_connection(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.last_write_time = self.now;
-        connection.write_state = match connection.write_once(&mut self.write_buffer, &self.counters) {
-            Ok(false) => WriteState::Blocked,
-            Ok(true) if connection.has_output() => {
-                self.scheduled_writes.push(id);
-                WriteState::Scheduled
-            }
-            Ok(true) if connection.phase != Phase::Closing => WriteState::Idle,
-            // After an error, the reads still deliver the peer's last frames and then end the connection.
-            Ok(true) | Err(_) => {
-                if let Some(socket) = &connection.socket {
-                    let _ = socket.shutdown(Shutdown::Write);
+        connection.write_state =
+            match connection.write_once(&mut self.write_buffer, &mut self.buffer_pool, &self.counters) {
+                Ok(false) => WriteState::Blocked,
+                Ok(true) if connection.has_output() => {
+                    self.scheduled_writes.push(id);
+                    WriteState::Scheduled
                 }
-                WriteState::Ended
-            }
-        };
+                Ok(true) if connection.phase != Phase::Closing => WriteState::Idle,
+                // After an error, the reads still deliver the peer's last frames and then end the connection.
+                Ok(true) | Err(_) => {
+                    if let Some(socket) = &connection.socket {
+                        let _ = socket.shutdown(Shutdown::Write);
+                    }
+                    WriteState::Ended
+                }
+            };
         if connection.is_drained_event_due && connection.get_queued_bytes() < SEND_QUEUE_BYTES {
             connection.is_drained_event_due = false;
             self.events.push_back(Event::Drained { connection: id });
