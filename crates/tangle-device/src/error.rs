@@ -1,7 +1,10 @@
 //! The errors of a device. Each message names the cause and the next step.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
+
+use tangle_core::{ComposeError, Rejection, TicketError};
+use tangle_store::StoreError;
 
 /// The result of a device operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -42,8 +45,47 @@ pub enum Error {
     ShutDown,
 }
 
-impl From<tangle_store::StoreError> for Error {
-    fn from(error: tangle_store::StoreError) -> Self {
-        Self::Storage(error.to_string())
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Busy { .. } => {
+                Self::RateLimited { reason: "the store is busy".into(), retry_after: Duration::from_secs(1) }
+            }
+            _ => Self::Storage(error.to_string()),
+        }
     }
+}
+
+impl From<ComposeError> for Error {
+    fn from(error: ComposeError) -> Self {
+        let message = error.to_string();
+        match error {
+            ComposeError::Rejected(Rejection::SubjectKeyNotAdded { .. } | Rejection::SubjectNotGranted { .. }) => {
+                Self::NotFound(message)
+            }
+            ComposeError::Rejected(_) => Self::Forbidden(message),
+            ComposeError::EmptyTangle(feed) => Self::Forbidden(format!(
+                "this requires a role in feed {feed}, such as `writer` to post, and no grant has reached this device; \
+                 ask an admin for one, or wait until the device is current"
+            )),
+            ComposeError::Format(_) | ComposeError::WrongKind { .. } => Self::InvalidInput(message),
+        }
+    }
+}
+
+impl From<TicketError> for Error {
+    fn from(error: TicketError) -> Self {
+        Self::InvalidInput(error.to_string())
+    }
+}
+
+impl Error {
+    pub(crate) fn from_io(action: &str, path: &Path, error: &std::io::Error) -> Self {
+        Self::Storage(format!("cannot {action} {}: {error}", path.display()))
+    }
+}
+
+/// Logs the failure of background work that a later event repeats.
+pub(crate) fn log_failure<T>(action: &str, result: Result<T>) -> Option<T> {
+    result.inspect_err(|error| tracing::warn!(%error, "cannot {action}")).ok()
 }

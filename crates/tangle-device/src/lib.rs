@@ -4,16 +4,21 @@
 //! state machine without sockets, threads or a clock, for simulators and load generators.
 
 pub mod body;
+mod contact;
 mod error;
+mod export_file;
 mod handle;
+pub mod limits;
 mod node;
 mod phrase;
 pub mod profile;
 mod types;
 pub mod view;
 
+pub use contact::Contact;
 pub use error::{Error, Result};
+pub use export_file::ExportReader;
 pub use handle::{Device, get_invite_network};
-pub use node::{DeviceNode, NodeOptions};
+pub use node::{DeviceNode, ImportId, LinkGrant, LinkNode, NodeOptions, RecoveredLog, SyncId};
 pub use phrase::RecoveryPhrase;
 pub use types::*;

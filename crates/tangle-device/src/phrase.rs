@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use bip39::{Language, Mnemonic};
+use tangle_core::SecretKey;
 
 use crate::{Error, Result};
 
@@ -19,8 +20,13 @@ impl RecoveryPhrase {
         Self(entropy)
     }
 
-    pub(crate) fn derive_key_seed(&self) -> [u8; 32] {
-        blake3::derive_key("tangle v1 recovery key", &self.0)
+    /// Returns the phrase that [`DeviceNode::create`](crate::DeviceNode::create) derives from `seed`.
+    pub(crate) fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(blake3::derive_key("tangle v1 recovery phrase", seed))
+    }
+
+    pub fn derive_recovery_key(&self) -> SecretKey {
+        SecretKey::from_bytes(blake3::derive_key("tangle v1 recovery key", &self.0))
     }
 }
 

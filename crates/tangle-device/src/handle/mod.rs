@@ -1,74 +1,65 @@
 //! The asynchronous handle of a running device.
-#![allow(unused_variables, clippy::todo)]
+
+mod checks;
+mod directory;
+mod driver;
+mod feeds;
+mod keys;
+mod setup;
+mod transfer;
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use tangle_core::{IdentityId, KeyLevel, NetworkTicket, PostId, PublicKey, Role, TangleId};
+use tangle_core::{IdentityId, NetworkTicket, PostId, PublicKey, TangleId};
+use tangle_net::TrafficCounters;
 use tangle_sync::Time;
 use tokio::sync::watch;
 
-use crate::*;
+use self::driver::{Driver, run_blocking};
+use crate::error::log_failure;
+use crate::limits::CATCH_UP_TIMEOUT;
+use crate::{DeviceNode, Error, Result, Status, SyncReport};
 
 /// A running device. Clones share it. The methods need a Tokio runtime with timers; the device has its own threads.
+///
+/// A method that signs a post or changes a setting returns once that is on disk.
 #[derive(Clone)]
-pub struct Device {}
+pub struct Device(Arc<SharedState>);
+
+struct SharedState {
+    driver: Driver<DeviceNode>,
+    identity: IdentityId,
+    key: PublicKey,
+    data_directory: PathBuf,
+    listen_address: Option<SocketAddr>,
+    counters: Arc<TrafficCounters>,
+}
 
 impl Device {
-    /// Creates an identity named `name`, its first device and its personal feed. Needs no connection.
-    pub async fn create(
-        data_directory: &Path,
-        name: &str,
-        network: Option<NetworkTicket>,
-        options: DeviceOptions,
-    ) -> Result<(Self, RecoveryPhrase)> {
-        todo!()
-    }
-    /// Does what [`Device::create`] does, with keys derived from `seed`, as [`DeviceNode::create`] derives them.
-    pub async fn create_from_seed(
-        data_directory: &Path,
-        seed: [u8; 32],
-        name: &str,
-        network: Option<NetworkTicket>,
-        options: DeviceOptions,
-    ) -> Result<(Self, RecoveryPhrase)> {
-        todo!()
-    }
-    /// Becomes a device of the identity that issued `ticket` with [`Device::invite_device`].
-    pub async fn link(data_directory: &Path, ticket: &str, options: DeviceOptions) -> Result<Self> {
-        todo!()
-    }
-    /// Revokes every live key but `kept_keys` with the recovery key, and adds a key for this device.
-    pub async fn recover(
-        data_directory: &Path,
-        phrase: &RecoveryPhrase,
-        network: Option<NetworkTicket>,
-        kept_keys: Vec<PublicKey>,
-        options: DeviceOptions,
-    ) -> Result<Self> {
-        todo!()
-    }
-    /// Opens an initialized data directory.
-    pub async fn open(data_directory: &Path, options: DeviceOptions) -> Result<Self> {
-        todo!()
-    }
     /// Commits pending writes, stops the device's threads and unlocks the data directory.
     pub async fn shutdown(&self) {
-        todo!()
+        let device = self.clone();
+        let close = move || device.0.driver.stop().map_or(Ok(()), |node| Ok(node?.into_store().close()?));
+        log_failure("shut down cleanly", run_blocking(close).await);
     }
 
     pub fn get_identity(&self) -> IdentityId {
-        todo!()
+        self.0.identity
     }
+
     pub fn get_key(&self) -> PublicKey {
-        todo!()
+        self.0.key
     }
+
     pub fn get_listen_address(&self) -> Option<SocketAddr> {
-        todo!()
+        self.0.listen_address
     }
+
     pub fn get_data_directory(&self) -> &Path {
-        todo!()
+        &self.0.data_directory
     }
 
     /// Runs `operation` on the device's thread. It must not block.
@@ -76,177 +67,122 @@ impl Device {
         &self,
         operation: impl FnOnce(&mut DeviceNode, Time) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        todo!()
+        self.0.driver.call(operation).await
     }
+
     /// Runs `operation` like [`Device::call`], and returns once everything that it wrote is on disk.
     pub async fn call_and_commit<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&mut DeviceNode, Time) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        todo!()
+        let operation = |node: &mut DeviceNode, now| Ok((operation(node, now)?, node.request_barrier()));
+        let result = self.0.driver.call_and_wait(operation, |node, (_, barrier)| {
+            if node.is_barrier_reached(*barrier) {
+                return Ok(true);
+            }
+            check_writes(node).map(|()| false)
+        });
+        Ok(result.await?.0)
     }
+
     /// Returns a receiver that changes after every commit, receipt and change of [`Status`]. It closes at shutdown.
     pub fn watch_changes(&self) -> watch::Receiver<u64> {
-        todo!()
+        self.0.driver.watch_changes()
     }
+
     /// Evaluates `condition` now and after each change, until it returns a value or `timeout` passes (`Ok(None)`).
     pub async fn wait_until<T: Send + 'static>(
         &self,
         timeout: Duration,
         condition: impl Fn(&mut DeviceNode) -> Result<Option<T>> + Send + Sync + 'static,
     ) -> Result<Option<T>> {
-        todo!()
+        self.0.driver.wait_until(timeout, condition).await
     }
+
     /// Returns whether the device became current within `timeout`. Returns at once if it is offline or has no network.
     pub async fn wait_until_current(&self, timeout: Duration) -> Result<bool> {
-        todo!()
+        self.wait_while(timeout, DeviceNode::uses_relays, |node| node.is_current()).await
     }
+
     /// Returns whether the own `post` of `feed` became saved within `timeout`.
     pub async fn wait_until_saved(&self, feed: TangleId, post: PostId, timeout: Duration) -> Result<bool> {
-        todo!()
+        let is_saved =
+            move |node: &mut DeviceNode| node.get_own_post_state(&feed, &post).is_some_and(|state| state.is_saved);
+        self.wait_while(timeout, |_| true, is_saved).await
     }
+
     /// Returns whether all own posts became saved within `timeout`. Returns at once if it is offline or has no network.
     pub async fn wait_until_all_saved(&self, timeout: Duration) -> Result<bool> {
-        todo!()
+        self.wait_while(timeout, DeviceNode::uses_relays, |node| node.get_unsaved_count() == 0).await
+    }
+
+    /// Returns whether `condition` came to hold before `timeout` passed and before `is_possible` ceased to hold.
+    async fn wait_while(
+        &self,
+        timeout: Duration,
+        is_possible: fn(&DeviceNode) -> bool,
+        condition: impl Fn(&mut DeviceNode) -> bool + Send + Sync + 'static,
+    ) -> Result<bool> {
+        let condition =
+            move |node: &mut DeviceNode| Ok(Some(condition(node)).filter(|holds| *holds || !is_possible(node)));
+        Ok(self.wait_until(timeout, condition).await?.unwrap_or(false))
+    }
+
+    /// Waits for `condition` for as long as a relay may bring it about, up to [`CATCH_UP_TIMEOUT`].
+    async fn catch_up(&self, condition: impl Fn(&mut DeviceNode) -> bool + Send + Sync + 'static) -> Result<bool> {
+        self.wait_while(CATCH_UP_TIMEOUT, DeviceNode::is_relay_expected, condition).await
     }
 
     pub async fn get_status(&self) -> Result<Status> {
-        todo!()
+        let addresses = self.list_listen_addresses();
+        let status = self.call(|node, _| {
+            node.set_listen_addresses(addresses);
+            Ok(node.get_status())
+        });
+        let (status, counters) = (status.await?, &self.0.counters);
+        Ok(Status { bytes_sent: counters.get_bytes_sent(), bytes_received: counters.get_bytes_received(), ..status })
     }
+
     /// Opens or closes the relay connection. Direct sync keeps working.
     pub async fn set_online(&self, is_online: bool) -> Result<()> {
-        todo!()
+        self.call(move |node, now| {
+            node.set_online(now, is_online);
+            Ok(())
+        })
+        .await
     }
+
     /// Gives the device a relay network, or new addresses for the one that it has.
     pub async fn set_network(&self, network: NetworkTicket) -> Result<()> {
-        todo!()
+        self.call_and_commit(|node, _| node.set_network(network)).await
     }
+
     pub async fn set_display_name(&self, name: String) -> Result<PostId> {
-        todo!()
+        self.call_and_commit(move |node, now| node.set_display_name(now, &name)).await
     }
+
     /// Syncs with the device of `peer_ticket`, and returns once both have committed.
     pub async fn sync_with_peer(&self, peer_ticket: &str) -> Result<SyncReport> {
-        todo!()
-    }
-    /// Checks the keys, the disk, the clock, the relays and the outbox.
-    pub async fn run_checks(&self) -> Result<Vec<Check>> {
-        todo!()
+        let peer_ticket = peer_ticket.to_owned();
+        let id = self.call(move |node, _| node.start_sync(&peer_ticket)).await?;
+        self.0.driver.wait_for(move |node| node.take_sync_result(id).transpose()).await
     }
 
-    pub async fn create_feed(&self, name: String, is_public: bool) -> Result<TangleId> {
-        todo!()
-    }
-    pub async fn list_feeds(&self) -> Result<Vec<FeedStatus>> {
-        todo!()
-    }
-    pub async fn get_feed(&self, feed: TangleId) -> Result<FeedStatus> {
-        todo!()
-    }
-    /// Follows `feed` on all of the person's devices. Works offline and before a grant.
-    pub async fn follow_feed(&self, feed: TangleId) -> Result<()> {
-        todo!()
-    }
-    /// Stops following `feed` on all of the person's devices, and keeps the role.
-    pub async fn unfollow_feed(&self, feed: TangleId) -> Result<()> {
-        todo!()
-    }
-    /// Gives up the person's role, if any, and stops following. Returns the ID of the `revoke`.
-    pub async fn leave_feed(&self, feed: TangleId) -> Result<Option<PostId>> {
-        todo!()
-    }
-    /// Signs content posts, and returns their IDs once they are on this device's disk.
-    pub async fn publish(&self, feed: TangleId, request: PublishRequest) -> Result<Vec<PostId>> {
-        todo!()
-    }
-
-    pub async fn list_members(&self, feed: TangleId) -> Result<Vec<Member>> {
-        todo!()
-    }
-    /// Gives `role` to `identities`, which are identity IDs or contact tickets. A lower role is a demotion.
-    pub async fn grant_role(&self, feed: TangleId, identities: Vec<String>, role: Role) -> Result<PostId> {
-        todo!()
-    }
-    /// Removes `identities`, which are identity IDs or contact tickets.
-    pub async fn revoke_members(&self, feed: TangleId, identities: Vec<String>) -> Result<RevocationReport> {
-        todo!()
-    }
-    /// Lists the members whose grants lapsed, or whom a since-revoked key or admin removed.
-    pub async fn list_lapsed_members(&self, feed: TangleId) -> Result<Vec<Member>> {
-        todo!()
-    }
-    /// Grants lapsed members their former roles: those in `identities`, or all if it is empty. Returns them.
-    pub async fn restore_members(&self, feed: TangleId, identities: Vec<IdentityId>) -> Result<Vec<Member>> {
-        todo!()
-    }
-
-    pub async fn invite_to_feed(&self, feed: TangleId, options: InviteOptions) -> Result<FeedInvite> {
-        todo!()
-    }
-    pub async fn list_feed_invites(&self, feed: TangleId) -> Result<Vec<FeedInvite>> {
-        todo!()
-    }
-    /// Withdraws the invite with the ID or ticket `invite`.
-    pub async fn withdraw_feed_invite(&self, feed: TangleId, invite: String) -> Result<()> {
-        todo!()
-    }
-    /// Adopts the invite's network if the device has none, follows its feed and asks for the role. Waits up to
-    /// `timeout` for the answer, and returns a refusal as [`Error::Conflict`].
-    pub async fn join_feed(&self, ticket: &str, timeout: Duration) -> Result<JoinStatus> {
-        todo!()
-    }
-    pub async fn list_joins(&self) -> Result<Vec<JoinStatus>> {
-        todo!()
-    }
-
-    /// Lists the person's keys, application keys included, without the recovery key.
-    pub async fn list_keys(&self) -> Result<Vec<KeyInfo>> {
-        todo!()
-    }
-    /// Returns a single-use ticket for [`Device::link`]. `scope` is for [`KeyLevel::App`] only. This device must run
-    /// when the ticket is used.
-    pub async fn invite_device(&self, level: KeyLevel, scope: Vec<TangleId>) -> Result<String> {
-        todo!()
-    }
-    /// Returns the key that was linked with `ticket`, waiting up to `timeout` for it.
-    pub async fn wait_until_linked(&self, ticket: &str, timeout: Duration) -> Result<Option<PublicKey>> {
-        todo!()
-    }
-    /// Revokes device or application keys. When online, returns after the key notices are posted.
-    pub async fn revoke_keys(&self, keys: Vec<PublicKey>) -> Result<RevocationReport> {
-        todo!()
-    }
-    /// Posts the pending key notices without waiting to catch up. Returns their IDs.
-    pub async fn post_key_notices(&self) -> Result<Vec<PostId>> {
-        todo!()
-    }
-
-    /// Adds an application key that this device holds. Returns it with its API token, which is not stored.
-    pub async fn add_app(&self, name: String, scope: Vec<TangleId>) -> Result<(App, String)> {
-        todo!()
-    }
-    pub async fn list_apps(&self) -> Result<Vec<App>> {
-        todo!()
-    }
-    /// Returns the application whose token is `token`, revoked or not.
-    pub async fn find_app_by_token(&self, token: &str) -> Result<Option<App>> {
-        todo!()
-    }
-
-    /// Writes `feeds`, or all followed feeds if it is empty, to the file `path`.
-    pub async fn export_feeds(&self, feeds: Vec<TangleId>, path: &Path) -> Result<ExportReport> {
-        todo!()
-    }
-    /// Ingests and follows the feeds in the export file `path`. A damaged file changes nothing.
-    pub async fn import_feeds(&self, path: &Path) -> Result<ImportReport> {
-        todo!()
-    }
-    /// Ingests `posts` of `tangle` through the usual checks, and returns once they are on disk. Does not follow it.
-    pub async fn import_posts(&self, tangle: TangleId, posts: Vec<tangle_core::Post>) -> Result<ImportReport> {
-        todo!()
+    /// The machine's addresses change as it moves between networks, so each ticket asks anew.
+    fn list_listen_addresses(&self) -> Vec<String> {
+        self.0.listen_address.map(directory::list_reachable_addresses).unwrap_or_default()
     }
 }
 
-/// Returns the network of the feed invite `ticket`, or the reason why the ticket is unusable.
+/// Returns the network of the feed invite `ticket`, or why the ticket is mistyped or has expired.
 pub fn get_invite_network(ticket: &str) -> Result<Option<NetworkTicket>> {
-    todo!()
+    crate::node::check_feed_invite(ticket, tangle_net::get_time().unix_ms)
+}
+
+fn check_writes(node: &DeviceNode) -> Result<()> {
+    node.get_store().get_write_error().map_or(Ok(()), |error| {
+        Err(Error::Storage(format!(
+            "cannot write to the store: {error}; the change is kept in memory and is written once the disk works again"
+        )))
+    })
 }

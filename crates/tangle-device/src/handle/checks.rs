@@ -1,0 +1,147 @@
+//! The checks behind `doctor`.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+use super::Device;
+use super::directory::KEY_FILE_NAME;
+use super::driver::run_blocking;
+use crate::limits::MIN_CORRECTED_CLOCK_OFFSET;
+use crate::{Check, DeviceNode, Result, Status};
+
+/// How long the checks wait for a device that has just started to reach a relay and save its posts.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(6);
+/// Less free space than this fails the disk check.
+const MIN_FREE_BYTES: u64 = 64 << 20;
+
+/// The detail of a passed check, or the detail and the fix of a failed one.
+type Finding = std::result::Result<String, (String, String)>;
+
+impl Device {
+    /// Checks the keys, the disk, the clock, the relays and the outbox.
+    pub async fn run_checks(&self) -> Result<Vec<Check>> {
+        let is_settled = |node: &mut DeviceNode| node.is_current() && node.get_unsaved_count() == 0;
+        self.wait_while(SETTLE_TIMEOUT, DeviceNode::is_relay_expected, is_settled).await?;
+        let status = self.get_status().await?;
+        let facts = self.call(|node, _| {
+            let store = node.get_store();
+            let (write_error, relay_error) =
+                (store.get_write_error().map(str::to_owned), node.get_relay_error().map(str::to_owned));
+            let is_damaged = store.get_open_report().is_damaged || store.get_statistics().damage_count > 0;
+            Ok((write_error, is_damaged, relay_error, node.list_pending_notice_feeds().len()))
+        });
+        let (write_error, is_damaged, relay_error, pending_notice_count) = facts.await?;
+        let directory = self.get_data_directory().to_owned();
+        run_blocking(move || {
+            let findings = [
+                ("keys", check_keys(&status, &directory.join(KEY_FILE_NAME), pending_notice_count)),
+                ("disk", check_disk(&directory, write_error, is_damaged)),
+                ("clock", check_clock(&status)),
+                ("relays", check_relays(&status, relay_error)),
+                ("outbox", check_outbox(&status)),
+            ];
+            let create_check = |(name, finding): (&str, Finding)| match finding {
+                Ok(detail) => Check { name: name.into(), is_ok: true, detail, fix: None },
+                Err((detail, fix)) => Check { name: name.into(), is_ok: false, detail, fix: Some(fix) },
+            };
+            Ok(findings.into_iter().map(create_check).collect())
+        })
+        .await
+    }
+}
+
+fn fail(detail: impl Into<String>, fix: impl Into<String>) -> Finding {
+    Err((detail.into(), fix.into()))
+}
+
+fn check_keys(status: &Status, key_file: &Path, pending_notice_count: usize) -> Finding {
+    let (path, relink) = (key_file.display(), "link or recover this device in a new data directory");
+    let Some(level) = status.level else {
+        let cause = if status.is_revoked { "has been revoked" } else { "is not in the identity log" };
+        return fail(format!("this device's key {cause}"), relink);
+    };
+    match key_file.metadata().map(|metadata| metadata.permissions().mode() & 0o777) {
+        Err(error) => fail(format!("cannot read {path}: {error}"), format!("restore it from a backup, or {relink}")),
+        Ok(mode) if mode & 0o077 != 0 => {
+            fail(format!("{path} has mode {mode:o}, so others can access it"), format!("run `chmod 600 {path}`"))
+        }
+        Ok(_) if pending_notice_count > 0 => fail(
+            format!("a key revocation has not reached {pending_notice_count} feeds"),
+            "keep this device online until it is current",
+        ),
+        Ok(_) => Ok(format!("this device has a live key of level `{level}`")),
+    }
+}
+
+fn check_disk(directory: &Path, write_error: Option<String>, is_damaged: bool) -> Finding {
+    let (path, free_space) = (directory.display(), "free some disk space; writing resumes automatically");
+    if let Some(error) = write_error {
+        return fail(format!("the last commit failed: {error}"), free_space);
+    }
+    if is_damaged {
+        return fail(
+            "damaged records were found, and their posts are fetched again",
+            "check the disk, and keep this device online",
+        );
+    }
+    match rustix::fs::statvfs(directory).map(|statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize)) {
+        Err(error) => {
+            fail(format!("cannot inspect {path}: {error}"), "check that the data directory exists and is accessible")
+        }
+        Ok(bytes) if bytes < MIN_FREE_BYTES => fail(format!("{path} has only {} MiB free", bytes >> 20), free_space),
+        Ok(bytes) => Ok(format!("{path} has {} MiB free", bytes >> 20)),
+    }
+}
+
+fn check_clock(status: &Status) -> Finding {
+    let Some(offset_ms) = status.clock_offset_ms else {
+        return Ok("not measured, because no relay has answered".into());
+    };
+    let offset = Duration::from_millis(offset_ms.unsigned_abs());
+    let detail = format!(
+        "the clock is {:.1} s {} the relay's",
+        offset.as_secs_f64(),
+        if offset_ms > 0 { "behind" } else { "ahead of" }
+    );
+    match offset < MIN_CORRECTED_CLOCK_OFFSET {
+        true => Ok(detail),
+        false => {
+            fail(detail, "turn on automatic time synchronization; until then, timestamps are corrected by this offset")
+        }
+    }
+}
+
+fn check_relays(status: &Status, relay_error: Option<String>) -> Finding {
+    match &status.relay_address {
+        _ if status.network.is_none() => {
+            fail("this device has no relay network", "join a feed with an invite: `tangle feed join CODE`")
+        }
+        _ if !status.is_online => {
+            fail("this device is set to offline", "run the daemon without `--offline`, or set it online")
+        }
+        None => fail(
+            format!("no relay is reachable: {}", relay_error.as_deref().unwrap_or("none has answered yet")),
+            "check the connection, or ask the operator whether the relays run",
+        ),
+        Some(address) if !status.is_current => fail(
+            format!(
+                "connected to {address}, with {} of {} feeds current",
+                status.current_feed_count, status.feed_count
+            ),
+            "wait for the transfer; if the count does not grow, ask the operator to run `tangle network status`",
+        ),
+        Some(address) => Ok(format!("connected to {address}, and every feed is current")),
+    }
+}
+
+fn check_outbox(status: &Status) -> Finding {
+    if status.unsaved_count == 0 {
+        return Ok("all posts of this device are saved".into());
+    }
+    let fix = status
+        .delivery_problem
+        .as_ref()
+        .map_or("keep this device online until they are sent", |problem| &problem.message);
+    fail(format!("{} posts are not yet on two relays", status.unsaved_count), fix)
+}

@@ -1,0 +1,91 @@
+//! A device's data directory and sockets.
+
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tangle_core::SecretKey;
+use tangle_net::{Transport, TransportOptions};
+use tangle_store::{FileDisk, Store, StoreError, StoreOptions, create_private_directory, write_secret_file};
+
+use crate::{DeviceNode, DeviceOptions, Error, NodeOptions, Result};
+
+pub(super) const KEY_FILE_NAME: &str = "device.key";
+const STORE_DIRECTORY_NAME: &str = "store";
+
+/// Opens and locks the store of an initialized data directory.
+pub(super) fn open_initialized_store(data_directory: &Path) -> Result<Store> {
+    let store = get_store_directory(data_directory).is_dir().then(|| open_store(data_directory)).transpose()?;
+    store.filter(DeviceNode::is_initialized).ok_or_else(|| Error::NotInitialized(data_directory.to_owned()))
+}
+
+/// Creates or opens, and locks, the store of a data directory that has no identity yet.
+pub(super) fn open_uninitialized_store(data_directory: &Path) -> Result<Store> {
+    create_private_directory(data_directory).map_err(|error| Error::from_io("create", data_directory, &error))?;
+    let store = open_store(data_directory)?;
+    // A damaged store may have lost the record of its identity, whose key must not be replaced.
+    match DeviceNode::is_initialized(&store) || !store.list_tangles().is_empty() {
+        true => Err(Error::AlreadyInitialized(data_directory.to_owned())),
+        false => Ok(store),
+    }
+}
+
+fn open_store(data_directory: &Path) -> Result<Store> {
+    let disk = FileDisk::open(get_store_directory(data_directory)).map_err(|error| match error {
+        StoreError::Locked { .. } => Error::DataDirectoryLocked(data_directory.to_owned()),
+        error => error.into(),
+    })?;
+    let verification_concurrency = std::thread::available_parallelism().map_or(1, usize::from);
+    Ok(Store::open(Arc::new(disk), StoreOptions { verification_concurrency, ..StoreOptions::for_device() })?)
+}
+
+fn get_store_directory(data_directory: &Path) -> PathBuf {
+    data_directory.join(STORE_DIRECTORY_NAME)
+}
+
+/// Returns `None` if there is no key file.
+pub(super) fn read_key(data_directory: &Path) -> Result<Option<SecretKey>> {
+    let path = data_directory.join(KEY_FILE_NAME);
+    match std::fs::read_to_string(&path) {
+        Ok(text) => {
+            text.parse().map(Some).map_err(|error| Error::Storage(format!("{} is not a key: {error}", path.display())))
+        }
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(Error::from_io("read", &path, &error)),
+    }
+}
+
+pub(super) fn write_key(data_directory: &Path, secret_key: &SecretKey) -> Result<()> {
+    let path = data_directory.join(KEY_FILE_NAME);
+    write_secret_file(&path, format!("{}\n", secret_key.to_secret_string()).as_bytes())
+        .map_err(|error| Error::from_io("write", &path, &error))
+}
+
+/// Opens the sockets that `options` ask for, and returns them with the options of a node that uses them.
+pub(super) fn bind_transport(secret_key: &SecretKey, options: &DeviceOptions) -> Result<(Transport, NodeOptions)> {
+    let transport = Transport::bind(TransportOptions {
+        listen_address: options.listen_address.map(|address| address.to_string()),
+        is_discovery_enabled: options.is_discovery_enabled,
+        ..TransportOptions::new(secret_key.clone())
+    })?;
+    let listen_addresses = transport.get_listen_address().map(list_reachable_addresses).unwrap_or_default();
+    Ok((transport, NodeOptions { rng_seed: rand::random(), is_online: options.is_online, listen_addresses }))
+}
+
+/// Returns the addresses at which others reach a listener: its own, or for a wildcard those of the interfaces.
+pub(super) fn list_reachable_addresses(listener: SocketAddr) -> Vec<String> {
+    /// Each address lengthens a ticket.
+    const MAX_ADDRESS_COUNT: usize = 4;
+    if !listener.ip().is_unspecified() {
+        return vec![listener.to_string()];
+    }
+    let mut interfaces = if_addrs::get_if_addrs().unwrap_or_default();
+    interfaces.retain(|interface| interface.ip().is_ipv4() || (listener.is_ipv6() && !interface.is_link_local()));
+    if interfaces.iter().any(|interface| !interface.is_loopback()) {
+        interfaces.retain(|interface| !interface.is_loopback());
+    }
+    interfaces.sort_by_key(|interface| (!interface.is_oper_up(), interface.ip().is_ipv6()));
+    let addresses = interfaces.iter().map(|interface| SocketAddr::new(interface.ip(), listener.port()).to_string());
+    addresses.take(MAX_ADDRESS_COUNT).collect()
+}

@@ -1,0 +1,158 @@
+//! Runs a node on the transport's thread, and wakes asynchronous callers when what they wait for holds.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use tangle_net::{NetError, NodeHandle, RunningNode, Transport};
+use tangle_sync::{Event, Io, Node, Time};
+use tokio::sync::{oneshot, watch};
+
+use crate::{DeviceNode, Error, LinkNode, Result};
+
+/// A node whose observable state changes only when its change count does.
+pub(super) trait ObservableNode: Node + Send + 'static {
+    fn get_change_count(&self) -> u64;
+}
+
+impl ObservableNode for DeviceNode {
+    fn get_change_count(&self) -> u64 {
+        DeviceNode::get_change_count(self)
+    }
+}
+
+impl ObservableNode for LinkNode {
+    fn get_change_count(&self) -> u64 {
+        self.get_result().is_some().into()
+    }
+}
+
+/// Returns true once it has delivered its result or its caller has gone.
+type Waiter<N> = Box<dyn FnMut(&mut N) -> bool + Send>;
+
+struct Observer<N> {
+    node: N,
+    waiters: Vec<Waiter<N>>,
+    changes: watch::Sender<u64>,
+}
+
+impl<N: ObservableNode> Node for Observer<N> {
+    fn handle_event(&mut self, now: Time, event: Event, io: &mut dyn Io) {
+        self.node.handle_event(now, event, io);
+    }
+
+    fn flush(&mut self, now: Time, io: &mut dyn Io) {
+        self.node.flush(now, io);
+        let change_count = self.node.get_change_count();
+        if self.changes.send_if_modified(|count| std::mem::replace(count, change_count) != change_count) {
+            self.waiters.retain_mut(|waiter| !waiter(&mut self.node));
+        }
+    }
+
+    fn get_next_timeout(&self) -> Option<Duration> {
+        self.node.get_next_timeout()
+    }
+}
+
+/// A running node. Dropping it stops the node.
+pub(super) struct Driver<N> {
+    handle: NodeHandle<Observer<N>>,
+    running: Mutex<Option<RunningNode<Observer<N>>>>,
+    changes: watch::Receiver<u64>,
+}
+
+impl<N: ObservableNode> Driver<N> {
+    pub fn start(transport: Transport, node: N) -> Result<Self> {
+        let (sender, changes) = watch::channel(node.get_change_count());
+        let running = transport.start(Observer { node, waiters: Vec::new(), changes: sender })?;
+        Ok(Self { handle: running.get_handle(), running: Mutex::new(Some(running)), changes })
+    }
+
+    pub fn watch_changes(&self) -> watch::Receiver<u64> {
+        let mut receiver = self.changes.clone();
+        receiver.mark_unchanged();
+        receiver
+    }
+
+    pub async fn call<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut N, Time) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.call_and_wait(operation, |_, _| Ok(true)).await
+    }
+
+    /// Runs `operation`, then evaluates `is_complete` at once and after each change, all on the node's thread.
+    pub async fn call_and_wait<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut N, Time) -> Result<T> + Send + 'static,
+        mut is_complete: impl FnMut(&mut N, &mut T) -> Result<bool> + Send + 'static,
+    ) -> Result<T> {
+        let (sender, receiver) = oneshot::channel();
+        let submitted = self.handle.submit(move |observer, now, _| {
+            let mut state = match operation(&mut observer.node, now) {
+                Ok(value) => Some((sender, value)),
+                Err(error) => return drop(sender.send(Err(error))),
+            };
+            let mut waiter = move |node: &mut N| {
+                let Some((_, value)) = state.as_mut().filter(|(sender, _)| !sender.is_closed()) else { return true };
+                let result = is_complete(node, value);
+                if let Some((sender, value)) = state.take_if(|_| result != Ok(false)) {
+                    drop(sender.send(result.map(|_| value)));
+                }
+                state.is_none()
+            };
+            if !waiter(&mut observer.node) {
+                observer.waiters.push(Box::new(waiter));
+            }
+        });
+        submitted.map_err(|_| Error::ShutDown)?;
+        receiver.await.map_err(|_| Error::ShutDown)?
+    }
+
+    /// Waits until `condition` returns a value.
+    pub async fn wait_for<T: Send + 'static>(
+        &self,
+        mut condition: impl FnMut(&mut N) -> Result<Option<T>> + Send + 'static,
+    ) -> Result<T> {
+        let is_complete = move |node: &mut N, value: &mut Option<T>| {
+            *value = condition(node)?;
+            Ok(value.is_some())
+        };
+        Ok(self.call_and_wait(|_, _| Ok(None), is_complete).await?.expect("the wait ends only with a value"))
+    }
+
+    /// Like [`wait_for`](Self::wait_for), but returns `None` after `timeout`. It evaluates `condition` at least once.
+    pub async fn wait_until<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        condition: impl Fn(&mut N) -> Result<Option<T>> + Send + Sync + 'static,
+    ) -> Result<Option<T>> {
+        let condition = std::sync::Arc::new(condition);
+        let repeated = condition.clone();
+        match tokio::time::timeout(timeout, self.wait_for(move |node| repeated(node))).await {
+            Ok(result) => result.map(Some),
+            Err(_) => self.call(move |node, _| condition(node)).await,
+        }
+    }
+
+    /// Stops the node after its jobs, and returns it to the first caller. Blocks.
+    pub fn stop(&self) -> Option<Result<N>> {
+        let mut running = self.running.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
+        Some(running.take()?.shutdown().map(|observer| observer.node).map_err(Error::from))
+    }
+}
+
+impl From<NetError> for Error {
+    fn from(error: NetError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+/// Runs `operation`, which blocks, off the asynchronous runtime.
+pub(super) async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    tokio::task::spawn_blocking(operation).await.unwrap_or_else(|error| match error.try_into_panic() {
+        Ok(panic) => std::panic::resume_unwind(panic),
+        Err(_) => Err(Error::ShutDown),
+    })
+}

@@ -1,0 +1,170 @@
+//! Starting a device: by creating, linking or recovering an identity, or by opening its data directory.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tangle_core::{NetworkTicket, PublicKey, SecretKey};
+use tangle_net::{Transport, get_time};
+use tangle_store::{MemoryDisk, Store, StoreOptions};
+
+use super::directory::{
+    KEY_FILE_NAME, bind_transport, open_initialized_store, open_uninitialized_store, read_key, write_key,
+};
+use super::driver::{Driver, run_blocking};
+use super::{Device, SharedState};
+use crate::error::log_failure;
+use crate::limits::SETUP_TIMEOUT;
+use crate::{DeviceNode, DeviceOptions, Error, LinkGrant, LinkNode, RecoveredLog, RecoveryPhrase, Result};
+
+/// How long a newly linked device fetches its history before it returns. The transfer continues afterwards.
+const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Device {
+    /// Creates an identity named `name`, its first device and its personal feed. Needs no connection.
+    pub async fn create(
+        data_directory: &Path,
+        name: &str,
+        network: Option<NetworkTicket>,
+        options: DeviceOptions,
+    ) -> Result<(Self, RecoveryPhrase)> {
+        Self::create_from_seed(data_directory, rand::random(), name, network, options).await
+    }
+
+    /// Does what [`Device::create`] does, with keys derived from `seed`, as [`DeviceNode::create`] derives them.
+    pub async fn create_from_seed(
+        data_directory: &Path,
+        seed: [u8; 32],
+        name: &str,
+        network: Option<NetworkTicket>,
+        options: DeviceOptions,
+    ) -> Result<(Self, RecoveryPhrase)> {
+        let (data_directory, name) = (data_directory.to_owned(), name.to_owned());
+        run_blocking(move || {
+            let store = open_uninitialized_store(&data_directory)?;
+            let secret_key = DeviceNode::derive_device_key(&seed);
+            let (transport, node_options) = bind_transport(&secret_key, &options)?;
+            write_key(&data_directory, &secret_key)?;
+            let (node, phrase) = DeviceNode::create(get_time(), store, seed, &name, network, node_options)?;
+            Ok((Self::start(&data_directory, transport, node)?, phrase))
+        })
+        .await
+    }
+
+    /// Becomes a device of the identity that issued `ticket` with [`Device::invite_device`], and fetches the person's
+    /// feeds for a few seconds.
+    pub async fn link(data_directory: &Path, ticket: &str, options: DeviceOptions) -> Result<Self> {
+        let (data_directory, ticket) = (data_directory.to_owned(), ticket.to_owned());
+        let directory = data_directory.clone();
+        let (store, secret_key, driver) = run_blocking(move || {
+            let store = open_uninitialized_store(&directory)?;
+            // An interrupted link may have used up the invite for the key that it left.
+            let secret_key = read_key(&directory)?.unwrap_or_else(|| SecretKey::from_bytes(rand::random()));
+            let node = LinkNode::new(get_time(), &ticket, &secret_key, rand::random())?;
+            write_key(&directory, &secret_key)?;
+            let driver = Driver::start(bind_transport(&secret_key, &DeviceOptions::default())?.0, node)?;
+            Ok((store, secret_key, driver))
+        })
+        .await?;
+        let grant: LinkGrant =
+            match driver.wait_until(SETUP_TIMEOUT, |node| node.get_result().cloned().transpose()).await? {
+                Some(grant) => grant,
+                None => driver.call(|node, _| Err(node.create_timeout_error())).await?,
+            };
+        let (peer_ticket, is_online) = (grant.peer_ticket.clone(), options.is_online);
+        let device = run_blocking(move || {
+            drop(driver);
+            let (transport, node_options) = bind_transport(&secret_key, &DeviceOptions { is_online: true, ..options })?;
+            let node = DeviceNode::create_linked(get_time(), store, secret_key, grant, node_options)?;
+            Self::start(&data_directory, transport, node)
+        })
+        .await?;
+        match peer_ticket {
+            Some(ticket) => {
+                let result = tokio::time::timeout(FIRST_SYNC_TIMEOUT, device.sync_with_peer(&ticket)).await;
+                log_failure("sync with the inviting device", result.map_or(Ok(()), |result| result.map(drop)));
+            }
+            None => drop(device.wait_until_current(FIRST_SYNC_TIMEOUT).await?),
+        }
+        device.set_online(is_online).await?;
+        Ok(device)
+    }
+
+    /// Revokes every live key but `kept_keys` with the recovery key, and adds a key for this device. Then waits a
+    /// while for the history, the key notices and the receipts.
+    ///
+    /// Without `network` it knows no earlier key, and so revokes none.
+    pub async fn recover(
+        data_directory: &Path,
+        phrase: &RecoveryPhrase,
+        network: Option<NetworkTicket>,
+        kept_keys: Vec<PublicKey>,
+        options: DeviceOptions,
+    ) -> Result<Self> {
+        let (data_directory, phrase, is_online) = (data_directory.to_owned(), phrase.clone(), options.is_online);
+        let directory = data_directory.clone();
+        let store = run_blocking(move || open_uninitialized_store(&directory)).await?;
+        let log = fetch_identity_log(&phrase, network).await?;
+        let device = run_blocking(move || {
+            let secret_key = SecretKey::from_bytes(rand::random());
+            let (transport, node_options) = bind_transport(&secret_key, &DeviceOptions { is_online: true, ..options })?;
+            write_key(&data_directory, &secret_key)?;
+            let node =
+                DeviceNode::create_recovered(get_time(), store, secret_key, &phrase, log, &kept_keys, node_options)?;
+            Self::start(&data_directory, transport, node)
+        })
+        .await?;
+        device
+            .catch_up(|node| node.is_current() && !node.has_pending_notices() && node.get_unsaved_count() == 0)
+            .await?;
+        device.set_online(is_online).await?;
+        Ok(device)
+    }
+
+    /// Opens an initialized data directory.
+    pub async fn open(data_directory: &Path, options: DeviceOptions) -> Result<Self> {
+        let data_directory = data_directory.to_owned();
+        run_blocking(move || {
+            let store = open_initialized_store(&data_directory)?;
+            let secret_key = read_key(&data_directory)?.ok_or_else(|| {
+                Error::Storage(format!(
+                    "{} is missing; restore it from a backup, or link or recover the device in a new data directory",
+                    data_directory.join(KEY_FILE_NAME).display()
+                ))
+            })?;
+            let (transport, node_options) = bind_transport(&secret_key, &options)?;
+            Self::start(&data_directory, transport, DeviceNode::open(store, secret_key, node_options)?)
+        })
+        .await
+    }
+
+    fn start(data_directory: &Path, transport: Transport, node: DeviceNode) -> Result<Self> {
+        Ok(Self(Arc::new(SharedState {
+            identity: node.get_identity(),
+            key: node.get_key(),
+            data_directory: data_directory.to_owned(),
+            listen_address: transport.get_listen_address(),
+            counters: transport.get_counters(),
+            driver: Driver::start(transport, node)?,
+        })))
+    }
+}
+
+/// Connects with the recovery key, and returns the identity log once it is current.
+async fn fetch_identity_log(phrase: &RecoveryPhrase, network: Option<NetworkTicket>) -> Result<RecoveredLog> {
+    let (transport, options) = bind_transport(&phrase.derive_recovery_key(), &DeviceOptions::default())?;
+    let store = Store::open(Arc::new(MemoryDisk::new()), StoreOptions::for_device())?;
+    let driver = Driver::start(transport, DeviceNode::start_recovery(get_time(), store, phrase, network, options)?)?;
+    let get_log = |node: &mut DeviceNode| {
+        (node.is_current() || !node.uses_relays()).then(|| node.get_recovered_log()).transpose()
+    };
+    if let Some(log) = driver.wait_until(SETUP_TIMEOUT, get_log).await? {
+        return Ok(log);
+    }
+    let cause =
+        driver.call(|node, _| Ok(node.get_relay_error().unwrap_or("no home of the identity has caught up").to_owned()));
+    let cause = cause.await?;
+    Err(Error::Unavailable(format!(
+        "cannot fetch the identity log ({cause}); check the network ticket and the connection, and try again"
+    )))
+}

@@ -1,0 +1,44 @@
+//! The limits and timeouts of a device.
+
+use std::time::Duration;
+
+use tangle_sync::Keepalive;
+
+/// The longest display name, feed name or application name.
+pub const MAX_NAME_BYTES: usize = 256;
+/// The most feeds that a person follows.
+pub const MAX_FOLLOWED_FEEDS: usize = 8000;
+/// The most posts in one publish request.
+pub const MAX_PUBLISH_POSTS: usize = 1000;
+/// The most identities in one grant or revocation request. More than 1,024 take several posts.
+pub const MAX_REQUEST_IDENTITIES: usize = 10_000;
+/// The most posts in an identity log that a contact, an invite request or a direct peer presents.
+pub const MAX_PRESENTED_IDENTITY_POSTS: usize = 4096;
+/// Idempotency keys are remembered for this many of the most recent posts that were published with one.
+pub const MAX_IDEMPOTENT_POSTS: usize = 100_000;
+/// The most unexpired invites that a device has issued.
+pub const MAX_OPEN_INVITES: usize = 128;
+/// The most people that one feed invite admits.
+pub const MAX_INVITE_USES: u32 = 2000;
+/// The longest lifetime of a feed invite.
+pub const MAX_INVITE_LIFETIME: Duration = Duration::from_secs(366 * 24 * 3600);
+/// The lifetime of a device invite.
+pub const DEVICE_INVITE_LIFETIME: Duration = Duration::from_secs(3600);
+/// The most direct connections. At the limit, one whose peer has proved nothing makes room.
+pub const MAX_PEERS: usize = 64;
+/// The most addresses from discovery that a device keeps.
+pub const MAX_DISCOVERED_ADDRESSES: usize = 256;
+/// A measured clock offset is applied to timestamps from this size.
+pub const MIN_CORRECTED_CLOCK_OFFSET: Duration = Duration::from_secs(30);
+
+/// The failure detection between two devices.
+pub(crate) const PEER_KEEPALIVE: Keepalive =
+    Keepalive { interval: Duration::from_secs(1), timeout: Duration::from_secs(3) };
+/// The interval at which receipts are requested again.
+pub(crate) const RECEIPT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval at which a failed commit is retried.
+pub(crate) const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// How long an operation waits to catch up before it signs a revocation or gives up on a lookup.
+pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long linking and recovery wait for the inviter or a relay.
+pub(crate) const SETUP_TIMEOUT: Duration = Duration::from_secs(20);

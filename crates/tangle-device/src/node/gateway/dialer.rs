@@ -1,0 +1,136 @@
+//! Connects to one of several addresses, with staggered parallel attempts and no long backoff.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tangle_sync::{ConnectionId, DisconnectReason, Io, Time};
+
+/// The next attempt starts this long after the first, twice this long after the second, and so on up to
+/// `MAX_STAGGER_STEPS`. It is what a frozen relay costs, and exceeds a handshake over a 100 ms round trip.
+const STAGGER: Duration = Duration::from_millis(250);
+const MAX_STAGGER_STEPS: u32 = 3;
+/// An address gets no second attempt for this long, so that a busy relay is not given more handshakes.
+const PARALLEL_ATTEMPT_INTERVAL: Duration = Duration::from_millis(1500);
+/// After a failure, the next address is tried after this long times the number of earlier failures.
+const FAILURE_DELAY_STEP: Duration = Duration::from_millis(20);
+const MAX_FAILURE_DELAY: Duration = Duration::from_millis(300);
+/// An address that failed or disconnected is tried again after one to two times this long.
+const ADDRESS_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Fallback addresses are tried, and the network counts as unreachable, after this many attempts at most.
+const ROUND_LENGTH: usize = 4;
+
+struct Candidate {
+    address: String,
+    is_fallback: bool,
+    ready_time: Duration,
+}
+
+#[derive(Default)]
+pub(in crate::node) struct Dialer {
+    /// In random order, which spreads the devices of a failed relay over all others.
+    candidates: Vec<Candidate>,
+    next_index: usize,
+    attempts: BTreeMap<ConnectionId, String>,
+    attempt_count: u32,
+    failure_count: u32,
+    pub next_attempt_time: Option<Duration>,
+    /// Why the latest attempt or connection failed.
+    pub last_error: Option<String>,
+}
+
+impl Dialer {
+    /// Replaces the addresses. Those in `fallbacks` are tried only after others have failed.
+    pub fn set_addresses(&mut self, addresses: Vec<String>, fallbacks: &[String], rng: &mut impl Rng) {
+        let fallbacks: Vec<_> = fallbacks.iter().filter(|address| !addresses.contains(address)).cloned().collect();
+        let candidates = addresses
+            .into_iter()
+            .map(|address| (address, false))
+            .chain(fallbacks.into_iter().map(|address| (address, true)));
+        self.candidates = candidates
+            .map(|(address, is_fallback)| Candidate { address, is_fallback, ready_time: Duration::ZERO })
+            .collect();
+        self.candidates.shuffle(rng);
+    }
+
+    /// Tells whether every address, or several of many, has failed since the dialer started.
+    pub fn has_failed(&self) -> bool {
+        self.failure_count as usize >= self.candidates.len().clamp(1, ROUND_LENGTH)
+    }
+
+    /// Lets every address be tried at once.
+    pub fn clear_delays(&mut self) {
+        self.candidates.iter_mut().for_each(|candidate| candidate.ready_time = Duration::ZERO);
+    }
+
+    /// Starts the attempt that is due, if any, to an address other than `excluded_address`.
+    pub fn dial(&mut self, now: Time, io: &mut dyn Io, excluded_address: Option<&str>) {
+        if self.next_attempt_time.is_some_and(|time| time > now.monotonic) {
+            return;
+        }
+        let primary_count = self.candidates.iter().filter(|candidate| !candidate.is_fallback).count();
+        let uses_fallbacks = self.attempt_count as usize >= primary_count.min(ROUND_LENGTH);
+        let count = self.candidates.len();
+        let eligible = (0..count).map(|offset| (self.next_index + offset) % count).filter(|&index| {
+            let candidate = &self.candidates[index];
+            (uses_fallbacks || !candidate.is_fallback) && Some(candidate.address.as_str()) != excluded_address
+        });
+        let Some(index) = eligible.min_by_key(|&index| self.candidates[index].ready_time.max(now.monotonic)) else {
+            self.next_attempt_time = None;
+            return;
+        };
+        let candidate = &mut self.candidates[index];
+        if candidate.ready_time > now.monotonic {
+            self.next_attempt_time = Some(candidate.ready_time);
+            return;
+        }
+        candidate.ready_time = now.monotonic + PARALLEL_ATTEMPT_INTERVAL;
+        // The caller checks the peer's key against the roster, which a relay with a new key can then still supply.
+        self.attempts.insert(io.connect(&candidate.address, None), candidate.address.clone());
+        self.next_index = index + 1;
+        self.attempt_count += 1;
+        self.next_attempt_time = Some(now.monotonic + STAGGER * self.attempt_count.min(MAX_STAGGER_STEPS));
+    }
+
+    /// Abandons all attempts.
+    pub fn stop(&mut self, io: &mut dyn Io) {
+        for connection in std::mem::take(&mut self.attempts).into_keys() {
+            io.close(connection);
+        }
+        (self.attempt_count, self.failure_count, self.next_attempt_time) = (0, 0, None);
+    }
+
+    /// If `connection` is an attempt, abandons the others and returns its address.
+    pub fn handle_connected(&mut self, io: &mut dyn Io, connection: ConnectionId) -> Option<String> {
+        let address = self.attempts.remove(&connection)?;
+        self.stop(io);
+        Some(address)
+    }
+
+    /// Returns whether `connection` was an attempt.
+    pub fn handle_closed(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        reason: &DisconnectReason,
+        rng: &mut impl Rng,
+    ) -> bool {
+        let Some(address) = self.attempts.remove(&connection) else { return false };
+        self.record_failure(now, &address, &reason.to_string(), Duration::ZERO, rng);
+        let retry_time = now.monotonic + (FAILURE_DELAY_STEP * self.failure_count).min(MAX_FAILURE_DELAY);
+        self.failure_count += 1;
+        self.next_attempt_time = Some(self.next_attempt_time.map_or(retry_time, |time| time.min(retry_time)));
+        true
+    }
+
+    /// Records why `address` failed, and avoids it briefly or for `retry_after`.
+    pub fn record_failure(&mut self, now: Time, address: &str, cause: &str, retry_after: Duration, rng: &mut impl Rng) {
+        tracing::debug!(address, cause, "a connection failed");
+        self.last_error = Some(format!("{address}: {cause}"));
+        if let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.address == address) {
+            candidate.ready_time =
+                now.monotonic + retry_after + ADDRESS_RETRY_DELAY.mul_f64(rng.random_range(1.0..2.0));
+        }
+    }
+}

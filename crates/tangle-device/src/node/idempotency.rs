@@ -1,0 +1,79 @@
+//! The results of publish requests with an idempotency key. Each is committed together with its posts.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{PostId, TangleId};
+use tangle_store::Store;
+
+use super::values::{Table, encode_record};
+use crate::limits::MAX_IDEMPOTENT_POSTS;
+use crate::{Error, PublishRequest, Result};
+
+const RESULTS: Table<ResultRecord> = Table::new("idempotency/1/");
+
+#[derive(Serialize, Deserialize)]
+struct ResultRecord {
+    sequence: u64,
+    content_hash: [u8; 16],
+    ids: Vec<PostId>,
+}
+
+/// The hashes of a request's key, with its feed and signer, and of its bodies.
+pub(super) struct IdempotentRequest {
+    key_hash: [u8; 32],
+    content_hash: [u8; 16],
+}
+
+impl IdempotentRequest {
+    pub fn new(feed: &TangleId, request: &PublishRequest) -> Option<Self> {
+        let key = request.idempotency_key.as_ref()?;
+        let key_hash = blake3::hash(&encode_record(&(feed, request.app_key, key))).into();
+        let mut hasher = blake3::Hasher::new();
+        for body in &request.bodies {
+            hasher.update(&(body.len() as u64).to_le_bytes()).update(body);
+        }
+        let mut content_hash = [0; 16];
+        hasher.finalize_xof().fill(&mut content_hash);
+        Some(Self { key_hash, content_hash })
+    }
+
+    pub fn find_result(&self, store: &Store) -> Result<Option<Vec<PostId>>> {
+        match RESULTS.get(store, &self.key_hash) {
+            Some(record) if record.content_hash != self.content_hash => Err(Error::Conflict(
+                "the idempotency key was already used for different content; use a new key for each request".into(),
+            )),
+            record => Ok(record.map(|record| record.ids)),
+        }
+    }
+}
+
+/// The age order of the stored results, for evicting the oldest.
+pub(super) struct IdempotencyKeys {
+    /// The key hash and post count of each result, by sequence number.
+    results: BTreeMap<u64, ([u8; 32], usize)>,
+    post_count: usize,
+}
+
+impl IdempotencyKeys {
+    pub fn load(store: &Store) -> Self {
+        let records = RESULTS.list(store).into_iter();
+        let results: BTreeMap<_, _> =
+            records.map(|(hash, record)| (record.sequence, (hash, record.ids.len()))).collect();
+        Self { post_count: results.values().map(|(_, count)| count).sum(), results }
+    }
+
+    pub fn record_result(&mut self, store: &mut Store, request: IdempotentRequest, ids: &[PostId]) {
+        let sequence = self.results.last_key_value().map_or(0, |(last, _)| last + 1);
+        let record = ResultRecord { sequence, content_hash: request.content_hash, ids: ids.to_vec() };
+        RESULTS.put(store, &request.key_hash, &record);
+        self.results.insert(sequence, (request.key_hash, ids.len()));
+        self.post_count += ids.len();
+        while self.post_count > MAX_IDEMPOTENT_POSTS
+            && let Some((_, (key_hash, count))) = self.results.pop_first()
+        {
+            RESULTS.delete(store, &key_hash);
+            self.post_count -= count;
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! The person's identity log, and what the device derives from it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tangle_core::{
+    Graph, IdentityId, KeyLevel, Kind, Post, PostId, Principal, PrincipalError, PublicKey, TangleId, encode_posts,
+};
+use tangle_sync::Time;
+
+use super::DeviceNode;
+use crate::Result;
+use crate::contact::encode_contact_ticket;
+use crate::profile::{ProfileRecord, get_display_name};
+
+/// A copy of the identity log, because composing needs it beside a feed's graph, and its derived values.
+pub(super) struct IdentityState {
+    pub id: IdentityId,
+    pub log: Graph,
+    pub principal: Result<Principal, PrincipalError>,
+    pub name: Option<String>,
+    /// The feed lists that the recovery key has named. There are several only after a recovery that knew of none.
+    pub feed_lists: Vec<TangleId>,
+    pub personal_feed: Option<TangleId>,
+    /// The recovery key, if it added this device's key and thus signed its posts on this device.
+    pub local_recovery_key: Option<PublicKey>,
+    /// The signer of each `revoke_key`.
+    pub revocations: BTreeMap<PostId, PublicKey>,
+    pub encoded_log: Bytes,
+    pub contact: String,
+}
+
+impl IdentityState {
+    pub fn new(log: Graph, key: &PublicKey) -> Self {
+        let id = log.tangle();
+        let posts: Vec<Post> = log.list_identity_posts(&id).into_iter().map(|post| post.into_post()).collect();
+        let recovery_key = log.get_root().map(|root| root.header().key);
+        let recovery_posts = || posts.iter().filter(|post| Some(post.header().key) == recovery_key);
+        let mut records: Vec<_> =
+            recovery_posts().map(|post| (post.header().timestamp, ProfileRecord::decode(post))).collect();
+        records.sort_by_key(|(timestamp, record)| (*timestamp, record.feed_list));
+        let is_added_by_recovery =
+            recovery_posts().any(|post| matches!(post.kind(), Kind::AddKey { key: added, .. } if added == key));
+        let revocations = posts.iter().filter(|post| post.kind().is_revocation());
+        let encoded_log = encode_posts(&posts).into();
+        Self {
+            id,
+            principal: log.get_principal(key),
+            name: get_display_name(posts.iter()),
+            feed_lists: records.iter().filter_map(|(_, record)| record.feed_list).collect(),
+            personal_feed: records.iter().find_map(|(_, record)| record.personal_feed),
+            local_recovery_key: recovery_key.filter(|_| is_added_by_recovery),
+            revocations: revocations.map(|post| (post.id(), post.header().key)).collect(),
+            contact: encode_contact_ticket(&encoded_log),
+            encoded_log,
+            log,
+        }
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.principal == Err(PrincipalError::Revoked)
+    }
+
+    /// Returns the level of the device's key while it is live.
+    pub fn get_level(&self) -> Option<KeyLevel> {
+        self.principal.as_ref().ok().map(|principal| principal.level)
+    }
+
+    /// Tells whether the key is live and acts as the person in every feed.
+    pub fn is_live_device(&self) -> bool {
+        matches!(self.get_level(), Some(KeyLevel::Standard | KeyLevel::Manage))
+    }
+}
+
+impl DeviceNode {
+    /// Takes in the identity log's new posts.
+    pub(super) fn refresh_identity(&mut self, now: Time) -> Result<()> {
+        let Some(log) = self.engine.get_store_mut().get_graph(&self.identity.id)? else { return Ok(()) };
+        if log.len() <= self.identity.log.len() {
+            return Ok(());
+        }
+        let previous = std::mem::replace(&mut self.identity, IdentityState::new(log.clone(), &self.key));
+        if self.identity.is_revoked() && !previous.is_revoked() {
+            tracing::warn!(key = %self.key, "this device's key has been revoked; it signs no more posts");
+        }
+        self.record_change();
+        self.refresh_feed_list()?;
+        let mut new_signers = self.identity.revocations.iter().filter(|(id, _)| !previous.revocations.contains_key(id));
+        if self.identity.revocations.len() > previous.revocations.len() {
+            let is_local = new_signers.any(|(_, signer)| self.is_local_key(signer));
+            self.schedule_all_notices(now, is_local);
+        }
+        Ok(())
+    }
+
+    /// Tells whether `key` signs on this device.
+    pub(super) fn is_local_key(&self, key: &PublicKey) -> bool {
+        *key == self.key || self.apps.contains_key(key) || self.identity.local_recovery_key == Some(*key)
+    }
+
+    /// Publishes a new display name. A feed shows it once any later post of the person there links it.
+    pub fn set_display_name(&mut self, now: Time, name: &str) -> Result<PostId> {
+        let body = ProfileRecord::with_name(Some(super::publish::check_name("display name", name)?)).encode();
+        self.post_to_identity_log(now, Kind::IdentityMerge, body)
+    }
+
+    pub(super) fn post_to_identity_log(&mut self, now: Time, kind: Kind, body: Bytes) -> Result<PostId> {
+        let ids =
+            self.sign_posts(now, self.identity.id, None, |composer, _| composer.compose_identity_post(kind, body))?;
+        Ok(ids[0])
+    }
+}

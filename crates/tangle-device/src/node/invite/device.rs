@@ -1,0 +1,118 @@
+//! The inviting end of linking a device.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tangle_core::{KeyLevel, Kind, PostId, PublicKey, SecretKey, Signature, TangleId, sign_consent};
+use tangle_sync::Time;
+
+use super::ticket::{DeviceTicket, InviteMessage};
+use super::{IssuedInvite, LinkGrant, Route};
+use crate::limits::DEVICE_INVITE_LIFETIME;
+use crate::node::DeviceNode;
+use crate::{Error, Result};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct DeviceInvite {
+    pub ticket: DeviceTicket,
+    linked_key: Option<PublicKey>,
+}
+
+impl DeviceNode {
+    /// Returns a single-use ticket with which another device gets a key of `level`. `scope` is for app keys only.
+    pub fn invite_device(&mut self, now: Time, level: KeyLevel, scope: Vec<TangleId>) -> Result<String> {
+        let (required, scope) = match level {
+            KeyLevel::App => (KeyLevel::Standard, self.check_scope(scope)?),
+            KeyLevel::Standard | KeyLevel::Manage if scope.is_empty() => (KeyLevel::Manage, scope),
+            KeyLevel::Standard | KeyLevel::Manage => {
+                return Err(Error::InvalidInput("only an app key has a scope".into()));
+            }
+            KeyLevel::Recovery => return Err(Error::InvalidInput("the level `recovery` cannot be granted".into())),
+        };
+        if self.identity.get_level() < Some(required) {
+            let actual =
+                self.identity.get_level().map_or("has been revoked".into(), |level| format!("has the level `{level}`"));
+            return Err(Error::Forbidden(format!(
+                "adding a key of level `{level}` requires a key of level `{required}`, but this device's key {actual}"
+            )));
+        }
+        let rendezvous = self.create_rendezvous(now, DEVICE_INVITE_LIFETIME)?;
+        let ticket = DeviceTicket { rendezvous, identity: self.identity.id, issuer_key: self.key, level, scope };
+        let text = ticket.encode();
+        self.store_invite(IssuedInvite::Device(DeviceInvite { ticket, linked_key: None }));
+        Ok(text)
+    }
+
+    /// Returns the key that has used this device's invite `ticket`, if any.
+    pub fn get_linked_key(&self, ticket: &str) -> Result<Option<PublicKey>> {
+        match self.invites.issued.get(&DeviceTicket::decode(ticket)?.rendezvous.get_request_mailbox()) {
+            Some(IssuedInvite::Device(invite)) => Ok(invite.linked_key),
+            _ => Err(Error::NotFound("this device did not issue the invite".into())),
+        }
+    }
+
+    /// Adds a device key that the caller holds, without an invite. Returns the argument of
+    /// [`create_linked`](Self::create_linked) for the new device.
+    pub fn provision_device(&mut self, now: Time, secret_key: &SecretKey, level: KeyLevel) -> Result<LinkGrant> {
+        let consent = sign_consent(secret_key, &self.identity.id, &self.key, level, &[]);
+        self.add_key(now, secret_key.public_key(), level, Vec::new(), consent)?;
+        Ok(LinkGrant {
+            identity_posts: self.identity.log.list_identity_posts(&self.identity.id),
+            network: self.gateway.network.clone(),
+            roster: self.gateway.roster.clone(),
+            peer_ticket: self.get_peer_ticket(),
+        })
+    }
+
+    fn add_key(
+        &mut self,
+        now: Time,
+        key: PublicKey,
+        level: KeyLevel,
+        scope: Vec<TangleId>,
+        consent: Signature,
+    ) -> Result<PostId> {
+        self.post_to_identity_log(now, Kind::AddKey { key, level, scope, consent }, Bytes::new())
+    }
+
+    /// A repeated request of the linked key gets the same answer, so a link that was interrupted can be run again.
+    pub(super) fn handle_link_request(
+        &mut self,
+        now: Time,
+        route: Route,
+        invite: DeviceInvite,
+        key: PublicKey,
+        consent: Signature,
+    ) -> Result<()> {
+        let DeviceInvite { ticket, linked_key } = invite;
+        let result = match linked_key {
+            Some(linked_key) if linked_key == key => Ok(()),
+            Some(_) => Err(Error::Conflict("the invite has already been used; ask for a new one".into())),
+            None => self.link_key(now, ticket.clone(), key, consent),
+        };
+        let is_direct = matches!(route, Route::Peer(_));
+        let reply = match result {
+            Ok(()) => InviteMessage::LinkAccepted {
+                key,
+                identity_log: self.identity.encoded_log.clone(),
+                // A large roster would not fit a mailbox, and the relays supply it anyway.
+                roster: self.gateway.roster.clone().filter(|_| is_direct),
+                peer_ticket: self.create_peer_ticket().filter(|_| is_direct),
+            },
+            Err(error @ (Error::Storage(_) | Error::RateLimited { .. })) => return Err(error),
+            Err(error) => InviteMessage::LinkRefused { key, reason: error.to_string() },
+        };
+        self.queue_reply(route, &ticket.rendezvous, &reply);
+        Ok(())
+    }
+
+    fn link_key(&mut self, now: Time, ticket: DeviceTicket, key: PublicKey, consent: Signature) -> Result<()> {
+        ticket.rendezvous.check_expiry(self.gateway.get_corrected_time_ms(now))?;
+        // The key may have been added with an earlier invite whose answer was lost.
+        let present = self.identity.log.get_principal(&key);
+        if !present.is_ok_and(|present| present.level == ticket.level && present.scope == ticket.scope) {
+            self.add_key(now, key, ticket.level, ticket.scope.clone(), consent)?;
+        }
+        self.store_invite(IssuedInvite::Device(DeviceInvite { ticket, linked_key: Some(key) }));
+        Ok(())
+    }
+}

@@ -1,0 +1,181 @@
+//! The new device's end of linking, which runs before the device has an identity or a store.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use tangle_core::{Graph, NetworkTicket, PublicKey, SecretKey, SignedRoster, VerifiedPost, sign_consent};
+use tangle_sync::limits::DEVICE_KEEPALIVE;
+use tangle_sync::{ConnectionId, ControlMessage, Event, Frame, Io, Node, Time, send_control_message};
+
+use super::ticket::{DeviceTicket, InviteMessage};
+use crate::limits::PEER_KEEPALIVE;
+use crate::node::gateway::Dialer;
+use crate::node::take_due_timer;
+use crate::{Contact, Error, Result};
+
+/// The interval at which the request is repeated and the inviter's addresses are tried again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a new device gets from the device that adds its key.
+#[derive(Clone, Debug)]
+pub struct LinkGrant {
+    pub(in crate::node) identity_posts: Vec<VerifiedPost>,
+    pub(in crate::node) network: Option<NetworkTicket>,
+    pub(in crate::node) roster: Option<SignedRoster>,
+    /// The inviting device's ticket, if it can be reached directly.
+    pub peer_ticket: Option<String>,
+}
+
+/// Presents a device invite to the inviter, directly and through a relay at once, until it has an answer.
+pub struct LinkNode {
+    ticket: DeviceTicket,
+    key: PublicKey,
+    request: Bytes,
+    rng: ChaCha20Rng,
+    dialer: Dialer,
+    relay: Option<(ConnectionId, String)>,
+    direct_connections: BTreeSet<ConnectionId>,
+    direct_error: Option<String>,
+    retry_time: Option<Duration>,
+    result: Option<Result<LinkGrant>>,
+}
+
+impl LinkNode {
+    /// The driver must authenticate the node's connections with `secret_key`, the new device's key.
+    pub fn new(now: Time, ticket: &str, secret_key: &SecretKey, rng_seed: [u8; 32]) -> Result<Self> {
+        let ticket = DeviceTicket::decode(ticket)?;
+        ticket.rendezvous.check_expiry(now.unix_ms)?;
+        let key = secret_key.public_key();
+        let consent = sign_consent(secret_key, &ticket.identity, &ticket.issuer_key, ticket.level, &ticket.scope);
+        let (mut rng, mut dialer) = (ChaCha20Rng::from_seed(rng_seed), Dialer::default());
+        if let Some(network) = &ticket.rendezvous.network {
+            dialer.set_addresses(network.addresses.clone(), &[], &mut rng);
+        }
+        Ok(Self {
+            request: ticket.rendezvous.seal_message(&InviteMessage::LinkRequest { key, consent }),
+            ticket,
+            key,
+            rng,
+            dialer,
+            relay: None,
+            direct_connections: BTreeSet::new(),
+            direct_error: None,
+            retry_time: Some(now.monotonic),
+            result: None,
+        })
+    }
+
+    /// Returns the inviter's answer, once it has arrived.
+    pub fn get_result(&self) -> Option<&Result<LinkGrant>> {
+        self.result.as_ref()
+    }
+
+    /// Returns the error to report if no answer has arrived in time.
+    pub fn create_timeout_error(&self) -> Error {
+        let relay_error = self.dialer.last_error.as_ref().filter(|_| self.relay.is_none());
+        let causes = [
+            self.direct_error.as_ref().map(|error| format!("; directly: {error}")),
+            relay_error.map(|error| format!("; relay {error}")),
+        ];
+        let causes: String = causes.into_iter().flatten().collect();
+        Error::TimedOut(format!(
+            "the inviting device did not answer{causes}; check that it is running and online, and try again"
+        ))
+    }
+
+    fn send_request(&self, io: &mut dyn Io, connection: ConnectionId) {
+        let mailbox = self.ticket.rendezvous.get_request_mailbox();
+        send_control_message(io, connection, &ControlMessage::MailboxPut { mailbox, message: self.request.clone() });
+    }
+
+    fn send_through_relay(&self, io: &mut dyn Io) {
+        if let Some((connection, _)) = self.relay {
+            let mailbox = self.ticket.rendezvous.get_reply_mailbox();
+            send_control_message(io, connection, &ControlMessage::MailboxWatch { mailbox });
+            self.send_request(io, connection);
+        }
+    }
+
+    fn read_reply(&self, message: &[u8]) -> Option<Result<LinkGrant>> {
+        match self.ticket.rendezvous.open_message(message)? {
+            InviteMessage::LinkRefused { key, reason } if key == self.key => Some(Err(Error::Conflict(reason))),
+            InviteMessage::LinkAccepted { key, identity_log, roster, peer_ticket } if key == self.key => {
+                let mut log = Graph::new(self.ticket.identity);
+                let identity_posts = log.insert(Contact::from_encoded_log(identity_log).ok()?.posts).appended;
+                let network = self.ticket.rendezvous.network.clone();
+                Some(match log.get_principal(&key) {
+                    Ok(_) => Ok(LinkGrant {
+                        identity_posts,
+                        network,
+                        roster,
+                        peer_ticket: peer_ticket.map(|ticket| ticket.encode()),
+                    }),
+                    Err(error) => Err(Error::Forbidden(format!("the link did not yield a usable key: {error}"))),
+                })
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Node for LinkNode {
+    fn handle_event(&mut self, now: Time, event: Event, io: &mut dyn Io) {
+        match event {
+            Event::Connected { connection, .. } => {
+                let Some(address) = self.dialer.handle_connected(io, connection) else {
+                    io.set_keepalive(connection, PEER_KEEPALIVE);
+                    return self.send_request(io, connection);
+                };
+                io.set_keepalive(connection, DEVICE_KEEPALIVE);
+                self.relay = Some((connection, address));
+                let hello = ControlMessage::Hello { identity: None, identity_log: Bytes::new(), roster_version: 0 };
+                send_control_message(io, connection, &hello);
+                self.send_through_relay(io);
+            }
+            Event::Frame { connection, frame } => {
+                if self.result.is_none()
+                    && let Ok(Frame::Control(ControlMessage::MailboxMessage { message, .. })) =
+                        Frame::decode(connection, &frame)
+                {
+                    self.result = self.read_reply(&message);
+                }
+            }
+            Event::Closed { connection, reason } => {
+                if let Some((_, address)) = self.relay.take_if(|(relay, _)| *relay == connection) {
+                    self.dialer.record_failure(now, &address, &reason.to_string(), Duration::ZERO, &mut self.rng);
+                } else if self.direct_connections.remove(&connection) {
+                    self.direct_error = Some(reason.to_string());
+                } else {
+                    self.dialer.handle_closed(now, connection, &reason, &mut self.rng);
+                }
+            }
+            Event::Drained { .. } | Event::JobDone(_) | Event::Discovered { .. } => {}
+        }
+    }
+
+    fn flush(&mut self, now: Time, io: &mut dyn Io) {
+        if self.result.is_some() {
+            self.retry_time = None;
+            return self.dialer.stop(io);
+        }
+        if take_due_timer(&mut self.retry_time, now) {
+            self.retry_time = Some(now.monotonic + RETRY_INTERVAL);
+            self.send_through_relay(io);
+            if self.direct_connections.is_empty() {
+                let addresses = self.ticket.rendezvous.addresses.iter();
+                self.direct_connections
+                    .extend(addresses.map(|address| io.connect(address, Some(self.ticket.issuer_key))));
+            }
+        }
+        if self.relay.is_none() {
+            self.dialer.dial(now, io, None);
+        }
+    }
+
+    fn get_next_timeout(&self) -> Option<Duration> {
+        self.retry_time.into_iter().chain(self.dialer.next_attempt_time).min()
+    }
+}

@@ -1,0 +1,138 @@
+//! Key notices: one in each of the person's feeds for each `revoke_key`, once the device has caught up on the feed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use tangle_core::{Kind, PostId, TangleId};
+use tangle_sync::Time;
+
+use super::DeviceNode;
+use super::values::Table;
+use crate::error::log_failure;
+use crate::{Error, Result};
+
+/// The number of `revoke_key` posts for which a feed is known to need no notice. It spares loading every feed.
+const CHECKED_COUNTS: Table<usize> = Table::new("notice/1/");
+/// The person's other devices wait one to two times this long, so that usually only the revoking device posts.
+const DEFERRAL: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Notices {
+    /// The feeds that may need a notice.
+    pending: BTreeSet<TangleId>,
+    /// The pending feeds to check in the next flush after `start_time`, if they are current then.
+    scheduled: BTreeSet<TangleId>,
+    start_time: Duration,
+}
+
+impl Notices {
+    pub fn is_pending(&self, feed: &TangleId) -> bool {
+        self.pending.contains(feed)
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        (!self.scheduled.is_empty()).then_some(self.start_time)
+    }
+}
+
+impl DeviceNode {
+    /// Returns the feeds that may still lack a key notice.
+    pub fn list_pending_notice_feeds(&self) -> Vec<TangleId> {
+        self.notices.pending.iter().copied().collect()
+    }
+
+    pub fn has_pending_notices(&self) -> bool {
+        !self.notices.pending.is_empty()
+    }
+
+    /// Posts the pending key notices without waiting to catch up, and returns their IDs.
+    pub fn post_key_notices(&mut self, now: Time) -> Result<Vec<PostId>> {
+        let feeds = self.list_pending_notice_feeds().into_iter();
+        let ids: Result<Vec<_>> = feeds.map(|feed| self.post_notice_if_due(now, feed)).collect();
+        Ok(ids?.into_iter().flatten().collect())
+    }
+
+    /// Checks all of the person's feeds after a new `revoke_key`, at once if `is_immediate`.
+    pub(super) fn schedule_all_notices(&mut self, now: Time, is_immediate: bool) {
+        let delay = if is_immediate { Duration::ZERO } else { DEFERRAL.mul_f64(self.rng.random_range(1.0..2.0)) };
+        self.notices.start_time = now.monotonic + delay;
+        let list = &self.feed_list;
+        let feeds: Vec<_> = list.lists.iter().chain(&list.followed).chain(&list.unfollowed).copied().collect();
+        feeds.into_iter().for_each(|feed| self.mark_notice_if_unchecked(feed));
+    }
+
+    /// Checks `feed` again, because a control post may have given the person a role or a notice there.
+    pub(super) fn schedule_notice(&mut self, feed: TangleId) -> Result<()> {
+        if self.identity.revocations.is_empty() || !self.is_tangle_followed(&feed) || !self.is_notice_due(feed)? {
+            return Ok(());
+        }
+        CHECKED_COUNTS.delete(self.get_store_mut(), feed.as_bytes());
+        self.mark_notice_if_unchecked(feed);
+        Ok(())
+    }
+
+    /// Updates whether `feed` is pending, and its subscription.
+    pub(super) fn mark_notice_if_unchecked(&mut self, feed: TangleId) {
+        let checked_count = CHECKED_COUNTS.get(self.get_store(), feed.as_bytes()).unwrap_or(0);
+        if self.identity.is_live_device() && checked_count < self.identity.revocations.len() {
+            self.notices.pending.insert(feed);
+            self.notices.scheduled.insert(feed);
+        } else {
+            self.notices.pending.remove(&feed);
+        }
+        self.update_subscription(feed);
+    }
+
+    /// Checks the pending feeds that waited for `tangle` to become current.
+    pub(super) fn resume_notices(&mut self, tangle: TangleId) {
+        let Notices { pending, scheduled, .. } = &mut self.notices;
+        match tangle == self.identity.id {
+            true => scheduled.extend(pending.iter()),
+            false => scheduled.extend(pending.get(&tangle)),
+        }
+    }
+
+    pub(super) fn post_due_notices(&mut self, now: Time) {
+        if self.notices.get_next_timeout().is_none_or(|time| time > now.monotonic) {
+            return;
+        }
+        for feed in std::mem::take(&mut self.notices.scheduled) {
+            let is_ready = self.is_tangle_current(&self.identity.id) && self.is_tangle_current(&feed);
+            if is_ready
+                && self.notices.is_pending(&feed)
+                && log_failure("post a key notice", self.post_notice_if_due(now, feed)).is_none()
+            {
+                self.notices.scheduled.insert(feed);
+                self.notices.start_time = now.monotonic + RETRY_DELAY;
+            }
+        }
+    }
+
+    fn is_notice_due(&mut self, feed: TangleId) -> Result<bool> {
+        let graph = self.engine.get_store_mut().get_graph(&feed)?;
+        let graph = graph.filter(|graph| graph.get_role(&self.identity.id).is_some());
+        Ok(graph.is_some_and(|graph| !graph.list_due_key_notices(&self.identity.log).is_empty()))
+    }
+
+    fn post_notice_if_due(&mut self, now: Time, feed: TangleId) -> Result<Option<PostId>> {
+        let mut id = None;
+        if self.is_notice_due(feed)? {
+            let result = self.sign_posts(now, feed, None, |composer, graph| {
+                composer.compose_feed_post(graph, Kind::KeyNotice, Bytes::new())
+            });
+            match result {
+                Ok(ids) => id = Some(ids[0]),
+                // Only a later control post can change that, and it schedules another check.
+                Err(Error::Forbidden(reason)) => tracing::warn!(%feed, reason, "cannot post a key notice"),
+                Err(error) => return Err(error),
+            }
+        }
+        CHECKED_COUNTS.put(self.engine.get_store_mut(), feed.as_bytes(), &self.identity.revocations.len());
+        self.mark_notice_if_unchecked(feed);
+        self.record_change();
+        Ok(id)
+    }
+}

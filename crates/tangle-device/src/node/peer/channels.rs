@@ -1,0 +1,100 @@
+//! The channels of an authenticated peer, which name tangles only in blinded form.
+
+use tangle_core::TangleId;
+use tangle_sync::{
+    AcceptOptions, ChannelId, ChannelMessage, CloseReason, ConnectionId, EngineEvent, Io, Open, OpenOptions, Readiness,
+    Time, blind_tangle_id, send_channel_message,
+};
+
+use super::{Mode, Peer};
+use crate::node::DeviceNode;
+
+impl DeviceNode {
+    pub(super) fn accept_peer_channel(&mut self, io: &mut dyn Io, channel: ChannelId, open: &Open) {
+        let generation = self.feed_list.generation;
+        let Some(peer) = self.peers.connections.get(&channel.connection) else { return };
+        let names = peer.blinded_names.as_ref().is_none_or(|(computed, _)| *computed != generation).then(|| {
+            self.list_followed_tangles()
+                .into_iter()
+                .map(|tangle| (blind_tangle_id(&tangle, &peer.salt), tangle))
+                .collect()
+        });
+        let Some(peer) = self.peers.connections.get_mut(&channel.connection) else { return };
+        if let Some(names) = names {
+            peer.blinded_names = Some((generation, names));
+        }
+        let (Some((_, names)), Some((_, reader))) = (&peer.blinded_names, &peer.authentication) else { return };
+        // Reopening overlaps a close at most briefly, so an honest peer stays below twice the number of tangles.
+        let has_capacity = self.engine.get_connection_channel_count(channel.connection) < 2 * names.len();
+        match names.get(&open.tangle).filter(|_| has_capacity) {
+            Some(&tangle) => {
+                let options = AcceptOptions {
+                    tangle,
+                    reader: reader.clone(),
+                    salt: peer.salt,
+                    is_proxied: false,
+                    readiness: Readiness::Current,
+                };
+                self.engine.accept_channel(io, channel, open, options);
+            }
+            None => send_channel_message(io, channel, &ChannelMessage::Close(CloseReason::NotFollowed)),
+        }
+    }
+
+    /// Opens a channel for each of `tangles`, the most recently active first, if the peer is authenticated.
+    pub(super) fn open_peer_channels(
+        &mut self,
+        io: &mut dyn Io,
+        connection: ConnectionId,
+        mut tangles: Vec<TangleId>,
+    ) -> Vec<(TangleId, ChannelId)> {
+        let Some(Peer { authentication: Some((_, reader)), salt, .. }) = self.peers.connections.get(&connection) else {
+            return Vec::new();
+        };
+        self.subscriptions.sort_by_activity(&mut tangles);
+        let batch_size = tangles.len();
+        let open_channel = |tangle| {
+            let options = OpenOptions {
+                tangle,
+                reader: reader.clone(),
+                salt: *salt,
+                is_blinded: true,
+                first_unconfirmed_index: None,
+                batch_size,
+                has_hint: false,
+                always_sends_synced: true,
+                readiness: Readiness::Current,
+            };
+            (tangle, self.engine.open_channel(io, connection, options))
+        };
+        tangles.into_iter().map(open_channel).collect()
+    }
+
+    pub(in crate::node) fn handle_peer_channel_event(
+        &mut self,
+        now: Time,
+        io: &mut dyn Io,
+        connection: ConnectionId,
+        event: EngineEvent,
+    ) {
+        let Some(peer) = self.peers.connections.get_mut(&connection) else { return };
+        let result = match (&mut peer.mode, event) {
+            (
+                _,
+                EngineEvent::Closed {
+                    reason: reason @ (CloseReason::ProtocolViolation(_) | CloseReason::TimedOut),
+                    ..
+                },
+            ) => Err(reason.to_string()),
+            (Mode::DirectOpener(sync), event) => sync.handle_event(event),
+            (Mode::Live(live), EngineEvent::Closed { channel, tangle, .. }) => {
+                live.handle_closed(now, channel, tangle);
+                Ok(())
+            }
+            _ => Ok(()),
+        };
+        if let Err(cause) = result {
+            self.refuse_peer(now, io, connection, &cause);
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! One sync with the device of a peer ticket, which ends when both have committed everything.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{PublicKey, TangleId, decode_ticket, encode_ticket};
+use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, EngineEvent, Io, Time};
+
+use super::{Mode, Peer, Token};
+use crate::node::DeviceNode;
+use crate::{Error, Result, SyncReport};
+
+const PEER_TICKET_PREFIX: &str = "peer";
+/// The addresses of a ticket that are tried.
+const MAX_TICKET_ADDRESSES: usize = 16;
+/// The results that are kept for callers that have not taken them.
+const MAX_KEPT_RESULTS: usize = 1024;
+/// How often channels that ended with `Resync` are opened again in one sync.
+const MAX_RESYNC_COUNT: u32 = 16;
+
+/// Names a call of [`DeviceNode::start_sync`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SyncId(u64);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::node) struct PeerTicket {
+    key: PublicKey,
+    token: Token,
+    addresses: Vec<String>,
+}
+
+impl PeerTicket {
+    pub fn encode(&self) -> String {
+        encode_ticket(PEER_TICKET_PREFIX, self)
+    }
+}
+
+/// The syncs that are connecting or have ended.
+#[derive(Default)]
+pub(super) struct DirectSyncs {
+    next_id: u64,
+    requested: Vec<(SyncId, PeerTicket)>,
+    attempts: BTreeMap<ConnectionId, (SyncId, Token, String)>,
+    results: BTreeMap<SyncId, Result<SyncReport>>,
+}
+
+impl DirectSyncs {
+    /// Tries all addresses of each requested sync at once.
+    pub fn dial(&mut self, io: &mut dyn Io) {
+        for (id, ticket) in std::mem::take(&mut self.requested) {
+            for address in ticket.addresses.into_iter().take(MAX_TICKET_ADDRESSES) {
+                self.attempts.insert(io.connect(&address, Some(ticket.key)), (id, ticket.token, address));
+            }
+        }
+    }
+
+    /// If `connection` is an attempt, abandons the others of its sync and returns the sync.
+    pub fn handle_connected(&mut self, io: &mut dyn Io, connection: ConnectionId) -> Option<DirectSync> {
+        let (id, token, _) = self.attempts.remove(&connection)?;
+        for (other, _) in self.attempts.extract_if(.., |_, attempt| attempt.0 == id) {
+            io.close(other);
+        }
+        Some(DirectSync {
+            id,
+            token,
+            offered: BTreeSet::new(),
+            channels: BTreeMap::new(),
+            unsynced: BTreeSet::new(),
+            declined: BTreeSet::new(),
+            previous_sent_count: 0,
+            resync_count: 0,
+            round_count: 0,
+        })
+    }
+
+    pub fn handle_failed_attempt(&mut self, connection: ConnectionId, cause: &str) {
+        if let Some((id, _, address)) = self.attempts.remove(&connection)
+            && !self.attempts.values().any(|attempt| attempt.0 == id)
+        {
+            let message = format!(
+                "cannot connect to the peer at {address}: {cause}; check that its daemon runs, and get a new ticket \
+                 from its status"
+            );
+            self.finish(id, Err(Error::Unavailable(message)));
+        }
+    }
+
+    pub fn finish(&mut self, id: SyncId, result: Result<SyncReport>) {
+        self.results.entry(id).or_insert(result);
+        if self.results.len() > MAX_KEPT_RESULTS {
+            self.results.pop_first();
+        }
+    }
+}
+
+/// A sync on an established connection. It runs in rounds, because what one round transfers can make either device
+/// follow, or be allowed to read, more feeds.
+pub(super) struct DirectSync {
+    pub id: SyncId,
+    pub token: Token,
+    offered: BTreeSet<TangleId>,
+    channels: BTreeMap<TangleId, ChannelId>,
+    /// The open channels without the peer's `Synced`.
+    unsynced: BTreeSet<TangleId>,
+    /// The tangles that the peer did not follow or withheld.
+    declined: BTreeSet<TangleId>,
+    /// The posts sent before the present round.
+    previous_sent_count: u64,
+    resync_count: u32,
+    round_count: u32,
+}
+
+impl DirectSync {
+    /// Returns the cause if the event makes the sync fail.
+    pub fn handle_event(&mut self, event: EngineEvent) -> Result<(), String> {
+        match event {
+            EngineEvent::Synced { channel, tangle, status } if self.channels.get(&tangle) == Some(&channel) => {
+                self.unsynced.remove(&tangle);
+                match status.access {
+                    Access::Full => self.declined.remove(&tangle),
+                    Access::Removed | Access::None => self.declined.insert(tangle),
+                };
+            }
+            EngineEvent::Closed { channel, tangle, reason } if self.channels.get(&tangle) == Some(&channel) => {
+                self.channels.remove(&tangle);
+                self.unsynced.remove(&tangle);
+                match reason {
+                    CloseReason::NotFollowed | CloseReason::Finished => self.declined.insert(tangle),
+                    CloseReason::Resync if self.resync_count < MAX_RESYNC_COUNT => {
+                        self.resync_count += 1;
+                        self.offered.remove(&tangle)
+                    }
+                    _ => return Err(reason.to_string()),
+                };
+            }
+            EngineEvent::Refused { refusal, .. } => return Err(refusal.reason),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl DeviceNode {
+    /// Returns the ticket with which another device syncs with this one, if it listens.
+    pub fn get_peer_ticket(&self) -> Option<String> {
+        self.create_peer_ticket().map(|ticket| ticket.encode())
+    }
+
+    pub(in crate::node) fn create_peer_ticket(&self) -> Option<PeerTicket> {
+        let addresses = self.peers.listen_addresses.clone();
+        (!addresses.is_empty()).then_some(PeerTicket { key: self.key, token: self.peers.token, addresses })
+    }
+
+    /// Replaces the addresses that new tickets carry.
+    pub fn set_listen_addresses(&mut self, addresses: Vec<String>) {
+        self.peers.listen_addresses = addresses;
+    }
+
+    /// Starts a sync with the device of `peer_ticket`.
+    pub fn start_sync(&mut self, peer_ticket: &str) -> Result<SyncId> {
+        let ticket: PeerTicket = decode_ticket(PEER_TICKET_PREFIX, peer_ticket)?;
+        if ticket.key == self.key && ticket.addresses == self.peers.listen_addresses {
+            return Err(Error::InvalidInput(
+                "the peer ticket is this device's own; use that of the other device".into(),
+            ));
+        }
+        if ticket.addresses.is_empty() {
+            return Err(Error::InvalidInput("the peer ticket has no addresses".into()));
+        }
+        let syncs = &mut self.peers.syncs;
+        let id = SyncId(syncs.next_id);
+        syncs.next_id += 1;
+        syncs.requested.push((id, ticket));
+        Ok(id)
+    }
+
+    /// Returns the result of a sync once, when it has ended.
+    pub fn take_sync_result(&mut self, id: SyncId) -> Option<Result<SyncReport>> {
+        self.peers.syncs.results.remove(&id)
+    }
+
+    /// Starts the next round if the present one is complete, or ends the sync.
+    pub(super) fn advance_direct_sync(&mut self, now: Time, io: &mut dyn Io, connection: ConnectionId) {
+        let Some(Peer { mode: Mode::DirectOpener(sync), authentication: Some((identity, _)), .. }) =
+            self.peers.connections.get(&connection)
+        else {
+            return;
+        };
+        if !sync.unsynced.is_empty() || !sync.channels.values().all(|channel| self.engine.is_delivered(*channel)) {
+            return;
+        }
+        let is_same_person = *identity == self.identity.id;
+        let statistics = self.engine.get_statistics(connection);
+        let has_sent_posts = statistics.posts_sent > sync.previous_sent_count;
+        // Another person's device follows nothing new through this sync, but may learn of a grant.
+        let may_differ = |tangle: &TangleId| {
+            has_sent_posts && sync.declined.contains(tangle) && (is_same_person || sync.channels.contains_key(tangle))
+        };
+        let mut tangles = if is_same_person { self.list_followed_tangles() } else { self.list_followed_feeds() };
+        tangles.retain(|tangle| !sync.offered.contains(tangle) || may_differ(tangle));
+        if tangles.is_empty() {
+            let (bytes_sent, bytes_received) = io.get_traffic(connection);
+            let report = SyncReport {
+                posts_sent: statistics.posts_sent,
+                posts_received: statistics.posts_received,
+                bytes_sent,
+                bytes_received,
+                round_trips: statistics.round_trips.max(1) + sync.round_count.saturating_sub(1),
+            };
+            self.peers.syncs.finish(sync.id, Ok(report));
+            return self.close_peer(now, io, connection, "the sync is complete");
+        }
+        for channel in tangles.iter().filter_map(|tangle| sync.channels.get(tangle)) {
+            self.engine.close_channel(io, *channel, CloseReason::Finished);
+        }
+        let channels = self.open_peer_channels(io, connection, tangles);
+        let Some(Peer { mode: Mode::DirectOpener(sync), .. }) = self.peers.connections.get_mut(&connection) else {
+            return;
+        };
+        sync.round_count += 1;
+        sync.previous_sent_count = statistics.posts_sent;
+        for (tangle, channel) in channels {
+            sync.declined.remove(&tangle);
+            sync.offered.insert(tangle);
+            sync.unsynced.insert(tangle);
+            sync.channels.insert(tangle, channel);
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! Initializing a store by creating, linking or recovering an identity, and opening it.
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use serde::{Deserialize, Serialize};
+use tangle_core::{
+    Composer, Graph, IdentityId, KeyLevel, Kind, NetworkTicket, PublicKey, SecretKey, SignedRoster, VerifiedPost,
+    create_identity_root, sign_consent,
+};
+use tangle_store::Store;
+use tangle_sync::{Engine, Time};
+
+use super::identity::IdentityState;
+use super::publish::check_name;
+use super::values::Setting;
+use super::{DeviceNode, IMPORT_SOURCE, LinkGrant, NodeOptions, apps, gateway, idempotency, invite, peer};
+use crate::profile::ProfileRecord;
+use crate::{Error, RecoveryPhrase, Result};
+
+/// Its presence marks the store as initialized. It is committed together with the first posts.
+const DEVICE: Setting<DeviceRecord> = Setting::new("device/1");
+
+#[derive(Serialize, Deserialize)]
+struct DeviceRecord {
+    identity: IdentityId,
+    key: PublicKey,
+}
+
+/// What a recovery has learned from the relays, or from nobody.
+pub struct RecoveredLog {
+    posts: Vec<VerifiedPost>,
+    network: Option<NetworkTicket>,
+    roster: Option<SignedRoster>,
+}
+
+impl DeviceNode {
+    /// Creates an identity with its feed list and personal feed in the empty `store`, and commits them.
+    /// The identity and the device key are functions of `seed`, which must be secret and uniformly random.
+    pub fn create(
+        now: Time,
+        store: Store,
+        seed: [u8; 32],
+        name: &str,
+        network: Option<NetworkTicket>,
+        options: NodeOptions,
+    ) -> Result<(Self, RecoveryPhrase)> {
+        let name = check_name("display name", name)?;
+        let phrase = RecoveryPhrase::from_seed(&seed);
+        let recovery_key = phrase.derive_recovery_key();
+        let root = create_identity_root(&recovery_key);
+        let mut node = Self::initialize(store, Self::derive_device_key(&seed), vec![root], network, None, options)?;
+        node.add_own_key(now, &recovery_key)?;
+        node.create_first_feeds(now, &recovery_key, Some(name))?;
+        node.commit_blocking(now)?;
+        Ok((node, phrase))
+    }
+
+    /// Returns the device key that [`DeviceNode::create`] derives from `seed`.
+    pub fn derive_device_key(seed: &[u8; 32]) -> SecretKey {
+        SecretKey::from_bytes(blake3::derive_key("tangle v1 device key", seed))
+    }
+
+    /// Returns the recovery key that [`DeviceNode::create`] derives from `seed`.
+    pub fn derive_recovery_key(seed: &[u8; 32]) -> SecretKey {
+        RecoveryPhrase::from_seed(seed).derive_recovery_key()
+    }
+
+    /// Initializes the empty `store` with the result of a [`LinkNode`](super::LinkNode) for `secret_key`.
+    pub fn create_linked(
+        now: Time,
+        store: Store,
+        secret_key: SecretKey,
+        grant: LinkGrant,
+        options: NodeOptions,
+    ) -> Result<Self> {
+        let mut node = Self::initialize(store, secret_key, grant.identity_posts, grant.network, grant.roster, options)?;
+        node.commit_blocking(now)?;
+        Ok(node)
+    }
+
+    /// Returns a node that connects with the recovery key and fetches only the identity log, into a temporary `store`.
+    /// Once it is current, pass [`get_recovered_log`](Self::get_recovered_log) to
+    /// [`create_recovered`](Self::create_recovered).
+    pub fn start_recovery(
+        now: Time,
+        store: Store,
+        phrase: &RecoveryPhrase,
+        network: Option<NetworkTicket>,
+        options: NodeOptions,
+    ) -> Result<Self> {
+        let recovery_key = phrase.derive_recovery_key();
+        let root = create_identity_root(&recovery_key);
+        let mut node = Self::initialize(store, recovery_key, vec![root], network, None, options)?;
+        node.commit_blocking(now)?;
+        Ok(node)
+    }
+
+    /// Fails if the network has nothing of the identity, since no key could be revoked.
+    pub fn get_recovered_log(&self) -> Result<RecoveredLog> {
+        let (network, roster) = (self.gateway.network.clone(), self.gateway.roster.clone());
+        if network.is_some() && self.identity.log.len() <= 1 {
+            return Err(Error::NotFound(format!(
+                "this network has no identity {}; check the phrase and the network ticket, or omit the network if \
+                 the identity has never been online",
+                self.identity.id
+            )));
+        }
+        Ok(RecoveredLog { posts: self.identity.log.list_identity_posts(&self.identity.id), network, roster })
+    }
+
+    /// Initializes the empty `store`: the recovery key revokes every live key but `kept_keys`, then adds `secret_key`.
+    pub fn create_recovered(
+        now: Time,
+        store: Store,
+        secret_key: SecretKey,
+        phrase: &RecoveryPhrase,
+        log: RecoveredLog,
+        kept_keys: &[PublicKey],
+        options: NodeOptions,
+    ) -> Result<Self> {
+        let recovery_key = phrase.derive_recovery_key();
+        let mut node = Self::initialize(store, secret_key, log.posts, log.network, log.roster, options)?;
+        let live_keys = node.list_keys().into_iter().filter(|info| !info.is_revoked).map(|info| info.key);
+        let (kept, revoked): (Vec<_>, Vec<_>) = live_keys.partition(|key| kept_keys.contains(key));
+        if let Some(key) = kept_keys.iter().find(|key| !kept.contains(key)) {
+            return Err(Error::NotFound(format!(
+                "key {key} cannot be kept, because it is not a live key of the identity"
+            )));
+        }
+        for keys in revoked.chunks(tangle_core::limits::MAX_SUBJECTS) {
+            node.post_as_recovery_key(now, &recovery_key, Kind::RevokeKey { keys: keys.to_vec() }, Bytes::new())?;
+        }
+        node.add_own_key(now, &recovery_key)?;
+        if node.identity.feed_lists.is_empty() {
+            node.create_first_feeds(now, &recovery_key, None)?;
+        }
+        node.commit_blocking(now)?;
+        node.schedule_all_notices(now, true);
+        Ok(node)
+    }
+
+    /// Tells whether `store` belongs to a device.
+    pub fn is_initialized(store: &Store) -> bool {
+        DEVICE.get(store).is_some()
+    }
+
+    /// Opens a store that was initialized for `secret_key`.
+    pub fn open(mut store: Store, secret_key: SecretKey, options: NodeOptions) -> Result<Self> {
+        let record = DEVICE.get(&store).ok_or_else(|| Error::Storage("the store has no identity".into()))?;
+        let key = secret_key.public_key();
+        if record.key != key {
+            return Err(Error::Storage(format!(
+                "the store belongs to key {}, but the device has key {key}",
+                record.key
+            )));
+        }
+        // A log that damage has emptied is fetched again like any other tangle.
+        let log = store.get_graph(&record.identity)?.cloned().unwrap_or_else(|| Graph::new(record.identity));
+        let mut rng = ChaCha20Rng::from_seed(options.rng_seed);
+        let mut node = Self {
+            identity: IdentityState::new(log, &key),
+            apps: apps::load_apps(&store),
+            commits: Default::default(),
+            feed_list: Default::default(),
+            subscriptions: Default::default(),
+            outbox: Default::default(),
+            idempotency: idempotency::IdempotencyKeys::load(&store),
+            notices: Default::default(),
+            gateway: gateway::Gateway::load(&store, options.is_online, &mut rng),
+            peers: peer::Peers::new(&secret_key, options.listen_addresses),
+            invites: invite::Invites::load(&store),
+            engine: Engine::new(store),
+            change_count: 0,
+            view: Default::default(),
+            secret_key,
+            key,
+            rng,
+        };
+        node.update_subscription(record.identity);
+        node.refresh_feed_list()?;
+        node.load_outbox();
+        node.schedule_all_notices(Time::default(), true);
+        node.load_activity();
+        Ok(node)
+    }
+
+    fn initialize(
+        mut store: Store,
+        secret_key: SecretKey,
+        identity_posts: Vec<VerifiedPost>,
+        network: Option<NetworkTicket>,
+        roster: Option<SignedRoster>,
+        options: NodeOptions,
+    ) -> Result<Self> {
+        if Self::is_initialized(&store) {
+            return Err(Error::Conflict("the store already has an identity".into()));
+        }
+        let identity = identity_posts[0].id();
+        store.insert_verified(identity, identity_posts, IMPORT_SOURCE)?;
+        DEVICE.put(&mut store, &DeviceRecord { identity, key: secret_key.public_key() });
+        let mut node = Self::open(store, secret_key, options)?;
+        if let Some(network) = network {
+            node.set_network(network)?;
+        }
+        if let Some(roster) = roster {
+            crate::error::log_failure("use the roster", node.adopt_roster(roster));
+        }
+        Ok(node)
+    }
+
+    fn add_own_key(&mut self, now: Time, recovery_key: &SecretKey) -> Result<()> {
+        let (key, level) = (self.key, KeyLevel::Manage);
+        let consent = sign_consent(&self.secret_key, &self.identity.id, &recovery_key.public_key(), level, &[]);
+        self.post_as_recovery_key(
+            now,
+            recovery_key,
+            Kind::AddKey { key, level, scope: Vec::new(), consent },
+            Bytes::new(),
+        )
+    }
+
+    fn create_first_feeds(&mut self, now: Time, recovery_key: &SecretKey, name: Option<&str>) -> Result<()> {
+        let feed_list = self.post_feed_root(now, false, Bytes::new())?;
+        let feed_name = name.unwrap_or("Personal");
+        let personal_feed = self.post_feed_root(now, false, crate::body::encode_feed_name(feed_name))?;
+        let record = ProfileRecord {
+            feed_list: Some(feed_list),
+            personal_feed: Some(personal_feed),
+            ..ProfileRecord::with_name(name)
+        };
+        self.post_as_recovery_key(now, recovery_key, Kind::IdentityMerge, record.encode())?;
+        self.follow_feed(now, personal_feed)
+    }
+
+    fn post_as_recovery_key(&mut self, now: Time, recovery_key: &SecretKey, kind: Kind, body: Bytes) -> Result<()> {
+        let build = |composer: &mut Composer, _: &Graph| composer.compose_identity_post(kind, body);
+        self.sign_posts(now, self.identity.id, Some(recovery_key), build).map(drop)
+    }
+}

@@ -1,0 +1,123 @@
+//! The state of the device and of its feeds, as users see it.
+
+use tangle_core::{PostId, TangleId};
+use tangle_sync::KeyStatus;
+
+use super::DeviceNode;
+use crate::{DeliveryProblem, DeliveryProblemCause, FeedStatus, Result, Status, body};
+
+impl DeviceNode {
+    /// The node has no sockets, so it leaves `bytes_sent` and `bytes_received` at 0.
+    pub fn get_status(&self) -> Status {
+        let own_tangles = self.feed_list.lists.iter().chain([&self.identity.id]);
+        let stale_feed_count = self
+            .subscriptions
+            .get_stale_count()
+            .saturating_sub(own_tangles.filter(|tangle| !self.is_tangle_current(tangle)).count());
+        let session = self.gateway.session.as_ref().filter(|_| self.gateway.is_connected());
+        Status {
+            identity: self.identity.id,
+            key: self.key,
+            level: self.identity.get_level(),
+            name: self.identity.name.clone(),
+            personal_feed: self.identity.personal_feed,
+            contact: self.identity.contact.clone(),
+            peer_ticket: self.get_peer_ticket(),
+            network: self.gateway.get_network_ticket().map(|ticket| ticket.to_string()),
+            is_revoked: self.identity.is_revoked(),
+            is_online: self.gateway.is_online,
+            is_connected: session.is_some(),
+            is_current: self.is_current(),
+            relay_address: session.map(|session| session.address.clone()),
+            local_peer_count: self.peers.list_live_connections().count(),
+            feed_count: self.feed_list.followed.len(),
+            current_feed_count: self.feed_list.followed.len().saturating_sub(stale_feed_count),
+            received_post_count: self.commits.received_post_count,
+            unsaved_count: self.outbox.get_unsaved_count(),
+            delivery_problem: self.find_delivery_problem(),
+            clock_offset_ms: self.gateway.clock_offset_ms,
+            bytes_sent: 0,
+            bytes_received: 0,
+        }
+    }
+
+    /// Returns the person's display name.
+    pub fn get_display_name(&self) -> Option<&str> {
+        self.identity.name.as_deref()
+    }
+
+    /// Tells whether this device has learned that its key is revoked.
+    pub fn is_revoked(&self) -> bool {
+        self.identity.is_revoked()
+    }
+
+    /// Returns why the latest attempt to reach a relay failed, until one succeeds.
+    pub fn get_relay_error(&self) -> Option<&str> {
+        self.gateway.dialer.last_error.as_deref()
+    }
+
+    pub fn list_feeds(&mut self) -> Result<Vec<FeedStatus>> {
+        self.list_followed_feeds().into_iter().map(|feed| self.get_feed(feed)).collect()
+    }
+
+    /// The counts and the digest cover the posts that are on disk.
+    pub fn get_feed(&mut self, feed: TangleId) -> Result<FeedStatus> {
+        self.check_followed(&feed)?;
+        let checkpoint = self.get_store_mut().get_durable_checkpoint(&feed)?;
+        let mut status = FeedStatus {
+            id: feed,
+            name: self.invites.get_invited_feed_name(&feed),
+            is_public: None,
+            owner: None,
+            role: None,
+            post_count: 0,
+            held_count: 0,
+            head_count: 0,
+            digest: PostId::from_bytes(checkpoint.digest).to_string(),
+            is_current: self.is_tangle_current(&feed),
+            unsaved_count: self.outbox.get_tangle_unsaved_count(&feed),
+        };
+        let Some(graph) = self.engine.get_store_mut().get_graph(&feed)? else { return Ok(status) };
+        if let Some(root) = graph.get_root().filter(|_| graph.is_feed()) {
+            status.name = body::decode_feed_name(root.body());
+            status.is_public = Some(graph.is_public());
+            status.owner = Some(root.identity());
+        }
+        let uncommitted_count = (checkpoint.count..graph.len()).filter(|&index| graph.is_content(index)).count();
+        status.post_count = u64::from(graph.get_content_count()) - uncommitted_count as u64;
+        status.role = graph.get_role(&self.identity.id);
+        status.held_count = graph.get_held_count() as u64;
+        status.head_count = graph.get_head_count() as u64;
+        Ok(status)
+    }
+
+    fn find_delivery_problem(&self) -> Option<DeliveryProblem> {
+        use DeliveryProblemCause::*;
+        let since_ms = self.outbox.get_oldest_timestamp()?;
+        let gateway = &self.gateway;
+        let session = gateway.session.as_ref();
+        let refusal = self.outbox.list_tangles().find_map(|tangle| self.subscriptions.get_refusal(tangle));
+        let (cause, message) = if let Some(error) = self.get_store().get_write_error() {
+            (StorageFailed, format!("the disk cannot be written ({error}); free some space or repair it"))
+        } else if gateway.network.is_none() {
+            (NoNetwork, "this device has no relay network; join a feed with an invite, or sync directly".into())
+        } else if !gateway.is_online {
+            (Offline, "this device is set to offline; set it online, or sync directly".into())
+        } else if let Some(refusal) = refusal {
+            (Refused, format!("a relay refused the posts ({}); they are kept and offered again", refusal.reason))
+        } else if session.is_some_and(|session| session.key_status == Some(KeyStatus::Unknown)) {
+            (Refused, "the relays do not accept this device's key; link or recover the device again".into())
+        } else if !gateway.is_connected() {
+            let error = self.get_relay_error()?;
+            (RelaysUnreachable, format!("no relay is reachable ({error}); check the connection, or ask the operator"))
+        } else if gateway.is_stalled() {
+            (
+                TooFewReceipts,
+                "fewer than two relays have confirmed the posts; ask the operator to check the relays".into(),
+            )
+        } else {
+            return None;
+        };
+        Some(DeliveryProblem { since_ms, cause, message })
+    }
+}
