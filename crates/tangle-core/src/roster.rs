@@ -12,6 +12,7 @@ const ROSTER_DOMAIN: &[u8] = b"tangle/roster/v1\0";
 const NETWORK_TICKET_PREFIX: &str = "network";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct RelayInfo {
     pub key: PublicKey,
     /// `HOST:PORT`.

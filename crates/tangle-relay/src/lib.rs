@@ -1,1 +1,29 @@
-//! Placement, the home and gateway roles, and repair.
+//! A relay: a gateway for devices, and a home for its share of the tangles. `docs/relays.md` describes the design.
+//!
+//! [`RelayNode`] holds all protocol logic and does no I/O. A device's frames pass through `gateway` and a link of the
+//! `mesh` to `home` and the sync engine of the relay that `placement` selects, and `replication` copies the posts to the
+//! other homes. [`RelayServer`] runs the node on real sockets and a real disk, and [`operator`] manages a network.
+
+mod config;
+mod context;
+mod gateway;
+mod home;
+pub mod limits;
+mod loopback;
+mod mesh;
+mod message;
+mod node;
+pub mod operator;
+mod options;
+mod placement;
+mod replication;
+mod server;
+mod status;
+
+pub use config::{ConfigError, RelayConfig};
+pub use limits::RelayLimits;
+pub use node::RelayNode;
+pub use options::RelayOptions;
+pub use placement::list_homes;
+pub use server::{RelayServer, ServerError, back_up_relay, check_relay};
+pub use status::{Counters, RelayStatus};

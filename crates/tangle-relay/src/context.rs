@@ -1,0 +1,34 @@
+//! What the gateway, the home and replication share during one call of the node.
+
+use std::time::Duration;
+
+use tangle_sync::{Engine, Io, Refusal, Time, send_relay_message};
+
+use crate::mesh::Mesh;
+use crate::message::RelayMessage;
+use crate::options::RelayOptions;
+use crate::placement::RelayId;
+use crate::status::Counters;
+
+pub(crate) struct Context<'a> {
+    pub now: Time,
+    pub io: &'a mut dyn Io,
+    pub mesh: &'a mut Mesh,
+    pub engine: &'a mut Engine,
+    pub options: &'a RelayOptions,
+    pub counters: &'a mut Counters,
+}
+
+impl Context<'_> {
+    /// Sends `message` if there is a link to `relay`.
+    pub fn send_to_relay(&mut self, relay: RelayId, message: &RelayMessage) {
+        if let Some(link) = self.mesh.get_link(relay) {
+            send_relay_message(self.io, link.connection, message);
+        }
+    }
+
+    /// Counts and logs a refusal.
+    pub fn create_refusal(&mut self, reason: impl Into<String>, retry_after: Duration) -> Refusal {
+        self.counters.record_refusal(Refusal { reason: reason.into(), retry_after })
+    }
+}

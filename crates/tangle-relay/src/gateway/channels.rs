@@ -1,0 +1,174 @@
+//! Passing channel messages between devices and homes, without decoding their posts.
+
+use std::time::Duration;
+
+use tangle_core::TangleId;
+use tangle_sync::{
+    ChannelId, ChannelMessage, CloseReason, ConnectionId, Open, Refusal, send_channel_body, send_channel_message,
+};
+
+use super::Gateway;
+use super::routes::RouteId;
+use crate::context::Context;
+use crate::limits::{
+    MAX_DEVICE_QUEUE_BYTES, MAX_LINK_QUEUE_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, REQUEST_COST_BYTES,
+    SLOW_CONSUMER_QUEUE_BYTES,
+};
+
+/// The retry time for a key whose `add_key` may be on its way.
+const UNKNOWN_KEY_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl Gateway {
+    pub(super) fn forward_to_home(&mut self, context: &mut Context, device: ChannelId, body: &[u8]) {
+        let Some(session) = self.sessions.get(&device.connection) else { return };
+        let route = session.routes.get(&device.number).copied();
+        match (ChannelMessage::decode(body), route) {
+            (Ok(ChannelMessage::Open(open)), None) => {
+                if let Err(refusal) = self.open_route(context, device, open, body.len()) {
+                    send_channel_message(context.io, device, &ChannelMessage::Close(CloseReason::Refused(refusal)));
+                }
+            }
+            // A device must never reach a home with a `ProxiedOpen`, in which it could name any reader.
+            (Err(_) | Ok(ChannelMessage::Open(_) | ChannelMessage::ProxiedOpen { .. }), _) => {
+                let reason = "a channel message is malformed or out of order";
+                self.refuse_session(context, device.connection, reason, POLICY_RETRY_DELAY);
+            }
+            (Ok(_), None) => {}
+            (Ok(ChannelMessage::Close(_)), Some(route)) => self.close_route(context, route, None, true),
+            (Ok(ChannelMessage::Posts { .. }), Some(route)) => self.forward_upload(context, device, route, body),
+            (Ok(message), Some(route)) => {
+                // The device has sent `Synced` behind posts that the gateway discarded, so it would be untrue.
+                let is_refusing = self.routes.get_route(route).is_some_and(|route| route.is_refusing);
+                let result = match message {
+                    ChannelMessage::Synced(_) if is_refusing => return,
+                    ChannelMessage::Synced(_) | ChannelMessage::Ack { .. } => Ok(()),
+                    _ => self.charge_session(context, device.connection, body.len() as u64 + REQUEST_COST_BYTES, false),
+                };
+                match result {
+                    Ok(()) => send_channel_body(context.io, route.to_channel(), body),
+                    Err(refusal) => self.close_route(context, route, Some(CloseReason::Refused(refusal)), true),
+                }
+            }
+        }
+    }
+
+    fn open_route(
+        &mut self,
+        context: &mut Context,
+        device: ChannelId,
+        open: Open,
+        length: usize,
+    ) -> Result<(), Refusal> {
+        self.charge_session(context, device.connection, length as u64 + REQUEST_COST_BYTES, false)?;
+        let Some(session) = self.sessions.get_mut(&device.connection) else { return Ok(()) };
+        let Some(reader) = session.reader.clone() else {
+            return Err(context.create_refusal("the identity log does not add this key", UNKNOWN_KEY_RETRY_DELAY));
+        };
+        let limits = &context.options.limits;
+        if session.routes.len() >= limits.max_subscriptions_per_connection {
+            let reason = format!("the connection has {} subscriptions, which is the limit", session.routes.len());
+            return Err(context.create_refusal(reason, POLICY_RETRY_DELAY));
+        }
+        if self.routes.get_route_count() >= limits.max_subscriptions {
+            let reason = format!("the relay has {} subscriptions, which is the limit", limits.max_subscriptions);
+            return Err(context.create_refusal(reason, POLICY_RETRY_DELAY));
+        }
+        let allocate_number = |link| context.engine.allocate_channel(link).number;
+        let route = self.routes.add_route(context.mesh, device, open.tangle, allocate_number);
+        if let Err(refusal) = check_link_queue(context, route.link) {
+            self.routes.remove_route(route);
+            return Err(refusal);
+        }
+        session.routes.insert(device.number, route);
+        let message = ChannelMessage::ProxiedOpen { open, reader, salt: session.salt };
+        send_channel_message(context.io, route.to_channel(), &message);
+        Ok(())
+    }
+
+    fn forward_upload(&mut self, context: &mut Context, device: ChannelId, id: RouteId, body: &[u8]) {
+        if self.routes.get_route(id).is_none_or(|route| route.is_refusing) {
+            return;
+        }
+        let result = check_link_queue(context, id.link)
+            .and_then(|()| self.charge_session(context, device.connection, body.len() as u64, true));
+        match (result, self.routes.get_route(id)) {
+            (Ok(()), _) => {
+                self.forward_receipts(context, device.connection, id.link);
+                send_channel_body(context.io, id.to_channel(), body);
+            }
+            (Err(refusal), Some(route)) => {
+                route.is_refusing = true;
+                send_channel_message(context.io, device, &ChannelMessage::Refuse(refusal));
+            }
+            (Err(_), None) => {}
+        }
+    }
+
+    /// Passes a home's message to the device. Returns false if the channel is not a proxied one.
+    pub fn forward_to_device(&mut self, context: &mut Context, channel: ChannelId, body: &[u8]) -> bool {
+        let id = RouteId { link: channel.connection, number: channel.number };
+        let Some(device) = self.routes.get_route(id).map(|route| route.device) else { return false };
+        match ChannelMessage::decode(body) {
+            Ok(ChannelMessage::Live) => self.routes.mark_live(id),
+            Ok(ChannelMessage::Close(reason)) => self.close_route(context, id, Some(reason), false),
+            Ok(ChannelMessage::Posts { .. }) if self.is_over_budget(context, device.connection) => {
+                context.counters.slow_consumer_count += 1;
+                let refusal = context.create_refusal("the connection's send queue is full", OVERLOAD_RETRY_DELAY);
+                self.close_route(context, id, Some(CloseReason::Refused(refusal)), true);
+            }
+            _ => send_channel_body(context.io, device, body),
+        }
+        true
+    }
+
+    /// Windows bound a device's queue by themselves, so it has less room only while all queues together are large.
+    fn is_over_budget(&self, context: &Context, connection: ConnectionId) -> bool {
+        let is_under_pressure = self.send_queue_bytes > context.options.limits.max_send_queue_bytes / 2;
+        let limit = if is_under_pressure { SLOW_CONSUMER_QUEUE_BYTES } else { MAX_DEVICE_QUEUE_BYTES };
+        context.io.get_queued_bytes(connection) > limit
+    }
+
+    pub fn handle_broadcast(
+        &mut self,
+        context: &mut Context,
+        link: ConnectionId,
+        tangle: &TangleId,
+        origin: Option<u64>,
+        body: &[u8],
+    ) {
+        let result = self.routes.fan_out(context.io, link, tangle, origin, body);
+        context.counters.delivery_count += result.delivery_count;
+        for route in result.slow_routes {
+            context.counters.slow_consumer_count += 1;
+            self.close_route(context, route, Some(CloseReason::Resync), true);
+        }
+    }
+
+    /// Removes a route. The device is told `reason`, if any.
+    pub(super) fn close_route(
+        &mut self,
+        context: &mut Context,
+        id: RouteId,
+        reason: Option<CloseReason>,
+        tells_home: bool,
+    ) {
+        let Some(route) = self.routes.remove_route(id) else { return };
+        if let Some(session) = self.sessions.get_mut(&route.device.connection) {
+            session.routes.remove(&route.device.number);
+        }
+        if let Some(reason) = reason {
+            send_channel_message(context.io, route.device, &ChannelMessage::Close(reason));
+        }
+        if tells_home {
+            send_channel_message(context.io, id.to_channel(), &ChannelMessage::Close(CloseReason::Finished));
+        }
+    }
+}
+
+fn check_link_queue(context: &mut Context, link: ConnectionId) -> Result<(), Refusal> {
+    // The loopback queue is emptied in every flush, so its size says nothing about load.
+    if link != ConnectionId::LOOPBACK && context.io.get_queued_bytes(link) > MAX_LINK_QUEUE_BYTES {
+        return Err(context.create_refusal("the link to the feed's home is overloaded", OVERLOAD_RETRY_DELAY));
+    }
+    Ok(())
+}

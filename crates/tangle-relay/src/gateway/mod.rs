@@ -1,0 +1,173 @@
+//! The gateway role: one connection for each device, proxied to the homes of its tangles.
+//!
+//! A gateway stores and verifies nothing. It has the identity's home authenticate a device (`session`), maps the
+//! device's channels to channels on links (`channels`), copies broadcasts (`routes`) and passes on receipt and mailbox
+//! requests (`requests`).
+
+mod channels;
+mod rate_limit;
+mod requests;
+mod routes;
+mod session;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tangle_sync::{CloseReason, ConnectionId, ControlMessage, Frame, send_control_message};
+
+use self::rate_limit::RateLimiter;
+pub(crate) use self::rate_limit::get_limited_address;
+use self::routes::RouteTable;
+use self::session::Session;
+use crate::context::Context;
+use crate::limits::{GATEWAY_START_TIMEOUT, MAX_DEVICE_FRAME_BYTES, MAX_DEVICE_QUEUE_BYTES, POLICY_RETRY_DELAY};
+use crate::placement::RelayId;
+
+#[derive(Default)]
+pub(crate) struct Gateway {
+    sessions: HashMap<ConnectionId, Box<Session>>,
+    /// The sessions that await their first authentication, with their timeouts.
+    pending_sessions: BTreeMap<ConnectionId, Duration>,
+    pending_bytes: usize,
+    /// The connections of closed sessions, until the node takes them.
+    closed_connections: Vec<ConnectionId>,
+    routes: RouteTable,
+    /// While set, sessions wait for the first links, so that they are not routed to substitutes.
+    start_timeout: Option<Duration>,
+    /// The relays whose link was lost since the last rerouting. A new link has none of the old one's state.
+    lost_relays: BTreeSet<RelayId>,
+    is_rerouting_due: bool,
+    send_queue_bytes: usize,
+    identity_rates: RateLimiter<[u8; 32]>,
+    address_rates: RateLimiter<IpAddr>,
+    address_storage: RateLimiter<IpAddr>,
+}
+
+impl Gateway {
+    pub fn get_session_count(&self) -> usize {
+        self.sessions.len()
+    }
+
+    pub fn get_subscription_count(&self) -> usize {
+        self.routes.get_route_count()
+    }
+
+    pub fn get_send_queue_bytes(&self) -> usize {
+        self.send_queue_bytes
+    }
+
+    pub fn has_session(&self, connection: ConnectionId) -> bool {
+        self.sessions.contains_key(&connection)
+    }
+
+    pub fn take_closed_connections(&mut self) -> Vec<ConnectionId> {
+        std::mem::take(&mut self.closed_connections)
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.start_timeout
+    }
+
+    /// Makes sessions wait until the links are up, as after a start.
+    pub fn await_links(&mut self, now: Duration) {
+        self.start_timeout = Some(now + GATEWAY_START_TIMEOUT);
+    }
+
+    /// Handles a frame from a device that has sent its `Hello`.
+    pub fn handle_device_frame(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        frame: Frame,
+        length: usize,
+    ) {
+        if length > MAX_DEVICE_FRAME_BYTES {
+            let reason = format!("a frame of {length} bytes exceeds the limit of {MAX_DEVICE_FRAME_BYTES}");
+            return self.refuse_session(context, connection, reason, POLICY_RETRY_DELAY);
+        }
+        let Some(frame) = self.defer_frame(context, connection, frame, length) else { return };
+        match frame {
+            Frame::Channel { channel, body } if !channel.is_opener => self.forward_to_home(context, channel, &body),
+            Frame::Control(message) => self.handle_request(context, connection, message, length),
+            _ => self.refuse_session(context, connection, "a device sent a relay's frame", POLICY_RETRY_DELAY),
+        }
+    }
+
+    /// Ends the channels that ran over a lost link. Their devices open them again, and reach another home.
+    pub fn handle_link_down(&mut self, context: &mut Context, relay: RelayId) {
+        self.lost_relays.insert(relay);
+        self.is_rerouting_due = true;
+        for route in self.routes.list_routes_through(relay) {
+            self.close_route(context, route, Some(CloseReason::Resync), false);
+        }
+    }
+
+    pub fn handle_view_change(&mut self) {
+        self.is_rerouting_due = true;
+    }
+
+    /// Sends a new roster to all devices, and applies changed options to them.
+    pub fn review_sessions(&mut self, context: &mut Context, has_new_roster: bool) {
+        let roster = ControlMessage::Roster(context.mesh.get_roster().clone());
+        for connection in self.list_sessions() {
+            if has_new_roster {
+                send_control_message(context.io, connection, &roster);
+            }
+            if let Err(reason) = session::check_policy(context, self.sessions[&connection].identity) {
+                self.refuse_session(context, connection, reason, POLICY_RETRY_DELAY);
+            }
+        }
+    }
+
+    /// Moves channels, authentications and mailbox watches away from relays that no longer serve them.
+    pub fn flush(&mut self, context: &mut Context) {
+        if let Some(timeout) = self.start_timeout {
+            let mesh = &context.mesh;
+            if context.now.monotonic < timeout && !mesh.list_other_relays().all(|relay| mesh.is_resolved(relay)) {
+                return;
+            }
+            (self.start_timeout, self.is_rerouting_due) = (None, true);
+        }
+        if !std::mem::take(&mut self.is_rerouting_due) {
+            return;
+        }
+        for route in self.routes.list_obsolete_routes(context.mesh) {
+            self.close_route(context, route, Some(CloseReason::Resync), true);
+        }
+        let lost_relays = std::mem::take(&mut self.lost_relays);
+        for connection in self.list_sessions() {
+            self.reroute_session(context, connection, &lost_relays);
+        }
+    }
+
+    /// Enforces the timeouts of sessions and the bounds of their send queues.
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.expire_pending_sessions(context);
+        let get_queue = |&connection: &ConnectionId| (context.io.get_queued_bytes(connection), connection);
+        let mut queues: Vec<_> = self.sessions.keys().map(get_queue).filter(|(bytes, _)| *bytes > 0).collect();
+        self.send_queue_bytes = queues.iter().map(|(bytes, _)| bytes).sum();
+        queues.sort_unstable();
+        while let Some((bytes, connection)) = queues.pop()
+            && (bytes > MAX_DEVICE_QUEUE_BYTES || self.send_queue_bytes > context.options.limits.max_send_queue_bytes)
+        {
+            self.send_queue_bytes -= bytes;
+            context.counters.slow_consumer_count += 1;
+            self.close_session(context, connection);
+        }
+    }
+
+    pub fn remove_expired_state(&mut self, now: Duration) {
+        self.identity_rates.remove_full_buckets(now);
+        self.address_rates.remove_full_buckets(now);
+        self.address_storage.remove_full_buckets(now);
+    }
+
+    /// Lists the sessions in a deterministic order.
+    fn list_sessions(&self) -> Vec<ConnectionId> {
+        let mut connections: Vec<_> = self.sessions.keys().copied().collect();
+        connections.sort_unstable();
+        connections
+    }
+}

@@ -1,0 +1,142 @@
+//! A device's receipt and mailbox messages, which go to all active relays of their tangle or mailbox.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tangle_core::{PostId, Receipt, TangleId};
+use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
+use tangle_sync::{ConnectionId, ControlMessage, MailboxId, Refusal, send_control_message, send_relay_message};
+
+use super::Gateway;
+use super::session::{Session, send_request};
+use crate::context::Context;
+use crate::limits::{
+    MAILBOX_COST_FACTOR, MAX_MAILBOX_MESSAGE_BYTES, MAX_SESSION_RECEIPTS, MAX_WATCHED_MAILBOXES, POLICY_RETRY_DELAY,
+    REQUEST_COST_BYTES,
+};
+use crate::mesh::CachedHomes;
+use crate::message::{RelayMessage, SessionRequest};
+
+/// What the verification of a presented receipt costs against the upload rates.
+const RECEIPT_COST_BYTES: u64 = 4096;
+
+impl Gateway {
+    pub(super) fn handle_request(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        message: ControlMessage,
+        length: usize,
+    ) {
+        let (cost, is_stored) = match &message {
+            ControlMessage::MailboxPut { .. } => (length as u64 * MAILBOX_COST_FACTOR, true),
+            ControlMessage::Receipt(_) => (length as u64 + RECEIPT_COST_BYTES, false),
+            _ => (length as u64 + REQUEST_COST_BYTES, false),
+        };
+        // Requests for receipts are refused only by the limits of the posts that they name.
+        let is_free =
+            matches!(&message, ControlMessage::ReceiptRequest(posts) if posts.len() <= MAX_RECEIPT_REQUEST_IDS);
+        let result = if is_free { Ok(()) } else { self.charge_session(context, connection, cost, is_stored) };
+        let Some(session) = self.sessions.get_mut(&connection) else { return };
+        let result = result.and_then(|()| match message {
+            ControlMessage::ReceiptRequest(posts) if session.reader.is_some() => {
+                request_receipts(context, connection, &posts);
+                Ok(())
+            }
+            ControlMessage::Receipt(receipt) => {
+                session.add_receipt(context, receipt);
+                Ok(())
+            }
+            ControlMessage::MailboxPut { mailbox, message } => put_message(context, connection, mailbox, message),
+            ControlMessage::MailboxWatch { mailbox } => session.add_watch(context, connection, mailbox),
+            _ => Ok(()),
+        });
+        if let Err(refusal) = result {
+            send_control_message(context.io, connection, &ControlMessage::Refused(refusal));
+        }
+    }
+
+    /// Tells the home behind `link` of the receipts that the device has presented, ahead of an upload. A receipt
+    /// names no tangle, so the gateway cannot know earlier which home needs it.
+    pub(super) fn forward_receipts(&mut self, context: &mut Context, connection: ConnectionId, link: ConnectionId) {
+        let Some(session) = self.sessions.get_mut(&connection).filter(|found| !found.receipted_posts.is_empty()) else {
+            return;
+        };
+        let forwarded_count = session.forwarded_receipt_counts.entry(link).or_default();
+        if *forwarded_count < session.receipted_posts.len() {
+            let request = SessionRequest::AdmitPosts(session.receipted_posts[*forwarded_count..].to_vec());
+            send_relay_message(context.io, link, &RelayMessage::Request { session: connection.0, request });
+            *forwarded_count = session.receipted_posts.len();
+        }
+    }
+}
+
+impl Session {
+    fn add_receipt(&mut self, context: &Context, receipt: Receipt) {
+        let room = MAX_SESSION_RECEIPTS - self.receipted_posts.len();
+        if room > 0 && context.mesh.find_listed_relay(&receipt.relay_key).is_some() && receipt.verify() {
+            self.receipted_posts.extend(receipt.post_ids.into_iter().take(room));
+        }
+    }
+
+    fn add_watch(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        mailbox: MailboxId,
+    ) -> Result<(), Refusal> {
+        if self.mailboxes.len() >= MAX_WATCHED_MAILBOXES && !self.mailboxes.contains_key(&mailbox) {
+            let reason = format!("the connection watches {MAX_WATCHED_MAILBOXES} mailboxes, which is the limit");
+            return Err(context.create_refusal(reason, POLICY_RETRY_DELAY));
+        }
+        let relays = self.mailboxes.entry(mailbox).or_default();
+        for relay in context.mesh.list_active(&mailbox, &mut CachedHomes::default()) {
+            send_request(context, relay, connection, SessionRequest::MailboxWatch(mailbox));
+            if !relays.contains(&relay) {
+                relays.push(relay);
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the relays that have become active for a watched mailbox of the watch.
+    pub(super) fn watch_mailboxes(&mut self, context: &mut Context, connection: ConnectionId) {
+        for (mailbox, relays) in &mut self.mailboxes {
+            for relay in context.mesh.list_active(mailbox, &mut CachedHomes::default()) {
+                if !relays.contains(&relay) {
+                    relays.push(relay);
+                    send_request(context, relay, connection, SessionRequest::MailboxWatch(*mailbox));
+                }
+            }
+        }
+    }
+}
+
+fn request_receipts(context: &mut Context, connection: ConnectionId, posts: &[(TangleId, PostId)]) {
+    let mut requests = BTreeMap::<_, Vec<_>>::new();
+    for &(tangle, post) in posts.iter().take(MAX_RECEIPT_REQUEST_IDS) {
+        for relay in context.mesh.list_active(&tangle.0, &mut CachedHomes::default()) {
+            requests.entry(relay).or_default().push((tangle, post));
+        }
+    }
+    for (relay, posts) in requests {
+        send_request(context, relay, connection, SessionRequest::Receipts(posts));
+    }
+}
+
+fn put_message(
+    context: &mut Context,
+    connection: ConnectionId,
+    mailbox: MailboxId,
+    message: Bytes,
+) -> Result<(), Refusal> {
+    if message.len() > MAX_MAILBOX_MESSAGE_BYTES {
+        let length = message.len();
+        let reason = format!("a mailbox message of {length} bytes exceeds the limit of {MAX_MAILBOX_MESSAGE_BYTES}");
+        return Err(context.create_refusal(reason, POLICY_RETRY_DELAY));
+    }
+    for relay in context.mesh.list_active(&mailbox, &mut CachedHomes::default()) {
+        send_request(context, relay, connection, SessionRequest::MailboxPut { mailbox, message: message.clone() });
+    }
+    Ok(())
+}

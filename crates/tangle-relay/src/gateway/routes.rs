@@ -1,0 +1,176 @@
+//! The table of proxied channels, laid out for the fan-out loop.
+
+use foldhash::HashMap;
+use tangle_core::TangleId;
+use tangle_sync::{ChannelId, ConnectionId, Io, send_channel_body};
+
+use crate::limits::{QUEUE_CHECK_INTERVAL_BYTES, SLOW_CONSUMER_QUEUE_BYTES};
+use crate::mesh::{CachedHomes, Mesh};
+use crate::placement::RelayId;
+
+/// Names a route by its channel on the link to the home.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct RouteId {
+    pub link: ConnectionId,
+    pub number: u64,
+}
+
+impl RouteId {
+    pub fn to_channel(self) -> ChannelId {
+        ChannelId { connection: self.link, is_opener: true, number: self.number }
+    }
+}
+
+/// One device channel and its counterpart at a home.
+pub(super) struct Route {
+    pub device: ChannelId,
+    pub tangle: TangleId,
+    /// Whether the gateway has refused an upload, and discards the rest.
+    pub is_refusing: bool,
+    /// The index in the subscription's `followers`.
+    follower_index: u32,
+}
+
+struct Follower {
+    connection: ConnectionId,
+    device_number: u64,
+    route_number: u64,
+    /// Whether the home has said that broadcasts apply.
+    is_live: bool,
+}
+
+/// The routes of one tangle. They all use one home, so that each post crosses one link once.
+struct Subscription {
+    server: RelayId,
+    link: ConnectionId,
+    homes: CachedHomes,
+    followers: Vec<Follower>,
+    /// The bytes broadcast since the followers' send queues were checked.
+    unchecked_bytes: usize,
+}
+
+impl Subscription {
+    fn list_routes(&self) -> impl Iterator<Item = RouteId> {
+        self.followers.iter().map(|follower| RouteId { link: self.link, number: follower.route_number })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct RouteTable {
+    routes: HashMap<RouteId, Route>,
+    subscriptions: HashMap<TangleId, Subscription>,
+}
+
+/// The result of a broadcast.
+#[derive(Default)]
+pub(super) struct FanOut {
+    pub delivery_count: u64,
+    /// The routes whose devices read too slowly. They have not got the frame, and must be closed.
+    pub slow_routes: Vec<RouteId>,
+}
+
+impl RouteTable {
+    pub fn get_route_count(&self) -> usize {
+        self.routes.len()
+    }
+
+    pub fn get_route(&mut self, id: RouteId) -> Option<&mut Route> {
+        self.routes.get_mut(&id)
+    }
+
+    /// Adds a route for `device`. `allocate_number` names its channel on the chosen link.
+    pub fn add_route(
+        &mut self,
+        mesh: &Mesh,
+        device: ChannelId,
+        tangle: TangleId,
+        allocate_number: impl FnOnce(ConnectionId) -> u64,
+    ) -> RouteId {
+        let subscription = self.subscriptions.entry(tangle).or_insert_with(|| {
+            let mut homes = CachedHomes::default();
+            let server = mesh.choose_server(&tangle.0, &mut homes);
+            let link = mesh.get_link(server).expect("only linked relays are chosen").connection;
+            Subscription { server, link, homes, followers: Vec::with_capacity(1), unchecked_bytes: 0 }
+        });
+        let id = RouteId { link: subscription.link, number: allocate_number(subscription.link) };
+        let follower_index = subscription.followers.len() as u32;
+        let (connection, device_number) = (device.connection, device.number);
+        subscription.followers.push(Follower { connection, device_number, route_number: id.number, is_live: false });
+        self.routes.insert(id, Route { device, tangle, is_refusing: false, follower_index });
+        id
+    }
+
+    pub fn remove_route(&mut self, id: RouteId) -> Option<Route> {
+        let route = self.routes.remove(&id)?;
+        let followers = &mut self.subscriptions.get_mut(&route.tangle)?.followers;
+        followers.swap_remove(route.follower_index as usize);
+        if let Some(moved) = followers.get(route.follower_index as usize) {
+            self.routes.get_mut(&RouteId { number: moved.route_number, ..id })?.follower_index = route.follower_index;
+        } else if followers.is_empty() {
+            self.subscriptions.remove(&route.tangle);
+        }
+        Some(route)
+    }
+
+    pub fn mark_live(&mut self, id: RouteId) {
+        if let Some(route) = self.routes.get(&id)
+            && let Some(subscription) = self.subscriptions.get_mut(&route.tangle)
+        {
+            subscription.followers[route.follower_index as usize].is_live = true;
+        }
+    }
+
+    /// Copies `body` to the live followers of `tangle`, except the route with the number `origin`.
+    pub fn fan_out(
+        &mut self,
+        io: &mut dyn Io,
+        link: ConnectionId,
+        tangle: &TangleId,
+        origin: Option<u64>,
+        body: &[u8],
+    ) -> FanOut {
+        let mut result = FanOut::default();
+        let Some(subscription) = self.subscriptions.get_mut(tangle).filter(|found| found.link == link) else {
+            return result;
+        };
+        subscription.unchecked_bytes += body.len();
+        let checks_queues = subscription.unchecked_bytes >= QUEUE_CHECK_INTERVAL_BYTES;
+        if checks_queues {
+            subscription.unchecked_bytes = 0;
+        }
+        for follower in &subscription.followers {
+            if !follower.is_live || Some(follower.route_number) == origin {
+                continue;
+            }
+            if checks_queues && io.get_queued_bytes(follower.connection) > SLOW_CONSUMER_QUEUE_BYTES {
+                result.slow_routes.push(RouteId { link, number: follower.route_number });
+                continue;
+            }
+            let device =
+                ChannelId { connection: follower.connection, is_opener: false, number: follower.device_number };
+            send_channel_body(io, device, body);
+            result.delivery_count += 1;
+        }
+        result
+    }
+
+    pub fn list_routes_through(&mut self, relay: RelayId) -> Vec<RouteId> {
+        self.list_routes_where(|_, subscription| subscription.server == relay)
+    }
+
+    pub fn list_obsolete_routes(&mut self, mesh: &Mesh) -> Vec<RouteId> {
+        self.list_routes_where(|tangle, found| mesh.is_server_obsolete(found.server, &tangle.0, &mut found.homes))
+    }
+
+    /// Lists the routes of the matching subscriptions in a deterministic order.
+    fn list_routes_where(&mut self, mut is_match: impl FnMut(&TangleId, &mut Subscription) -> bool) -> Vec<RouteId> {
+        let mut routes = Vec::new();
+        for (tangle, subscription) in &mut self.subscriptions {
+            if is_match(tangle, subscription) {
+                routes.extend(subscription.list_routes());
+            }
+        }
+        routes.sort_unstable();
+        routes
+    }
+}

@@ -1,0 +1,319 @@
+//! A device's session: its `Hello`, its authentication by the identity's home, its limits and its end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tangle_core::{IdentityId, PostId, PublicKey};
+use tangle_sync::limits::GATEWAY_KEEPALIVE;
+use tangle_sync::{
+    CloseReason, ConnectionId, ConnectionInfo, ControlMessage, Frame, KeyStatus, MailboxId, Reader, Refusal, Salt,
+    send_control_message,
+};
+
+use super::rate_limit::Rate;
+use super::routes::RouteId;
+use super::{Gateway, get_limited_address};
+use crate::context::Context;
+use crate::limits::{
+    AUTHENTICATION_TIMEOUT, MAX_DEVICE_FRAME_BYTES, MAX_PENDING_BYTES, MAX_PENDING_SESSION_BYTES, MAX_PENDING_SESSIONS,
+    MAX_RETAINED_LOG_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY,
+};
+use crate::mesh::CachedHomes;
+use crate::message::{RelayMessage, SessionRequest, SessionResponse};
+use crate::placement::{RelayId, RelaySet};
+
+/// The memory that a deferred frame takes beyond its bytes.
+const DEFERRED_FRAME_OVERHEAD_BYTES: usize = 2 * size_of::<Frame>();
+const SECOND: Duration = Duration::from_secs(1);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+pub(super) struct Session {
+    key: PublicKey,
+    address: IpAddr,
+    pub salt: Salt,
+    pub identity: Option<IdentityId>,
+    identity_log: Bytes,
+    identity_homes: CachedHomes,
+    /// The relay that follows the identity log for this session.
+    authenticator: Option<RelayId>,
+    /// `None` until the key is known to be in the identity log.
+    pub reader: Option<Reader>,
+    /// The frames, with their lengths, that arrived before the first authentication; `None` after it.
+    deferred_frames: Option<Vec<(Frame, usize)>>,
+    deferred_bytes: usize,
+    /// By the device's channel number.
+    pub routes: BTreeMap<u64, RouteId>,
+    /// The watched mailboxes, with the relays that know of the watch.
+    pub mailboxes: BTreeMap<MailboxId, RelaySet>,
+    /// The posts of the verified receipts that the device presented, and how many of them each link was sent.
+    pub receipted_posts: Vec<PostId>,
+    pub forwarded_receipt_counts: BTreeMap<ConnectionId, usize>,
+}
+
+/// The fields of [`ControlMessage::Hello`].
+pub(crate) type Hello = (Option<IdentityId>, Bytes, u64);
+
+impl Gateway {
+    pub fn open_session(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        info: &ConnectionInfo,
+        hello: Hello,
+    ) {
+        let (identity, identity_log, roster_version) = hello;
+        let log_bytes = identity_log.len();
+        let session = Session {
+            key: info.peer_key,
+            address: get_limited_address(info.remote_ip),
+            salt: info.salt,
+            identity,
+            identity_log,
+            identity_homes: CachedHomes::default(),
+            authenticator: None,
+            reader: None,
+            deferred_frames: Some(Vec::new()),
+            deferred_bytes: log_bytes,
+            routes: BTreeMap::new(),
+            mailboxes: BTreeMap::new(),
+            receipted_posts: Vec::new(),
+            forwarded_receipt_counts: BTreeMap::new(),
+        };
+        self.sessions.insert(connection, Box::new(session));
+        self.pending_bytes += log_bytes;
+        context.counters.session_count += 1;
+        context.io.set_keepalive(connection, GATEWAY_KEEPALIVE);
+        // Even a relay that refuses the device tells it where the others are.
+        if roster_version < context.mesh.get_roster_version() {
+            send_control_message(context.io, connection, &ControlMessage::Roster(context.mesh.get_roster().clone()));
+        }
+        if let Err(refusal) = self.admit_session(context, connection, identity, log_bytes) {
+            return self.close_with_refusal(context, connection, refusal);
+        }
+        self.pending_sessions.insert(connection, context.now.monotonic + AUTHENTICATION_TIMEOUT);
+        if self.start_timeout.is_none() {
+            self.reroute_session(context, connection, &BTreeSet::new());
+        }
+    }
+
+    fn admit_session(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        identity: Option<IdentityId>,
+        log_bytes: usize,
+    ) -> Result<(), Refusal> {
+        check_policy(context, identity).map_err(|reason| context.create_refusal(reason, POLICY_RETRY_DELAY))?;
+        if log_bytes > MAX_DEVICE_FRAME_BYTES {
+            let reason = format!("an identity log of {log_bytes} bytes exceeds the limit of {MAX_DEVICE_FRAME_BYTES}");
+            return Err(context.create_refusal(reason, POLICY_RETRY_DELAY));
+        }
+        if self.pending_sessions.len() >= MAX_PENDING_SESSIONS || self.pending_bytes > MAX_PENDING_BYTES {
+            return Err(context.create_refusal("too many devices are connecting at once", OVERLOAD_RETRY_DELAY));
+        }
+        self.charge_session(context, connection, log_bytes as u64, true)
+    }
+
+    /// Makes sure that an active relay authenticates the session, and that all active ones know of its watches.
+    pub(super) fn reroute_session(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        lost: &BTreeSet<RelayId>,
+    ) {
+        let Some(session) = self.sessions.get_mut(&connection) else { return };
+        session.mailboxes.values_mut().for_each(|relays| relays.retain(|relay| !lost.contains(relay)));
+        session.watch_mailboxes(context, connection);
+        let Some(identity) = session.identity else {
+            if session.deferred_frames.is_some() {
+                self.apply_authentication(context, connection, None);
+            }
+            return;
+        };
+        let homes = &mut session.identity_homes;
+        if session
+            .authenticator
+            .is_some_and(|relay| !lost.contains(&relay) && !context.mesh.is_server_obsolete(relay, &identity.0, homes))
+        {
+            return;
+        }
+        let relay = context.mesh.choose_server(&identity.0, homes);
+        if let Some(previous) = session.authenticator.replace(relay) {
+            send_request(context, previous, connection, SessionRequest::End);
+            session.mailboxes.values_mut().for_each(|relays| relays.retain(|relay| *relay != previous));
+            session.watch_mailboxes(context, connection);
+        }
+        let request =
+            SessionRequest::Authenticate { identity, key: session.key, identity_log: session.identity_log.clone() };
+        send_request(context, relay, connection, request);
+    }
+
+    /// Keeps `frame` if the session awaits its first authentication, and otherwise returns it.
+    pub(super) fn defer_frame(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        frame: Frame,
+        length: usize,
+    ) -> Option<Frame> {
+        let session = self.sessions.get_mut(&connection)?;
+        let Some(frames) = &mut session.deferred_frames else { return Some(frame) };
+        frames.push((frame, length));
+        session.deferred_bytes += length + DEFERRED_FRAME_OVERHEAD_BYTES;
+        self.pending_bytes += length + DEFERRED_FRAME_OVERHEAD_BYTES;
+        if session.deferred_bytes > MAX_PENDING_SESSION_BYTES || self.pending_bytes > MAX_PENDING_BYTES {
+            self.refuse_session(context, connection, "too much data awaits authentication", OVERLOAD_RETRY_DELAY);
+        }
+        None
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        relay: RelayId,
+        connection: ConnectionId,
+        response: SessionResponse,
+    ) {
+        let Some(session) = self.sessions.get(&connection) else { return };
+        let is_authenticator = session.authenticator == Some(relay);
+        let message = match response {
+            SessionResponse::Authenticated(reader) if is_authenticator => {
+                return self.apply_authentication(context, connection, reader);
+            }
+            SessionResponse::AuthenticationFailed(refusal) if is_authenticator => {
+                return self.close_with_refusal(context, connection, refusal);
+            }
+            SessionResponse::Authenticated(_) | SessionResponse::AuthenticationFailed(_) => return,
+            SessionResponse::Receipt(receipt) => ControlMessage::Receipt(receipt),
+            SessionResponse::MailboxMessage { mailbox, message } => ControlMessage::MailboxMessage { mailbox, message },
+            SessionResponse::Refused(refusal) => ControlMessage::Refused(refusal),
+        };
+        send_control_message(context.io, connection, &message);
+    }
+
+    fn apply_authentication(&mut self, context: &mut Context, connection: ConnectionId, reader: Option<Reader>) {
+        let Some(session) = self.sessions.get_mut(&connection) else { return };
+        let status = match (&session.reader, &reader) {
+            // A revocation is final, even if the next home has not got it yet.
+            (Some(Reader::RevokedKey { .. }), _) => return,
+            (previous, _) if *previous == reader && session.deferred_frames.is_none() => return,
+            (Some(_), None) | (_, Some(Reader::Relay)) => {
+                return self.refuse_session(context, connection, "the identity log must be sent again", Duration::ZERO);
+            }
+            (_, Some(Reader::Key(_))) => KeyStatus::Live,
+            (_, Some(Reader::RevokedKey { .. })) => KeyStatus::Revoked,
+            (None, None) => KeyStatus::Unknown,
+        };
+        session.reader = reader;
+        // The copy releases the transport's read buffer.
+        let is_retained = session.identity_log.len() <= MAX_RETAINED_LOG_BYTES;
+        session.identity_log = if is_retained { Bytes::copy_from_slice(&session.identity_log) } else { Bytes::new() };
+        let deferred_frames = session.deferred_frames.take().unwrap_or_default();
+        self.pending_bytes -= std::mem::take(&mut session.deferred_bytes);
+        self.pending_sessions.remove(&connection);
+        send_control_message(context.io, connection, &ControlMessage::Welcome { unix_ms: context.now.unix_ms, status });
+        for route in std::mem::take(&mut session.routes).into_values() {
+            self.close_route(context, route, Some(CloseReason::Resync), true);
+        }
+        for (frame, length) in deferred_frames {
+            self.handle_device_frame(context, connection, frame, length);
+        }
+    }
+
+    /// Counts `byte_count` against the rates of the session's address and identity and, if the bytes are to be
+    /// stored, against the address's daily storage.
+    pub(super) fn charge_session(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        byte_count: u64,
+        is_stored: bool,
+    ) -> Result<(), Refusal> {
+        let Some(session) = self.sessions.get(&connection) else { return Ok(()) };
+        let (limits, now) = (&context.options.limits, context.now.monotonic);
+        let create_rate = |byte_count, period, burst_bytes| Rate { byte_count, period, burst_bytes };
+        // A revoked or unknown key has a bucket of its own, so that it cannot use up the identity's.
+        let account = match &session.reader {
+            Some(Reader::Key(principal)) => principal.identity.0,
+            _ => session.key.0,
+        };
+        let rate = create_rate(limits.identity_upload_bytes_per_second, SECOND, limits.identity_upload_burst_bytes);
+        if let Err(delay) = self.identity_rates.take_bytes(account, byte_count, rate, now) {
+            let reason = format!("the identity exceeds the upload rate of {} bytes per second", rate.byte_count);
+            return Err(context.create_refusal(reason, delay.max(OVERLOAD_RETRY_DELAY)));
+        }
+        let rate = create_rate(limits.address_upload_bytes_per_second, SECOND, limits.address_upload_burst_bytes);
+        if let Err(delay) = self.address_rates.take_bytes(session.address, byte_count, rate, now) {
+            let reason = format!("the address exceeds the upload rate of {} bytes per second", rate.byte_count);
+            return Err(context.create_refusal(reason, delay.max(OVERLOAD_RETRY_DELAY)));
+        }
+        // A device that has not been authenticated may only want to read, so its log is counted but never refused.
+        let rate = create_rate(limits.address_storage_bytes_per_day, DAY, limits.address_storage_bytes_per_day);
+        if is_stored
+            && let Err(delay) = self.address_storage.take_bytes(session.address, byte_count, rate, now)
+            && session.deferred_frames.is_none()
+        {
+            let reason = format!("the address exceeds the storage limit of {} bytes per day", rate.byte_count);
+            return Err(context.create_refusal(reason, delay.max(OVERLOAD_RETRY_DELAY)));
+        }
+        Ok(())
+    }
+
+    pub(super) fn expire_pending_sessions(&mut self, context: &mut Context) {
+        let now = context.now.monotonic;
+        let expired = self.pending_sessions.iter().filter(|(_, timeout)| **timeout <= now);
+        for connection in expired.map(|(connection, _)| *connection).collect::<Vec<_>>() {
+            self.refuse_session(context, connection, "the identity's home did not answer", OVERLOAD_RETRY_DELAY);
+        }
+    }
+
+    pub(super) fn refuse_session(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        reason: impl Into<String>,
+        retry_after: Duration,
+    ) {
+        let refusal = context.create_refusal(reason, retry_after);
+        self.close_with_refusal(context, connection, refusal);
+    }
+
+    fn close_with_refusal(&mut self, context: &mut Context, connection: ConnectionId, refusal: Refusal) {
+        send_control_message(context.io, connection, &ControlMessage::Refused(refusal));
+        self.close_session(context, connection);
+    }
+
+    pub fn close_session(&mut self, context: &mut Context, connection: ConnectionId) {
+        let Some(session) = self.sessions.remove(&connection) else { return };
+        context.io.close(connection);
+        self.closed_connections.push(connection);
+        self.pending_sessions.remove(&connection);
+        self.pending_bytes -= session.deferred_bytes;
+        for &route in session.routes.values() {
+            self.close_route(context, route, None, true);
+        }
+        let relays: BTreeSet<_> = session.mailboxes.values().flatten().copied().chain(session.authenticator).collect();
+        for relay in relays {
+            send_request(context, relay, connection, SessionRequest::End);
+        }
+    }
+}
+
+/// Returns the reason why the relay does not serve `identity` at all, if there is one.
+pub(super) fn check_policy(context: &Context, identity: Option<IdentityId>) -> Result<(), String> {
+    if !context.mesh.is_in_service(RelayId::LOCAL) {
+        return Err("this relay is leaving the network; connect to another one".to_owned());
+    }
+    match (identity, &context.options.allowed_identities) {
+        (Some(identity), Some(allowed)) if !allowed.contains(&identity) => {
+            Err(format!("the network is closed; ask its operator to allow identity {identity}"))
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn send_request(context: &mut Context, relay: RelayId, connection: ConnectionId, request: SessionRequest) {
+    context.send_to_relay(relay, &RelayMessage::Request { session: connection.0, request });
+}

@@ -1,0 +1,100 @@
+//! Mailboxes: small, durable, expiring sets of opaque messages, through which a newcomer reaches an inviter.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use tangle_store::Store;
+use tangle_sync::{ConnectionId, MailboxId};
+
+use super::{Client, decode_number, list_clients_on};
+use crate::context::Context;
+use crate::limits::{MAILBOX_RETENTION, MAX_MAILBOX_BYTES, MAX_MAILBOX_MESSAGES, POLICY_RETRY_DELAY};
+use crate::message::SessionResponse;
+
+/// Followed by a mailbox and the hash of a message. The value is the expiry in Unix ms, then the message.
+const MAILBOX_PREFIX: &[u8] = b"relay/mailbox/";
+const EXPIRY_BYTES: usize = size_of::<u64>();
+/// What a message counts against the limits beyond its value.
+const MESSAGE_OVERHEAD_BYTES: usize = 200;
+
+#[derive(Default)]
+pub(super) struct Mailboxes {
+    watchers: BTreeMap<MailboxId, BTreeSet<Client>>,
+    watched: BTreeMap<Client, BTreeSet<MailboxId>>,
+    /// The size of all stored messages, which `remove_expired_messages` first computes at the start.
+    stored_bytes: usize,
+}
+
+impl Mailboxes {
+    pub fn put_message(&mut self, context: &mut Context, client: Client, mailbox: MailboxId, message: Bytes) {
+        let key = [MAILBOX_PREFIX, &mailbox, blake3::hash(&message).as_bytes()].concat();
+        let store = context.engine.get_store_mut();
+        if store.get_value(&key).is_none() {
+            let stored = list_messages(store, &mailbox);
+            let mailbox_bytes = stored.iter().map(|message| message.len()).sum::<usize>() + message.len();
+            let total_bytes = self.stored_bytes + message.len() + MESSAGE_OVERHEAD_BYTES;
+            let is_mailbox_full = stored.len() >= MAX_MAILBOX_MESSAGES || mailbox_bytes > MAX_MAILBOX_BYTES;
+            if is_mailbox_full || total_bytes > context.options.limits.max_mailbox_storage_bytes {
+                let reason =
+                    if is_mailbox_full { "the mailbox is full" } else { "the relay's mailbox storage is full" };
+                let refusal = context.create_refusal(reason, POLICY_RETRY_DELAY);
+                return client.send_response(context, SessionResponse::Refused(refusal));
+            }
+            self.stored_bytes = total_bytes;
+        }
+        let expiry_ms = context.now.unix_ms + MAILBOX_RETENTION.as_millis() as u64;
+        context.engine.get_store_mut().put_value(&key, [&expiry_ms.to_le_bytes()[..], &message].concat());
+        for watcher in self.watchers.get(&mailbox).into_iter().flatten() {
+            watcher.send_response(context, SessionResponse::MailboxMessage { mailbox, message: message.clone() });
+        }
+    }
+
+    pub fn add_watcher(&mut self, context: &mut Context, client: Client, mailbox: MailboxId) {
+        self.watchers.entry(mailbox).or_default().insert(client);
+        // The present messages go out once, so that repeating a watch cannot fill the link.
+        if !self.watched.entry(client).or_default().insert(mailbox) {
+            return;
+        }
+        let stored = list_messages(context.engine.get_store(), &mailbox);
+        for message in stored.into_iter().map(Bytes::copy_from_slice).collect::<Vec<_>>() {
+            client.send_response(context, SessionResponse::MailboxMessage { mailbox, message });
+        }
+    }
+
+    pub fn remove_watcher(&mut self, client: Client) {
+        for mailbox in self.watched.remove(&client).unwrap_or_default() {
+            if let Some(watchers) = self.watchers.get_mut(&mailbox) {
+                watchers.remove(&client);
+                if watchers.is_empty() {
+                    self.watchers.remove(&mailbox);
+                }
+            }
+        }
+    }
+
+    pub fn remove_link(&mut self, link: ConnectionId) {
+        for client in list_clients_on(&self.watched, link) {
+            self.remove_watcher(client);
+        }
+    }
+
+    pub fn remove_expired_messages(&mut self, context: &mut Context) {
+        let store = context.engine.get_store_mut();
+        let mut expired_keys = Vec::new();
+        self.stored_bytes = 0;
+        for (key, value) in store.list_values(MAILBOX_PREFIX) {
+            match decode_number(value) {
+                Some(expiry_ms) if expiry_ms > context.now.unix_ms => {
+                    self.stored_bytes += value.len() - EXPIRY_BYTES + MESSAGE_OVERHEAD_BYTES;
+                }
+                _ => expired_keys.push(key.to_vec()),
+            }
+        }
+        expired_keys.iter().for_each(|key| store.delete_value(key));
+    }
+}
+
+fn list_messages<'a>(store: &'a Store, mailbox: &MailboxId) -> Vec<&'a [u8]> {
+    let values = store.list_values(&[MAILBOX_PREFIX, mailbox].concat());
+    values.into_iter().filter_map(|(_, value)| value.get(EXPIRY_BYTES..)).collect()
+}

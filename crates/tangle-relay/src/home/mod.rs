@@ -1,0 +1,119 @@
+//! The home role towards gateways: authentication, admission, receipts and mailboxes.
+//!
+//! The channels themselves run in the [`Engine`](tangle_sync::Engine), and `replication` decides how current they are.
+
+mod admission;
+mod authentication;
+mod mailbox;
+mod receipts;
+
+use std::collections::BTreeMap;
+
+use tangle_store::{Source, StoreEvent};
+use tangle_sync::{ConnectionId, send_relay_message};
+
+pub(crate) use self::admission::Admission;
+use self::authentication::Authenticator;
+use self::mailbox::Mailboxes;
+use self::receipts::ReceiptIssuer;
+use crate::context::Context;
+use crate::message::{RelayMessage, SessionId, SessionRequest, SessionResponse};
+use crate::replication::Replication;
+
+/// The store's source of the identity logs that devices present.
+pub(crate) const HELLO_SOURCE: Source = Source(0);
+
+/// A device's session at the gateway behind `link`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Client {
+    link: ConnectionId,
+    session: SessionId,
+}
+
+impl Client {
+    fn send_response(self, context: &mut Context, response: SessionResponse) {
+        send_relay_message(context.io, self.link, &RelayMessage::Response { session: self.session, response });
+    }
+}
+
+/// Lists the keys of `clients` that belong to `link`.
+fn list_clients_on<T>(clients: &BTreeMap<Client, T>, link: ConnectionId) -> Vec<Client> {
+    let range = Client { link, session: 0 }..=Client { link, session: SessionId::MAX };
+    clients.range(range).map(|(client, _)| *client).collect()
+}
+
+#[derive(Default)]
+pub(crate) struct Home {
+    pub admission: Admission,
+    authenticator: Authenticator,
+    receipts: ReceiptIssuer,
+    mailboxes: Mailboxes,
+}
+
+impl Home {
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        replication: &mut Replication,
+        (link, session): (ConnectionId, SessionId),
+        request: SessionRequest,
+    ) {
+        let client = Client { link, session };
+        match request {
+            SessionRequest::Authenticate { identity, key, identity_log } => {
+                let hello = (identity, key, identity_log);
+                self.authenticator.add_client(context, replication, &mut self.admission, client, hello);
+            }
+            SessionRequest::Receipts(posts) => self.receipts.add_requests(context, client, posts),
+            SessionRequest::AdmitPosts(posts) => self.admission.add_receipted_posts(context.now, posts),
+            SessionRequest::MailboxPut { mailbox, message } => {
+                self.mailboxes.put_message(context, client, mailbox, message)
+            }
+            SessionRequest::MailboxWatch(mailbox) => self.mailboxes.add_watcher(context, client, mailbox),
+            SessionRequest::End => {
+                self.authenticator.remove_client(replication, client);
+                self.mailboxes.remove_watcher(client);
+            }
+        }
+    }
+
+    pub fn handle_link_down(&mut self, replication: &mut Replication, link: ConnectionId) {
+        self.authenticator.remove_link(replication, link);
+        self.mailboxes.remove_link(link);
+    }
+
+    pub fn handle_store_event(&mut self, context: &mut Context, replication: &Replication, event: &StoreEvent) {
+        match event {
+            StoreEvent::Committed { tangle, .. } => {
+                self.receipts.check_requests(context, tangle);
+                self.authenticator.answer_clients(context, replication, tangle);
+            }
+            StoreEvent::Ingested { submission, source: HELLO_SOURCE, .. } => {
+                self.authenticator.finish_merge(context, replication, *submission);
+            }
+            _ => {}
+        }
+    }
+
+    /// Answers the authentications whose identity logs have caught up, and signs the receipts that are due.
+    pub fn flush(&mut self, context: &mut Context, replication: &mut Replication, key: &tangle_core::SecretKey) {
+        for identity in replication.take_caught_up_identities() {
+            self.authenticator.answer_clients(context, replication, &identity);
+        }
+        self.receipts.send_receipts(context, key);
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.receipts.remove_expired_requests(context.now.monotonic);
+    }
+
+    pub fn remove_expired_state(&mut self, context: &mut Context) {
+        self.admission.remove_expired_state(context.now);
+        self.mailboxes.remove_expired_messages(context);
+    }
+}
+
+/// Decodes the little-endian number at the start of a stored value.
+fn decode_number(value: &[u8]) -> Option<u64> {
+    value.first_chunk().copied().map(u64::from_le_bytes)
+}

@@ -1,0 +1,96 @@
+//! Receipts: signed only for posts in the durable prefix of a log, which includes their causal pasts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tangle_core::{PostId, Receipt, SecretKey, TangleId};
+use tangle_store::Store;
+use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
+
+use super::Client;
+use crate::context::Context;
+use crate::limits::{MAX_PENDING_RECEIPT_REQUESTS, RECEIPT_REQUEST_TIMEOUT};
+use crate::message::SessionResponse;
+
+/// The most requests of one client that wait at a time, so that it cannot use up the relay's share.
+const MAX_CLIENT_REQUESTS: usize = 4 * MAX_RECEIPT_REQUEST_IDS;
+
+/// The requests that arrived in one period of half the timeout. They expire together.
+#[derive(Default)]
+struct Generation {
+    requests: HashMap<TangleId, BTreeSet<(PostId, Client)>>,
+    client_counts: HashMap<Client, usize>,
+    request_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct ReceiptIssuer {
+    /// The present generation, then the previous one.
+    generations: [Generation; 2],
+    rotation_time: Duration,
+    /// The durable posts that the next flush signs for.
+    due_posts: BTreeMap<Client, Vec<PostId>>,
+}
+
+impl ReceiptIssuer {
+    pub fn add_requests(&mut self, context: &mut Context, client: Client, posts: Vec<(TangleId, PostId)>) {
+        let generation = &mut self.generations[0];
+        for (tangle, post) in posts {
+            if is_durable(context.engine.get_store_mut(), &tangle, &post) {
+                self.due_posts.entry(client).or_default().push(post);
+                continue;
+            }
+            let client_count = generation.client_counts.entry(client).or_default();
+            if *client_count < MAX_CLIENT_REQUESTS
+                && generation.request_count < MAX_PENDING_RECEIPT_REQUESTS / 2
+                && generation.requests.entry(tangle).or_default().insert((post, client))
+            {
+                *client_count += 1;
+                generation.request_count += 1;
+            }
+        }
+    }
+
+    /// Finds the requests that a commit to `tangle` has fulfilled.
+    pub fn check_requests(&mut self, context: &mut Context, tangle: &TangleId) {
+        let store = context.engine.get_store_mut();
+        for generation in &mut self.generations {
+            let Some(requests) = generation.requests.get_mut(tangle) else { continue };
+            let durable_count = store.get_durable_count(tangle);
+            let Ok(Some(graph)) = store.get_graph(tangle) else { continue };
+            let is_fulfilled =
+                |(post, _): &(PostId, Client)| graph.get_index(post).is_some_and(|index| index < durable_count);
+            for (post, client) in requests.extract_if(.., is_fulfilled) {
+                self.due_posts.entry(client).or_default().push(post);
+                generation.client_counts.entry(client).and_modify(|count| *count -= 1);
+                generation.request_count -= 1;
+            }
+            if requests.is_empty() {
+                generation.requests.remove(tangle);
+            }
+        }
+    }
+
+    /// Signs one receipt for each client.
+    pub fn send_receipts(&mut self, context: &mut Context, key: &SecretKey) {
+        for (client, posts) in std::mem::take(&mut self.due_posts) {
+            for post_ids in posts.chunks(MAX_RECEIPT_REQUEST_IDS) {
+                context.counters.receipt_count += 1;
+                client.send_response(context, SessionResponse::Receipt(Receipt::sign(post_ids.to_vec(), key)));
+            }
+        }
+    }
+
+    pub fn remove_expired_requests(&mut self, now: Duration) {
+        if now >= self.rotation_time {
+            self.rotation_time = now + RECEIPT_REQUEST_TIMEOUT / 2;
+            self.generations[1] = std::mem::take(&mut self.generations[0]);
+        }
+    }
+}
+
+fn is_durable(store: &mut Store, tangle: &TangleId, post: &PostId) -> bool {
+    let index = store.get_graph(tangle).ok().flatten().and_then(|graph| graph.get_index(post));
+    index.is_some_and(|index| index < store.get_durable_count(tangle))
+}

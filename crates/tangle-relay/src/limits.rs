@@ -1,0 +1,135 @@
+//! The bounds of a relay: those that an operator may configure, and the fixed ones.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tangle_sync::limits::{MAX_FRAME_BYTES, SEND_QUEUE_BYTES};
+
+/// The `[limits]` table of the configuration file. `docs/operations.md` describes each field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RelayLimits {
+    pub max_connections: usize,
+    pub max_connections_per_address: usize,
+    pub max_subscriptions: usize,
+    pub max_subscriptions_per_connection: usize,
+    pub identity_upload_bytes_per_second: u64,
+    pub identity_upload_burst_bytes: u64,
+    pub address_upload_bytes_per_second: u64,
+    pub address_upload_burst_bytes: u64,
+    pub identity_storage_bytes: u64,
+    pub address_storage_bytes_per_day: u64,
+    pub max_send_queue_bytes: usize,
+    pub max_mailbox_storage_bytes: usize,
+    pub drain_window_seconds: u64,
+}
+
+impl Default for RelayLimits {
+    fn default() -> Self {
+        Self {
+            max_connections: 50_000,
+            max_connections_per_address: 20_000,
+            max_subscriptions: 1_500_000,
+            max_subscriptions_per_connection: 20_000,
+            identity_upload_bytes_per_second: 8 << 20,
+            identity_upload_burst_bytes: 1 << 30,
+            address_upload_bytes_per_second: 256 << 20,
+            address_upload_burst_bytes: 8 << 30,
+            identity_storage_bytes: 8 << 30,
+            address_storage_bytes_per_day: 256 << 30,
+            max_send_queue_bytes: 128 << 20,
+            max_mailbox_storage_bytes: 64 << 20,
+            drain_window_seconds: 3600,
+        }
+    }
+}
+
+/// The number of relays that store each tangle.
+pub const HOME_COUNT: usize = 3;
+
+/// The period of a relay's housekeeping. No request waits for it.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// A connection is closed if it is neither a link nor a device's session after this long.
+pub const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The first and the longest delay before a relay dials another again. A relay that starts dials all others at once,
+/// so these delays matter only after a partition.
+pub const MIN_DIAL_DELAY: Duration = Duration::from_millis(100);
+pub const MAX_DIAL_DELAY: Duration = Duration::from_millis(1500);
+/// The send queue size of a link from which a gateway refuses new channels and uploads.
+pub const MAX_LINK_QUEUE_BYTES: usize = 16 << 20;
+
+/// The largest frame of a device, which leaves room for the gateway's own headers.
+pub const MAX_DEVICE_FRAME_BYTES: usize = MAX_FRAME_BYTES - (32 << 10);
+/// A starting gateway waits at most this long for its links before it routes devices.
+pub const GATEWAY_START_TIMEOUT: Duration = Duration::from_millis(500);
+pub const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// The most sessions that await their authentication. Further devices are told to retry.
+pub const MAX_PENDING_SESSIONS: usize = 8192;
+/// The most bytes that one such session, and all of them together, may send ahead.
+pub const MAX_PENDING_SESSION_BYTES: usize = 32 << 20;
+pub const MAX_PENDING_BYTES: usize = 128 << 20;
+/// The largest identity log that a gateway keeps in order to authenticate a session again after a failover.
+pub const MAX_RETAINED_LOG_BYTES: usize = 8 << 10;
+/// The send queue size from which a device loses its live channels and catches up from its checkpoints instead.
+pub const SLOW_CONSUMER_QUEUE_BYTES: usize = 1 << 20;
+/// A gateway checks its followers' send queues each time that a tangle has broadcast this many bytes.
+pub const QUEUE_CHECK_INTERVAL_BYTES: usize = 16 << 10;
+/// A device is disconnected when its send queue exceeds this size, which no honest window permits.
+pub const MAX_DEVICE_QUEUE_BYTES: usize = 32 << 20;
+/// What an `Open` or a request costs against the upload rates, beyond its bytes.
+pub const REQUEST_COST_BYTES: u64 = 256;
+/// The factor by which mailbox messages, which homes keep in memory, count against the upload limits.
+pub const MAILBOX_COST_FACTOR: u64 = 256;
+/// The retry time of a refusal for overload, and of one that only an operator can lift.
+pub const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub const POLICY_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+/// A home forgets a receipt request after this long.
+pub const RECEIPT_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+pub const MAX_PENDING_RECEIPT_REQUESTS: usize = 500_000;
+/// The most post IDs that a home remembers as covered by receipts that devices presented, and for how long.
+pub const MAX_RECEIPTED_POSTS: usize = 200_000;
+pub const RECEIPTED_POST_TIMEOUT: Duration = Duration::from_secs(600);
+/// The most receipts of one session that a gateway passes to homes.
+pub const MAX_SESSION_RECEIPTS: usize = 4096;
+/// An identity's storage counter is written to disk each time that it has grown by this much.
+pub const STORAGE_COUNTER_STEP_BYTES: u64 = 1 << 20;
+/// Beyond this many identities, a home forgets unwritten counters below a sixteenth of that step.
+pub const MAX_STORAGE_COUNTERS: usize = 200_000;
+
+pub const MAX_MAILBOX_MESSAGE_BYTES: usize = 256 << 10;
+pub const MAX_MAILBOX_MESSAGES: usize = 1024;
+pub const MAX_MAILBOX_BYTES: usize = 4 << 20;
+pub const MAX_WATCHED_MAILBOXES: usize = 1024;
+pub const MAILBOX_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
+/// The period at which a home deletes expired mailbox messages and unused counters.
+pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
+
+/// An unreachable relay is replaced by a substitute for background copies after this long. New posts go to the
+/// substitute at once.
+pub const SUBSTITUTE_DELAY: Duration = Duration::from_secs(1);
+/// The same for a relay that was never reached since this one started, so that a fleet can start in any order.
+pub const STARTUP_SUBSTITUTE_DELAY: Duration = Duration::from_secs(10);
+/// A relay stops waiting for the inventories of relays that are not homes of a tangle after this long.
+pub const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A home that is catching up on a tangle answers devices with the posts that it has after this long.
+pub const SYNCING_TIMEOUT: Duration = Duration::from_secs(2);
+/// Posts from another relay are offered to the remaining homes after this long, by when those normally have them.
+pub const OFFER_DELAY: Duration = Duration::from_millis(200);
+/// The delay before a failed replica channel is opened again.
+pub const REPLICA_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A replica channel is closed after its tangle has had no new post for this long.
+pub const REPLICA_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A relay hands off a copy after no other relay has asked it to hold that copy for this long.
+pub const HANDOFF_DELAY: Duration = Duration::from_secs(2);
+/// The pause between two passes of the scrub, which reads 1 MiB of the store in each tick.
+pub const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
+/// The most tangles that are repaired or handed off in the background at one time.
+pub const MAX_BACKGROUND_TRANSFERS: usize = 64;
+/// The most tangles that a scan visits, and the most that are offered, between two polls of the sockets.
+pub const BATCH_TANGLES: usize = 1024;
+/// The least time between the starts of two scans of all tangles.
+pub const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
+/// The send queue size of a link from which offers wait. It exceeds the size at which posts wait.
+pub const OFFER_QUEUE_BYTES: usize = 4 * SEND_QUEUE_BYTES;

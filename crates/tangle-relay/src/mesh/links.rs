@@ -1,0 +1,146 @@
+//! Dialling, accepting and losing links. Both ends dial, and each pair keeps one connection.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Io, Keepalive, send_relay_message};
+
+use super::{Link, Mesh, MeshEvent};
+use crate::limits::{MAX_DIAL_DELAY, MIN_DIAL_DELAY, STARTUP_SUBSTITUTE_DELAY, SUBSTITUTE_DELAY};
+use crate::message::{Health, RelayMessage};
+use crate::options::RelayOptions;
+use crate::placement::RelayId;
+
+impl Mesh {
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.next_timeout
+    }
+
+    /// Drops all links and dials every relay, as after a start.
+    pub fn restart_links(&mut self, now: Duration, io: &mut dyn Io) {
+        self.incarnation = self.rng.random();
+        for relay in self.list_other_relays() {
+            self.disconnect_relay(now, io, relay);
+            let peer = &mut self.peers[relay.to_index()];
+            (peer.dial_time, peer.failure_count, peer.is_resolved) = (now, 0, false);
+            peer.grace_time = Some(now + STARTUP_SUBSTITUTE_DELAY);
+        }
+        self.next_timeout = Some(now);
+    }
+
+    /// Starts the attempts that are due, and ends those that take too long, so that no TCP backoff delays healing.
+    pub fn run_timers(&mut self, now: Duration, io: &mut dyn Io, options: &RelayOptions) {
+        if self.next_timeout.is_none_or(|time| time > now) {
+            return;
+        }
+        for relay in self.list_other_relays() {
+            let peer = &mut self.peers[relay.to_index()];
+            if peer.grace_time.take_if(|time| *time <= now).is_some() {
+                self.events.push_back(MeshEvent::ViewChanged);
+            }
+            let is_due = peer.link.is_none() && peer.dial_time <= now;
+            let Some(address) = peer.address.as_ref().filter(|_| is_due) else { continue };
+            if let Some(attempt) = peer.attempt {
+                io.close(attempt);
+                self.handle_closed(now, attempt, &DisconnectReason::TimedOut);
+            } else {
+                let connection = io.connect(options.peer_addresses.get(&peer.key).unwrap_or(address), Some(peer.key));
+                (peer.attempt, peer.dial_time) = (Some(connection), now + options.link_timeout * 3 / 2);
+                self.connections.insert(connection, relay);
+            }
+        }
+        let unlinked = self.peers.iter().filter(|peer| peer.link.is_none() && peer.address.is_some());
+        self.next_timeout = unlinked.flat_map(|peer| [Some(peer.dial_time), peer.grace_time]).flatten().min();
+    }
+
+    pub fn is_attempt(&self, connection: ConnectionId) -> bool {
+        self.connections.get(&connection).is_some_and(|&relay| self.get_peer(relay).attempt == Some(connection))
+    }
+
+    pub fn send_hello(&self, io: &mut dyn Io, connection: ConnectionId) {
+        let (roster_version, health) = (self.get_roster_version(), self.get_health(RelayId::LOCAL));
+        let hello = RelayMessage::LinkHello { incarnation: self.incarnation, roster_version, health };
+        send_relay_message(io, connection, &hello);
+    }
+
+    /// Makes `connection`, on which `relay` sent its `LinkHello`, the link to that relay, or closes it as a duplicate.
+    pub fn accept_link(
+        &mut self,
+        io: &mut dyn Io,
+        options: &RelayOptions,
+        relay: RelayId,
+        connection: ConnectionId,
+        info: &ConnectionInfo,
+        (incarnation, health): (u64, Health),
+    ) {
+        let is_local_key_lower = self.get_key(RelayId::LOCAL) < self.get_key(relay);
+        let peer = &mut self.peers[relay.to_index()];
+        peer.attempt.take_if(|attempt| *attempt == connection);
+        // When both ends dial at once, both keep the connection that the lower key dialled.
+        let is_preferred = |is_outbound: bool| is_outbound == is_local_key_lower;
+        let is_superseded = |link: Link| link.incarnation == incarnation && is_preferred(link.is_outbound);
+        if peer.link.is_some_and(is_superseded) && !is_preferred(info.is_outbound) {
+            self.connections.remove(&connection);
+            return io.close(connection);
+        }
+        if let Some(previous) = peer.link {
+            io.close(previous.connection);
+            self.connections.remove(&previous.connection);
+            self.events.push_back(MeshEvent::LinkDown(relay, previous.connection));
+        } else {
+            tracing::info!(relay = %peer.key, address = peer.address, "link established");
+        }
+        peer.link = Some(Link { connection, salt: info.salt, incarnation, is_outbound: info.is_outbound });
+        (peer.health, peer.failure_count, peer.grace_time) = (health, 0, None);
+        (peer.is_resolved, peer.is_silent) = (true, false);
+        if !is_local_key_lower && let Some(attempt) = peer.attempt.take() {
+            io.close(attempt);
+            self.connections.remove(&attempt);
+        }
+        self.connections.insert(connection, relay);
+        io.set_keepalive(connection, Keepalive { interval: options.link_timeout / 4, timeout: options.link_timeout });
+        if !info.is_outbound {
+            self.send_hello(io, connection);
+        }
+        self.events.push_back(MeshEvent::LinkUp(relay));
+    }
+
+    /// Handles the end of a link or an attempt. Other connections are ignored.
+    pub fn handle_closed(&mut self, now: Duration, connection: ConnectionId, reason: &DisconnectReason) {
+        let Some(relay) = self.connections.remove(&connection) else { return };
+        let peer = &mut self.peers[relay.to_index()];
+        let is_timeout = *reason == DisconnectReason::TimedOut;
+        if peer.attempt.take_if(|attempt| *attempt == connection).is_some() {
+            if peer.link.is_some() {
+                return;
+            }
+            if peer.failure_count == 0 {
+                tracing::info!(relay = %peer.key, address = peer.address, %reason, "relay is unreachable");
+            }
+            peer.failure_count += 1;
+            if !std::mem::replace(&mut peer.is_resolved, true) || (is_timeout && !peer.is_silent) {
+                self.events.push_back(MeshEvent::ViewChanged);
+            }
+        } else {
+            tracing::info!(relay = %peer.key, address = peer.address, %reason, "link lost");
+            (peer.link, peer.grace_time) = (None, Some(now + SUBSTITUTE_DELAY));
+            self.events.push_back(MeshEvent::LinkDown(relay, connection));
+        }
+        peer.is_silent |= is_timeout;
+        if peer.attempt.is_none() {
+            let exponent = if is_timeout { 0 } else { peer.failure_count.min(8) };
+            let delay = (MIN_DIAL_DELAY * (1 << exponent)).min(MAX_DIAL_DELAY);
+            peer.dial_time = now + self.rng.random_range(delay / 2..=delay);
+        }
+        self.next_timeout = Some(now);
+    }
+
+    /// Closes the link to `relay` and any attempt to reach it.
+    pub fn disconnect_relay(&mut self, now: Duration, io: &mut dyn Io, relay: RelayId) {
+        let peer = self.get_peer(relay);
+        for connection in [peer.attempt, peer.link.map(|link| link.connection)].into_iter().flatten() {
+            io.close(connection);
+            self.handle_closed(now, connection, &DisconnectReason::Failed("closed by this relay".to_owned()));
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Messages between relays, and between an operator and a relay. They travel as [`Frame::Relay`](tangle_sync::Frame).
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tangle_core::{IdentityId, PostId, PublicKey, Receipt, SignedRoster, TangleId};
+use tangle_sync::{MailboxId, Reader, Refusal};
+
+use crate::status::RelayStatus;
+
+/// A gateway's name for one device connection.
+pub(crate) type SessionId = u64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RelayMessage {
+    /// The first message of a link, in both directions. `incarnation` changes when the sender restarts.
+    LinkHello {
+        incarnation: u64,
+        roster_version: u64,
+        health: Health,
+    },
+    Health(Health),
+    /// The receiver answers with its roster if that is newer, and with its own version if that is older.
+    RosterVersion(u64),
+    Roster(SignedRoster),
+    /// From the operator.
+    StatusRequest,
+    Status(Box<RelayStatus>),
+    Request {
+        session: SessionId,
+        request: SessionRequest,
+    },
+    Response {
+        session: SessionId,
+        response: SessionResponse,
+    },
+    Repair(RepairMessage),
+}
+
+/// What a relay tells the others about its fitness as a home.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Health {
+    /// False while commits fail. The others then route around the relay as if it were unreachable.
+    pub is_writable: bool,
+    /// Whether the relay has finished the repair that follows a start, a pause or an isolation.
+    pub is_caught_up: bool,
+}
+
+/// From a gateway to a home, on behalf of a device.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum SessionRequest {
+    /// The home merges `identity_log`, answers `Authenticated`, and repeats that whenever the answer changes.
+    Authenticate {
+        identity: IdentityId,
+        key: PublicKey,
+        identity_log: Bytes,
+    },
+    Receipts(Vec<(TangleId, PostId)>),
+    /// The posts of a receipt that the device presented and the gateway verified.
+    AdmitPosts(Vec<PostId>),
+    MailboxPut {
+        mailbox: MailboxId,
+        message: Bytes,
+    },
+    MailboxWatch(MailboxId),
+    /// The device has disconnected.
+    End,
+}
+
+/// From a home to a gateway, about a device.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum SessionResponse {
+    /// `None` if the identity log does not add the key.
+    Authenticated(Option<Reader>),
+    AuthenticationFailed(Refusal),
+    Receipt(Receipt),
+    MailboxMessage {
+        mailbox: MailboxId,
+        message: Bytes,
+    },
+    Refused(Refusal),
+}
+
+/// Between homes: which tangles each holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RepairMessage {
+    /// Asks for an offer of every tangle that the sender should hold under `roster_version`, and then `InventoryEnd`.
+    InventoryRequest {
+        number: u64,
+        roster_version: u64,
+    },
+    /// The receiver fetches what it lacks, and then answers `Confirm`. It calls no such tangle current meanwhile if
+    /// `is_inventory` is set.
+    Offers {
+        offers: Vec<Offer>,
+        is_inventory: bool,
+    },
+    InventoryEnd {
+        number: u64,
+        has_kept_disk: bool,
+    },
+    Confirm(Vec<TangleId>),
+}
+
+/// A tangle's checkpoint at the sender.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub tangle: TangleId,
+    pub count: u32,
+    pub digest: [u8; 32],
+    pub is_current: bool,
+}

@@ -1,0 +1,248 @@
+//! Routing each frame and event to the role that handles it.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+use tangle_store::Store;
+use tangle_sync::{
+    AcceptOptions, ChannelId, ChannelMessage, CloseReason, ConnectionId, ConnectionInfo, ControlMessage,
+    DisconnectReason, EngineEvent, Frame, FrameError, Reader, Upload, send_control_message, send_relay_message,
+};
+
+use super::Roles;
+use crate::context::Context;
+use crate::mesh::MeshEvent;
+use crate::message::RelayMessage;
+use crate::placement::RelayId;
+
+/// Why a connection is closed.
+#[derive(Debug, thiserror::Error)]
+enum Violation {
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error("relay message is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error(transparent)]
+    Roster(#[from] tangle_core::RosterError),
+    #[error("the peer may not send this frame")]
+    Unexpected,
+}
+
+impl Roles {
+    pub(super) fn handle_connected(&mut self, context: &mut Context, connection: ConnectionId, info: ConnectionInfo) {
+        if context.mesh.is_attempt(connection) {
+            context.mesh.send_hello(context.io, connection);
+        }
+        if let Err(refusal) = self.connections.add_connection(context, connection, info) {
+            send_control_message(context.io, connection, &ControlMessage::Refused(refusal));
+            context.io.close(connection);
+        }
+    }
+
+    pub(super) fn handle_closed(&mut self, context: &mut Context, connection: ConnectionId, reason: &DisconnectReason) {
+        self.connections.remove_connection(connection);
+        self.gateway.close_session(context, connection);
+        context.mesh.handle_closed(context.now.monotonic, connection, reason);
+    }
+
+    pub(super) fn handle_frame(&mut self, context: &mut Context, connection: ConnectionId, bytes: &Bytes) {
+        let result = Frame::decode(connection, bytes).map_err(Violation::from).and_then(|frame| {
+            if let Some(relay) = context.mesh.find_linked_relay(connection) {
+                self.handle_link_frame(context, relay, connection, frame)
+            } else if self.gateway.has_session(connection) {
+                self.gateway.handle_device_frame(context, connection, frame, bytes.len());
+                Ok(())
+            } else {
+                self.handle_first_frame(context, connection, frame)
+            }
+        });
+        if let Err(violation) = result {
+            tracing::debug!(?connection, %violation, "closing a connection");
+            if connection != ConnectionId::LOOPBACK {
+                context.io.close(connection);
+                self.handle_closed(context, connection, &DisconnectReason::Failed(violation.to_string()));
+            }
+        }
+    }
+
+    /// Handles a frame on a connection that is neither a link nor a session yet.
+    fn handle_first_frame(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        frame: Frame,
+    ) -> Result<(), Violation> {
+        let Some(info) = self.connections.find_unassigned(connection).cloned() else { return Ok(()) };
+        let message = match frame {
+            Frame::Control(ControlMessage::Hello { identity, identity_log, roster_version }) if !info.is_outbound => {
+                self.connections.mark_assigned(connection);
+                self.gateway.open_session(context, connection, &info, (identity, identity_log, roster_version));
+                return Ok(());
+            }
+            Frame::Relay(payload) => postcard::from_bytes(&payload)?,
+            _ => return Err(Violation::Unexpected),
+        };
+        match message {
+            RelayMessage::LinkHello { incarnation, roster_version, health } => {
+                // An unlisted key stays unassigned: it may be a new relay, which is about to send a newer roster.
+                if let Some(relay) = context.mesh.find_listed_relay(&info.peer_key).filter(|&id| id != RelayId::LOCAL) {
+                    self.connections.remove_connection(connection);
+                    context.mesh.accept_link(
+                        context.io,
+                        context.options,
+                        relay,
+                        connection,
+                        &info,
+                        (incarnation, health),
+                    );
+                }
+                compare_roster_versions(context, connection, roster_version);
+            }
+            RelayMessage::RosterVersion(version) => compare_roster_versions(context, connection, version),
+            RelayMessage::Roster(roster) => {
+                // The new relay's `LinkHello` came too early, so it must dial again.
+                if self.offer_roster(context, roster)?
+                    && !info.is_outbound
+                    && context.mesh.find_listed_relay(&info.peer_key).is_some()
+                {
+                    context.io.close(connection);
+                    self.connections.remove_connection(connection);
+                }
+            }
+            RelayMessage::StatusRequest if info.peer_key == context.mesh.get_roster().operator_key => {
+                let status = self.get_status(context.mesh, context.engine, *context.counters);
+                send_relay_message(context.io, connection, &RelayMessage::Status(Box::new(status)));
+            }
+            _ => return Err(Violation::Unexpected),
+        }
+        Ok(())
+    }
+
+    fn handle_link_frame(
+        &mut self,
+        context: &mut Context,
+        relay: RelayId,
+        link: ConnectionId,
+        frame: Frame,
+    ) -> Result<(), Violation> {
+        let payload = match frame {
+            Frame::Broadcast { tangle, origin, body } => {
+                self.gateway.handle_broadcast(context, link, &tangle, origin, &body);
+                return Ok(());
+            }
+            Frame::Channel { channel, body } => {
+                if !(channel.is_opener && self.gateway.forward_to_device(context, channel, &body)) {
+                    self.handle_channel_message(context, relay, channel, &body);
+                }
+                return Ok(());
+            }
+            Frame::Relay(payload) => payload,
+            Frame::Control(_) => return Err(Violation::Unexpected),
+        };
+        match postcard::from_bytes(&payload)? {
+            RelayMessage::Request { session, request } => {
+                self.home.handle_request(context, &mut self.replication, (link, session), request);
+            }
+            RelayMessage::Response { session, response } => {
+                self.gateway.handle_response(context, relay, ConnectionId(session), response);
+            }
+            RelayMessage::Repair(message) => self.replication.handle_message(context, relay, message),
+            RelayMessage::Health(health) => context.mesh.set_health(context.io, relay, health),
+            RelayMessage::RosterVersion(version) => compare_roster_versions(context, link, version),
+            RelayMessage::Roster(roster) => drop(self.offer_roster(context, roster)?),
+            RelayMessage::LinkHello { .. } | RelayMessage::StatusRequest | RelayMessage::Status(_) => {
+                return Err(Violation::Unexpected);
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles a message of a channel that ends in this relay's engine.
+    fn handle_channel_message(&mut self, context: &mut Context, relay: RelayId, channel: ChannelId, body: &Bytes) {
+        if !channel.is_opener {
+            match ChannelMessage::decode(body) {
+                Ok(ChannelMessage::Open(open)) => {
+                    return self.replication.accept_channel(context, relay, channel, &open);
+                }
+                Ok(ChannelMessage::ProxiedOpen { open, reader, salt }) => {
+                    let readiness = self.replication.prepare_to_serve(context, &open.tangle);
+                    let options = AcceptOptions { tangle: open.tangle, reader, salt, is_proxied: true, readiness };
+                    return context.engine.accept_channel(context.io, channel, &open, options);
+                }
+                _ => {}
+            }
+        }
+        let policy = (context.now, &context.options.limits);
+        let mut uploaded_tangle = None;
+        let mut admit_upload = |store: &mut Store, upload: &Upload| {
+            let result = self.home.admission.admit_upload(store, policy, upload);
+            if result.is_ok() && *upload.uploader != Reader::Relay {
+                uploaded_tangle = Some(*upload.tangle);
+            }
+            result.map_err(|refusal| context.counters.record_refusal(refusal))
+        };
+        context.engine.handle_message(context.io, channel, body, &mut admit_upload);
+        // The replica channels open while the posts are verified and committed.
+        if let Some(tangle) = uploaded_tangle {
+            self.replication.open_active_channels(context, &tangle, None);
+        }
+    }
+
+    #[inline]
+    pub(super) fn handle_mesh_events(&mut self, context: &mut Context) {
+        while let Some(event) = context.mesh.poll_event() {
+            self.gateway.handle_view_change();
+            match event {
+                MeshEvent::LinkUp(relay) => {
+                    self.replication.request_inventory(context, relay);
+                    self.replication.handle_view_change(context);
+                }
+                MeshEvent::LinkDown(relay, link) => {
+                    context.counters.lost_link_count += 1;
+                    self.gateway.handle_link_down(context, relay);
+                    self.home.handle_link_down(&mut self.replication, link);
+                    self.replication.handle_link_down(context, relay, link);
+                }
+                MeshEvent::ViewChanged => self.replication.handle_view_change(context),
+            }
+        }
+    }
+
+    /// Returns whether there was an event.
+    pub(super) fn handle_engine_events(&mut self, context: &mut Context) -> bool {
+        let mut has_events = false;
+        while let Some(event) = context.engine.poll_event() {
+            has_events = true;
+            match event {
+                EngineEvent::Store(event) => {
+                    self.replication.handle_store_event(context, &event);
+                    self.home.handle_store_event(context, &self.replication, &event);
+                }
+                EngineEvent::Synced { channel, tangle, status } => {
+                    self.replication.handle_synced(context, &tangle, channel, status.is_current);
+                }
+                EngineEvent::Delivered { tangle, .. } => self.replication.handle_delivered(context, &tangle),
+                EngineEvent::Refused { channel, tangle, refusal } => {
+                    let reason = CloseReason::Refused(refusal);
+                    context.engine.close_channel(context.io, channel, reason.clone());
+                    self.replication.handle_closed(context, &tangle, channel, &reason);
+                }
+                EngineEvent::Closed { channel, tangle, reason } => {
+                    self.replication.handle_closed(context, &tangle, channel, &reason);
+                }
+            }
+        }
+        has_events
+    }
+}
+
+/// Makes the end with the older roster get the newer one.
+fn compare_roster_versions(context: &mut Context, connection: ConnectionId, peer_version: u64) {
+    let version = context.mesh.get_roster_version();
+    let message = match peer_version.cmp(&version) {
+        Ordering::Less => RelayMessage::Roster(context.mesh.get_roster().clone()),
+        Ordering::Greater => RelayMessage::RosterVersion(version),
+        Ordering::Equal => return,
+    };
+    send_relay_message(context.io, connection, &message);
+}

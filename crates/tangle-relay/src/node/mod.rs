@@ -1,0 +1,298 @@
+//! The relay as a [`Node`]: it owns the roles, and runs them until none has more to do.
+
+mod connections;
+mod dispatch;
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tangle_core::{RosterError, SecretKey, SignedRoster};
+use tangle_store::Store;
+use tangle_sync::limits::STORE_RETRY_DELAY;
+use tangle_sync::{ConnectionId, Engine, Event, Io, Node, Time};
+
+use self::connections::ConnectionTable;
+use crate::context::Context;
+use crate::gateway::Gateway;
+use crate::home::Home;
+use crate::limits::{EXPIRY_INTERVAL, SCRUB_INTERVAL, TICK_INTERVAL};
+use crate::loopback::{LoopbackIo, LoopbackQueue};
+use crate::mesh::Mesh;
+use crate::options::RelayOptions;
+use crate::replication::Replication;
+use crate::status::{Counters, RelayStatus};
+
+/// The newest roster that the relay has adopted, in postcard.
+const ROSTER_KEY: &[u8] = b"relay/roster";
+
+/// A relay without sockets, threads or a clock. The same inputs give the same outputs.
+pub struct RelayNode {
+    roles: Roles,
+    mesh: Mesh,
+    engine: Engine,
+    options: RelayOptions,
+    counters: Counters,
+    loopback: LoopbackQueue,
+}
+
+/// The parts that act through a [`Context`].
+struct Roles {
+    key: SecretKey,
+    connections: ConnectionTable,
+    gateway: Gateway,
+    home: Home,
+    replication: Replication,
+    /// The time of the last call; `None` before the first.
+    call_time: Option<Duration>,
+    tick_time: Duration,
+    expiry_time: Duration,
+    write_retry_time: Duration,
+    scrub_time: Duration,
+}
+
+impl RelayNode {
+    /// Creates a relay that follows `roster`, or a newer roster of the same operator that `store` holds.
+    /// `seed` must differ between starts.
+    pub fn new(
+        key: SecretKey,
+        roster: SignedRoster,
+        options: RelayOptions,
+        mut store: Store,
+        seed: u64,
+    ) -> Result<Self, RosterError> {
+        roster.verify(&roster.operator_key)?;
+        let stored = store.get_value(ROSTER_KEY).and_then(|value| postcard::from_bytes::<SignedRoster>(value).ok());
+        let roster = match stored {
+            // A data directory of another network fails here.
+            Some(stored) if stored.verify(&roster.operator_key)?.version >= roster.roster.version => stored,
+            _ => {
+                save_roster(&mut store, &roster);
+                roster
+            }
+        };
+        let mesh = Mesh::new(key.public_key(), roster, ChaCha8Rng::seed_from_u64(seed));
+        let roles = Roles {
+            replication: Replication::new(&mut store, &key.public_key()),
+            key,
+            connections: ConnectionTable::default(),
+            gateway: Gateway::default(),
+            home: Home::default(),
+            call_time: None,
+            tick_time: Duration::ZERO,
+            expiry_time: Duration::ZERO,
+            write_retry_time: Duration::ZERO,
+            scrub_time: Duration::ZERO,
+        };
+        let (counters, loopback) = Default::default();
+        Ok(Self { roles, mesh, engine: Engine::new(store), options, counters, loopback })
+    }
+
+    pub fn get_roster(&self) -> &SignedRoster {
+        self.mesh.get_roster()
+    }
+
+    /// Adopts `roster` and passes it on, if it is newer. Returns whether it was.
+    pub fn offer_roster(&mut self, now: Time, io: &mut dyn Io, roster: SignedRoster) -> Result<bool, RosterError> {
+        self.run_roles(now, io, |roles, context| roles.offer_roster(context, roster))
+    }
+
+    /// Applies new options. Sessions of identities that are no longer allowed end.
+    pub fn set_options(&mut self, now: Time, io: &mut dyn Io, options: RelayOptions) {
+        self.options = options;
+        self.run_roles(now, io, |roles, context| roles.gateway.review_sessions(context, false));
+    }
+
+    /// Returns why the relay should get no traffic, or `None` if it is ready.
+    pub fn find_problem(&self) -> Option<&'static str> {
+        self.roles.replication.find_problem(&self.mesh)
+    }
+
+    /// Returns the relay's gauges and counters. It visits every stored tangle.
+    pub fn get_status(&mut self) -> RelayStatus {
+        self.roles.get_status(&self.mesh, &self.engine, self.counters)
+    }
+
+    pub fn get_store(&self) -> &Store {
+        self.engine.get_store()
+    }
+
+    pub fn get_store_mut(&mut self) -> &mut Store {
+        self.engine.get_store_mut()
+    }
+
+    pub fn into_store(self) -> Store {
+        self.engine.into_store()
+    }
+
+    fn run_roles<T>(
+        &mut self,
+        now: Time,
+        driver: &mut dyn Io,
+        action: impl FnOnce(&mut Roles, &mut Context) -> T,
+    ) -> T {
+        let mut context = Context {
+            now,
+            io: &mut LoopbackIo { driver, queue: &mut self.loopback },
+            mesh: &mut self.mesh,
+            engine: &mut self.engine,
+            options: &self.options,
+            counters: &mut self.counters,
+        };
+        self.roles.detect_pause(&mut context);
+        let result = action(&mut self.roles, &mut context);
+        self.roles.handle_mesh_events(&mut context);
+        result
+    }
+}
+
+impl Node for RelayNode {
+    fn handle_event(&mut self, now: Time, event: Event, io: &mut dyn Io) {
+        self.run_roles(now, io, |roles, context| match event {
+            Event::Connected { connection, info } => roles.handle_connected(context, connection, info),
+            Event::Frame { connection, frame } => roles.handle_frame(context, connection, &frame),
+            Event::Closed { connection, reason } => roles.handle_closed(context, connection, &reason),
+            Event::JobDone(result) => {
+                context.engine.complete_job(context.io, result);
+                // Damage or a failed write must be known before the next frame is answered.
+                roles.handle_engine_events(context);
+            }
+            Event::Drained { .. } | Event::Discovered { .. } => {}
+        });
+    }
+
+    fn flush(&mut self, now: Time, io: &mut dyn Io) {
+        self.run_roles(now, io, Roles::run_timers);
+        let mut has_run_background_work = false;
+        loop {
+            while let Some(frame) = self.loopback.pop_frame() {
+                self.run_roles(now, io, |roles, context| roles.handle_frame(context, ConnectionId::LOOPBACK, &frame));
+            }
+            if self.run_roles(now, io, Roles::flush) || !self.loopback.is_empty() {
+                continue;
+            }
+            if std::mem::replace(&mut has_run_background_work, true) {
+                break;
+            }
+            self.run_roles(now, io, |roles, context| roles.replication.run_background_work(context));
+        }
+    }
+
+    fn get_next_timeout(&self) -> Option<Duration> {
+        let roles = &self.roles;
+        let timeouts = [
+            Some(roles.tick_time),
+            self.mesh.get_next_timeout(),
+            self.engine.get_next_timeout(),
+            roles.gateway.get_next_timeout(),
+            roles.replication.get_next_timeout(),
+        ];
+        timeouts.into_iter().flatten().min().max(roles.call_time)
+    }
+}
+
+impl Roles {
+    /// Treats the first call, and one after a gap in which the other relays gave this one up, as a start.
+    #[inline]
+    fn detect_pause(&mut self, context: &mut Context) {
+        let now = context.now.monotonic;
+        let previous = self.call_time.replace(now);
+        if previous.is_none_or(|time| now > time + TICK_INTERVAL + context.options.link_timeout) {
+            self.restart(context, previous);
+        }
+    }
+
+    #[cold]
+    fn restart(&mut self, context: &mut Context, previous_call_time: Option<Duration>) {
+        let now = context.now.monotonic;
+        if let Some(time) = previous_call_time {
+            tracing::warn!(duration = ?(now - time), "the relay was paused; catching up before it calls anything current");
+        }
+        context.mesh.restart_links(now, context.io);
+        self.gateway.await_links(now);
+        self.replication.forget_currentness(context);
+        self.handle_mesh_events(context);
+    }
+
+    fn run_timers(&mut self, context: &mut Context) {
+        let now = context.now.monotonic;
+        context.mesh.run_timers(now, context.io, context.options);
+        if now < self.tick_time {
+            return;
+        }
+        self.tick_time = now + TICK_INTERVAL;
+        self.connections.close_expired(context);
+        self.gateway.handle_tick(context);
+        self.home.handle_tick(context);
+        if now >= self.write_retry_time && context.engine.get_store().get_write_error().is_some() {
+            self.write_retry_time = now + STORE_RETRY_DELAY;
+            context.engine.get_store_mut().retry_writes();
+        }
+        if now >= self.scrub_time && !context.engine.get_store_mut().continue_scrub() {
+            self.scrub_time = now + SCRUB_INTERVAL;
+        }
+        if now >= self.expiry_time {
+            self.expiry_time = now + EXPIRY_INTERVAL;
+            self.gateway.remove_expired_state(now);
+            self.home.remove_expired_state(context);
+        }
+    }
+
+    /// Runs the deferred work of all roles. Returns whether that may have caused more.
+    fn flush(&mut self, context: &mut Context) -> bool {
+        self.gateway.flush(context);
+        self.replication.flush(context);
+        self.home.flush(context, &mut self.replication, &self.key);
+        for connection in self.gateway.take_closed_connections() {
+            self.connections.remove_connection(connection);
+        }
+        context.engine.flush(context.now, context.io);
+        self.handle_engine_events(context)
+    }
+
+    fn offer_roster(&mut self, context: &mut Context, roster: SignedRoster) -> Result<bool, RosterError> {
+        if roster.roster.version <= context.mesh.get_roster_version() {
+            return Ok(false);
+        }
+        let verified = roster.verify(&context.mesh.get_roster().operator_key)?;
+        tracing::info!(version = verified.version, relay_count = verified.relays.len(), "adopted a new roster");
+        save_roster(context.engine.get_store_mut(), &roster);
+        context.mesh.adopt_roster(context.now.monotonic, context.io, roster);
+        self.replication.start_epoch(context);
+        self.handle_mesh_events(context);
+        self.gateway.handle_view_change();
+        self.gateway.review_sessions(context, true);
+        Ok(true)
+    }
+
+    fn get_status(&mut self, mesh: &Mesh, engine: &Engine, counters: Counters) -> RelayStatus {
+        let statistics = engine.get_store().get_statistics();
+        let mut status = RelayStatus {
+            roster_version: mesh.get_roster_version(),
+            problem: self.replication.find_problem(mesh).map(str::to_owned),
+            linked_relay_count: mesh.get_link_count() as u64,
+            roster_relay_count: mesh.get_roster().roster.relays.len() as u64,
+            connection_count: self.gateway.get_session_count() as u64,
+            subscription_count: self.gateway.get_subscription_count() as u64,
+            channel_count: engine.get_channel_count() as u64,
+            tangle_count: statistics.tangle_count as u64,
+            loaded_graph_count: statistics.loaded_graph_count as u64,
+            graph_memory_bytes: statistics.graph_memory_bytes as u64,
+            send_queue_bytes: self.gateway.get_send_queue_bytes() as u64,
+            held_bytes: statistics.held_bytes as u64,
+            disk_bytes: statistics.disk_bytes,
+            committed_post_count: statistics.committed_post_count,
+            commit_count: statistics.commit_count,
+            write_failure_count: statistics.write_failure_count,
+            damage_count: statistics.damage_count,
+            counters,
+            ..RelayStatus::default()
+        };
+        self.replication.count_copies(mesh, engine.get_store(), &mut status);
+        status
+    }
+}
+
+fn save_roster(store: &mut Store, roster: &SignedRoster) {
+    store.put_value(ROSTER_KEY, postcard::to_stdvec(roster).expect("writing to a Vec cannot fail"));
+}

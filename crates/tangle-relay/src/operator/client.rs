@@ -1,0 +1,142 @@
+//! One round of the operator with all relays: exchange rosters, and collect their statuses.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use serde::Serialize;
+use tangle_core::{RelayInfo, SecretKey, SignedRoster};
+use tangle_net::{NetError, Transport, TransportOptions};
+use tangle_sync::{ConnectionId, Event, Frame, Io, Node, Time, send_relay_message};
+
+use crate::RelayStatus;
+use crate::message::RelayMessage;
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Debug, Serialize)]
+pub struct RelayReport {
+    #[serde(flatten)]
+    pub relay: RelayInfo,
+    /// `None` if the relay did not answer, and then `error` says why.
+    pub status: Option<RelayStatus>,
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NetworkStatus {
+    pub roster_version: u64,
+    pub reachable_count: usize,
+    /// The tangles with fewer than three confirmed copies on reachable relays.
+    pub under_replicated_count: u64,
+    /// Whether every answering relay in service is ready and every tangle has its copies, so that one may go down.
+    pub is_fully_replicated: bool,
+    pub relays: Vec<RelayReport>,
+}
+
+impl NetworkStatus {
+    fn from_reports(roster_version: u64, relays: Vec<RelayReport>) -> Self {
+        let statuses = || relays.iter().filter_map(|report| report.status.as_ref());
+        let reachable_count = statuses().count();
+        let largest_count =
+            statuses().map(|status| status.under_replicated_count.max(status.pending_repair_count)).max();
+        let primary_count = statuses().map(|status| status.primary_under_replicated_count).sum();
+        let under_replicated_count = largest_count.unwrap_or(0).max(primary_count);
+        // Counts are valid only once the relays see the same fleet as this query.
+        let is_settled = |report: &RelayReport| {
+            report.status.as_ref().is_none_or(|status| {
+                (status.problem.is_none() || report.relay.is_draining)
+                    && status.linked_relay_count == reachable_count as u64
+            })
+        };
+        let is_fully_replicated = reachable_count > 0 && under_replicated_count == 0 && relays.iter().all(is_settled);
+        Self { roster_version, reachable_count, under_replicated_count, is_fully_replicated, relays }
+    }
+}
+
+enum Answer {
+    Status(usize, Result<RelayStatus, String>),
+    NewerRoster(SignedRoster),
+}
+
+struct OperatorNode {
+    roster: SignedRoster,
+    /// The roster index of each connection; `None` before the first flush.
+    indexes: Option<BTreeMap<ConnectionId, usize>>,
+    answers: mpsc::Sender<Answer>,
+}
+
+impl Node for OperatorNode {
+    fn handle_event(&mut self, _now: Time, event: Event, io: &mut dyn Io) {
+        let (connection, result) = match event {
+            Event::Closed { connection, reason } => (connection, Err(reason.to_string())),
+            Event::Frame { connection, frame } => {
+                let Ok(Frame::Relay(payload)) = Frame::decode(connection, &frame) else { return };
+                match postcard::from_bytes(&payload) {
+                    Ok(RelayMessage::Status(status)) if status.roster_version >= self.roster.roster.version => {
+                        (connection, Ok(*status))
+                    }
+                    Ok(RelayMessage::RosterVersion(_)) => {
+                        send_relay_message(io, connection, &RelayMessage::Roster(self.roster.clone()));
+                        return send_relay_message(io, connection, &RelayMessage::StatusRequest);
+                    }
+                    Ok(RelayMessage::Roster(roster))
+                        if roster
+                            .verify(&self.roster.operator_key)
+                            .is_ok_and(|found| found.version > self.roster.roster.version) =>
+                    {
+                        return drop(self.answers.send(Answer::NewerRoster(roster)));
+                    }
+                    _ => return,
+                }
+            }
+            _ => return,
+        };
+        if let Some(index) = self.indexes.as_mut().and_then(|indexes| indexes.remove(&connection)) {
+            io.close(connection);
+            let _ = self.answers.send(Answer::Status(index, result));
+        }
+    }
+
+    fn flush(&mut self, _now: Time, io: &mut dyn Io) {
+        let connect = |(index, relay): (usize, &RelayInfo)| {
+            let connection = io.connect(&relay.address, Some(relay.key));
+            send_relay_message(io, connection, &RelayMessage::RosterVersion(self.roster.roster.version));
+            send_relay_message(io, connection, &RelayMessage::StatusRequest);
+            (connection, index)
+        };
+        if self.indexes.is_none() {
+            self.indexes = Some(self.roster.roster.relays.iter().enumerate().map(connect).collect());
+        }
+    }
+
+    fn get_next_timeout(&self) -> Option<Duration> {
+        None
+    }
+}
+
+/// Connects to every relay of `roster` with `key`, which must be the operator's, and gives `roster` to those with an
+/// older one. Returns their statuses, and a newer roster if one of them has it.
+pub fn query_relays(key: &SecretKey, roster: &SignedRoster) -> Result<(NetworkStatus, Option<SignedRoster>), NetError> {
+    let (answers, receiver) = mpsc::channel();
+    let node = OperatorNode { roster: roster.clone(), indexes: None, answers };
+    let running = Transport::bind(TransportOptions::new(key.clone()))?.start(node)?;
+    let error = Some(format!("no answer within {QUERY_TIMEOUT:?}"));
+    let create_report = |relay: &RelayInfo| RelayReport { relay: relay.clone(), status: None, error: error.clone() };
+    let mut reports: Vec<_> = roster.roster.relays.iter().map(create_report).collect();
+    let (deadline, mut pending_count, mut newer_roster) =
+        (std::time::Instant::now() + QUERY_TIMEOUT, reports.len(), None);
+    while pending_count > 0
+        && let Ok(answer) = receiver.recv_timeout(deadline.saturating_duration_since(std::time::Instant::now()))
+    {
+        match answer {
+            Answer::Status(index, result) => {
+                (reports[index].status, reports[index].error) = (result.clone().ok(), result.err());
+                pending_count -= 1;
+            }
+            Answer::NewerRoster(roster) => newer_roster = Some(roster),
+        }
+    }
+    running.shutdown()?;
+    Ok((NetworkStatus::from_reports(roster.roster.version, reports), newer_roster))
+}

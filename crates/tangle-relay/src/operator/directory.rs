@@ -1,0 +1,219 @@
+//! The directory that `network init` writes: the operator's key, the newest roster and the relays' configurations.
+
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{NetworkTicket, PublicKey, RelayInfo, Roster, SecretKey, SignedRoster};
+
+use super::{NetworkStatus, OperatorError, query_relays};
+use crate::RelayConfig;
+use crate::config::{FILE_FORMAT_VERSION, read_toml, write_toml};
+
+const KEY_FILE: &str = "operator.key";
+const ROSTER_FILE: &str = "roster.toml";
+const KEY_COMMENT: &str = "# The operator's secret key. It signs rosters. Keep it off the relays, and back it up.\n";
+const ROSTER_COMMENT: &str = "# The newest roster. Change it with `tangle network add-relay` and `remove-relay`.\n";
+/// The most relay addresses in a network ticket.
+const TICKET_ADDRESS_COUNT: usize = 5;
+
+/// `HOST:PORT`, optionally followed by `=ZONE`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RelayAddress {
+    pub address: String,
+    pub zone: String,
+}
+
+impl FromStr for RelayAddress {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (address, zone) = text.trim().split_once('=').unwrap_or((text.trim(), ""));
+        let (host, port) = address.rsplit_once(':').ok_or("expected HOST:PORT, such as relay.example.org:7400")?;
+        if !port.parse::<u16>().is_ok_and(|port| port != 0) {
+            return Err(format!("the port {port:?} is not a number from 1 to 65535"));
+        }
+        let is_name =
+            !host.is_empty() && host.chars().all(|found| found.is_ascii_alphanumeric() || "-._".contains(found));
+        match address.parse::<std::net::SocketAddr>() {
+            Ok(parsed) if parsed.ip().is_unspecified() => {
+                Err(format!("others cannot connect to {host}; give the relay's public address"))
+            }
+            Err(_) if !is_name => {
+                Err(format!("{host:?} is not a host name, an IPv4 address or an IPv6 address in brackets"))
+            }
+            _ => Ok(Self { address: address.to_owned(), zone: zone.to_owned() }),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct KeyFile {
+    format_version: u32,
+    secret_key: SecretKey,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RosterFile {
+    format_version: u32,
+    signed_roster: SignedRoster,
+}
+
+pub struct NetworkDirectory {
+    path: PathBuf,
+    operator_key: SecretKey,
+    roster: SignedRoster,
+}
+
+impl NetworkDirectory {
+    /// Creates a network, and writes `relay-0.toml`, ... for `addresses`. It overwrites nothing.
+    pub fn create(path: &Path, addresses: &[RelayAddress]) -> Result<Self, OperatorError> {
+        let config_paths: Vec<_> = (0..addresses.len()).map(|index| get_config_path(path, index)).collect();
+        let other_paths = [path.join(KEY_FILE), path.join(ROSTER_FILE)];
+        if let Some(existing) = other_paths.iter().chain(&config_paths).find(|path| path.exists()) {
+            return Err(OperatorError::AlreadyExists(existing.clone()));
+        }
+        let operator_key = SecretKey::generate(&mut rand::rng());
+        let mut relays = Vec::new();
+        let keys =
+            addresses.iter().map(|address| add_relay_info(&mut relays, address)).collect::<Result<Vec<_>, _>>()?;
+        let roster = SignedRoster::sign(Roster { version: 1, relays }, &operator_key)?;
+        let key_file = KeyFile { format_version: FILE_FORMAT_VERSION, secret_key: operator_key.clone() };
+        write_toml(&path.join(KEY_FILE), KEY_COMMENT, &key_file)?;
+        for (key, config_path) in keys.into_iter().zip(config_paths) {
+            RelayConfig::new(key, roster.clone()).save(&config_path)?;
+        }
+        let mut directory = Self { path: path.to_owned(), operator_key, roster: roster.clone() };
+        directory.save_roster(roster)?;
+        Ok(directory)
+    }
+
+    pub fn open(path: &Path) -> Result<Self, OperatorError> {
+        let operator_key = read_toml::<KeyFile>(&path.join(KEY_FILE))?.secret_key;
+        let roster = read_toml::<RosterFile>(&path.join(ROSTER_FILE))?.signed_roster;
+        roster.verify(&operator_key.public_key())?;
+        Ok(Self { path: path.to_owned(), operator_key, roster })
+    }
+
+    pub fn get_operator_key(&self) -> &SecretKey {
+        &self.operator_key
+    }
+
+    pub fn get_roster(&self) -> &SignedRoster {
+        &self.roster
+    }
+
+    /// Returns a ticket with addresses from all parts of the roster.
+    pub fn get_ticket(&self) -> NetworkTicket {
+        let relays: Vec<_> = self.roster.roster.relays.iter().filter(|relay| !relay.is_draining).collect();
+        let count = relays.len().min(TICKET_ADDRESS_COUNT);
+        let addresses = (0..count).map(|index| relays[index * relays.len() / count].address.clone()).collect();
+        NetworkTicket { operator_key: self.operator_key.public_key(), addresses }
+    }
+
+    /// Gives the roster to every relay that has an older one, and returns their statuses. If a relay has a newer
+    /// roster, as when this directory was restored from a backup, the directory adopts it.
+    pub fn sync_with_relays(&mut self) -> Result<NetworkStatus, OperatorError> {
+        loop {
+            let (status, newer_roster) = query_relays(&self.operator_key, &self.roster)?;
+            match newer_roster {
+                Some(roster) => self.save_roster(roster)?,
+                None => return Ok(status),
+            }
+        }
+    }
+
+    /// Signs a roster with one more relay, and writes its configuration. Returns that file and the relay's key.
+    pub fn add_relay(&mut self, address: &RelayAddress) -> Result<(PathBuf, PublicKey), OperatorError> {
+        let mut relays = self.roster.roster.relays.clone();
+        let key = add_relay_info(&mut relays, address)?;
+        let mut index = relays.len() - 1;
+        while get_config_path(&self.path, index).exists() {
+            index += 1;
+        }
+        let (config_path, roster) = (get_config_path(&self.path, index), self.sign_roster(relays)?);
+        RelayConfig::new(key.clone(), roster.clone()).save(&config_path)?;
+        self.save_roster(roster)?;
+        Ok((config_path, key.public_key()))
+    }
+
+    /// Finds a relay by its address or key.
+    pub fn find_relay(&self, name: &str) -> Result<RelayInfo, OperatorError> {
+        let key = name.parse().ok();
+        let relay =
+            self.roster.roster.relays.iter().find(|relay| relay.address == name.trim() || Some(relay.key) == key);
+        relay.cloned().ok_or_else(|| OperatorError::UnknownRelay(name.to_owned()))
+    }
+
+    /// Signs a roster in which the relay hands off its copies and takes no devices.
+    pub fn drain_relay(&mut self, key: &PublicKey) -> Result<(), OperatorError> {
+        let mut relays = self.roster.roster.relays.clone();
+        relays.iter_mut().for_each(|relay| relay.is_draining |= relay.key == *key);
+        if relays.iter().filter(|relay| !relay.is_draining).count() < 2 {
+            return Err(OperatorError::TooFewRelays);
+        }
+        if relays == self.roster.roster.relays { Ok(()) } else { self.save_roster(self.sign_roster(relays)?) }
+    }
+
+    /// Signs a roster without the relay.
+    pub fn remove_relay(&mut self, key: &PublicKey) -> Result<(), OperatorError> {
+        let relays = self.roster.roster.relays.iter().filter(|relay| relay.key != *key).cloned().collect();
+        self.save_roster(self.sign_roster(relays)?)
+    }
+
+    fn sign_roster(&self, relays: Vec<RelayInfo>) -> Result<SignedRoster, OperatorError> {
+        Ok(SignedRoster::sign(Roster { version: self.roster.roster.version + 1, relays }, &self.operator_key)?)
+    }
+
+    fn save_roster(&mut self, signed_roster: SignedRoster) -> Result<(), OperatorError> {
+        let file = RosterFile { format_version: FILE_FORMAT_VERSION, signed_roster };
+        write_toml(&self.path.join(ROSTER_FILE), ROSTER_COMMENT, &file)?;
+        self.roster = file.signed_roster;
+        Ok(())
+    }
+}
+
+fn get_config_path(directory: &Path, index: usize) -> PathBuf {
+    directory.join(format!("relay-{index}.toml"))
+}
+
+/// Appends a relay with a new key to `relays`, and returns the key.
+fn add_relay_info(relays: &mut Vec<RelayInfo>, address: &RelayAddress) -> Result<SecretKey, OperatorError> {
+    let RelayAddress { address, zone } = address.clone();
+    if relays.iter().any(|relay| relay.address == address) {
+        return Err(OperatorError::RepeatedAddress(address));
+    }
+    let key = SecretKey::generate(&mut rand::rng());
+    relays.push(RelayInfo { key: key.public_key(), address, zone, is_draining: false });
+    Ok(key)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_addresses_and_zones() {
+        let expected = RelayAddress { address: "[::1]:7400".to_owned(), zone: "汉口".to_owned() };
+        assert_eq!(" [::1]:7400=汉口\r\n".parse(), Ok(expected));
+        for (text, expected) in
+            [("relay", "HOST:PORT"), ("relay:0", "port"), ("0.0.0.0:1", "public"), ("http://relay:1", "host name")]
+        {
+            let message = text.parse::<RelayAddress>().unwrap_err();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+
+    #[test]
+    fn never_overwrites_a_network_or_shrinks_it_below_two_relays() {
+        let path = tempfile::tempdir().unwrap();
+        let addresses = ["a:1", "b:1"].map(|text| text.parse().unwrap());
+        let ticket = NetworkDirectory::create(path.path(), &addresses).unwrap().get_ticket();
+        assert!(matches!(NetworkDirectory::create(path.path(), &addresses), Err(OperatorError::AlreadyExists(_))));
+        let mut directory = NetworkDirectory::open(path.path()).unwrap();
+        assert_eq!(directory.get_ticket(), ticket);
+        let key = directory.find_relay("a:1").unwrap().key;
+        assert!(matches!(directory.drain_relay(&key), Err(OperatorError::TooFewRelays)));
+        assert!(matches!(directory.add_relay(&addresses[0]), Err(OperatorError::RepeatedAddress(_))));
+    }
+}

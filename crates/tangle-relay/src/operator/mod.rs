@@ -1,0 +1,33 @@
+//! The operator's side: the files of a network, and the commands that change and inspect it.
+
+mod client;
+mod directory;
+
+use std::path::PathBuf;
+
+use tangle_core::RosterError;
+use tangle_net::NetError;
+
+pub use self::client::{NetworkStatus, RelayReport, query_relays};
+pub use self::directory::{NetworkDirectory, RelayAddress};
+use crate::ConfigError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum OperatorError {
+    #[error(transparent)]
+    File(#[from] ConfigError),
+    #[error(transparent)]
+    Roster(#[from] RosterError),
+    #[error(transparent)]
+    Net(#[from] NetError),
+    #[error("{} already exists, and may belong to a running network; use another directory", .0.display())]
+    AlreadyExists(PathBuf),
+    #[error("the roster would have the address {0} twice")]
+    RepeatedAddress(String),
+    #[error("the roster has no relay with the address or key {0:?}; `tangle network status` lists them")]
+    UnknownRelay(String),
+    #[error("a network needs two relays in service to save a post; add another relay first")]
+    TooFewRelays,
+    #[error("no relay of the roster answered; start the relays, or check the network")]
+    Unreachable,
+}

@@ -1,0 +1,33 @@
+//! The settings of a [`RelayNode`](crate::RelayNode).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tangle_core::{IdentityId, PublicKey};
+
+use crate::limits::RelayLimits;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RelayOptions {
+    pub limits: RelayLimits,
+    /// If set, the network is closed to all other identities.
+    pub allowed_identities: Option<BTreeSet<IdentityId>>,
+    /// Addresses at which this relay dials other relays instead of those in the roster.
+    pub peer_addresses: BTreeMap<PublicKey, String>,
+    /// A link is lost after this long without a frame or heartbeat. Heartbeats take a quarter of it.
+    pub link_timeout: Duration,
+    /// The period at which the relay compares everything that it stores with the other homes.
+    pub anti_entropy_interval: Duration,
+}
+
+impl Default for RelayOptions {
+    fn default() -> Self {
+        Self {
+            limits: RelayLimits::default(),
+            allowed_identities: None,
+            peer_addresses: BTreeMap::new(),
+            link_timeout: Duration::from_secs(2),
+            anti_entropy_interval: Duration::from_secs(600),
+        }
+    }
+}

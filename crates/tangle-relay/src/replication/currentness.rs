@@ -1,0 +1,153 @@
+//! When a relay may call a tangle current.
+//!
+//! It must have reconciled with the reachable homes, and those, with itself, must include a current one, two that kept
+//! their disks, or all homes. A home reconciles with another by that one's inventory, for all tangles at once, so a
+//! device's `Open` costs no round trip between relays. Any other relay reconciles by a channel.
+
+use tangle_core::{IdentityId, TangleId};
+use tangle_sync::Readiness;
+
+use super::state::TangleState;
+use super::{KEPT_DISK_KEY, Replication};
+use crate::context::Context;
+use crate::limits::SYNCING_TIMEOUT;
+use crate::mesh::Mesh;
+use crate::message::Health;
+use crate::placement::RelayId;
+
+impl Replication {
+    /// Returns the readiness for a device's new channel. If it is not `Current`, the tangle catches up ahead of others.
+    pub fn prepare_to_serve(&mut self, context: &mut Context, tangle: &TangleId) -> Readiness {
+        let now = context.now.monotonic;
+        let readiness = self.evaluate_readiness(context.mesh, tangle);
+        let state = self.tangles.entry(*tangle).or_default();
+        state.demand_time = now;
+        let is_home = context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
+        if readiness == Readiness::Current {
+            if !is_home || !context.engine.get_store().contains_tangle(tangle) {
+                self.due_reviews.insert(*tangle);
+            }
+            return readiness;
+        }
+        state.waiting_time.get_or_insert(now);
+        state.readiness = state.limit_syncing(readiness, now);
+        self.due_reviews.insert(*tangle);
+        state.readiness
+    }
+
+    /// Registers a session that is authenticated by the identity log `identity`, which must then stay current.
+    pub fn add_watcher(&mut self, context: &mut Context, identity: &IdentityId) {
+        self.prepare_to_serve(context, identity);
+        self.tangles.entry(*identity).or_default().watcher_count += 1;
+    }
+
+    pub fn remove_watcher(&mut self, identity: &IdentityId) {
+        self.tangles.entry(*identity).and_modify(|state| state.watcher_count -= 1);
+    }
+
+    /// Returns the readiness that the waiting channels and watchers of `tangle` have.
+    pub fn get_reported_readiness(&self, tangle: &TangleId) -> Readiness {
+        self.tangles.get(tangle).map_or(Readiness::Current, |state| state.readiness)
+    }
+
+    /// Applies the rule. `Syncing` means that a reachable relay may have posts that this one is about to get.
+    pub(super) fn evaluate_readiness(&mut self, mesh: &Mesh, tangle: &TangleId) -> Readiness {
+        let state = self.tangles.entry(*tangle).or_default();
+        if !mesh.is_available(RelayId::LOCAL) {
+            return Readiness::Stale;
+        }
+        if state.peers.iter().any(|peer| matches!(peer.offer, Some((_, true)))) {
+            return Readiness::Syncing;
+        }
+        let homes = mesh.get_homes(&tangle.0, &mut state.homes).clone();
+        let is_home = homes.contains(&RelayId::LOCAL);
+        // Inventories cover only a relay's own share, and say nothing about posts that it has lost since.
+        let uses_inventories = is_home && !state.is_damaged;
+        let mut reconciled_count = usize::from(is_home);
+        let mut kept_count = usize::from(uses_inventories && self.has_kept_disk);
+        for &home in homes.iter().filter(|&&home| home != RelayId::LOCAL) {
+            let peer = &self.peers[home.to_index()];
+            let is_synced = state.find_replica(home).is_some_and(|replica| replica.is_synced);
+            if mesh.is_available(home) && !is_synced && !(uses_inventories && peer.has_inventory) {
+                return Readiness::Syncing;
+            }
+            if is_synced || (uses_inventories && peer.evidence.is_some()) {
+                reconciled_count += 1;
+                kept_count += usize::from(peer.evidence.is_some_and(|evidence| evidence.has_kept_disk));
+            }
+        }
+        if state.current_epoch == self.epoch.number {
+            Readiness::Current
+        } else if !self.epoch.is_settled {
+            Readiness::Syncing
+        } else if kept_count >= 2 || reconciled_count == homes.len() {
+            state.current_epoch = self.epoch.number;
+            Readiness::Current
+        } else {
+            Readiness::Stale
+        }
+    }
+
+    /// Records that this relay has all posts of a relay that was current. An isolated relay does not rely on that,
+    /// since the other one may be isolated with it and not know yet.
+    pub(super) fn inherit_currentness(&mut self, tangle: &TangleId) {
+        if let Some(state) = self.tangles.get_mut(tangle).filter(|_| !self.is_isolated) {
+            state.current_epoch = self.epoch.number;
+        }
+    }
+
+    /// Advances the relay from unsettled to settled to caught up.
+    pub(super) fn update_progress(&mut self, context: &mut Context) {
+        let mesh = &*context.mesh;
+        let others = || mesh.list_other_relays().filter(|&relay| mesh.is_listed(relay));
+        let get_peer = |relay: RelayId| &self.peers[relay.to_index()];
+        let is_awaited =
+            |relay| !mesh.is_resolved(relay) || (mesh.get_link(relay).is_some() && !get_peer(relay).has_inventory);
+        if !self.epoch.is_settled {
+            if context.now.monotonic < self.epoch.timeout && others().any(is_awaited) {
+                return;
+            }
+            (self.epoch.is_settled, self.scan.is_due) = (true, true);
+        }
+        if !mesh.is_available(RelayId::LOCAL) || others().any(|relay| get_peer(relay).missing_count > 0) {
+            return;
+        }
+        // With one relay missing, every tangle still has another home, which is enough if that kept its disk.
+        let absent_count = others().filter(|&relay| get_peer(relay).evidence.is_none()).count();
+        let kept_count =
+            others().filter(|&relay| get_peer(relay).evidence.is_some_and(|found| found.has_kept_disk)).count();
+        if !self.has_kept_disk
+            && (absent_count == 0 || (absent_count == 1 && kept_count > 0 && kept_count + 1 == others().count()))
+        {
+            (self.has_kept_disk, self.scan.is_due) = (true, true);
+            context.engine.get_store_mut().put_value(KEPT_DISK_KEY, mesh.get_key(RelayId::LOCAL).0.to_vec());
+        }
+        if !std::mem::replace(&mut self.is_caught_up, true) {
+            tracing::info!(tangle_count = self.tangles.len(), "caught up with the reachable relays");
+        }
+        context.mesh.set_health(context.io, RelayId::LOCAL, Health { is_writable: true, is_caught_up: true });
+    }
+
+    /// Returns why the relay should get no traffic, or `None` if it is ready.
+    pub fn find_problem(&self, mesh: &Mesh) -> Option<&'static str> {
+        if !mesh.is_in_service(RelayId::LOCAL) {
+            Some("the roster lists this relay as draining, or not at all")
+        } else if !mesh.is_available(RelayId::LOCAL) {
+            Some("the store cannot be written; free disk space or replace the disk")
+        } else if self.is_isolated {
+            Some("at least half of the relays are silent")
+        } else if !self.is_caught_up {
+            Some("catching up with the other relays")
+        } else {
+            None
+        }
+    }
+}
+
+impl TangleState {
+    /// Turns `Syncing` into `Stale` once a device has waited for too long.
+    pub fn limit_syncing(&self, readiness: Readiness, now: std::time::Duration) -> Readiness {
+        let is_overdue = self.waiting_time.is_some_and(|time| now >= time + SYNCING_TIMEOUT);
+        if is_overdue { readiness.max(Readiness::Stale) } else { readiness }
+    }
+}

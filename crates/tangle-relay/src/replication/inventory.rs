@@ -1,0 +1,197 @@
+//! Offers of checkpoints, and inventories: the offers of all tangles that one relay should hold.
+
+use std::time::Duration;
+
+use tangle_core::TangleId;
+use tangle_store::Store;
+use tangle_sync::Readiness;
+
+use super::Replication;
+use super::state::{Evidence, PeerState};
+use crate::context::Context;
+use crate::limits::{BATCH_TANGLES, OFFER_DELAY, OFFER_QUEUE_BYTES};
+use crate::message::{Offer, RelayMessage, RepairMessage};
+use crate::placement::RelayId;
+
+/// The delay before offers are tried again on a link whose send queue is full.
+const CONGESTION_DELAY: Duration = Duration::from_millis(10);
+
+impl Replication {
+    pub fn request_inventory(&mut self, context: &mut Context, relay: RelayId) {
+        let peer = &mut self.peers[relay.to_index()];
+        peer.request_number += 1;
+        peer.has_inventory = false;
+        let (number, roster_version) = (peer.request_number, context.mesh.get_roster_version());
+        context.send_to_relay(relay, &RelayMessage::Repair(RepairMessage::InventoryRequest { number, roster_version }));
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, relay: RelayId, message: RepairMessage) {
+        let peer = &mut self.peers[relay.to_index()];
+        match message {
+            RepairMessage::InventoryRequest { number, roster_version } => {
+                peer.inventory_request = Some((number, roster_version));
+                self.scan.is_due = true;
+            }
+            RepairMessage::Offers { offers, is_inventory } => {
+                offers.into_iter().for_each(|offer| self.handle_offer(context, relay, offer, is_inventory));
+            }
+            RepairMessage::InventoryEnd { number, has_kept_disk } if number == peer.request_number => {
+                // What this relay got from the peer's earlier disk counts even after that disk is replaced.
+                let has_kept_disk = has_kept_disk || peer.evidence.is_some_and(|evidence| evidence.has_kept_disk);
+                (peer.has_inventory, peer.evidence) = (true, Some(Evidence { has_kept_disk }));
+                (self.scan.is_due, self.is_progress_stale) = (true, true);
+            }
+            RepairMessage::InventoryEnd { .. } => {}
+            RepairMessage::Confirm(tangles) => {
+                for tangle in tangles {
+                    self.tangles.entry(tangle).and_modify(|state| state.unconfirmed.retain(|other| *other != relay));
+                }
+            }
+        }
+    }
+
+    fn handle_offer(&mut self, context: &mut Context, relay: RelayId, offer: Offer, is_inventory: bool) {
+        let state = self.tangles.entry(offer.tangle).or_default();
+        state.demand_time = context.now.monotonic;
+        if state.peers.is_empty() && has_checkpoint(context.engine.get_store_mut(), &offer) {
+            return self.confirm_offer(relay, &offer);
+        }
+        let replica = state.get_or_add_replica(relay);
+        let was_inventory = matches!(replica.offer, Some((_, true)));
+        replica.offer = Some((offer, is_inventory || was_inventory));
+        self.peers[relay.to_index()].missing_count += usize::from(is_inventory && !was_inventory);
+        self.resolve_offers(context, &offer.tangle);
+        self.due_reviews.insert(offer.tangle);
+    }
+
+    /// Confirms the offers whose posts are here, or that a synced channel is bringing.
+    pub(super) fn resolve_offers(&mut self, context: &mut Context, tangle: &TangleId) {
+        let Some(state) = self.tangles.get_mut(tangle) else { return };
+        let mut resolved = Vec::new();
+        for replica in &mut state.peers {
+            let store = context.engine.get_store_mut();
+            let offer = replica.offer.take_if(|(offer, _)| replica.is_synced || has_checkpoint(store, offer));
+            resolved.extend(offer.map(|offer| (replica.relay, offer)));
+        }
+        for (relay, (offer, is_inventory)) in resolved {
+            let peer = &mut self.peers[relay.to_index()];
+            peer.missing_count -= usize::from(is_inventory);
+            self.is_progress_stale |= is_inventory && peer.missing_count == 0;
+            self.confirm_offer(relay, &offer);
+        }
+    }
+
+    fn confirm_offer(&mut self, relay: RelayId, offer: &Offer) {
+        self.peers[relay.to_index()].confirmations.push(offer.tangle);
+        self.confirmation_recipients.insert(relay);
+        if offer.is_current {
+            self.inherit_currentness(&offer.tangle);
+        }
+    }
+
+    pub(super) fn send_confirmations(&mut self, context: &mut Context) {
+        for relay in std::mem::take(&mut self.confirmation_recipients) {
+            for tangles in std::mem::take(&mut self.peers[relay.to_index()].confirmations).chunks(BATCH_TANGLES) {
+                context.send_to_relay(relay, &RelayMessage::Repair(RepairMessage::Confirm(tangles.to_vec())));
+            }
+        }
+    }
+
+    /// Forgets the offers from and to a relay whose link is lost. A new link starts with inventories.
+    pub(super) fn discard_offers(&mut self, relay: RelayId) {
+        let peer = &mut self.peers[relay.to_index()];
+        // An inventory that was not fetched in full is no evidence.
+        let evidence = peer.evidence.filter(|_| peer.missing_count == 0);
+        *peer = PeerState { request_number: peer.request_number, evidence, ..PeerState::default() };
+        self.offer_recipients.remove(&relay);
+        self.scan.cancel_inventory(relay);
+        for (tangle, state) in &mut self.tangles {
+            if state.peers.iter_mut().any(|replica| replica.relay == relay && replica.offer.take().is_some()) {
+                self.due_reviews.insert(*tangle);
+            }
+        }
+    }
+
+    /// Offers a tangle with new posts to the active relays that get no posts from this one by a channel.
+    pub(super) fn offer_commit(&mut self, context: &mut Context, tangle: &TangleId) {
+        let state = self.tangles.entry(*tangle).or_default();
+        state.activity_time = context.now.monotonic;
+        let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
+        if !relays.contains(&RelayId::LOCAL) && state.review_time.is_none() {
+            self.due_reviews.insert(*tangle);
+        }
+        relays.retain(|relay| *relay != RelayId::LOCAL && state.get_channel(*relay).is_none());
+        relays.into_iter().for_each(|relay| self.queue_offer(context, relay, tangle));
+    }
+
+    pub(super) fn queue_offer(&mut self, context: &Context, relay: RelayId, tangle: &TangleId) {
+        let peer = &mut self.peers[relay.to_index()];
+        peer.offers.insert(*tangle);
+        if self.offer_recipients.insert(relay) {
+            peer.offer_time = context.now.monotonic + OFFER_DELAY;
+        }
+    }
+
+    /// Sends one batch to each relay whose offers are due.
+    pub(super) fn send_offers(&mut self, context: &mut Context) {
+        let now = context.now.monotonic;
+        let is_due = |relay: &&RelayId| self.peers[relay.to_index()].offer_time <= now;
+        let mut budget = 4 * BATCH_TANGLES;
+        for relay in self.offer_recipients.iter().filter(is_due).copied().collect::<Vec<_>>() {
+            let peer = &mut self.peers[relay.to_index()];
+            if context
+                .mesh
+                .get_link(relay)
+                .is_some_and(|link| context.io.get_queued_bytes(link.connection) > OFFER_QUEUE_BYTES)
+            {
+                peer.offer_time = now + CONGESTION_DELAY;
+                continue;
+            }
+            let is_inventory = !peer.inventory.is_empty() || peer.inventory_end.is_some();
+            let next_tangle = || if is_inventory { peer.inventory.pop_front() } else { peer.offers.pop_first() };
+            let tangles: Vec<_> = std::iter::from_fn(next_tangle).take(budget.min(BATCH_TANGLES)).collect();
+            budget -= tangles.len();
+            let offers: Vec<_> =
+                tangles.iter().filter_map(|tangle| self.create_offer(context, relay, tangle)).collect();
+            if !offers.is_empty() {
+                context.send_to_relay(relay, &RelayMessage::Repair(RepairMessage::Offers { offers, is_inventory }));
+            }
+            let peer = &mut self.peers[relay.to_index()];
+            if !peer.inventory.is_empty() {
+                continue;
+            }
+            if let Some(number) = peer.inventory_end.take() {
+                peer.inventory.shrink_to_fit();
+                let end = RepairMessage::InventoryEnd { number, has_kept_disk: self.has_kept_disk };
+                context.send_to_relay(relay, &RelayMessage::Repair(end));
+            }
+            if peer.offers.is_empty() {
+                self.offer_recipients.remove(&relay);
+            }
+        }
+    }
+
+    fn create_offer(&mut self, context: &mut Context, relay: RelayId, tangle: &TangleId) -> Option<Offer> {
+        let checkpoint =
+            context.engine.get_store_mut().get_durable_checkpoint(tangle).ok().filter(|found| found.count > 0);
+        let Some(checkpoint) = checkpoint else {
+            self.tangles.get_mut(tangle)?.unconfirmed.retain(|other| *other != relay);
+            return None;
+        };
+        let is_current = self.evaluate_readiness(context.mesh, tangle) == Readiness::Current;
+        Some(Offer { tangle: *tangle, count: checkpoint.count, digest: checkpoint.digest, is_current })
+    }
+}
+
+/// Tells whether the offered set is the durable log here or, as far as that is cheap to see, a prefix of it.
+fn has_checkpoint(store: &mut Store, offer: &Offer) -> bool {
+    let durable_count = store.get_durable_count(&offer.tangle);
+    let checkpoint = match offer.count.cmp(&durable_count) {
+        std::cmp::Ordering::Greater => None,
+        std::cmp::Ordering::Equal => store.get_durable_checkpoint(&offer.tangle).ok(),
+        std::cmp::Ordering::Less => {
+            store.get_loaded_graph(&offer.tangle).map(|graph| graph.get_checkpoint(offer.count))
+        }
+    };
+    checkpoint.is_some_and(|checkpoint| checkpoint.digest == offer.digest)
+}

@@ -1,0 +1,155 @@
+//! The scan of all tangles that follows a change of the fleet. It runs in slices, and one scan serves all the changes
+//! and inventory requests that came before it, so its cost does not multiply when many relays start at once.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::time::Duration;
+
+use tangle_core::TangleId;
+use tangle_sync::Readiness;
+
+use super::Replication;
+use crate::context::Context;
+use crate::limits::{BATCH_TANGLES, MIN_SCAN_INTERVAL};
+use crate::mesh::Mesh;
+use crate::placement::RelayId;
+use crate::status::RelayStatus;
+
+#[derive(Default)]
+pub(super) struct Scan {
+    pub is_due: bool,
+    is_anti_entropy_due: bool,
+    earliest_start_time: Duration,
+    running: Option<RunningScan>,
+}
+
+struct RunningScan {
+    /// The bound after the last visited tangle.
+    cursor: Bound<TangleId>,
+    /// The inventory requests that the scan answers, by their numbers.
+    inventories: BTreeMap<RelayId, u64>,
+    is_anti_entropy: bool,
+}
+
+impl Scan {
+    pub fn request_anti_entropy(&mut self) {
+        (self.is_due, self.is_anti_entropy_due) = (true, true);
+    }
+
+    pub fn cancel_inventory(&mut self, relay: RelayId) {
+        if let Some(running) = &mut self.running {
+            running.inventories.remove(&relay);
+        }
+    }
+
+    fn is_listing(&self, relay: RelayId) -> bool {
+        self.running.as_ref().is_some_and(|running| running.inventories.contains_key(&relay))
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        if self.running.is_some() { Some(Duration::ZERO) } else { self.is_due.then_some(self.earliest_start_time) }
+    }
+}
+
+impl Replication {
+    pub(super) fn advance_scan(&mut self, context: &mut Context) {
+        let now = context.now.monotonic;
+        if self.scan.running.is_none() && self.scan.is_due && now >= self.scan.earliest_start_time {
+            self.start_scan(context);
+        }
+        let Some(mut running) = self.scan.running.take() else { return };
+        let (mesh, store) = (&*context.mesh, context.engine.get_store());
+        let (mut visited_count, mut offers) = (0, Vec::new());
+        for (tangle, state) in self.tangles.range_mut((running.cursor, Bound::Unbounded)).take(BATCH_TANGLES) {
+            (running.cursor, visited_count) = (Bound::Excluded(*tangle), visited_count + 1);
+            let targets = mesh.list_targets(&tangle.0, &mut state.homes);
+            let homes = mesh.get_homes(&tangle.0, &mut state.homes).clone();
+            if !homes.contains(&RelayId::LOCAL) || state.readiness != Readiness::Current || !state.peers.is_empty() {
+                self.due_reviews.insert(*tangle);
+            }
+            state.unconfirmed.retain(|relay| targets.contains(relay));
+            for &relay in targets.iter().filter(|&&relay| relay != RelayId::LOCAL) {
+                let is_inventory = running.inventories.contains_key(&relay);
+                // A home that becomes a target asks for an inventory, but a substitute does not know that it is one.
+                let is_new = !homes.contains(&relay) && !state.targets.contains(&relay);
+                let is_compared = running.is_anti_entropy && state.get_channel(relay).is_none();
+                if !(is_inventory || is_new || is_compared) || store.get_durable_count(tangle) == 0 {
+                    continue;
+                }
+                if is_inventory || is_new {
+                    state.mark_unconfirmed(relay);
+                }
+                if is_inventory {
+                    self.peers[relay.to_index()].inventory.push_back(*tangle);
+                } else if mesh.is_available(relay) {
+                    offers.push((relay, *tangle));
+                }
+            }
+            state.targets = targets;
+        }
+        offers.iter().for_each(|(relay, tangle)| self.queue_offer(context, *relay, tangle));
+        let is_finished = visited_count < BATCH_TANGLES;
+        for (&relay, &number) in &running.inventories {
+            let peer = &mut self.peers[relay.to_index()];
+            if is_finished {
+                peer.inventory_end = Some(number);
+            }
+            if is_finished || peer.inventory.len() >= BATCH_TANGLES {
+                peer.offer_time = now;
+                self.offer_recipients.insert(relay);
+            }
+        }
+        self.scan.running = (!is_finished).then_some(running);
+    }
+
+    fn start_scan(&mut self, context: &Context) {
+        let mut inventories = BTreeMap::new();
+        for relay in context.mesh.list_other_relays() {
+            let peer = &mut self.peers[relay.to_index()];
+            // With another roster version the two would disagree on the homes. The older one is about to change.
+            let request = peer.inventory_request.take_if(|(_, version)| *version == context.mesh.get_roster_version());
+            if let Some((number, _)) = request {
+                peer.inventory.clear();
+                peer.inventory_end = None;
+                inventories.insert(relay, number);
+            }
+        }
+        // Small stores are scanned without delay.
+        let interval = if self.tangles.len() > BATCH_TANGLES { MIN_SCAN_INTERVAL } else { Duration::ZERO };
+        let running =
+            RunningScan { cursor: Bound::Unbounded, inventories, is_anti_entropy: self.scan.is_anti_entropy_due };
+        self.scan =
+            Scan { earliest_start_time: context.now.monotonic + interval, running: Some(running), ..Scan::default() };
+    }
+
+    /// Counts the tangles that lack copies. It visits all of them, so it runs only on request.
+    pub fn count_copies(&mut self, mesh: &Mesh, store: &tangle_store::Store, status: &mut RelayStatus) {
+        let expected_count = mesh.get_expected_copy_count();
+        for (tangle, state) in &mut self.tangles {
+            let is_behind = state.is_damaged || state.peers.iter().any(|peer| matches!(peer.offer, Some((_, true))));
+            status.pending_repair_count += u64::from(is_behind);
+            let homes = mesh.get_homes(&tangle.0, &mut state.homes).clone();
+            let mut holders = mesh.list_targets(&tangle.0, &mut state.homes);
+            let is_confirmed = |relay: RelayId| {
+                let peer = &self.peers[relay.to_index()];
+                let is_offered = peer.has_inventory && peer.inventory_request.is_none() && !self.scan.is_listing(relay);
+                is_offered
+                    && (homes.contains(&relay) || state.targets.is_empty() || state.targets.contains(&relay))
+                    && !state.unconfirmed.contains(&relay)
+            };
+            holders.retain(|&mut relay| {
+                mesh.is_available(relay) && if relay == RelayId::LOCAL { !is_behind } else { is_confirmed(relay) }
+            });
+            let is_home = homes.contains(&RelayId::LOCAL);
+            if (is_home && holders.len() >= expected_count) || store.get_durable_count(tangle) == 0 {
+                continue;
+            }
+            status.substitute_count += u64::from(!is_home);
+            if holders.len() < expected_count {
+                status.under_replicated_count += 1;
+                status.primary_under_replicated_count +=
+                    u64::from(holders.first().is_none_or(|&first| first == RelayId::LOCAL));
+            }
+        }
+    }
+}

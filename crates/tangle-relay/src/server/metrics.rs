@@ -1,0 +1,110 @@
+//! The HTTP endpoints for monitoring: `/metrics` in the Prometheus text format, `/healthz` and `/readyz`.
+
+use std::fmt::Write;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use tangle_net::{NodeHandle, TrafficCounters};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+
+use crate::{RelayNode, RelayStatus};
+
+/// An event loop that does not answer within this time is unhealthy.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+type Handle = NodeHandle<RelayNode>;
+type Failure = (StatusCode, String);
+
+pub(super) async fn start_server(address: &str, handle: Handle) -> std::io::Result<(SocketAddr, JoinHandle<()>)> {
+    let listener = tokio::net::TcpListener::bind(address).await?;
+    let router = Router::new()
+        .route("/metrics", get(get_metrics))
+        .route("/healthz", get(get_health))
+        .route("/readyz", get(get_readiness))
+        .with_state(handle);
+    let address = listener.local_addr()?;
+    let task = tokio::spawn(async {
+        if let Err(error) = axum::serve(listener, router).await {
+            tracing::error!(%error, "the metrics server failed");
+        }
+    });
+    Ok((address, task))
+}
+
+async fn call_node<T: Send + 'static>(handle: &Handle, call: fn(&mut RelayNode) -> T) -> Result<T, Failure> {
+    let (sender, receiver) = oneshot::channel();
+    // A stopped node drops the sender.
+    let _ = handle.submit(move |node, _, _| {
+        if !sender.is_closed() {
+            drop(sender.send(call(node)));
+        }
+    });
+    let result = tokio::time::timeout(CALL_TIMEOUT, receiver).await.ok().and_then(Result::ok);
+    result.ok_or_else(|| (StatusCode::SERVICE_UNAVAILABLE, "the event loop does not respond\n".to_owned()))
+}
+
+async fn get_health(State(handle): State<Handle>) -> Result<&'static str, Failure> {
+    call_node(&handle, |_| "ok\n").await
+}
+
+async fn get_readiness(State(handle): State<Handle>) -> Result<&'static str, Failure> {
+    match call_node(&handle, |node| node.find_problem()).await? {
+        None => Ok("ready\n"),
+        Some(problem) => Err((StatusCode::SERVICE_UNAVAILABLE, format!("{problem}\n"))),
+    }
+}
+
+async fn get_metrics(State(handle): State<Handle>) -> Result<impl IntoResponse, Failure> {
+    let status = call_node(&handle, RelayNode::get_status).await?;
+    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], format_metrics(&status, handle.get_counters())))
+}
+
+fn format_metrics(status: &RelayStatus, traffic: &TrafficCounters) -> String {
+    let counters = &status.counters;
+    #[rustfmt::skip]
+    let metrics = [
+        ("ready", "1 if /readyz succeeds", u64::from(status.problem.is_none())),
+        ("roster_version", "Version of the roster in use", status.roster_version),
+        ("roster_relays", "Relays in the roster", status.roster_relay_count),
+        ("linked_relays", "Reachable relays, including this one", status.linked_relay_count),
+        ("connections", "Connected devices", status.connection_count),
+        ("subscriptions", "Device channels that the gateway proxies", status.subscription_count),
+        ("channels", "Device and replica channels that the home runs", status.channel_count),
+        ("tangles", "Stored feeds and identity logs", status.tangle_count),
+        ("under_replicated_tangles", "Stored tangles with fewer than three confirmed, reachable copies", status.under_replicated_count),
+        ("pending_repair_tangles", "Tangles that this relay has yet to fetch", status.pending_repair_count),
+        ("substitute_tangles", "Stored tangles of which this relay is not a home", status.substitute_count),
+        ("loaded_tangles", "Tangles whose graph is in memory", status.loaded_graph_count),
+        ("graph_memory_bytes", "Memory of the loaded graphs", status.graph_memory_bytes),
+        ("send_queue_bytes", "Bytes queued for devices", status.send_queue_bytes),
+        ("held_bytes", "Posts that wait for ancestors", status.held_bytes),
+        ("disk_bytes", "Size of the store", status.disk_bytes),
+        ("sessions_total", "Device connections", counters.session_count),
+        ("deliveries_total", "Live frames copied to devices", counters.delivery_count),
+        ("receipts_total", "Signed receipts", counters.receipt_count),
+        ("refusals_total", "Requests refused at a limit", counters.refusal_count + traffic.get_refused_count()),
+        ("slow_consumers_total", "Channels and connections closed for a full send queue", counters.slow_consumer_count),
+        ("lost_links_total", "Links to other relays that ended", counters.lost_link_count),
+        ("repairs_total", "Background fetches of a tangle", counters.repair_count),
+        ("handoffs_total", "Copies dropped after all homes confirmed them", counters.handoff_count),
+        ("committed_posts_total", "Posts written to disk", status.committed_post_count),
+        ("commits_total", "Group commits", status.commit_count),
+        ("write_failures_total", "Failed commits", status.write_failure_count),
+        ("damaged_records_total", "Damaged records found", status.damage_count),
+        ("sent_bytes_total", "Bytes written to sockets", traffic.get_bytes_sent()),
+        ("received_bytes_total", "Bytes read from sockets", traffic.get_bytes_received()),
+    ];
+    let mut text = String::new();
+    for (name, help, value) in metrics {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let name = format!("tangle_relay_{name}");
+        let _ = writeln!(text, "# HELP {name} {help}.\n# TYPE {name} {kind}\n{name} {value}");
+    }
+    text
+}

@@ -1,0 +1,124 @@
+//! A [`RelayNode`] on real sockets and a real disk, and the tools that work on its data directory.
+
+mod metrics;
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+
+use tangle_core::RosterError;
+use tangle_net::{NetError, NodeHandle, NodeStopped, RunningNode, Transport, TransportOptions};
+use tangle_store::{BackupReport, CheckReport, FileDisk, Store, StoreError, StoreOptions};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+
+use crate::replication::mark_disk_as_replaced;
+use crate::{RelayConfig, RelayNode};
+
+/// The connections that the transport takes beyond the node's limits: links, and those that are told why they are refused.
+const CONNECTION_HEADROOM: usize = 4096;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Net(#[from] NetError),
+    #[error("the data directory belongs to another network: {0}")]
+    Roster(#[from] RosterError),
+    #[error("cannot serve metrics on {address}: {cause}; choose another metrics address")]
+    Metrics { address: String, cause: std::io::Error },
+}
+
+/// A running relay. Its methods need a Tokio runtime, on which it serves metrics.
+pub struct RelayServer {
+    node: RunningNode<RelayNode>,
+    listen_address: SocketAddr,
+    metrics: Option<(SocketAddr, JoinHandle<()>)>,
+    exit: oneshot::Receiver<()>,
+}
+
+impl RelayServer {
+    pub async fn start(config: &RelayConfig, data_directory: &Path) -> Result<Self, ServerError> {
+        let verification_concurrency = std::thread::available_parallelism().map_or(1, usize::from);
+        let store_options = StoreOptions { verification_concurrency, ..StoreOptions::for_relay() };
+        let store = Store::open(Arc::new(FileDisk::open(data_directory)?), store_options)?;
+        let report = store.get_open_report();
+        tracing::info!(key = %config.secret_key.public_key(), report.was_empty, report.is_damaged, "opened the store");
+        let (key, roster) = (config.secret_key.clone(), config.signed_roster.clone());
+        let node = RelayNode::new(key, roster, config.get_options(), store, rand::random())?;
+
+        let (exit_sender, exit) = oneshot::channel();
+        let transport = Transport::bind(TransportOptions {
+            listen_address: Some(config.get_listen_address()),
+            max_connections: config.limits.max_connections.saturating_add(CONNECTION_HEADROOM),
+            max_connections_per_address: config.limits.max_connections_per_address.saturating_add(CONNECTION_HEADROOM),
+            on_exit: Some(Box::new(move || drop(exit_sender))),
+            ..TransportOptions::new(config.secret_key.clone())
+        })?;
+        let listen_address = transport.get_listen_address().expect("the options have a listen address");
+        let node = transport.start(node)?;
+        let metrics = match &config.metrics_address {
+            Some(address) => {
+                let result = metrics::start_server(address, node.get_handle()).await;
+                Some(result.map_err(|cause| ServerError::Metrics { address: address.clone(), cause })?)
+            }
+            None => None,
+        };
+        Ok(Self { node, listen_address, metrics, exit })
+    }
+
+    pub fn get_listen_address(&self) -> SocketAddr {
+        self.listen_address
+    }
+
+    pub fn get_metrics_address(&self) -> Option<SocketAddr> {
+        self.metrics.as_ref().map(|(address, _)| *address)
+    }
+
+    pub fn get_handle(&self) -> NodeHandle<RelayNode> {
+        self.node.get_handle()
+    }
+
+    /// Applies everything in `config` but the key and the addresses to listen on.
+    pub fn reload_config(&self, config: RelayConfig) -> Result<(), NodeStopped> {
+        self.node.get_handle().submit(move |node, now, io| {
+            node.set_options(now, io, config.get_options());
+            if let Err(error) = node.offer_roster(now, io, config.signed_roster) {
+                tracing::error!(%error, "ignored the configuration's roster");
+            }
+        })
+    }
+
+    /// Completes if the event loop ends by itself, which only a failure causes. Cancel safe.
+    pub async fn wait_for_failure(&mut self) {
+        let _ = (&mut self.exit).await;
+    }
+
+    /// Closes all connections, so that devices and relays fail over at once, and then the store.
+    pub fn shut_down(self) -> Result<(), ServerError> {
+        if let Some((_, task)) = self.metrics {
+            task.abort();
+        }
+        Ok(self.node.shutdown()?.into_store().close()?)
+    }
+}
+
+/// Copies the store of a running or stopped relay to the empty `output_directory`, which is then a data directory.
+pub fn back_up_relay(data_directory: &Path, output_directory: &Path) -> Result<BackupReport, StoreError> {
+    let source = FileDisk::open_read_only(data_directory)?;
+    let destination = Arc::new(FileDisk::open(output_directory)?);
+    let report = tangle_store::back_up_store(&source, &*destination)?;
+    // A relay that starts from the copy lacks later posts, and must not count as one that kept its disk.
+    let mut store = Store::open(destination, StoreOptions::for_relay())?;
+    mark_disk_as_replaced(&mut store);
+    store.close()?;
+    Ok(report)
+}
+
+/// Verifies every record and signature in the data directory of a stopped relay, or in a backup.
+pub fn check_relay(data_directory: &Path) -> Result<CheckReport, StoreError> {
+    // The first call fails for a missing directory, which the second would create.
+    FileDisk::open_read_only(data_directory)?;
+    tangle_store::check_store(&FileDisk::open(data_directory)?)
+}

@@ -1,0 +1,64 @@
+//! What a relay reports about itself, to `tangle network status` and as metrics.
+
+use serde::{Deserialize, Serialize};
+use tangle_sync::Refusal;
+
+/// A relay's state at one moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayStatus {
+    pub roster_version: u64,
+    /// Why the relay is not ready, or `None` if it is.
+    pub problem: Option<String>,
+    /// The relays of the roster that this one has a link to, including itself.
+    pub linked_relay_count: u64,
+    pub roster_relay_count: u64,
+    pub connection_count: u64,
+    pub subscription_count: u64,
+    pub channel_count: u64,
+    pub tangle_count: u64,
+    /// Stored tangles that fewer than three reachable relays are known to hold in full.
+    pub under_replicated_count: u64,
+    /// Those of them for which this relay is the first holder in rank, so that the fleet's sum counts each once.
+    pub primary_under_replicated_count: u64,
+    /// Tangles that this relay has yet to fetch from others.
+    pub pending_repair_count: u64,
+    /// Stored tangles of which this relay is not a home.
+    pub substitute_count: u64,
+    pub loaded_graph_count: u64,
+    pub graph_memory_bytes: u64,
+    pub send_queue_bytes: u64,
+    pub held_bytes: u64,
+    pub disk_bytes: u64,
+    pub committed_post_count: u64,
+    pub commit_count: u64,
+    pub write_failure_count: u64,
+    pub damage_count: u64,
+    pub counters: Counters,
+}
+
+/// Totals since the relay started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub session_count: u64,
+    /// Broadcast frames copied to devices. One frame may carry several posts.
+    pub delivery_count: u64,
+    pub receipt_count: u64,
+    pub refusal_count: u64,
+    pub slow_consumer_count: u64,
+    pub lost_link_count: u64,
+    pub repair_count: u64,
+    pub handoff_count: u64,
+}
+
+impl Counters {
+    pub(crate) fn record_refusal(&mut self, refusal: Refusal) -> Refusal {
+        self.refusal_count += 1;
+        // Refusals come in floods, so only a logarithmic sample reaches the default log level.
+        if self.refusal_count.is_power_of_two() {
+            tracing::warn!(%refusal, refusal_count = self.refusal_count, "refused a request");
+        } else {
+            tracing::debug!(%refusal, "refused a request");
+        }
+        refusal
+    }
+}
