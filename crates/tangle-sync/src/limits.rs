@@ -54,3 +54,16 @@ pub const DEVICE_KEEPALIVE: Keepalive =
 /// The failure detection of a gateway towards its devices.
 pub const GATEWAY_KEEPALIVE: Keepalive =
     Keepalive { interval: Duration::from_millis(1500), timeout: Duration::from_secs(30) };
+
+/// A reconciliation message may have this size, plus [`MAX_RECONCILE_BYTES_PER_POST`] for each post of its receiver.
+pub const MAX_RECONCILE_BASE_BYTES: usize = 64 << 10;
+pub const MAX_RECONCILE_BYTES_PER_POST: usize = 16;
+
+/// A longer reconciliation message is split over several frames.
+pub const RECONCILE_FRAGMENT_BYTES: usize = 512 << 10;
+
+/// The tables that one end sizes, at each granularity of a reconciliation, before it sends its whole list.
+pub const MAX_SIZED_TABLES: u32 = 2;
+
+/// The offers that one end accepts at each granularity: one for each sized table, one before its list, and the list.
+pub const MAX_RECONCILE_OFFERS: u32 = MAX_SIZED_TABLES + 2;

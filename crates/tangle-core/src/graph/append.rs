@@ -75,6 +75,7 @@ impl Graph {
 
     pub(super) fn append_entry(&mut self, entry: NewEntry) -> u32 {
         let (kind, key_grant) = (entry.kind, entry.proofs.key_grant);
+        self.chains.append_entry(&entry, &self.authority);
         let index = self.log.append_entry(entry);
         if kind != EntryKind::Linked && key_grant != NONE {
             self.authority.grants[key_grant as usize].latest_entry = index;

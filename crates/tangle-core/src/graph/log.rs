@@ -1,4 +1,4 @@
-//! The valid posts in arrival order: 80 bytes a post, 4 bytes an edge, and a hash index.
+//! The valid posts in arrival order: 84 bytes a post, 4 bytes an edge, and a hash index.
 
 use std::cell::Cell;
 
@@ -56,6 +56,8 @@ pub(super) struct Log {
     entries: Vec<Entry>,
     details: Vec<EntryDetail>,
     edges: Vec<u32>,
+    /// By log index: the number of edges that name the entry.
+    child_counts: Vec<u32>,
     table: IndexTable,
     /// Ascending: every entry without a child, and a bounded number of former heads.
     head_candidates: Vec<u32>,
@@ -108,6 +110,7 @@ impl Log {
         self.entries.reserve(entry_count);
         self.details.reserve(entry_count);
         self.edges.reserve(entry_count);
+        self.child_counts.reserve(entry_count);
         self.table.reserve(entry_count, |index| &self.entries[index as usize].id);
     }
 
@@ -125,7 +128,9 @@ impl Log {
             let first_child = &mut self.entries[ancestor as usize].first_child;
             self.head_count -= usize::from(*first_child == NONE);
             *first_child = index.min(*first_child);
+            self.child_counts[ancestor as usize] += 1;
         }
+        self.child_counts.push(0);
         let edge_start = u32::try_from(self.edges.len()).expect("one tangle has fewer than 2^32 edges");
         let (parent_count, link_count) = (parents.len() as u16, links.len() as u16);
         self.details.push(EntryDetail { timestamp, edge_start, parent_count, link_count });
@@ -150,14 +155,39 @@ impl Log {
         if let Some(cached) = self.checkpoints.iter().map(Cell::get).find(|cached| cached.count == count) {
             return cached;
         }
-        let mut heads: Vec<[u8; 32]> =
-            self.list_prefix_heads(count).into_iter().map(|index| self.get_entry(index).id.0).collect();
+        let checkpoint = Checkpoint { count, digest: self.hash_heads(self.list_prefix_heads(count)) };
+        self.checkpoints[usize::from(count == self.len())].set(checkpoint);
+        checkpoint
+    }
+
+    pub fn get_checkpoint_without(&self, count: u32, removed: &[u32]) -> Option<Checkpoint> {
+        let remaining_count = count - removed.len() as u32;
+        if removed.first().is_none_or(|&first| first == remaining_count) {
+            return Some(self.get_checkpoint(remaining_count));
+        }
+        let excluded = removed.iter().copied().chain(count..self.len());
+        let mut edges: Vec<u32> = excluded.flat_map(|index| self.get_edges(index)).copied().collect();
+        edges.sort_unstable();
+        // The entries whose children are all excluded, and then those without any child.
+        let mut heads: Vec<u32> = edges
+            .chunk_by(PartialEq::eq)
+            .filter(|run| run.len() == self.child_counts[run[0] as usize] as usize)
+            .map(|run| run[0])
+            .chain(self.iterate_heads())
+            .filter(|&index| index < count)
+            .collect();
+        let candidate_count = heads.len();
+        heads.retain(|index| removed.binary_search(index).is_err());
+        let is_closed = candidate_count - heads.len() == removed.len();
+        is_closed.then(|| Checkpoint { count: remaining_count, digest: self.hash_heads(heads) })
+    }
+
+    fn hash_heads(&self, heads: Vec<u32>) -> [u8; 32] {
+        let mut heads: Vec<[u8; 32]> = heads.into_iter().map(|index| self.get_entry(index).id.0).collect();
         // The leading word orders IDs like their bytes, and almost always decides without a `memcmp`.
         let get_prefix = |id: &[u8; 32]| id.first_chunk().copied().map(u64::from_be_bytes);
         heads.sort_unstable_by(|left, right| get_prefix(left).cmp(&get_prefix(right)).then_with(|| left.cmp(right)));
-        let checkpoint = Checkpoint { count, digest: blake3::hash(heads.as_flattened()).into() };
-        self.checkpoints[usize::from(count == self.len())].set(checkpoint);
-        checkpoint
+        blake3::hash(heads.as_flattened()).into()
     }
 
     /// Returns the entries below `count` that have no child below `count`, scanning the shorter side.
@@ -190,6 +220,7 @@ impl Log {
         get_allocated_bytes(&self.entries)
             + get_allocated_bytes(&self.details)
             + get_allocated_bytes(&self.edges)
+            + get_allocated_bytes(&self.child_counts)
             + get_allocated_bytes(&self.head_candidates)
             + self.table.estimate_memory_bytes()
     }

@@ -2,6 +2,7 @@
 
 mod access;
 mod append;
+mod chains;
 mod display_order;
 mod explanation;
 mod held;
@@ -18,6 +19,8 @@ use std::collections::BTreeSet;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
+pub use self::chains::Chain;
+use self::chains::ChainIndex;
 use self::display_order::DisplayIndex;
 use self::held::HeldPool;
 use self::label::PastCache;
@@ -38,6 +41,7 @@ use crate::{IdentityId, Kind, PostId, PublicKey, Rejection, TangleId, VerifiedPo
 pub struct Graph {
     tangle: TangleId,
     log: Log,
+    chains: ChainIndex,
     pub(crate) authority: Authority,
     /// The control posts in the log.
     pub(crate) history: ControlSet,
@@ -60,6 +64,7 @@ impl Graph {
         Self {
             tangle,
             log: Log::default(),
+            chains: ChainIndex::default(),
             authority: Authority::default(),
             history: ControlSet::EMPTY,
             own_controls: Vec::new(),
@@ -197,6 +202,12 @@ impl Graph {
         self.log.get_checkpoint(count.min(self.len()))
     }
 
+    /// Returns the checkpoint of the first `count` entries without `removed`, which is ascending and below `count`.
+    /// Returns `None` if a removed entry has a child that remains.
+    pub fn get_checkpoint_without(&self, count: u32, removed: &[u32]) -> Option<Checkpoint> {
+        self.log.get_checkpoint_without(count, removed)
+    }
+
     /// Returns the identity's posts in log order: a whole identity log, or the part that a feed links.
     pub fn list_identity_posts(&self, identity: &IdentityId) -> Vec<VerifiedPost> {
         self.iterate_identity_controls(identity).map(|control| control.post.clone()).collect()
@@ -234,6 +245,7 @@ impl Graph {
     pub fn estimate_memory_bytes(&self) -> usize {
         size_of::<Self>()
             + self.log.estimate_memory_bytes()
+            + self.chains.estimate_memory_bytes()
             + self.authority.estimate_memory_bytes()
             + get_allocated_bytes(&self.own_controls)
             + self.linked_controls.capacity() * size_of::<(IdentityId, SmallVec<[u32; 4]>)>()

@@ -3,6 +3,7 @@
 pub mod adversarial;
 pub mod backlog;
 pub mod fanout;
+pub mod frontier;
 pub mod ingest;
 pub mod reconnect;
 pub mod reopen;
@@ -29,6 +30,8 @@ pub enum Benchmark {
     Backlog(backlog::Args),
     /// Opens a feed with a million posts after a crash, and reads its pages.
     Reopen(reopen::Args),
+    /// Sync of a large feed with many open branches, beside negentropy.
+    Frontier(frontier::Args),
     /// The store alone: ingest cost, disk use and the time to open.
     Store(store::Args),
     /// Pages of a feed with a million posts, after a restart.
@@ -46,6 +49,7 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
         Benchmark::Adversarial(args) => adversarial::run(args, output),
         Benchmark::Backlog(args) => backlog::run(args, output),
         Benchmark::Reopen(args) => reopen::run(args, output),
+        Benchmark::Frontier(args) => frontier::run(args, output),
         Benchmark::Store(args) => store::run(args, output),
         Benchmark::Timeline(args) => timeline::run(args, output),
         Benchmark::Transport(args) => transport::run(args, output),

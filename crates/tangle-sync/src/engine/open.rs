@@ -125,6 +125,9 @@ impl Engine {
             let (reconciler, count) = (Reconciler::start_opener(&snapshot.salt), snapshot.count);
             channel.phase = Phase::Reconciling(Box::new(Reconciliation { reconciler, count, round_trips: 1 }));
             channel.outbound.is_synced_implied = false;
+        } else if let Some(state) = channel.tentative_reconciliation.take() {
+            channel.phase = Phase::Reconciling(state);
+            channel.outbound.announced = None;
         }
         let Phase::Reconciling(state) = &mut channel.phase else { return Ok(()) };
         let count = state.count;
@@ -156,6 +159,9 @@ impl Engine {
             difference.push(state.count..outbound.cursor);
         }
         outbound.queue = std::mem::take(&mut outbound.queue).union(difference.into_iter().collect());
+        if let Phase::Reconciling(state) = std::mem::replace(&mut channel.phase, Phase::Streaming) {
+            channel.tentative_reconciliation = step.is_tentative.then_some(state);
+        }
         self.start_streaming(key)
     }
 
@@ -194,6 +200,7 @@ fn create_channel(id: ChannelId, tangle: TangleId, reader: Reader, readiness: Re
         access: ReadAccess::None,
         readiness,
         phase: Phase::Streaming,
+        tentative_reconciliation: None,
         delivery: Delivery::Direct,
         outbound: Outbound::default(),
         inbound: Inbound::default(),

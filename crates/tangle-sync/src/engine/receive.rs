@@ -115,6 +115,11 @@ impl Engine {
         let Some(channel) = self.channels.get_mut(&key).filter(|channel| !channel.inbound.is_refusing) else {
             return Ok(());
         };
+        if !channel.is_streaming() && channel.id.is_opener {
+            // It follows a tentative result that this end has rejected. Another one follows the final result.
+            return Ok(());
+        }
+        channel.tentative_reconciliation = None;
         match channel.inbound.pending.back_mut() {
             Some(PendingInput::Synced(pending)) => *pending = status,
             Some(PendingInput::Posts(_)) => channel.inbound.pending.push_back(PendingInput::Synced(status)),

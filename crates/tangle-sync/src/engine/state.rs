@@ -36,6 +36,8 @@ pub(super) struct Channel {
     pub access: ReadAccess,
     pub readiness: Readiness,
     pub phase: Phase,
+    /// An acceptor's reconciliation whose result the opener has yet to check. It resumes if the check fails.
+    pub tentative_reconciliation: Option<Box<Reconciliation>>,
     pub delivery: Delivery,
     pub outbound: Outbound,
     pub inbound: Inbound,

@@ -1,13 +1,25 @@
 //! Finds the difference of two causally closed sets when the opener's checkpoint matches no prefix of the acceptor's
-//! log. The engine carries the messages without reading them.
+//! log. The engine carries the messages without reading them. `docs/reconciliation.md` specifies them.
+//!
+//! An honest key's posts form a chain, so a set is a vector of chain lengths. The ends exchange sketches of their
+//! vectors until one of them decodes the difference. A digest of the intersection checks the result. If a forked
+//! chain makes it fail, the same procedure runs again with every post as a chain of its own.
 
-use std::collections::BTreeSet;
+mod chains;
+mod difference;
+mod estimator;
+mod message;
+mod reconciler;
+mod sketch;
+mod table;
+
 use std::ops::Range;
 
-use tangle_core::{Graph, PostId};
+use tangle_core::Graph;
+
+pub use reconciler::{Reconciler, create_hint};
 
 use crate::message::ShortDigest;
-use crate::node::Salt;
 
 /// One end's set: the first `count` entries of a log. The graph may grow between calls; `count` stays the same.
 #[derive(Clone, Copy)]
@@ -28,56 +40,27 @@ pub struct OpenerSummary<'a> {
 pub struct Step {
     /// To send in order, each below `MAX_FRAME_BYTES - 64`. The acceptor's first step has at least one.
     pub messages: Vec<Vec<u8>>,
-    /// The ascending log ranges that the peer lacks. It ends this end's part: the engine drops the reconciler, sends
-    /// the posts after `messages`, and ignores later messages. An acceptor ends only once `messages` let the opener end.
+    /// The ascending log ranges that the peer lacks, to send after `messages`. It ends this end's part.
     pub difference: Option<Vec<Range<u32>>>,
+    /// Whether the opener has yet to check the acceptor's `difference`. It answers with `Synced` if that is right,
+    /// and otherwise with a message for this same reconciler.
+    pub is_tentative: bool,
 }
 
 /// The peer sent a malformed or impossible message, or exceeded a limit.
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("reconciliation failed: {0}")]
 pub struct ReconcileError(pub &'static str);
 
-/// Returns the `hint` of an `Open` for a recently active tangle.
-pub fn create_hint(_set: LogPrefix, _salt: &Salt) -> Vec<u8> {
-    Vec::new()
+/// The SplitMix64 output function. Its inputs derive from keyed hashes, so it needs no key of its own.
+fn mix_bits(value: u64) -> u64 {
+    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ value >> 31
 }
 
-/// One end of a reconciliation.
-pub struct Reconciler {
-    has_sent_ids: bool,
-    peer_ids: BTreeSet<PostId>,
-}
-
-impl Reconciler {
-    /// Starts the acceptor's end. The opener's set may be larger, and `set` may be empty or a prefix of it.
-    pub fn start_acceptor(
-        set: LogPrefix,
-        _salt: &Salt,
-        _opener: &OpenerSummary,
-    ) -> Result<(Self, Step), ReconcileError> {
-        let reconciler = Self { has_sent_ids: true, peer_ids: BTreeSet::new() };
-        Ok((reconciler, Step { messages: list_ids(set), difference: None }))
-    }
-
-    /// Starts the opener's end, when the acceptor's first message has arrived.
-    pub fn start_opener(_salt: &Salt) -> Self {
-        Self { has_sent_ids: false, peer_ids: BTreeSet::new() }
-    }
-
-    pub fn handle_message(&mut self, set: LogPrefix, message: &[u8]) -> Result<Step, ReconcileError> {
-        let ids: Vec<PostId> = postcard::from_bytes(message).map_err(|_| ReconcileError("malformed ID list"))?;
-        if !ids.is_empty() {
-            self.peer_ids.extend(ids);
-            return Ok(Step::default());
-        }
-        let missing = (0..set.count).filter(|&index| !self.peer_ids.contains(&set.graph.get_id(index)));
-        let difference = Some(missing.map(|index| index..index + 1).collect());
-        Ok(Step { messages: if self.has_sent_ids { Vec::new() } else { list_ids(set) }, difference })
-    }
-}
-
-fn list_ids(set: LogPrefix) -> Vec<Vec<u8>> {
-    let ids: Vec<PostId> = (0..set.count).map(|index| set.graph.get_id(index)).collect();
-    ids.chunks(8192).chain([&[][..]]).map(|chunk| crate::message::encode_value(&chunk).into_vec()).collect()
+/// Returns the number of bits needed to write `value`.
+fn count_bits(value: u64) -> u8 {
+    (u64::BITS - value.leading_zeros()) as u8
 }

@@ -3,5 +3,6 @@
 mod access;
 mod broadcast;
 mod faults;
+mod reconciliation;
 mod support;
 mod transfer;

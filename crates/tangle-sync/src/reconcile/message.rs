@@ -1,0 +1,71 @@
+//! The messages of a reconciliation, and their division into frames.
+
+use serde::{Deserialize, Serialize};
+
+use super::ReconcileError;
+use super::chains::Granularity;
+use super::sketch::{Sketch, TagList};
+use crate::limits::{MAX_RECONCILE_BASE_BYTES, MAX_RECONCILE_BYTES_PER_POST, RECONCILE_FRAGMENT_BYTES};
+use crate::message::ShortDigest;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Message {
+    Offer(Offer),
+    /// The sender has decoded the difference. The receiver is to send the last posts of the `requested` chains.
+    Result {
+        requested: TagList,
+        intersection_digest: ShortDigest,
+    },
+    /// The acceptor has checked the opener's `Result`.
+    Confirmation,
+}
+
+/// Describes the sender's set. The receiver decodes it, or answers with a larger offer of its own.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Offer {
+    pub granularity: Granularity,
+    pub count: u32,
+    pub digest: ShortDigest,
+    pub chain_count: u32,
+    pub max_chain_length: u32,
+    pub sketch: Sketch,
+    /// Empty unless `sketch` is a table that was sized without an estimate.
+    pub estimator: Vec<u8>,
+}
+
+/// Returns the size of the largest message that an end with `post_count` posts accepts. Its list always fits the
+/// limit of a larger end, so the smaller end describes its set when the other cannot.
+pub(super) fn get_message_limit(post_count: u32) -> usize {
+    MAX_RECONCILE_BASE_BYTES + MAX_RECONCILE_BYTES_PER_POST * post_count as usize
+}
+
+pub(super) fn encode_message(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("messages contain only types that postcard supports")
+}
+
+pub(super) fn decode_message<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, ReconcileError> {
+    postcard::from_bytes(bytes).map_err(|_| ReconcileError("the message is malformed"))
+}
+
+/// Splits a message into fragments of `RECONCILE_FRAGMENT_BYTES` and a last one that is shorter, possibly empty.
+pub(super) fn split_message(message: &[u8]) -> Vec<Vec<u8>> {
+    let fragments = message.chunks_exact(RECONCILE_FRAGMENT_BYTES);
+    fragments.clone().chain([fragments.remainder()]).map(<[u8]>::to_vec).collect()
+}
+
+/// Joins the fragments of `split_message`.
+#[derive(Default)]
+pub(super) struct Reassembler(Vec<u8>);
+
+impl Reassembler {
+    pub fn add_fragment(&mut self, fragment: &[u8], post_count: u32) -> Result<Option<Message>, ReconcileError> {
+        if self.0.len() + fragment.len() > get_message_limit(post_count) {
+            return Err(ReconcileError("the message exceeds the size limit for this tangle"));
+        }
+        self.0.extend_from_slice(fragment);
+        if fragment.len() == RECONCILE_FRAGMENT_BYTES {
+            return Ok(None);
+        }
+        decode_message(&std::mem::take(&mut self.0)).map(Some)
+    }
+}

@@ -1,0 +1,229 @@
+//! The state machine of one end.
+
+use std::ops::Range;
+
+use super::chains::{Chain, Granularity, list_chains};
+use super::difference::{Decoding, Difference, decode_sketch, group_into_ranges, resolve_request};
+use super::estimator::{COUNTER_COUNT, build_estimator, estimate_difference};
+use super::message::{Message, Offer, Reassembler, decode_message, encode_message, get_message_limit, split_message};
+use super::sketch::{Capacity, Sketch, TagList, get_table_capacity};
+use super::{LogPrefix, OpenerSummary, ReconcileError, Step};
+use crate::limits::{MAX_RECONCILE_OFFERS, MAX_SIZED_TABLES};
+use crate::message::{ShortDigest, shorten_digest};
+use crate::node::Salt;
+
+/// The number of differing chains, and their largest difference in length, for a table sized without an estimate.
+const PROBE_DIFFERENCE: u64 = 7;
+const PROBE_MAX_WEIGHT: u32 = 2047;
+
+/// Returns the `hint` of an `Open` for a recently active tangle: a sketch of at most about 170 bytes.
+pub fn create_hint(set: LogPrefix, salt: &Salt) -> Vec<u8> {
+    encode_message(&build_probe(&list_chains(set, Granularity::Keys, salt), Granularity::Keys, 0))
+}
+
+/// Builds a sketch while nothing is known about the peer's chains, except that they are likely to be about as many.
+fn build_probe(chains: &[Chain], granularity: Granularity, extra_table_bytes: usize) -> Sketch {
+    let capacity = Capacity {
+        difference: Some(PROBE_DIFFERENCE),
+        peer_chain_count: (chains.len() as u32).max(1024),
+        max_weight: PROBE_MAX_WEIGHT,
+        needs_full_tags: granularity == Granularity::Posts,
+    };
+    Sketch::build(chains, capacity, extra_table_bytes as u64)
+}
+
+/// One end of a reconciliation.
+pub struct Reconciler {
+    salt: Salt,
+    is_opener: bool,
+    granularity: Granularity,
+    reassembler: Reassembler,
+    /// The offers received at this granularity.
+    offer_count: u32,
+    /// The tables that this end has sized for an offer at this granularity.
+    sized_table_count: u32,
+    /// The opener's difference while it awaits the `Confirmation`.
+    unconfirmed_difference: Option<Vec<Range<u32>>>,
+}
+
+impl Reconciler {
+    /// Starts the acceptor's end. The opener's set may be larger, and `set` may be empty or a prefix of it.
+    pub fn start_acceptor(set: LogPrefix, salt: &Salt, opener: &OpenerSummary) -> Result<(Self, Step), ReconcileError> {
+        let mut reconciler = Self::new(salt, false, Granularity::Keys);
+        let chains = list_chains(set, Granularity::Keys, salt);
+        let decoding = match opener.hint {
+            [] => None,
+            hint if hint.len() > get_message_limit(0) => return Err(ReconcileError("the hint exceeds 64 KiB")),
+            hint => Some(decode_sketch(set, &chains, &decode_message(hint)?, Some(opener.count))?),
+        };
+        let step = match decoding {
+            Some(Decoding::Decoded(difference)) => reconciler.conclude(set, difference, opener.digest)?,
+            _ => reconciler.send_probe(set, &chains),
+        };
+        Ok((reconciler, step))
+    }
+
+    /// Starts the opener's end, when the acceptor's first message has arrived.
+    pub fn start_opener(salt: &Salt) -> Self {
+        Self::new(salt, true, Granularity::Keys)
+    }
+
+    fn new(salt: &Salt, is_opener: bool, granularity: Granularity) -> Self {
+        Self {
+            salt: *salt,
+            is_opener,
+            granularity,
+            reassembler: Reassembler::default(),
+            offer_count: 0,
+            sized_table_count: 0,
+            unconfirmed_difference: None,
+        }
+    }
+
+    pub fn handle_message(&mut self, set: LogPrefix, message: &[u8]) -> Result<Step, ReconcileError> {
+        match self.reassembler.add_fragment(message, set.count)? {
+            None => Ok(Step::default()),
+            Some(Message::Offer(offer)) => self.handle_offer(set, &offer),
+            Some(Message::Result { requested, intersection_digest }) => {
+                self.handle_result(set, &requested, intersection_digest)
+            }
+            Some(Message::Confirmation) => match self.unconfirmed_difference.take() {
+                None => Err(ReconcileError("no result awaits a confirmation")),
+                difference => Ok(Step { difference, ..Step::default() }),
+            },
+        }
+    }
+
+    fn handle_offer(&mut self, set: LogPrefix, offer: &Offer) -> Result<Step, ReconcileError> {
+        if offer.granularity > self.granularity {
+            *self = Self::new(&self.salt, self.is_opener, offer.granularity);
+        }
+        self.offer_count += 1;
+        if offer.granularity != self.granularity || self.offer_count > MAX_RECONCILE_OFFERS {
+            return Err(ReconcileError("the peer sent too many offers"));
+        }
+        if !matches!(offer.estimator.len(), 0 | COUNTER_COUNT) {
+            return Err(ReconcileError("an estimator must have 256 counters"));
+        }
+        let is_behind = self.offer_count == 1 && self.granularity == Granularity::Keys && offer.count < set.count;
+        if is_behind && self.get_prefix_digest(LogPrefix { count: offer.count, ..set }) == offer.digest {
+            let message = Message::Result { requested: TagList::new(64, vec![]), intersection_digest: offer.digest };
+            let suffix = offer.count..set.count;
+            return Ok(Step { difference: Some(vec![suffix]), ..send_message(&message) });
+        }
+        let chains = list_chains(set, self.granularity, &self.salt);
+        match decode_sketch(set, &chains, &offer.sketch, is_behind.then_some(offer.count))? {
+            Decoding::Decoded(difference) => self.conclude(set, difference, offer.digest),
+            Decoding::Overloaded(cell_count) => Ok(self.send_sized_offer(set, &chains, offer, cell_count)),
+            Decoding::Inconsistent => self.restart_by_post(set),
+        }
+    }
+
+    /// Reports a decoded difference. If the peer has no posts of its own, its set must be the intersection, which this
+    /// end checks. Otherwise only the peer can check the result.
+    fn conclude(
+        &mut self,
+        set: LogPrefix,
+        Difference { surplus, requested }: Difference,
+        peer_digest: ShortDigest,
+    ) -> Result<Step, ReconcileError> {
+        let digest = self.get_intersection_digest(set, &surplus);
+        let Some(intersection_digest) = digest.filter(|digest| !requested.is_empty() || *digest == peer_digest) else {
+            return self.restart_by_post(set);
+        };
+        let needs_check = self.needs_check(&requested);
+        let step = send_message(&Message::Result { requested, intersection_digest });
+        let difference = Some(group_into_ranges(&surplus));
+        if needs_check && self.is_opener {
+            self.unconfirmed_difference = difference;
+            return Ok(step);
+        }
+        Ok(Step { difference, is_tentative: needs_check, ..step })
+    }
+
+    fn handle_result(
+        &mut self,
+        set: LogPrefix,
+        requested: &TagList,
+        intersection_digest: ShortDigest,
+    ) -> Result<Step, ReconcileError> {
+        let chains = if requested.is_empty() { Vec::new() } else { list_chains(set, self.granularity, &self.salt) };
+        let is_correct = |surplus: &Vec<u32>| self.get_intersection_digest(set, surplus) == Some(intersection_digest);
+        let Some(surplus) = resolve_request(set, chains, requested)?.filter(is_correct) else {
+            return self.restart_by_post(set);
+        };
+        let needs_confirmation = !self.is_opener && self.needs_check(requested);
+        let step = if needs_confirmation { send_message(&Message::Confirmation) } else { Step::default() };
+        Ok(Step { difference: Some(group_into_ranges(&surplus)), ..step })
+    }
+
+    /// Tells whether a fork could make the result wrong without its sender noticing.
+    fn needs_check(&self, requested: &TagList) -> bool {
+        self.granularity == Granularity::Keys && !requested.is_empty()
+    }
+
+    fn restart_by_post(&mut self, set: LogPrefix) -> Result<Step, ReconcileError> {
+        if self.granularity == Granularity::Posts {
+            return Err(ReconcileError("the peer's post IDs do not match its digest"));
+        }
+        tracing::debug!(tangle = %set.graph.tangle(), "chain lengths do not explain the difference; comparing post IDs");
+        *self = Self::new(&self.salt, self.is_opener, Granularity::Posts);
+        Ok(self.send_probe(set, &list_chains(set, self.granularity, &self.salt)))
+    }
+
+    /// Offers a small sketch, with the estimator that the peer needs if that does not decode.
+    fn send_probe(&self, set: LogPrefix, chains: &[Chain]) -> Step {
+        let sketch = build_probe(chains, self.granularity, COUNTER_COUNT);
+        let estimator = if matches!(sketch, Sketch::Table { .. }) { build_estimator(chains).into() } else { vec![] };
+        send_message(&Message::Offer(self.build_offer(set, chains, sketch, estimator)))
+    }
+
+    /// Answers an offer whose table of `cell_count` cells was too small.
+    fn send_sized_offer(&mut self, set: LogPrefix, chains: &[Chain], offer: &Offer, cell_count: usize) -> Step {
+        let estimate = estimate_difference(chains, &offer.estimator)
+            .max((chains.len() as u64).abs_diff(offer.chain_count.into()))
+            .max(2 * get_table_capacity(cell_count));
+        self.sized_table_count += 1;
+        let capacity = Capacity {
+            difference: (self.sized_table_count <= MAX_SIZED_TABLES).then_some(estimate),
+            peer_chain_count: offer.chain_count,
+            max_weight: get_max_length(chains).max(offer.max_chain_length),
+            needs_full_tags: self.granularity == Granularity::Posts,
+        };
+        let sized_offer = self.build_offer(set, chains, Sketch::build(chains, capacity, 0), Vec::new());
+        let message = encode_message(&Message::Offer(sized_offer));
+        if message.len() > get_message_limit(offer.count) {
+            return self.send_probe(set, chains);
+        }
+        Step { messages: split_message(&message), ..Step::default() }
+    }
+
+    fn build_offer(&self, set: LogPrefix, chains: &[Chain], sketch: Sketch, estimator: Vec<u8>) -> Offer {
+        Offer {
+            granularity: self.granularity,
+            count: set.count,
+            digest: self.get_prefix_digest(set),
+            chain_count: chains.len() as u32,
+            max_chain_length: get_max_length(chains),
+            sketch,
+            estimator,
+        }
+    }
+
+    fn get_prefix_digest(&self, prefix: LogPrefix) -> ShortDigest {
+        shorten_digest(&prefix.graph.get_checkpoint(prefix.count).digest, &self.salt)
+    }
+
+    /// Returns `None` if `set` without `surplus` is not causally closed, and so cannot be the intersection.
+    fn get_intersection_digest(&self, set: LogPrefix, surplus: &[u32]) -> Option<ShortDigest> {
+        Some(shorten_digest(&set.graph.get_checkpoint_without(set.count, surplus)?.digest, &self.salt))
+    }
+}
+
+fn get_max_length(chains: &[Chain]) -> u32 {
+    chains.iter().map(|chain| chain.length).max().unwrap_or(0)
+}
+
+fn send_message(message: &Message) -> Step {
+    Step { messages: split_message(&encode_message(message)), ..Step::default() }
+}
