@@ -14,6 +14,8 @@ pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 pub const DEFAULT_PAGE_POST_COUNT: u32 = 100;
 /// How long `?wait=saved` waits without `timeout_s`.
 pub const DEFAULT_SAVE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long `?wait=current` waits without `timeout_s`.
+pub const DEFAULT_CURRENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the code of a web login stays usable.
 pub const WEB_LOGIN_LIFETIME: Duration = Duration::from_secs(600);
 /// The least time between two `change` events of a stream.

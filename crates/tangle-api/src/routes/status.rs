@@ -1,5 +1,7 @@
 //! The device's state, connections and diagnostics.
 
+use std::time::Duration;
+
 use axum::Json;
 use tangle_core::NetworkTicket;
 use tangle_device::{Error, PublishRequest};
@@ -7,12 +9,17 @@ use tangle_device::{Error, PublishRequest};
 use crate::caller::Caller;
 use crate::convert::convert_all;
 use crate::error::{ApiError, ApiResult};
-use crate::extract::JsonBody;
+use crate::extract::{JsonBody, Query};
+use crate::limits::DEFAULT_CURRENT_TIMEOUT;
 use crate::types::*;
 
 /// Returns the device's state. An app gets no tickets and no figures about other feeds.
-#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status)))]
-pub async fn get_status(caller: Caller) -> ApiResult<Json<Status>> {
+#[utoipa::path(get, path = "/v1/status", params(StatusQuery), responses((status = 200, body = Status)))]
+pub async fn get_status(caller: Caller, Query(query): Query<StatusQuery>) -> ApiResult<Json<Status>> {
+    if query.wait == Some(StatusCondition::Current) {
+        let timeout = query.timeout_s.map_or(DEFAULT_CURRENT_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
+        caller.device.wait_until_current(timeout).await?;
+    }
     let status = Status::from(caller.device.get_status().await?);
     let Some(app) = caller.app else { return Ok(Json(status)) };
     Ok(Json(Status {
@@ -36,7 +43,7 @@ pub async fn set_network(caller: Caller, JsonBody(request): JsonBody<NetworkRequ
         caller.device.set_network(ticket.parse::<NetworkTicket>().map_err(ApiError::invalid_input)?).await?;
     }
     caller.device.set_online(request.is_online).await?;
-    get_status(caller).await
+    get_status(caller, Query(StatusQuery::default())).await
 }
 
 /// Changes the person's display name in all feeds.

@@ -3,6 +3,24 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+/// The query of `GET /v1/status`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct StatusQuery {
+    /// `current` delays the response until `is_current` is true, unless the device is offline or has no network.
+    #[param(inline)]
+    pub wait: Option<StatusCondition>,
+    /// The timeout of `wait`, in seconds; the default is 60. After it the response is the present status.
+    pub timeout_s: Option<u32>,
+}
+
+/// The condition that `GET /v1/status` waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StatusCondition {
+    Current,
+}
+
 /// The response of `GET /v1/status`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
