@@ -3,6 +3,7 @@
 //! Each command is a module with a clap `Args` type and `run(Args, Output)`.
 
 pub mod bench;
+pub mod histogram;
 pub mod history;
 pub mod load;
 pub mod output;

@@ -2,6 +2,7 @@
 
 pub mod adversarial;
 pub mod backlog;
+pub mod city;
 pub mod fanout;
 pub mod frontier;
 pub mod ingest;
@@ -16,6 +17,8 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Benchmark {
+    /// The main job on relay and device processes, on one machine or on many.
+    City(Box<city::Args>),
     /// Deliveries per relay CPU-second, against a bare TLS server.
     Fanout(fanout::Args),
     /// One relay from the socket to the receipt, against signature verification alone.
@@ -42,6 +45,7 @@ pub enum Benchmark {
 
 pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
     match benchmark {
+        Benchmark::City(args) => city::run(*args, output),
         Benchmark::Fanout(args) => fanout::run(args, output),
         Benchmark::Ingest(args) => ingest::run(args, output),
         Benchmark::Reconnect(args) => reconnect::run(args, output),
