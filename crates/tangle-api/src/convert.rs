@@ -107,6 +107,7 @@ impl From<tangle_device::Status> for Status {
             is_revoked: status.is_revoked,
             is_online: status.is_online,
             is_connected: status.is_connected,
+            is_relay_expected: status.is_relay_expected,
             relay_address: status.relay_address,
             local_peer_count: status.local_peer_count as u64,
             personal_feed: status.personal_feed.map(|id| id.to_string()),

@@ -52,6 +52,8 @@ pub struct Status {
     pub is_online: bool,
     /// Whether a relay has answered on the present connection.
     pub is_connected: bool,
+    /// Whether the device is connected to a relay, or is connecting and has not yet found them unreachable.
+    pub is_relay_expected: bool,
     /// Whether every followed feed has been reconciled on the present connection with a home that has caught up.
     pub is_current: bool,
     /// The address of the connected relay.

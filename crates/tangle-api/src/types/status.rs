@@ -40,6 +40,8 @@ pub struct Status {
     pub is_online: bool,
     /// Whether a relay has answered on the present connection.
     pub is_connected: bool,
+    /// Whether the device is connected to a relay, or is connecting and has not yet found them unreachable.
+    pub is_relay_expected: bool,
     pub relay_address: Option<String>,
     /// The number of connected devices on the local network.
     pub local_peer_count: u64,

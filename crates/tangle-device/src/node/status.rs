@@ -27,6 +27,7 @@ impl DeviceNode {
             is_revoked: self.identity.is_revoked(),
             is_online: self.gateway.is_online,
             is_connected: session.is_some(),
+            is_relay_expected: self.is_relay_expected(),
             is_current: self.is_current(),
             relay_address: session.map(|session| session.address.clone()),
             local_peer_count: self.peers.list_live_connections().count(),

@@ -7,6 +7,7 @@ use tangle_api::types::{
     DeviceInvite, DeviceInviteRequest, DeviceLink, DeviceList, IdsResponse, KeyLevel, KeyRevocationResponse,
     TicketRequest,
 };
+use tangle_device::limits::DEVICE_INVITE_LIFETIME;
 
 use super::ticket::print_ticket;
 use crate::context::Context;
@@ -23,8 +24,10 @@ Examples:
   tangle device revoke k3f9x           a lost device
   tangle device revoke k3f9x --cascade a stolen one: also remove the keys and members that it added";
 
-const LINK_TIMEOUT_S: u32 = 600;
-const PEER_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The new device's first sync counts as over once this device sends at most `IDLE_BYTES`, which covers heartbeats, in
+/// `IDLE_INTERVAL`.
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_BYTES: u64 = 512;
 
 /// Link, list and revoke your devices
 #[derive(clap::Args)]
@@ -88,7 +91,8 @@ async fn invite_device(session: &Session, level: KeyLevel) -> anyhow::Result<()>
     session.catch_up().await?;
     let invite: DeviceInvite =
         session.client.post("/v1/devices/invites", &DeviceInviteRequest { level: Some(level) }).await?;
-    let instructions = "On the new device, run `tangle init --link TICKET`. Whoever does so first can post as you.";
+    let instructions =
+        "On the new device, run `tangle init --link TICKET`. Whoever does so first, within an hour, can post as you.";
     print_ticket(session, &invite, &invite.ticket, instructions).await?;
     if session.server.is_none() {
         return Ok(());
@@ -101,18 +105,21 @@ async fn invite_device(session: &Session, level: KeyLevel) -> anyhow::Result<()>
 }
 
 async fn wait_for_link(session: &Session, ticket: String) -> anyhow::Result<()> {
-    let request = TicketRequest { ticket, timeout_s: Some(LINK_TIMEOUT_S) };
+    let request = TicketRequest { ticket, timeout_s: Some(DEVICE_INVITE_LIFETIME.as_secs().try_into()?) };
     let link: DeviceLink = session.client.post("/v1/devices/links", &request).await?;
     let Some(key) = &link.key else {
         return Err(create_error("no device has used the ticket", "run `tangle device invite` again"));
     };
     session.flush_outbox().await?;
     session.output.print_result(&link, || format!("Linked the device {}.", shorten_id(key)))?;
-    // The new device may still be copying feeds over a direct connection.
-    while session.get_status().await?.local_peer_count > 0 {
-        tokio::time::sleep(PEER_POLL_INTERVAL).await;
+    // Without a relay, this process is the new device's only source of the feeds.
+    loop {
+        let bytes_sent = session.get_status().await?.bytes_sent;
+        tokio::time::sleep(IDLE_INTERVAL).await;
+        if session.get_status().await?.bytes_sent <= bytes_sent + IDLE_BYTES {
+            return Ok(());
+        }
     }
-    Ok(())
 }
 
 async fn list_devices(session: &Session) -> anyhow::Result<()> {

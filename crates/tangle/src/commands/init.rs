@@ -22,6 +22,10 @@ Examples:
   tangle init --link TICKET                        another device, with `tangle device invite` from the first
   tangle init --recover --network TICKET           after losing the devices; asks for the 24 words";
 
+const RECOVERY_WITHOUT_NETWORK_WARNING: &str = "\
+warning: without --network, this device knows none of the earlier keys and revokes none. After it has synced, check
+`tangle device list`, and revoke the lost ones.";
+
 const PHRASE_WORD_COUNT: usize = 24;
 
 /// Create an identity, link this device to one, or recover one
@@ -57,6 +61,9 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     }
     let (directory, options) = (context.get_data_directory()?, get_brief_options(context));
     let device = if args.recover {
+        if network.is_none() {
+            context.output.print_note(RECOVERY_WITHOUT_NETWORK_WARNING);
+        }
         Device::recover(&directory, &read_phrase()?, network, args.keep, options).await?
     } else {
         Device::link(&directory, &join_ticket(&args.link), options).await?

@@ -17,7 +17,7 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tangle name\n  tangle name \"吴琳\"")]
 pub struct NameArgs {
-    /// The new name; members of a feed see it with your next post there
+    /// The new name, in all of your feeds
     name: Option<String>,
 }
 

@@ -1,35 +1,72 @@
 //! `api.json`, through which other programs find the daemon. Only the holder of the data directory's lock changes it.
+//!
+//! A short command holds a shared lock on the file while it uses the API. A server that stops first removes the file
+//! and then waits for those locks, so that no command loses its server halfway.
 
+use std::fs::File;
 use std::io::Write;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "api.json";
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Serialize, Deserialize)]
-pub struct ApiFile {
+pub struct ApiAddress {
     pub url: String,
     pub token: String,
 }
 
-pub fn read_api_file(directory: &Path) -> Option<ApiFile> {
-    serde_json::from_slice(&std::fs::read(directory.join(FILE_NAME)).ok()?).ok()
+/// The shared lock of a command.
+pub struct ApiLease {
+    _file: File,
 }
 
-/// Writes the file atomically, with mode 0600. It is void after a crash, so it is not synced.
-pub fn write_api_file(directory: &Path, content: &ApiFile) -> anyhow::Result<()> {
-    let path = directory.join(FILE_NAME);
-    let write_file = || {
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        writeln!(file, "{}", serde_json::to_string(content)?)?;
-        file.persist(&path)?;
-        anyhow::Ok(())
-    };
-    write_file().with_context(|| format!("cannot write {}", path.display()))
+/// The file, as the server holds it.
+pub struct ApiFile {
+    path: PathBuf,
+    file: File,
 }
 
-pub fn remove_api_file(directory: &Path) {
+/// Returns `None` if the file is missing, malformed or being withdrawn.
+pub fn acquire_lease(directory: &Path) -> Option<(ApiAddress, ApiLease)> {
+    let file = File::open(directory.join(FILE_NAME)).ok()?;
+    file.try_lock_shared().ok()?;
+    if file.metadata().ok()?.nlink() == 0 {
+        return None;
+    }
+    Some((serde_json::from_reader(std::io::BufReader::new(&file)).ok()?, ApiLease { _file: file }))
+}
+
+/// Removes the file that a killed server left.
+pub fn remove_stale_file(directory: &Path) {
     let _ = std::fs::remove_file(directory.join(FILE_NAME));
+}
+
+impl ApiFile {
+    /// Writes the file atomically, with mode 0600. It is void after a crash, so it is not synced.
+    pub fn create(directory: &Path, address: &ApiAddress) -> anyhow::Result<Self> {
+        let path = directory.join(FILE_NAME);
+        let write_file = || {
+            let mut file = tempfile::NamedTempFile::new_in(directory)?;
+            writeln!(file, "{}", serde_json::to_string(address)?)?;
+            anyhow::Ok(file.persist(&path)?)
+        };
+        let file = write_file().with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(Self { path, file })
+    }
+
+    /// Removes the file, and waits for the commands that hold a lease.
+    pub async fn withdraw(self) {
+        let _ = std::fs::remove_file(&self.path);
+        let deadline = Instant::now() + RELEASE_TIMEOUT;
+        while self.file.try_lock().is_err() && Instant::now() < deadline {
+            tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+        }
+    }
 }

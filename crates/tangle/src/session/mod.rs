@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use tangle_api::types::Status;
 use tangle_device::{Device, DeviceOptions};
 
+use self::api_file::ApiLease;
 pub use self::client::{Client, encode_component};
 pub use self::events::EventReader;
 pub use self::relay_wait::{BRIEF_TIMEOUT, RelayWait};
@@ -36,6 +37,7 @@ pub struct Session {
     /// Set if this process stands in for the daemon.
     pub server: Option<ApiServer>,
     relay_wait: RelayWait,
+    _lease: Option<ApiLease>,
 }
 
 /// Runs a short command. Without a daemon, the device first catches up, and afterwards uploads what is unsaved;
@@ -70,9 +72,11 @@ impl Session {
                 Err(tangle_device::Error::DataDirectoryLocked(_)) => {}
                 Err(error) => return Err(error.into()),
             }
-            if let Some(client) = connect_to_daemon(&directory).await {
+            if let Some((client, lease)) = connect_to_daemon(&directory).await {
                 let relay_wait = RelayWait::new(client.clone(), context.output);
-                return Ok(Self { client, output: context.output, device: None, server: None, relay_wait });
+                // A long-running command must not hold up the daemon's shutdown.
+                let _lease = server_options.is_none().then_some(lease);
+                return Ok(Self { client, output: context.output, device: None, server: None, relay_wait, _lease });
             }
             if started_at.elapsed() > LOCK_TIMEOUT {
                 return Err(create_error(
@@ -92,7 +96,7 @@ impl Session {
         device: Device,
         server_options: Option<&ServerOptions>,
     ) -> anyhow::Result<Self> {
-        api_file::remove_api_file(device.get_data_directory());
+        api_file::remove_stale_file(device.get_data_directory());
         let (client, server) = match server_options {
             Some(options) => match ApiServer::start(&device, options.api).await {
                 Ok(server) => (server.client.clone(), Some(server)),
@@ -104,18 +108,17 @@ impl Session {
             None => (server::create_local_client(&device), None),
         };
         let relay_wait = RelayWait::new(client.clone(), context.output);
-        Ok(Self { client, output: context.output, device: Some(device), server, relay_wait })
+        Ok(Self { client, output: context.output, device: Some(device), server, relay_wait, _lease: None })
     }
 
     /// Runs `command`, and then shuts down what this process started, also after an error.
     pub async fn run<T>(self, command: impl AsyncFnOnce(&Self) -> anyhow::Result<T>) -> anyhow::Result<T> {
         let result = command(&self).await;
-        let server_task = self.server.map(ApiServer::stop_accepting);
+        if let Some(server) = self.server {
+            server.stop().await;
+        }
         if let Some(device) = self.device {
             device.shutdown().await;
-        }
-        if let Some(server_task) = server_task {
-            server_task.await;
         }
         result
     }
@@ -151,10 +154,10 @@ pub fn get_brief_options(context: &Context) -> DeviceOptions {
 }
 
 /// Returns a client for the daemon in `api.json`, if that daemon answers.
-async fn connect_to_daemon(directory: &Path) -> Option<Client> {
+async fn connect_to_daemon(directory: &Path) -> Option<(Client, ApiLease)> {
     const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
-    let file = api_file::read_api_file(directory)?;
-    let client = Client::connect(file.url, file.token);
+    let (address, lease) = api_file::acquire_lease(directory)?;
+    let client = Client::connect(address.url, address.token);
     tokio::time::timeout(PROBE_TIMEOUT, client.get::<Status>("/v1/status")).await.ok()?.ok()?;
-    Some(client)
+    Some((client, lease))
 }

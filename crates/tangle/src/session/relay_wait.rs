@@ -11,8 +11,10 @@ use crate::output::{Output, Progress};
 
 /// The longest that a command waits for the relays when the user did not ask it to.
 pub const BRIEF_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a brief wait goes on without a relay connection.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long a brief wait goes on while connection attempts get no answer.
+const BRIEF_CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long a wait that the user asked for goes on without a relay connection.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long any wait goes on without progress. It covers a relay failover.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -20,13 +22,13 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct RelayWait {
     client: Client,
     output: Output,
-    /// False once a wait has found no relay, so that one command waits for that only once.
-    is_relay_expected: Cell<bool>,
+    /// Whether connecting has timed out, so that one command waits for that only once.
+    has_timed_out: Cell<bool>,
 }
 
 impl RelayWait {
     pub fn new(client: Client, output: Output) -> Self {
-        Self { client, output, is_relay_expected: Cell::new(true) }
+        Self { client, output, has_timed_out: Cell::new(false) }
     }
 
     /// Returns the status once it satisfies `is_done`, or the last one when waiting ends.
@@ -44,7 +46,7 @@ impl RelayWait {
         timeout: Duration,
         mut is_done: impl AsyncFnMut(&Status) -> anyhow::Result<bool>,
     ) -> anyhow::Result<Status> {
-        let connect_timeout = if timeout > BRIEF_TIMEOUT { STALL_TIMEOUT } else { CONNECT_TIMEOUT };
+        let is_brief = timeout <= BRIEF_TIMEOUT;
         let mut progress = Progress::new(self.output);
         let started_at = Instant::now();
         let (mut progressed_at, mut previous_counts) = (started_at, None);
@@ -57,10 +59,14 @@ impl RelayWait {
             if std::mem::replace(&mut previous_counts, counts) != counts {
                 progressed_at = Instant::now();
             }
-            if !status.is_connected && progressed_at.elapsed() > connect_timeout {
-                self.is_relay_expected.set(false);
+            if !status.is_connected && progressed_at.elapsed() > BRIEF_CONNECT_TIMEOUT {
+                self.has_timed_out.set(true);
             }
-            let may_connect = status.network.is_some() && status.is_online && self.is_relay_expected.get();
+            let may_connect = if is_brief {
+                status.is_relay_expected && !self.has_timed_out.get()
+            } else {
+                status.network.is_some() && status.is_online && progressed_at.elapsed() < CONNECT_TIMEOUT
+            };
             if status.is_revoked
                 || !(status.is_connected || may_connect)
                 || started_at.elapsed() > timeout

@@ -1,7 +1,6 @@
 //! Serves the HTTP API of a device in this process.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context as _;
@@ -12,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 use super::Client;
-use super::api_file::{ApiFile, remove_api_file, write_api_file};
+use super::api_file::{ApiAddress, ApiFile};
 use crate::context::Context;
 use crate::error::WithHint;
 
@@ -54,7 +53,7 @@ impl ServerOptions {
 
 pub struct ApiServer {
     pub client: Client,
-    data_directory: PathBuf,
+    api_file: ApiFile,
     stop_sender: oneshot::Sender<()>,
     task: JoinHandle<std::io::Result<()>>,
 }
@@ -70,20 +69,19 @@ impl ApiServer {
         if !address.ip().is_loopback() {
             tracing::warn!(%address, "the API is reachable from other machines, and its token travels unencrypted");
         }
-        let file = ApiFile { url: format!("http://{}", get_connect_address(address)), token: generate_token() };
-        let data_directory = device.get_data_directory().to_owned();
-        write_api_file(&data_directory, &file)?;
+        let published = ApiAddress { url: format!("http://{}", get_connect_address(address)), token: generate_token() };
+        let api_file = ApiFile::create(device.get_data_directory(), &published)?;
         let (stop_sender, stop_receiver) = oneshot::channel();
-        let (device, token, stop) = (device.clone(), file.token.clone(), async { drop(stop_receiver.await) });
+        let (device, token, stop) = (device.clone(), published.token.clone(), async { drop(stop_receiver.await) });
         let task = tokio::spawn(async move { tangle_api::serve(listener, device, &token, stop).await });
-        Ok(Self { client: Client::connect(file.url, file.token), data_directory, stop_sender, task })
+        Ok(Self { client: Client::connect(published.url, published.token), api_file, stop_sender, task })
     }
 
-    /// Removes `api.json` and closes the listener. The returned future waits briefly for the open requests.
-    pub fn stop_accepting(self) -> impl Future<Output = ()> {
-        remove_api_file(&self.data_directory);
+    /// Lets running commands finish, closes the listener, and waits briefly for the open requests.
+    pub async fn stop(self) {
+        self.api_file.withdraw().await;
         let _ = self.stop_sender.send(());
-        async { drop(tokio::time::timeout(DRAIN_TIMEOUT, self.task).await) }
+        let _ = tokio::time::timeout(DRAIN_TIMEOUT, self.task).await;
     }
 }
 

@@ -63,6 +63,27 @@ fn following_without_a_daemon_serves_other_commands() -> Result<()> {
 }
 
 #[test]
+fn stopping_daemon_lets_a_running_command_finish() -> Result<()> {
+    let harness = create_harness()?;
+    let mut network = harness.create_network(2)?;
+    // With one relay, the command waits until the second relay starts.
+    network.relays[0].start()?;
+    let mut device = harness.start_person("Wu Lin", Some(&network))?;
+    let mut command =
+        harness.spawn_process("post", device.create_invocation(&["post", "Wu Lin", "Hello", "--wait"]))?;
+    let feed = device.account.personal_feed.clone().unwrap();
+    harness.wait_until(
+        "the post is stored",
+        CONVERGENCE_TIMEOUT,
+        || Ok(device.api.get_feed(&feed)?.post_count == 1),
+    )?;
+    device.process.interrupt()?;
+    network.start_relays()?;
+    assert_contains(&command.wait_for_exit()?.into_stdout()?, ": saved");
+    device.process.wait_for_exit()?.into_stdout().map(drop)
+}
+
+#[test]
 fn long_log_is_paged_and_ends_quietly_on_a_closed_pipe() -> Result<()> {
     let harness = create_harness()?;
     let device = harness.start_person("Wu Lin", None)?;
