@@ -1,9 +1,29 @@
 //! A hash index over a vector that stores the keys itself, at 5 to 10 bytes an element.
 
-use std::hash::{BuildHasher, Hash};
+use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
+
+use crate::PostId;
+
+pub(crate) trait TableKey: Eq {
+    fn compute_hash(&self, hasher: &RandomState) -> u64;
+}
+
+/// Only the IDs of real posts are inserted, and nobody can find many hashes with one 64-bit prefix.
+impl TableKey for PostId {
+    fn compute_hash(&self, hasher: &RandomState) -> u64 {
+        hasher.hash_one(u64::from_le_bytes(self.0.as_chunks().0[0]))
+    }
+}
+
+/// A writer chooses these bytes freely, so all of them are hashed.
+impl TableKey for (PostId, [u8; 32]) {
+    fn compute_hash(&self, hasher: &RandomState) -> u64 {
+        hasher.hash_one(self)
+    }
+}
 
 /// Maps keys to `u32` indexes. `get_key` returns the key of an index that was inserted earlier.
 /// The hash is seeded, because a writer can choose keys. The table cannot be iterated.
@@ -14,18 +34,29 @@ pub(crate) struct IndexTable {
 }
 
 impl IndexTable {
-    pub fn find_index<'a, K: Hash + Eq + 'a>(&self, key: &K, get_key: impl Fn(u32) -> &'a K) -> Option<u32> {
-        self.table.find(self.hasher.hash_one(key), |&index| get_key(index) == key).copied()
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    #[inline]
+    pub fn find_index<'a, K: TableKey + 'a>(&self, key: &K, get_key: impl Fn(u32) -> &'a K) -> Option<u32> {
+        self.table.find(key.compute_hash(&self.hasher), |&index| get_key(index) == key).copied()
     }
 
     /// Adds `index`, whose key must not be in the table.
-    pub fn insert_index<'a, K: Hash + 'a>(&mut self, index: u32, get_key: impl Fn(u32) -> &'a K) {
-        let get_hash = |&index: &u32| self.hasher.hash_one(get_key(index));
+    #[inline]
+    pub fn insert_index<'a, K: TableKey + 'a>(&mut self, index: u32, get_key: impl Fn(u32) -> &'a K) {
+        let get_hash = |&index: &u32| get_key(index).compute_hash(&self.hasher);
         self.table.insert_unique(get_hash(&index), index, get_hash);
     }
 
-    pub fn reserve<'a, K: Hash + 'a>(&mut self, additional: usize, get_key: impl Fn(u32) -> &'a K) {
-        self.table.reserve(additional, |&index| self.hasher.hash_one(get_key(index)));
+    /// Makes room for `capacity` indexes in a table of the indexes `0..len`. It reads their keys in
+    /// order, which is several times faster than the random order of a rehash.
+    pub fn grow_dense_table<'a, K: TableKey + 'a>(&mut self, capacity: usize, get_key: impl Fn(u32) -> &'a K) {
+        if capacity > self.table.capacity() {
+            let index_count = std::mem::replace(&mut self.table, HashTable::with_capacity(capacity)).len();
+            (0..index_count as u32).for_each(|index| self.insert_index(index, &get_key));
+        }
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {

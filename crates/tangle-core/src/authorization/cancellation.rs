@@ -6,12 +6,12 @@
 
 use smallvec::SmallVec;
 
-use super::{Authority, ControlSet, Proofs};
+use super::{Authority, Control, ControlSet, NONE, Proofs, Subject};
 use crate::limits::MAX_PROOF_CHAIN_LENGTH;
 use crate::{KeyLevel, Kind, Post, Role};
 
 /// Returns the suffix of the ascending `controls` that starts at `minimum`.
-fn get_suffix(controls: &[u32], minimum: u32) -> impl Iterator<Item = u32> {
+fn get_suffix(controls: &[u32], minimum: u32) -> impl ExactSizeIterator<Item = u32> {
     controls[controls.partition_point(|&control| control < minimum)..].iter().copied()
 }
 
@@ -89,6 +89,7 @@ impl Authority {
 
     /// Tells whether `revoker`, a subject index, holds or is along the proof chain of an admin grant.
     pub(super) fn has_seniority(&self, revoker: u32, grant: u32) -> bool {
+        self.sets.add_steps(1 + usize::from(self.get_grant(grant).depth));
         self.get_grant(grant).rank < Role::Admin as u8
             || self.iterate_chain(grant).any(|grant| self.get_grant(grant).subject == revoker)
     }
@@ -138,6 +139,7 @@ impl Authority {
             cancellers.retain(|&revocation| !self.sets.contains(self.get_control(revocation).history, grant.control));
         }
         let revocations = get_suffix(&self.get_grant_subject(grant_index).revocations, minimum);
+        self.sets.add_steps(revocations.len() + cancellers.len());
         cancellers.extend(revocations.filter(|&revocation| self.is_cancelled_directly(grant_index, revocation)));
         cancellers.sort();
         grant.cancellers.set(self.sets.insert_members(grant.cancellers.get(), &cancellers));
@@ -149,15 +151,35 @@ impl Authority {
         word.is_some_and(|word| word >> (grant_control % 64) & 1 == 1)
     }
 
+    /// Returns the distinct ones of `count` `controls`. If the feed has fewer control posts than that,
+    /// returns its posts that satisfy `is_candidate` instead, which must be a superset.
+    fn list_candidates(
+        &self,
+        controls: impl Iterator<Item = u32>,
+        count: usize,
+        is_candidate: fn(&Control) -> bool,
+    ) -> Vec<u32> {
+        self.sets.add_steps(count.min(self.controls.len()));
+        if count <= self.controls.len() {
+            return deduplicate_indexes(controls, self.controls.len()).collect();
+        }
+        let is_selected = |control: &Control| control.proofs.role_grant != NONE && is_candidate(control);
+        (0..self.controls.len() as u32).filter(|&control| is_selected(self.get_control(control))).collect()
+    }
+
     /// R2 spares, or *shields*, a grant whose past cancels the revoker's role. Evaluating that on demand
     /// would recurse through R2 without bound, so it is recorded when the later of the two posts arrives.
     /// `post`, with control index `index`, must not have been added yet.
     pub(super) fn record_shielded_grants(&mut self, post: &Post, index: u32, past: ControlSet, proofs: Proofs) {
         let (Kind::Grant { identities, .. } | Kind::Revoke { identities, .. }) = post.kind() else { return };
-        let subjects = identities.iter().filter_map(|identity| self.find_subject(&post.tangle(), &identity.0));
+        let subjects: Vec<&Subject> =
+            identities.iter().filter_map(|identity| self.find_subject(&post.tangle(), &identity.0)).collect();
         let pairs: Vec<(u32, u32)> = if matches!(post.kind(), Kind::Grant { .. }) {
-            let revocations = subjects.flat_map(|subject| subject.revocations.iter().copied());
-            let revokers = deduplicate_indexes(revocations, self.controls.len())
+            let revocations = subjects.iter().flat_map(|subject| subject.revocations.iter().copied());
+            let count = subjects.iter().map(|subject| subject.revocations.len()).sum();
+            let revokers = self
+                .list_candidates(revocations, count, |control| control.first_grant == NONE)
+                .into_iter()
                 .filter(|&revocation| !self.sets.contains(past, revocation))
                 .map(|revocation| self.get_control(revocation).proofs.role_grant);
             deduplicate_indexes(revokers, self.grants.len())
@@ -167,8 +189,11 @@ impl Authority {
         } else if self.get_cancellers(proofs.role_grant) == ControlSet::EMPTY {
             return;
         } else {
-            let controls = subjects.flat_map(|subject| &subject.grants).map(|&grant| self.get_grant(grant).control);
-            deduplicate_indexes(controls, self.controls.len())
+            let controls =
+                subjects.iter().flat_map(|subject| &subject.grants).map(|&grant| self.get_grant(grant).control);
+            let count = subjects.iter().map(|subject| subject.grants.len()).sum();
+            self.list_candidates(controls, count, |control| control.first_grant != NONE)
+                .into_iter()
                 .filter(|&control| self.is_cancelled(proofs.role_grant, self.get_control(control).history))
                 .map(|control| (proofs.role_grant, control))
                 .collect()

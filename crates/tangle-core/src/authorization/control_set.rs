@@ -1,15 +1,19 @@
-//! Immutable sets of control indexes, stored as radix trees whose nodes are interned.
+//! Immutable sets of control indexes, stored as radix trees that share their nodes.
 //!
-//! A leaf is a 512-bit bitmap and an inner node has 16 children. Equal subtrees are one node, so equal
-//! sets have equal handles, and an operation skips every subtree that its operands share. Recursion
-//! is bounded by the height, which is at most 6.
+//! A leaf is a 512-bit bitmap and an inner node has 16 children. An operation skips every subtree that its
+//! operands share. A new node is shared with an equal operand or an equal recent node; exact interning
+//! costs two cache misses a node (journal/authorization.md). Recursion is bounded by the height, at most 6.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::hash::BuildHasher;
 
+use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 
-use crate::index_table::{IndexTable, get_allocated_bytes};
+use crate::index_table::get_allocated_bytes;
 
+/// The most entries of `Nodes::recent`: 64 KiB, which stays in the CPU's cache.
+const MAX_RECENT_COUNT: usize = 8192;
 const FANOUT: usize = 16;
 const HEIGHT_SHIFT: u32 = 29;
 
@@ -18,6 +22,7 @@ type Node = [u32; FANOUT];
 type NodeList = SmallVec<[u32; 16]>;
 
 /// A handle to a set in a [`SetArena`]: the least sufficient height, and the root's node number.
+/// Equal sets may have different handles, except for the empty set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ControlSet(u32);
 
@@ -46,27 +51,46 @@ fn get_slot(member: u32, height: u32) -> usize {
     (member >> get_slot_shift(height)) as usize % FANOUT
 }
 
+/// Compiles to a few vector instructions, where `==` calls `memcmp`.
+fn are_equal(left: &Node, right: &Node) -> bool {
+    left.iter().zip(right).fold(0, |difference, (left, right)| difference | (left ^ right)) == 0
+}
+
 fn get_required_height(member: u32) -> u32 {
     (u32::BITS - (member >> 9).leading_zeros()).div_ceil(4)
 }
 
 /// Owns the nodes. Creating a set changes no existing one, so every method takes `&self`.
 #[derive(Clone, Default)]
-pub(crate) struct SetArena(RefCell<Nodes>);
+pub(crate) struct SetArena {
+    nodes: RefCell<Nodes>,
+}
 
 #[derive(Clone, Default)]
 struct Nodes {
     /// Node `n` is at index `n - 1`.
     nodes: Vec<Node>,
-    table: IndexTable,
+    /// A direct-mapped cache of (hash, node number). A miss only costs a duplicate node.
+    recent: Vec<(u32, u32)>,
+    step_count: Cell<u64>,
 }
 
 impl SetArena {
+    /// Returns a deterministic measure of the work so far: mostly the number of nodes read.
+    pub fn get_step_count(&self) -> u64 {
+        self.nodes.borrow().step_count.get()
+    }
+
+    /// Counts work that involves no set.
+    pub fn add_steps(&self, step_count: usize) {
+        self.nodes.borrow().step_count.update(|count| count + step_count as u64);
+    }
+
     pub fn contains(&self, set: ControlSet, member: u32) -> bool {
         if get_required_height(member) > set.height() {
             return false;
         }
-        let nodes = self.0.borrow();
+        let nodes = self.nodes.borrow();
         let word = (0..=set.height()).rev().fold(set.node(), |node, height| nodes.get(node)[get_slot(member, height)]);
         word >> (member % 32) & 1 == 1
     }
@@ -75,7 +99,7 @@ impl SetArena {
     pub fn insert_members(&self, set: ControlSet, members: &[u32]) -> ControlSet {
         let Some(&last) = members.last() else { return set };
         let height = set.height().max(get_required_height(last));
-        let mut nodes = self.0.borrow_mut();
+        let mut nodes = self.nodes.borrow_mut();
         let root = nodes.raise_root(set, height);
         ControlSet::new(height, nodes.insert_members(root, height, members))
     }
@@ -91,7 +115,7 @@ impl SetArena {
             return handles.first().map_or(ControlSet::EMPTY, |&handle| ControlSet(handle));
         }
         let height = handles.iter().map(|&handle| ControlSet(handle).height()).fold(0, u32::max);
-        let mut nodes = self.0.borrow_mut();
+        let mut nodes = self.nodes.borrow_mut();
         handles.iter_mut().for_each(|handle| *handle = nodes.raise_root(ControlSet(*handle), height));
         ControlSet::new(height, nodes.compute_union(&handles, height))
     }
@@ -110,13 +134,13 @@ impl SetArena {
         if left == ControlSet::EMPTY {
             return None;
         }
-        let (nodes, height) = (self.0.borrow(), left.height().min(right.height()));
+        let (nodes, height) = (self.nodes.borrow(), left.height().min(right.height()));
         nodes.find_common::<IS_LAST>(nodes.lower_root(left, height), nodes.lower_root(right, height), height)
     }
 
     /// Returns the members of `set` that are at least `minimum` and not in `excluded`, ascending.
     pub fn list_members(&self, set: ControlSet, excluded: ControlSet, minimum: u32) -> Vec<u32> {
-        let (mut nodes, height) = (self.0.borrow_mut(), set.height().max(excluded.height()));
+        let (mut nodes, height) = (self.nodes.borrow_mut(), set.height().max(excluded.height()));
         let roots = (nodes.raise_root(set, height), nodes.raise_root(excluded, height));
         let mut members = Vec::new();
         nodes.collect_members(roots, height, 0, minimum.into(), &mut members);
@@ -124,26 +148,32 @@ impl SetArena {
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {
-        let nodes = self.0.borrow();
-        get_allocated_bytes(&nodes.nodes) + nodes.table.estimate_memory_bytes()
+        let nodes = self.nodes.borrow();
+        get_allocated_bytes(&nodes.nodes) + get_allocated_bytes(&nodes.recent)
     }
 }
 
 impl Nodes {
     fn get(&self, node: u32) -> &Node {
+        self.step_count.update(|count| count + 1);
         self.nodes.get((node as usize).wrapping_sub(1)).unwrap_or(&[0; FANOUT])
     }
 
     /// Returns the number of a nonzero node.
     fn intern_node(&mut self, node: Node) -> u32 {
-        if let Some(number) = self.table.find_index(&node, |number| &self.nodes[number as usize - 1]) {
-            return number;
+        if self.recent.len() <= self.nodes.len().min(MAX_RECENT_COUNT - 1) {
+            self.recent = vec![(0, 0); (2 * self.recent.len()).max(4)];
+        }
+        let hash = FixedState::default().hash_one(node);
+        let (slot, tag) = (hash as usize & (self.recent.len() - 1), (hash >> 32) as u32);
+        let (recent_tag, recent_number) = self.recent[slot];
+        if recent_tag == tag && are_equal(self.get(recent_number), &node) {
+            return recent_number;
         }
         self.nodes.push(node);
         assert!(self.nodes.len() < 1 << HEIGHT_SHIFT, "the authorization states of one tangle exceed 32 GiB");
-        let number = self.nodes.len() as u32;
-        self.table.insert_index(number, |number| &self.nodes[number as usize - 1]);
-        number
+        self.recent[slot] = (tag, self.nodes.len() as u32);
+        self.nodes.len() as u32
     }
 
     /// Returns the root of `set` as a tree of `height`, which is at least its own.
@@ -199,7 +229,9 @@ impl Nodes {
                 node[slot] = if children.len() == 1 { children[0] } else { self.compute_union(&children, height - 1) };
             }
         }
-        roots.iter().copied().find(|&root| *self.get(root) == node).unwrap_or_else(|| self.intern_node(node))
+        // Choosing the oldest of equal nodes makes duplicates disappear from later unions.
+        let equal_roots = roots.iter().copied().filter(|&root| are_equal(self.get(root), &node));
+        equal_roots.min().unwrap_or_else(|| self.intern_node(node))
     }
 
     fn find_common<const IS_LAST: bool>(&self, left: u32, right: u32, height: u32) -> Option<u32> {
@@ -246,6 +278,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn repeating_an_operation_allocates_nothing() {
+        let arena = SetArena::default();
+        let [even, odd] = [0, 1].map(|start| (start..5000).step_by(2).collect::<Vec<u32>>());
+        let compute_all =
+            || arena.compute_union([&even, &odd].map(|half| arena.insert_members(ControlSet::EMPTY, half)));
+        (0..10).for_each(|_| _ = compute_all());
+        let (all, node_count) = (compute_all(), arena.nodes.borrow().nodes.len());
+        assert_eq!((compute_all(), arena.nodes.borrow().nodes.len()), (all, node_count));
+    }
+
+    #[test]
     fn agrees_with_btree_sets_at_every_height() {
         let (arena, mut rng) = (SetArena::default(), ChaCha8Rng::seed_from_u64(1));
         let mut sets = vec![(ControlSet::EMPTY, BTreeSet::new())];
@@ -266,7 +309,7 @@ mod tests {
             };
             assert!(members.iter().all(|&member| arena.contains(set, member)));
             let sorted: Vec<u32> = members.iter().copied().collect();
-            assert_eq!(arena.insert_members(ControlSet::EMPTY, &sorted), set, "equal sets have equal handles");
+            assert_eq!(arena.list_members(set, ControlSet::EMPTY, 0), sorted);
             sets.push((set, members));
         }
     }

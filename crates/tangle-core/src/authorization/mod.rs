@@ -81,11 +81,13 @@ impl Grant {
     }
 }
 
-/// A key of an identity log, or an identity in a feed. All three lists are ascending.
+/// A key of an identity log, or an identity in a feed. All lists are ascending.
 #[derive(Clone)]
 pub(crate) struct Subject {
     name: (TangleId, [u8; 32]),
     pub grants: SmallVec<[u32; 4]>,
+    /// The grants that a revoker could lack seniority over.
+    admin_grants: SmallVec<[u32; 4]>,
     /// The control indexes of the `revoke_key` or `revoke` posts that name the subject.
     pub revocations: SmallVec<[u32; 4]>,
     /// The control indexes of the identity's `key_notice` posts.
@@ -253,8 +255,8 @@ impl Authority {
     fn intern_subject(&mut self, tangle: &TangleId, name: &[u8; 32]) -> u32 {
         self.find_subject_index(tangle, name).unwrap_or_else(|| {
             let index = self.subjects.len() as u32;
-            let [grants, revocations, notices] = Default::default();
-            self.subjects.push(Subject { name: (*tangle, *name), grants, revocations, notices });
+            let [grants, admin_grants, revocations, notices] = Default::default();
+            self.subjects.push(Subject { name: (*tangle, *name), grants, admin_grants, revocations, notices });
             self.subject_table.insert_index(index, |subject| &self.subjects[subject as usize].name);
             index
         })
@@ -265,6 +267,9 @@ impl Authority {
         let (index, control) = (self.grants.len() as u32, self.controls.len() - 1);
         let subject = self.intern_subject(&post.tangle(), name);
         self.subjects[subject as usize].grants.push(index);
+        if matches!(post.kind(), Kind::Grant { role: Role::Admin, .. }) {
+            self.subjects[subject as usize].admin_grants.push(index);
+        }
         self.controls[control].first_grant = self.controls[control].first_grant.min(index);
         self.grants.push(Grant {
             control: control as u32,

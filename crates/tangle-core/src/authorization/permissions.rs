@@ -199,8 +199,8 @@ impl Authority {
         if grants.clone().next().is_none() {
             return Err(Rejection::SubjectNotGranted { identity: *identity });
         }
-        let all_grants = self.find_subject(feed, &identity.0).into_iter().flat_map(|subject| &subject.grants);
-        let senior_grants = all_grants.copied().filter(|&grant| {
+        let admin_grants = self.find_subject(feed, &identity.0).into_iter().flat_map(|subject| &subject.admin_grants);
+        let senior_grants = admin_grants.copied().filter(|&grant| {
             !self.has_seniority(revoker, grant) && self.sets.contains(past, self.get_grant(grant).control)
         });
         match self.find_live_grant(senior_grants, past) {

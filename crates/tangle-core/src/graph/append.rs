@@ -34,7 +34,7 @@ impl Graph {
         }
         let key_grant = self.get_control_index(key_proof).and_then(|proof| self.authority.get_key_grant(proof));
         let key_grant = key_grant.ok_or_else(|| create_error("key_proof grants no key"))?;
-        let role_grant = self.authority.find_role_grant_of_key(&self.log.get_entry(role_proof).id, key_grant);
+        let role_grant = self.authority.find_role_grant_of_key(self.log.get_id(role_proof), key_grant);
         let role_grant = role_grant.ok_or_else(|| create_error("role_proof grants the author no role"))?;
         let history = self.unite_histories(parents.iter().chain(links));
         let kind = if is_merge { EntryKind::Merge } else { EntryKind::Content };
@@ -64,7 +64,7 @@ impl Graph {
     pub(super) fn resolve_edges(&self, post: &Post) -> Option<Edges> {
         let mut edges = Edges::new();
         for id in iterate_ancestors(post) {
-            edges.push(self.log.find_index(id)?);
+            edges.push(self.log.find_parent_index(id)?);
         }
         Some(edges)
     }

@@ -12,7 +12,7 @@ use crate::index_table::get_allocated_bytes;
 
 fn get_sort_key(log: &Log, index: u32) -> (u64, u32, u64, &PostId) {
     let entry = log.get_entry(index);
-    (entry.order_time, entry.depth, log.get_timestamp(index), &entry.id)
+    (entry.order_time, entry.depth, log.get_timestamp(index), log.get_id(index))
 }
 
 /// The sorted log indexes. Only a page request builds or updates it, so a relay never pays for it.

@@ -8,7 +8,7 @@ impl Graph {
     /// Returns `None` exactly when [`Graph::get_verdict`] does.
     pub fn explain_post(&self, id: &PostId) -> Option<Explanation> {
         if let Some(index) = self.get_index(id) {
-            let proofs = self.log.get_entry(index).proofs;
+            let proofs = self.log.get_proofs(index);
             let revocation = self.find_concurrent_revocation(index).filter(|_| self.is_content(index));
             Some(Explanation::Valid {
                 key_chain: self.list_proof_steps(proofs.key_grant, Subject::get_key, Grant::get_level),

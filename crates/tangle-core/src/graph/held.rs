@@ -5,7 +5,7 @@
 //! cannot add to a feed's permanent state.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
@@ -25,11 +25,21 @@ fn estimate_held_bytes(post: &Post) -> usize {
 #[derive(Clone)]
 pub(super) struct HeldPost {
     pub post: VerifiedPost,
+    /// Whether the post is an identity post of another tangle than the graph's.
+    pub is_linked: bool,
     /// The number of parents and links that are not available.
     pub unavailable_count: u32,
 }
 
 pub(super) type SlotList = SmallVec<[u32; 4]>;
+
+/// Counts one more ancestor of the post in `slot` as available, and returns whether it was the last.
+fn decrement_unavailable(slots: &mut [Option<HeldPost>], slot: u32) -> bool {
+    slots[slot as usize].as_mut().is_some_and(|held| {
+        held.unavailable_count -= 1;
+        held.unavailable_count == 0
+    })
+}
 
 #[derive(Clone, Default)]
 pub(super) struct HeldPool {
@@ -40,14 +50,12 @@ pub(super) struct HeldPool {
     dependents: HashMap<PostId, SlotList>,
     /// The keys of `dependents` that are not held.
     missing: HashSet<PostId>,
+    /// The slots of the graph's own posts whose ancestors are all available.
+    ready_slots: VecDeque<u32>,
     byte_count: usize,
 }
 
 impl HeldPool {
-    pub fn is_unused(&self) -> bool {
-        self.slots.is_empty()
-    }
-
     pub fn find_slot(&self, id: &PostId) -> Option<u32> {
         self.slot_by_id.get(id).copied()
     }
@@ -60,8 +68,8 @@ impl HeldPool {
         self.get_slot(self.find_slot(id)?)
     }
 
-    /// Holds `post`, whose ancestors `unjudged` have no verdict yet. Returns its slot.
-    pub fn insert_post(&mut self, post: HeldPost, unjudged: &[PostId]) -> u32 {
+    /// Holds `post`, whose ancestors `unjudged` have no verdict yet.
+    pub fn insert_post(&mut self, post: HeldPost, unjudged: &[PostId]) {
         let (slot, id) = (self.slots.len() as u32, post.post.id());
         for ancestor in unjudged {
             self.dependents.entry(*ancestor).or_default().push(slot);
@@ -72,8 +80,11 @@ impl HeldPool {
         self.missing.remove(&id);
         self.slot_by_id.insert(id, slot);
         self.byte_count += estimate_held_bytes(&post.post);
+        let is_complete = post.unavailable_count == 0;
         self.slots.push(Some(post));
-        slot
+        if is_complete {
+            self.propagate_completion(SlotList::from_slice(&[slot]));
+        }
     }
 
     pub fn remove_post(&mut self, slot: u32) -> Option<VerifiedPost> {
@@ -90,22 +101,46 @@ impl HeldPool {
         }
     }
 
-    pub fn list_dependents(&self, id: &PostId) -> SlotList {
-        self.dependents.get(id).cloned().unwrap_or_default()
-    }
-
     /// Forgets the dependents of a post that now has a verdict, and returns them.
     pub fn take_dependents(&mut self, id: &PostId) -> SlotList {
         self.missing.remove(id);
         self.dependents.remove(id).unwrap_or_default()
     }
 
-    /// Counts one more ancestor of `slot` as available, and returns whether it was the last.
-    pub fn decrement_unavailable(&mut self, slot: u32) -> bool {
-        self.slots[slot as usize].as_mut().is_some_and(|held| {
-            held.unavailable_count -= 1;
-            held.unavailable_count == 0
-        })
+    /// Counts `id`, which has become valid, as available to its dependents.
+    pub fn release_dependents(&mut self, id: &PostId) {
+        if !self.dependents.is_empty() {
+            let mut dependents = self.take_dependents(id);
+            dependents.retain(|slot| decrement_unavailable(&mut self.slots, *slot));
+            self.propagate_completion(dependents);
+        }
+    }
+
+    /// Handles posts whose ancestors are all available: an own post is ready to be judged, and a
+    /// linked one becomes available itself.
+    fn propagate_completion(&mut self, mut complete_slots: SlotList) {
+        while let Some(slot) = complete_slots.pop() {
+            match self.get_slot(slot) {
+                Some(held) if held.is_linked => {
+                    let dependents = self.dependents.get(&held.post.id()).into_iter().flatten().copied();
+                    complete_slots.extend(dependents.filter(|&slot| decrement_unavailable(&mut self.slots, slot)));
+                }
+                _ => self.ready_slots.push_back(slot),
+            }
+        }
+    }
+
+    pub fn has_ready_posts(&self) -> bool {
+        !self.ready_slots.is_empty()
+    }
+
+    pub fn take_ready_post(&mut self) -> Option<VerifiedPost> {
+        loop {
+            let slot = self.ready_slots.pop_front()?;
+            if let Some(post) = self.remove_post(slot) {
+                return Some(post);
+            }
+        }
     }
 
     pub fn is_mostly_vacant(&self) -> bool {

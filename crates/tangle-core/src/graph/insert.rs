@@ -1,7 +1,5 @@
 //! Holds or judges arriving posts. Every traversal uses an explicit stack or queue.
 
-use std::collections::VecDeque;
-
 use smallvec::SmallVec;
 
 use super::append::{Edges, iterate_ancestors};
@@ -11,41 +9,74 @@ use super::{Graph, InsertOutcome};
 use crate::authorization::{ControlSet, NONE, Proofs};
 use crate::{Kind, Post, PostId, Rejection, VerifiedPost};
 
-/// The state of one call of [`Graph::insert`].
+/// The steps that one post costs besides its set operations, and again each of its ancestors.
+const STEPS_PER_LOOKUP: usize = 32;
+/// The number of posts whose IDs are looked up together, so that their cache misses overlap.
+const LOOKUP_GROUP_SIZE: usize = 32;
+
+/// The state of one call of [`Graph::insert_within_budget`].
 #[derive(Default)]
 struct Insertion {
     outcome: InsertOutcome,
-    /// The slots of held posts whose last ancestor has become available.
-    ready_slots: VecDeque<u32>,
     held_ids: Vec<PostId>,
 }
 
 impl Graph {
     /// Judges, holds or appends `posts`, which may be in any order and may repeat known posts.
     /// After a restart, the stored held posts return through this method too.
-    pub fn insert(&mut self, posts: Vec<VerifiedPost>) -> InsertOutcome {
+    pub fn insert(&mut self, mut posts: Vec<VerifiedPost>) -> InsertOutcome {
+        self.insert_within_budget(&mut posts, &mut { u64::MAX })
+    }
+
+    /// Like [`Graph::insert`], but subtracts its work from `step_budget`, and stops after the post that
+    /// exhausts it. It leaves the remaining input in `posts`, and released posts held; a later call
+    /// continues with both. A step takes about 10 ns, and the count is deterministic.
+    pub fn insert_within_budget(&mut self, posts: &mut Vec<VerifiedPost>, step_budget: &mut u64) -> InsertOutcome {
+        let step_limit = self.authority.sets.get_step_count().saturating_add(*step_budget);
         let mut insertion = Insertion::default();
         insertion.outcome.appended.reserve(posts.len());
-        posts.into_iter().for_each(|post| self.admit_post(post, &mut insertion));
+        let mut input = std::mem::take(posts).into_iter();
+        while self.authority.sets.get_step_count() < step_limit {
+            self.log.update_table();
+            if let Some(post) = self.held.take_ready_post() {
+                let edges = self.resolve_edges(&post);
+                self.judge_own_post(post, edges, &mut insertion);
+                continue;
+            }
+            if input.len().is_multiple_of(LOOKUP_GROUP_SIZE) {
+                self.prefetch_entries(&input.as_slice()[..input.len().min(LOOKUP_GROUP_SIZE)]);
+            }
+            let Some(post) = input.next() else { break };
+            self.admit_post(post, &mut insertion);
+        }
+        posts.extend(input);
+        *step_budget = step_limit.saturating_sub(self.authority.sets.get_step_count());
         for id in &insertion.held_ids {
             self.held.detach_post(id);
             insertion.outcome.held.extend(self.get_held_post(id).cloned());
         }
-        if self.held.is_mostly_vacant() {
+        if self.held.is_mostly_vacant() && !self.held.has_ready_posts() {
             self.rebuild_held_pool();
         }
         insertion.outcome
     }
 
-    /// Recomputes what the held posts wait for. No ancestor has changed its verdict since they were
-    /// held, so all of them are held again.
+    /// Loads the memory that admitting `posts` will read first.
+    fn prefetch_entries(&self, posts: &[VerifiedPost]) {
+        let first_bytes = posts.iter().filter_map(|post| post.header().parents.first()).map(|parent| parent.0[0]);
+        std::hint::black_box(first_bytes.fold(0, u8::wrapping_add));
+        std::hint::black_box(posts.iter().filter(|post| self.log.find_index(&post.id()).is_some()).count());
+    }
+
+    /// Recomputes what the held posts wait for. None has a rejected ancestor, so all are held again.
     pub(super) fn rebuild_held_pool(&mut self) {
         let mut insertion = Insertion::default();
-        for post in std::mem::take(&mut self.held).into_posts() {
-            self.hold_post(post, &mut insertion);
-            self.process_ready_slots(&mut insertion);
-        }
-        debug_assert!(insertion.outcome.appended.is_empty() && insertion.outcome.rejected.is_empty());
+        std::mem::take(&mut self.held).into_posts().for_each(|post| self.hold_post(post, &mut insertion));
+        debug_assert!(insertion.outcome.rejected.is_empty());
+    }
+
+    fn count_post_steps(&self, post: &Post) {
+        self.authority.sets.add_steps(STEPS_PER_LOOKUP * (1 + post.header().parents.len() + post.header().links.len()));
     }
 
     fn admit_post(&mut self, post: VerifiedPost, insertion: &mut Insertion) {
@@ -62,10 +93,10 @@ impl Graph {
             insertion.held_ids.push(id);
             self.hold_post(post, insertion);
         }
-        self.process_ready_slots(insertion);
     }
 
     fn hold_post(&mut self, post: VerifiedPost, insertion: &mut Insertion) {
+        self.count_post_steps(&post);
         let unjudged: SmallVec<[PostId; 8]> = iterate_ancestors(&post)
             .filter(|id| self.log.find_index(id).is_none() && self.find_unlinked_control(id).is_none())
             .copied()
@@ -74,40 +105,12 @@ impl Graph {
             return self.reject_post(post.id(), Rejection::RejectedAncestor { ancestor }, insertion);
         }
         let unavailable_count = unjudged.iter().filter(|id| !self.is_available_identity_post(id)).count() as u32;
-        let slot = self.held.insert_post(HeldPost { post, unavailable_count }, &unjudged);
-        if unavailable_count == 0 {
-            insertion.ready_slots.push_back(slot);
-        }
+        let is_linked = post.tangle() != self.tangle;
+        self.held.insert_post(HeldPost { post, is_linked, unavailable_count }, &unjudged);
     }
 
     fn is_available_identity_post(&self, id: &PostId) -> bool {
-        self.held.find_post(id).is_some_and(|held| held.unavailable_count == 0 && held.post.tangle() != self.tangle)
-    }
-
-    fn process_ready_slots(&mut self, insertion: &mut Insertion) {
-        while let Some(slot) = insertion.ready_slots.pop_front() {
-            let Some(held) = self.held.get_slot(slot) else { continue };
-            if held.post.tangle() != self.tangle {
-                self.release_dependents(self.held.list_dependents(&held.post.id()), insertion);
-            } else if let Some(post) = self.held.remove_post(slot) {
-                let edges = self.resolve_edges(&post);
-                self.judge_own_post(post, edges, insertion);
-            }
-        }
-    }
-
-    /// Identity posts go to the front of the queue: they must have released their own dependents
-    /// before a feed post has them judged, which removes them from the pool.
-    fn release_dependents(&mut self, slots: SlotList, insertion: &mut Insertion) {
-        for slot in slots {
-            if !self.held.decrement_unavailable(slot) {
-                continue;
-            }
-            match self.held.get_slot(slot) {
-                Some(held) if held.post.tangle() != self.tangle => insertion.ready_slots.push_front(slot),
-                _ => insertion.ready_slots.push_back(slot),
-            }
-        }
+        self.held.find_post(id).is_some_and(|held| held.unavailable_count == 0 && held.is_linked)
     }
 
     /// Rejects a post that is not held, and every held descendant.
@@ -125,6 +128,7 @@ impl Graph {
 
     /// Judges a post of this tangle whose ancestors are available. `edges` is present if all are in the log.
     fn judge_own_post(&mut self, post: VerifiedPost, edges: Option<Edges>, insertion: &mut Insertion) {
+        self.count_post_steps(&post);
         let judgement = match edges {
             Some(edges) => self.judge_with_logged_links(&post, edges),
             None => self.judge_with_new_links(&post, insertion),
@@ -143,10 +147,7 @@ impl Graph {
             self.append_entry(NewEntry { id, kind, timestamp, parents, links, history, proofs });
         }
         insertion.outcome.appended.push(post);
-        if !self.held.is_unused() {
-            let dependents = self.held.take_dependents(&id);
-            self.release_dependents(dependents, insertion);
-        }
+        self.held.release_dependents(&id);
     }
 
     fn check_parent(&self, post: &Post, parent: u32) -> Result<(), Rejection> {
@@ -154,7 +155,7 @@ impl Graph {
         // Control post 0 is always an `identity_root`, so it is the root only in an identity log.
         let is_identity_log = self.root == 0;
         if entry.kind == EntryKind::Linked || post.kind().is_in_identity_log() != is_identity_log {
-            return Err(Rejection::ForeignParent { parent: entry.id });
+            return Err(Rejection::ForeignParent { parent: self.get_id(parent) });
         }
         Ok(())
     }
@@ -243,6 +244,7 @@ impl Graph {
             }
             stack.pop();
             let Some(post) = self.held.remove_post(slot) else { continue };
+            self.count_post_steps(&post);
             match self.judge_linked_post(&post) {
                 Ok((past, proofs)) => {
                     self.held.take_dependents(&post.id());

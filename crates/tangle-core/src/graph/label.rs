@@ -70,7 +70,7 @@ impl Graph {
 
     /// Returns the control index of a revocation that causes the label.
     pub(super) fn find_concurrent_revocation(&self, index: u32) -> Option<u32> {
-        let (authority, proofs) = (&self.authority, self.log.get_entry(index).proofs);
+        let (authority, proofs) = (&self.authority, self.log.get_proofs(index));
         if self.is_control(index) {
             return None;
         }

@@ -17,24 +17,25 @@ pub(super) enum EntryKind {
     Linked,
 }
 
-/// What a child reads from its parent. It fills one cache line.
+/// Restored entries enter the hash index in groups of this size, so that their cache misses overlap.
+const INDEXING_GROUP_SIZE: usize = 64;
+
+/// What a child reads from its parent.
 #[derive(Clone)]
-#[repr(align(64))]
 pub(super) struct Entry {
-    pub id: PostId,
     pub order_time: u64,
     pub depth: u32,
     /// The control posts in the causal past, including this post if it is one.
     pub history: ControlSet,
     /// The first entry that names this one as a parent or link, or [`NONE`].
     first_child: u32,
-    pub proofs: Proofs,
     pub kind: EntryKind,
 }
 
 #[derive(Clone)]
-pub(super) struct EntryDetail {
-    pub timestamp: u64,
+struct EntryDetail {
+    timestamp: u64,
+    proofs: Proofs,
     /// The entry's parents and then its links start at this position of `Log::edges`.
     edge_start: u32,
     parent_count: u16,
@@ -53,11 +54,13 @@ pub(super) struct NewEntry<'a> {
 
 #[derive(Clone, Default)]
 pub(super) struct Log {
+    ids: Vec<PostId>,
     entries: Vec<Entry>,
     details: Vec<EntryDetail>,
     edges: Vec<u32>,
     /// By log index: the number of edges that name the entry.
     child_counts: Vec<u32>,
+    /// Indexes a prefix of `ids` that lacks fewer than [`INDEXING_GROUP_SIZE`].
     table: IndexTable,
     /// Ascending: every entry without a child, and a bounded number of former heads.
     head_candidates: Vec<u32>,
@@ -80,8 +83,30 @@ impl Log {
         self.details[index as usize].timestamp
     }
 
+    pub fn get_id(&self, index: u32) -> &PostId {
+        &self.ids[index as usize]
+    }
+
+    pub fn get_proofs(&self, index: u32) -> Proofs {
+        self.details[index as usize].proofs
+    }
+
+    #[inline]
     pub fn find_index(&self, id: &PostId) -> Option<u32> {
-        self.table.find_index(id, |index| &self.get_entry(index).id)
+        let find_unindexed = || (self.table.len() as u32..self.len()).find(|&index| self.get_id(index) == id);
+        self.table.find_index(id, |index| self.get_id(index)).or_else(find_unindexed)
+    }
+
+    /// Like `find_index`, for an ID that is often the last entry's.
+    pub fn find_parent_index(&self, id: &PostId) -> Option<u32> {
+        if self.ids.last() == Some(id) { Some(self.len() - 1) } else { self.find_index(id) }
+    }
+
+    /// Adds the remaining entries to the hash index, which makes lookups of absent IDs faster.
+    pub fn update_table(&mut self) {
+        let get_id = |index: u32| &self.ids[index as usize];
+        self.table.grow_dense_table(self.ids.len(), get_id);
+        (self.table.len()..self.ids.len()).for_each(|index| self.table.insert_index(index as u32, get_id));
     }
 
     /// Returns the parents and then the links.
@@ -107,11 +132,12 @@ impl Log {
     }
 
     pub fn reserve(&mut self, entry_count: usize) {
+        self.ids.reserve(entry_count);
         self.entries.reserve(entry_count);
         self.details.reserve(entry_count);
         self.edges.reserve(entry_count);
         self.child_counts.reserve(entry_count);
-        self.table.reserve(entry_count, |index| &self.entries[index as usize].id);
+        self.table.grow_dense_table(self.ids.len() + entry_count, |index| &self.ids[index as usize]);
     }
 
     /// Appends a post that is not in the log, and returns its index.
@@ -133,11 +159,14 @@ impl Log {
         self.child_counts.push(0);
         let edge_start = u32::try_from(self.edges.len()).expect("one tangle has fewer than 2^32 edges");
         let (parent_count, link_count) = (parents.len() as u16, links.len() as u16);
-        self.details.push(EntryDetail { timestamp, edge_start, parent_count, link_count });
+        self.details.push(EntryDetail { timestamp, proofs, edge_start, parent_count, link_count });
         self.edges.extend_from_slice(parents);
         self.edges.extend_from_slice(links);
-        self.entries.push(Entry { id, order_time, depth, history, first_child: NONE, proofs, kind });
-        self.table.insert_index(index, |index| &self.entries[index as usize].id);
+        self.entries.push(Entry { order_time, depth, history, first_child: NONE, kind });
+        self.ids.push(id);
+        if self.ids.len() - self.table.len() >= INDEXING_GROUP_SIZE {
+            self.update_table();
+        }
         self.content_count += u32::from(kind == EntryKind::Content);
 
         if self.head_candidates.len() > 2 * self.head_count + 2 {
@@ -183,7 +212,7 @@ impl Log {
     }
 
     fn hash_heads(&self, heads: Vec<u32>) -> [u8; 32] {
-        let mut heads: Vec<[u8; 32]> = heads.into_iter().map(|index| self.get_entry(index).id.0).collect();
+        let mut heads: Vec<[u8; 32]> = heads.into_iter().map(|index| self.get_id(index).0).collect();
         // The leading word orders IDs like their bytes, and almost always decides without a `memcmp`.
         let get_prefix = |id: &[u8; 32]| id.first_chunk().copied().map(u64::from_be_bytes);
         heads.sort_unstable_by(|left, right| get_prefix(left).cmp(&get_prefix(right)).then_with(|| left.cmp(right)));
@@ -217,7 +246,8 @@ impl Log {
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {
-        get_allocated_bytes(&self.entries)
+        get_allocated_bytes(&self.ids)
+            + get_allocated_bytes(&self.entries)
             + get_allocated_bytes(&self.details)
             + get_allocated_bytes(&self.edges)
             + get_allocated_bytes(&self.child_counts)

@@ -130,7 +130,7 @@ impl Graph {
     }
 
     pub fn get_id(&self, index: u32) -> PostId {
-        self.log.get_entry(index).id
+        *self.log.get_id(index)
     }
 
     /// Returns the parents in the order of the post's header.
@@ -153,7 +153,7 @@ impl Graph {
         if let Some(post) = self.get_control_post(index) {
             return (post.identity(), post.header().key);
         }
-        let subject = self.authority.get_grant_subject(self.log.get_entry(index).proofs.key_grant);
+        let subject = self.authority.get_grant_subject(self.log.get_proofs(index).key_grant);
         (subject.get_tangle(), subject.get_key())
     }
 
@@ -171,7 +171,7 @@ impl Graph {
     }
 
     fn get_control_index(&self, index: u32) -> Option<u32> {
-        self.is_control(index).then(|| self.authority.find_control(&self.log.get_entry(index).id))?
+        self.is_control(index).then(|| self.authority.find_control(self.log.get_id(index)))?
     }
 
     /// Returns the control posts in the causal past of entry `index`, including itself.
