@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::{fmt, io};
 
+use tangle_core::TangleId;
+
 use crate::disk::{Disk, FileName};
 use crate::log::compaction::CompactionStep;
 use crate::log::index::{Change, Index};
@@ -31,7 +33,13 @@ pub struct JobResult(pub(crate) Outcome);
 
 pub(crate) enum Task {
     Verify(Priority, Vec<Chunk>),
-    Disk { disk: Arc<dyn Disk>, writer: LogWriter, task: DiskTask },
+    /// Does no work. Its round trip lets the owner serve other tangles before insertion into this one continues.
+    Resume(TangleId),
+    Disk {
+        disk: Arc<dyn Disk>,
+        writer: LogWriter,
+        task: DiskTask,
+    },
 }
 
 pub(crate) enum DiskTask {
@@ -43,6 +51,7 @@ pub(crate) enum DiskTask {
 
 pub(crate) enum Outcome {
     Verified(Priority, Vec<VerifiedChunk>),
+    Resumed(TangleId),
     Disk { writer: LogWriter, outcome: DiskOutcome },
 }
 
@@ -58,7 +67,7 @@ pub(crate) enum DiskOutcome {
 impl Job {
     pub fn lane(&self) -> Lane {
         match self.0 {
-            Task::Verify(..) => Lane::Compute,
+            Task::Verify(..) | Task::Resume(_) => Lane::Compute,
             Task::Disk { .. } => Lane::Disk,
         }
     }
@@ -76,6 +85,7 @@ impl Job {
     pub fn run(self) -> JobResult {
         JobResult(match self.0 {
             Task::Verify(priority, chunks) => Outcome::Verified(priority, verify_chunks(chunks)),
+            Task::Resume(tangle) => Outcome::Resumed(tangle),
             Task::Disk { disk, mut writer, task } => {
                 let outcome =
                     task.run(&*disk, &mut writer).unwrap_or_else(|error| DiskOutcome::MaintenanceFailed { error });

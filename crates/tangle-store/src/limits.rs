@@ -26,3 +26,6 @@ pub const MAX_OPEN_FILES: usize = 64;
 pub const MAX_BACKUP_ATTEMPTS: usize = 100;
 /// What a post costs in memory beyond its body and ancestor lists, for the byte limits.
 pub const POST_OVERHEAD_BYTES: usize = 400;
+
+/// The work that one tangle's graph does before other tangles get a turn: a few milliseconds.
+pub const MAX_INSERTION_STEPS: u64 = 500_000;

@@ -6,7 +6,7 @@ use foldhash::HashSet;
 use tangle_core::{Graph, Post, PostId, TangleId, Verdict, VerifiedPost};
 
 use super::Store;
-use crate::limits::{MAX_REPORTED_MISSING, MAX_SMALL_SUBMISSION_POSTS};
+use crate::limits::{MAX_INSERTION_STEPS, MAX_REPORTED_MISSING, MAX_SMALL_SUBMISSION_POSTS};
 use crate::operation::estimate_post_bytes;
 use crate::verification::{Chunk, ChunkKey, Priority, VerificationQueue, VerifiedChunk};
 use crate::{IngestReport, Result, Source, StoreError, StoreEvent, SubmissionId};
@@ -20,6 +20,8 @@ pub(super) struct IngestQueue {
     submissions: VecDeque<Submission>,
     /// The IDs of which one copy is being verified.
     verifying: HashSet<PostId>,
+    /// Whether insertion has exhausted its budget and waits for a `Task::Resume`.
+    is_paused: bool,
 }
 
 pub(super) struct Submission {
@@ -120,7 +122,7 @@ impl Store {
         let id = submission.id;
         let graph = self.get_loaded_graph(&tangle).expect("the graph is loaded");
         posts.retain(|post| !submission.count_if_known(graph, post.id()));
-        self.insert_posts(&tangle, posts, &mut submission);
+        self.insert_posts(&tangle, &mut posts, &mut submission, &mut { u64::MAX });
         self.finish_submission(&tangle, submission);
         self.remove_if_unused(&tangle);
         Ok(id)
@@ -166,21 +168,36 @@ impl Store {
         self.advance_submissions(&key.tangle);
     }
 
+    pub(super) fn resume_submissions(&mut self, tangle: &TangleId) {
+        if let Some(queue) = self.tangles.get_mut(tangle).and_then(|state| state.ingest.as_mut()) {
+            queue.is_paused = false;
+            self.advance_submissions(tangle);
+        }
+    }
+
     /// Inserts the verified chunks at the front of the tangle's queue, and finishes the complete submissions.
     pub(super) fn advance_submissions(&mut self, tangle: &TangleId) {
         if self.damaged_tangles.contains(tangle) {
             return;
         }
-        let Some(mut queue) = self.tangles.get_mut(tangle).and_then(|state| state.ingest.take()) else { return };
+        let state = self.tangles.get_mut(tangle);
+        let Some(mut queue) = state.and_then(|state| state.ingest.take_if(|queue| !queue.is_paused)) else { return };
+        let mut step_budget = MAX_INSERTION_STEPS;
         while let Some(submission) = queue.submissions.front_mut() {
-            while let Some(chunk) = submission.chunks.front_mut().and_then(Option::take) {
-                submission.chunks.pop_front();
-                submission.applied_chunk_count += 1;
+            while let Some(mut chunk) = submission.chunks.front_mut().and_then(Option::take) {
                 submission.report.invalid_count += chunk.invalid.len() as u32;
-                for id in chunk.valid.iter().map(|post| post.id()).chain(chunk.invalid) {
+                for id in chunk.valid.iter().map(|post| post.id()).chain(chunk.invalid.drain(..)) {
                     queue.verifying.remove(&id);
                 }
-                self.insert_posts(tangle, chunk.valid, submission);
+                self.insert_posts(tangle, &mut chunk.valid, submission, &mut step_budget);
+                if step_budget == 0 {
+                    submission.chunks[0] = Some(chunk);
+                    queue.is_paused = true;
+                    self.paused_tangles.push_back(*tangle);
+                    break;
+                }
+                submission.chunks.pop_front();
+                submission.applied_chunk_count += 1;
             }
             if submission.chunks.is_empty() && !submission.deferred.is_empty() {
                 let graph = self.get_loaded_graph(tangle).expect("a graph with pending submissions is never evicted");
@@ -200,14 +217,20 @@ impl Store {
         }
     }
 
-    /// Holds or judges `posts`, and queues the results for the next commit.
-    fn insert_posts(&mut self, tangle: &TangleId, posts: Vec<VerifiedPost>, submission: &mut Submission) {
+    /// Holds or judges `posts` until `step_budget` is zero, and queues the results for the next commit.
+    fn insert_posts(
+        &mut self,
+        tangle: &TangleId,
+        posts: &mut Vec<VerifiedPost>,
+        submission: &mut Submission,
+        step_budget: &mut u64,
+    ) {
         let state = self.tangles.get_mut(tangle);
         let loaded = state.and_then(|state| state.loaded.as_mut()).expect("the graph is loaded");
         // Only a graph with held posts can append posts of other submissions.
         let own_ids: Option<HashSet<PostId>> =
             (loaded.graph.get_held_count() > 0).then(|| posts.iter().map(|post| post.id()).collect());
-        let outcome = loaded.graph.insert(posts);
+        let outcome = loaded.graph.insert_within_budget(posts, step_budget);
         self.graph_cache.record_use(loaded);
 
         let source = submission.source;

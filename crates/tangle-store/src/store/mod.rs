@@ -46,6 +46,8 @@ pub struct Store {
     next_tangle_number: TangleNumber,
     graph_cache: GraphCache,
     verification: VerificationQueue,
+    /// The tangles that need a `Task::Resume`.
+    paused_tangles: VecDeque<TangleId>,
     /// The size of the submissions that are not yet in their graphs.
     submitted_bytes: usize,
     submission_count: u64,
@@ -90,6 +92,7 @@ impl Store {
             tangles: index.tangles.iter().filter_map(get_state).collect(),
             next_tangle_number: index.next_tangle_number,
             graph_cache: GraphCache::default(),
+            paused_tangles: VecDeque::new(),
             verification: VerificationQueue::new(options.verification_concurrency),
             submitted_bytes: 0,
             submission_count: 0,
@@ -119,7 +122,8 @@ impl Store {
     /// Returns the next job that can start. Call it until it returns `None`, after any other call.
     pub fn poll_job(&mut self) -> Option<Job> {
         let verification = self.verification.start_batch().map(|(priority, chunks)| Task::Verify(priority, chunks));
-        verification.or_else(|| self.start_disk_task()).map(Job)
+        let task = verification.or_else(|| self.start_disk_task());
+        task.or_else(|| self.paused_tangles.pop_front().map(Task::Resume)).map(Job)
     }
 
     pub fn complete_job(&mut self, result: JobResult) {
@@ -128,6 +132,7 @@ impl Store {
                 self.verification.finish_batch(priority);
                 chunks.into_iter().for_each(|chunk| self.receive_verified_chunk(chunk));
             }
+            Outcome::Resumed(tangle) => self.resume_submissions(&tangle),
             Outcome::Disk { writer, outcome } => self.finish_disk_task(writer, outcome),
         }
     }

@@ -57,3 +57,22 @@ fn held_limits_bound_storage_and_do_not_block_valid_posts() {
         assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(SETUP_COUNT..)).accepted_count, 5);
     }
 }
+
+#[test]
+fn a_large_release_lets_another_tangle_commit_first() {
+    let (mut store, large, small) = (open_store(&create_disk()), Feed::new(1, 20_000, 0), Feed::new(2, 1, 0));
+    let held = [&large.posts[..SETUP_COUNT], &large.posts[SETUP_COUNT + 1..]].concat();
+    store.insert_verified(large.id, held, SOURCE).unwrap();
+    store.run_until_idle().unwrap();
+
+    store.submit(large.id, large.get_posts(SETUP_COUNT..=SETUP_COUNT), SOURCE).unwrap();
+    store.submit(small.id, small.get_posts(..), SOURCE).unwrap();
+    while store.get_durable_count(&small.id) == 0 {
+        let job = store.poll_job().unwrap();
+        store.complete_job(job.run());
+    }
+    assert!(store.get_held_count(&large.id).unwrap() > 0);
+    let accepted_counts = list_reports(store.run_until_idle().unwrap()).into_iter().map(|report| report.accepted_count);
+    assert_eq!(accepted_counts.collect::<Vec<_>>(), [4, 20_000]);
+    assert_eq!(read_all_posts(&mut store, large.id), large.get_posts(..));
+}
