@@ -34,7 +34,7 @@ fn format_explanation(explanation: &Explanation, palette: Palette) -> String {
         ("Revocations", format_posts(&explanation.revocations)),
         ("Missing ancestors", explanation.missing.clone()),
     ];
-    let mut text = format!("{} is {verdict}. {}", shorten_id(&explanation.id), escape_line(&explanation.reason));
+    let mut text = format!("{} is {verdict}: {}", shorten_id(&explanation.id), escape_line(&explanation.reason));
     for (title, lines) in sections.iter().filter(|(_, lines)| !lines.is_empty()) {
         text.push_str(&format!("\n\n{}\n  {}", palette.paint_strong(title), lines.join("\n  ")));
     }
@@ -43,5 +43,7 @@ fn format_explanation(explanation: &Explanation, palette: Palette) -> String {
 
 fn format_summary(post: &PostSummary) -> String {
     let (author, description) = (escape_line(&post.author_name), escape_line(&post.description));
-    format!("{}  {}  {author} {description}", shorten_id(&post.id), format_time(post.timestamp))
+    // The root of an identity log claims no time.
+    let time = if post.timestamp == 0 { String::new() } else { format_time(post.timestamp) };
+    format!("{}  {time:16}  {author} {description}", shorten_id(&post.id))
 }

@@ -60,7 +60,9 @@ fn format_status(status: &Status, palette: Palette) -> Vec<String> {
     };
     let posts = match status.unsaved_count {
         0 => palette.paint_success("all saved"),
-        count => palette.paint_warning(format!("{count} not saved yet")),
+        count => {
+            palette.paint_warning(format!("{count} not saved yet, counting those that add keys, feeds and members"))
+        }
     };
     vec![
         format!("Identity  {} ({})", escape_line(&status.name), shorten_id(&status.identity)),

@@ -18,6 +18,8 @@ Examples:
   tangle sync                          with the relays
   tangle sync PEER_TICKET              directly, with the ticket from `tangle status` on a device whose daemon runs";
 
+/// Requests to join come from other relays than the feeds do, and an empty mailbox sends no answer to wait for.
+const MAILBOX_DELAY: Duration = Duration::from_secs(1);
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Exchange posts with the relays, or directly with another device
@@ -62,7 +64,13 @@ pub async fn run_connect(args: ConnectArgs, context: &Context) -> anyhow::Result
 
 async fn sync_with_relays(session: &Session) -> anyhow::Result<()> {
     let is_done = |status: &Status| status.is_current && status.unsaved_count == 0;
-    let status = session.get_relay_wait().wait_for_status(Duration::MAX, is_done).await?;
+    let mut status = session.get_relay_wait().wait_for_status(Duration::MAX, is_done).await?;
+    if let Some(device) = session.device.as_ref().filter(|_| is_done(&status))
+        && device.call(|node, now| Ok(node.count_open_invites(now))).await? > 0
+    {
+        tokio::time::sleep(MAILBOX_DELAY).await;
+        status = session.get_relay_wait().wait_for_status(Duration::MAX, is_done).await?;
+    }
     if status.is_revoked {
         return Err(create_error("this device is revoked", "link it again in a new data directory"));
     }
@@ -105,7 +113,7 @@ pub async fn run_with_progress<T>(
         loop {
             tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
             if let Ok(status) = session.get_status().await {
-                progress.update(|| format!("{} posts received", status.received_post_count));
+                progress.update(|| format!("{} received", format_count(status.received_post_count, "post")));
             }
         }
     };

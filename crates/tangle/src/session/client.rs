@@ -85,6 +85,10 @@ impl Client {
         content_type: Option<&str>,
         body: Body,
     ) -> anyhow::Result<Body> {
+        let route = path.split('?').next().unwrap_or(path);
+        if route.ends_with('/') || route.contains("//") {
+            return Err(create_error("an argument is empty", "pass a name or an ID prefix"));
+        }
         let mut request = Request::builder()
             .method(method)
             .uri(format!("{}{path}", self.url))

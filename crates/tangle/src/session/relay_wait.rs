@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tangle_api::types::Status;
 
 use super::Client;
-use crate::output::format::format_bytes;
+use crate::output::format::{format_bytes, format_count};
 use crate::output::{Output, Progress};
 
 /// The longest that a command waits for the relays when the user did not ask it to.
@@ -85,10 +85,10 @@ fn format_progress(status: &Status) -> String {
         return "Connecting to a relay".to_owned();
     }
     format!(
-        "{} of {} feeds current, {} posts received, {} unsaved, {} downloaded",
+        "{} of {} feeds current, {} received, {} unsaved, {} downloaded",
         status.current_feed_count,
         status.feed_count,
-        status.received_post_count,
+        format_count(status.received_post_count, "post"),
         status.unsaved_count,
         format_bytes(status.bytes_received)
     )

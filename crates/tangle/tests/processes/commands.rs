@@ -54,13 +54,14 @@ fn members_are_managed_by_name() -> Result<()> {
     let neighbours = Neighbours::start(3)?;
     let Neighbours { phone, neighbour, feed, .. } = &neighbours;
     run_text(phone, &["feed", "grant", "Garden", "Zhao Min", "--role", "Admin"])?;
-    run_text(phone, &["feed", "rename", "Garden", "花园 / A&B?"])?;
     neighbours.wait_until_converged()?;
-    assert_contains(&run_text(neighbour, &["feed", "members", "花园 / A&B?"])?, "admin  Zhao Min");
+    assert_contains(&run_text(neighbour, &["feed", "members", "Garden"])?, "admin  Zhao Min");
     assert_contains(&run_text(neighbour, &["feed", "show", &feed[..6]])?, feed);
 
+    run_text(neighbour, &["feed", "create", "花园 / A&B?"])?;
+    run_text(neighbour, &["post", "花园 / A&B?", "any name works in a path"])?;
+
     run_text(neighbour, &["name", "赵敏"])?;
-    run_text(neighbour, &["post", feed, "new name"])?;
     neighbours.wait_until_converged()?;
     run_text(phone, &["feed", "revoke", feed, "赵敏"])?;
     assert_eq!(phone.api.list_members(feed)?.len(), 1);
@@ -68,7 +69,7 @@ fn members_are_managed_by_name() -> Result<()> {
     run_text(phone, &["feed", "grant", feed, &run_text(neighbour, &["contact"])?])?;
     neighbours.wait_until_converged()?;
     run_text(neighbour, &["feed", "leave", feed])?;
-    assert!(!run_text(neighbour, &["feed", "list"])?.contains("花园"));
+    assert!(!run_text(neighbour, &["feed", "list"])?.contains("Garden"));
     neighbours
         .harness
         .wait_until("the member has left", CONVERGENCE_TIMEOUT, || Ok(phone.api.list_members(feed)?.len() == 1))

@@ -84,11 +84,15 @@ impl Invites {
 }
 
 impl DeviceNode {
+    /// Counts the unexpired invites, whose mailboxes this device watches.
+    pub fn count_open_invites(&self, now: Time) -> usize {
+        let now_ms = self.gateway.get_corrected_time_ms(now);
+        self.invites.issued.values().filter(|invite| invite.get_rendezvous().expires_ms > now_ms).count()
+    }
+
     fn create_rendezvous(&mut self, now: Time, lifetime: Duration) -> Result<Rendezvous> {
         let now_ms = self.gateway.get_corrected_time_ms(now);
-        if self.invites.issued.values().filter(|invite| invite.get_rendezvous().expires_ms > now_ms).count()
-            >= MAX_OPEN_INVITES
-        {
+        if self.count_open_invites(now) >= MAX_OPEN_INVITES {
             return Err(Error::TooLarge(format!(
                 "this device has {MAX_OPEN_INVITES} unexpired invites, which is the limit; use one invite for several people"
             )));

@@ -6,10 +6,11 @@ mod members;
 use axum::http::Method;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
-use tangle_api::types::{CreateFeedRequest, Feed, FeedList, IdResponse, NameRequest, Role};
+use tangle_api::types::{CreateFeedRequest, Feed, FeedList, IdResponse, Role};
 
 pub use self::invites::{format_join, join_feed};
 use crate::context::Context;
+use crate::error::WithHint;
 use crate::input::parse_variant;
 use crate::output::escape_line;
 use crate::output::format::{format_table, format_variant, shorten_id};
@@ -49,11 +50,6 @@ enum Command {
     Show {
         feed: String,
     },
-    /// Give a feed another name, as an admin
-    Rename {
-        feed: String,
-        name: String,
-    },
     /// Follow a feed on all of your devices; works offline and before you have a role
     Follow {
         /// The full ID, from `tangle feed show` on a member's device
@@ -89,11 +85,11 @@ enum Command {
 }
 
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
-    run_synced(context, async |session| match args.command {
+    let is_joining = matches!(args.command, Command::Join(_));
+    let result = run_synced(context, async |session| match args.command {
         Command::Create { name, public } => create_feed(session, name, public).await,
         Command::List => list_feeds(session).await,
         Command::Show { feed } => show_feed(session, &feed).await,
-        Command::Rename { feed, name } => rename_feed(session, &feed, name).await,
         Command::Follow { feed } => follow_feed(session, &feed).await,
         Command::Unfollow { feed } => {
             stop_following(session, &feed, Method::DELETE, "subscription", "Unfollowed").await
@@ -107,8 +103,13 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         Command::Invites { feed } => invites::list_invites(session, &feed).await,
         Command::Withdraw { feed, invite } => invites::withdraw_invite(session, &feed, &invite).await,
         Command::Join(args) => invites::run_join(session, args).await,
-    })
-    .await
+    });
+    match result.await {
+        Err(error) if is_joining && matches!(error.downcast_ref(), Some(tangle_device::Error::NotInitialized(_))) => {
+            Err(error).with_hint("`tangle init --name NAME --join TICKET` creates the identity and joins in one step")
+        }
+        result => result,
+    }
 }
 
 fn get_feed_path(feed: &str) -> String {
@@ -128,6 +129,10 @@ fn format_role(role: Option<Role>) -> String {
 }
 
 async fn create_feed(session: &Session, name: String, is_public: bool) -> anyhow::Result<()> {
+    let namesake = session.client.get::<Feed>(&get_feed_path(&name)).await.ok().filter(|feed| feed.name == name);
+    if namesake.is_some() {
+        session.output.print_note("Another feed has this name, so commands will need an ID prefix for each of them.");
+    }
     let request = CreateFeedRequest { name, is_public: Some(is_public) };
     let feed: IdResponse = session.client.post("/v1/feeds", &request).await?;
     session.output.print_result(&feed, || {
@@ -165,12 +170,6 @@ async fn show_feed(session: &Session, feed: &str) -> anyhow::Result<()> {
         ];
         lines.join("\n")
     })
-}
-
-async fn rename_feed(session: &Session, feed: &str, name: String) -> anyhow::Result<()> {
-    let (path, request) = (format!("{}/name", get_feed_path(feed)), NameRequest { name });
-    let post: IdResponse = session.client.call_with(Method::PUT, &path, &request).await?;
-    session.output.print_result(&post, || format!("The feed is now called {}.", escape_line(&request.name)))
 }
 
 async fn follow_feed(session: &Session, feed: &str) -> anyhow::Result<()> {

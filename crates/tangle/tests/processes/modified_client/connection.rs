@@ -14,6 +14,8 @@ use tangle_sync::{
 
 use crate::support::CONVERGENCE_TIMEOUT;
 
+const TOKEN_MESSAGE_TAG: u8 = 0;
+
 /// A key with the identity that it presents.
 #[derive(Clone)]
 pub struct Credentials {
@@ -26,7 +28,8 @@ pub struct Credentials {
 #[derive(Clone)]
 pub struct Endpoint {
     pub address: String,
-    pub is_device: bool,
+    /// The secret from a device's peer ticket; `None` for a relay.
+    pub token: Option<[u8; 16]>,
 }
 
 struct EventForwarder(mpsc::Sender<Event>);
@@ -63,8 +66,17 @@ impl Connection {
         let Ok(Event::Connected { connection, info }) = events.recv_timeout(CONVERGENCE_TIMEOUT) else {
             panic!("cannot connect to {}", endpoint.address);
         };
-        let connection =
-            Self { node, events, id: connection, salt: info.salt, is_device: endpoint.is_device, channel_count: 0 };
+        let connection = Self {
+            node,
+            events,
+            id: connection,
+            salt: info.salt,
+            is_device: endpoint.token.is_some(),
+            channel_count: 0,
+        };
+        if let Some(token) = endpoint.token {
+            connection.send_control(ControlMessage::Peer([&[TOKEN_MESSAGE_TAG], &token[..]].concat().into()));
+        }
         let identity_log = encode_posts(&credentials.identity_log).into();
         connection.send_control(ControlMessage::Hello {
             identity: Some(credentials.identity),

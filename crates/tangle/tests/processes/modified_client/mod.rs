@@ -5,25 +5,23 @@ mod connection;
 use std::collections::BTreeSet;
 use std::io::Write;
 
-use tangle_core::{Header, Post, PostId, TangleId, encode_posts, sign_post};
+use tangle_core::limits::MAX_BODY_BYTES;
+use tangle_core::{Header, Post, PostId, PublicKey, TangleId, decode_ticket, encode_posts, sign_post};
 use tangle_harness::{Device, Result};
+use tangle_sync::limits::MAX_FRAME_BYTES;
 use tangle_sync::{ControlMessage, Frame};
 
 use self::connection::{Connection, Credentials, Endpoint};
 use crate::support::{CONVERGENCE_TIMEOUT, Neighbours, collect_ids};
 
 fn list_relay_endpoints(neighbours: &Neighbours) -> Vec<Endpoint> {
-    neighbours
-        .network
-        .relays
-        .iter()
-        .map(|relay| Endpoint { address: relay.address.clone(), is_device: false })
-        .collect()
+    neighbours.network.relays.iter().map(|relay| Endpoint { address: relay.address.clone(), token: None }).collect()
 }
 
 fn get_device_endpoint(device: &Device) -> Result<Endpoint> {
-    let ready: serde_json::Value = serde_json::from_str(&device.process.read_stdout()?).unwrap();
-    Ok(Endpoint { address: ready["listen_address"].as_str().unwrap().to_owned(), is_device: true })
+    let ticket = device.api.get_status()?.peer_ticket;
+    let (_, token, mut addresses): (PublicKey, [u8; 16], Vec<String>) = decode_ticket("peer", &ticket).unwrap();
+    Ok(Endpoint { address: addresses.remove(0), token: Some(token) })
 }
 
 /// Copies the key from the device's disk, and fetches its identity log from `source`.
@@ -43,6 +41,19 @@ fn find_post<'a>(posts: &'a [Post], id: &str) -> &'a Post {
 fn sign_child(template: &Post, parent: PostId, credentials: &Credentials) -> Post {
     let header = Header { parents: [parent].into_iter().collect(), ..template.header().clone() };
     sign_post(header, template.body().clone(), &credentials.secret_key).unwrap().into_post()
+}
+
+/// No encoder produces a body above the limit, so this lengthens the encoding of a post that is just within it.
+fn encode_oversized_post(template: &Post, credentials: &Credentials) -> Vec<u8> {
+    const MAX_LENGTH_VARINT: [u8; 3] = [0x80, 0x80, 0x08];
+    let body = vec![b'x'; MAX_BODY_BYTES].into();
+    let mut data =
+        encode_posts(&[sign_post(template.header().clone(), body, &credentials.secret_key).unwrap().into_post()]);
+    let length_index =
+        data.windows(3).position(|bytes| bytes == MAX_LENGTH_VARINT).expect("the body's length is a varint");
+    data[length_index] += 1;
+    data.insert(data.len() / 2, b'x');
+    data
 }
 
 /// Asks all homes for receipts, until each has signed one for `expected`. Returns every post that a receipt named.
@@ -84,10 +95,15 @@ fn post_after_own_revocation_is_rejected_by_every_peer() -> Result<()> {
     let forbidden = sign_child(template, find_post(&posts, &after.id).id(), &thief);
     let late = sign_child(template, template.id(), &thief);
     let data = encode_posts(&[forbidden.clone(), late.clone()]);
-    for endpoint in relays.iter().chain(&[get_device_endpoint(phone)?, get_device_endpoint(neighbour)?]) {
+    let (phone_endpoint, neighbour_endpoint) = (get_device_endpoint(phone)?, get_device_endpoint(neighbour)?);
+    let owner = copy_credentials(phone, &relays[0])?;
+    let relay_uploads = relays.iter().map(|relay| (relay, &member));
+    for (endpoint, member) in
+        [(&phone_endpoint, &member), (&neighbour_endpoint, &owner)].into_iter().chain(relay_uploads)
+    {
         // A peer may turn the revoked key away at once. From a member it must take the posts and judge them.
         Connection::open(endpoint, &thief).upload(feed_id, data.clone());
-        assert!(Connection::open(endpoint, &member).upload(feed_id, data.clone()), "{}", endpoint.address);
+        assert!(Connection::open(endpoint, member).upload(feed_id, data.clone()), "{}", endpoint.address);
     }
 
     let receipted_ids = collect_receipts(&Connection::open(&relays[0], &member), feed_id, &[forbidden.id()], late.id());
@@ -125,12 +141,13 @@ fn damaged_posts_and_frames_never_block_the_good_copy() -> Result<()> {
         let damaged_uploads = [
             encode_posts(std::slice::from_ref(&forged)),
             good_data[..good_data.len() - 1].to_vec(),
+            encode_oversized_post(&good, &member),
             vec![0xff; 200_000],
         ];
         for data in damaged_uploads {
             assert!(!Connection::open(endpoint, &member).upload(feed_id, data), "{}", endpoint.address);
         }
-        for frame in [vec![0xee; 10], vec![1, 0xff], vec![2]] {
+        for frame in [vec![0xee; 10], vec![1, 0xff], vec![2], vec![0xee; MAX_FRAME_BYTES]] {
             let connection = Connection::open(endpoint, &member);
             connection.send_frame(frame);
             assert_eq!(connection.wait_for_frame(|_| None::<()>), None, "the peer closes the connection");
@@ -161,7 +178,7 @@ fn post_is_held_across_a_restart_until_its_grant_and_key_arrive() -> Result<()> 
     phone.api.add_member(&feed, &newcomer.api, "writer")?;
     harness.wait_until_converged(&feed, &[&phone, &newcomer], CONVERGENCE_TIMEOUT)?;
     let post = newcomer.api.publish_saved(&feed, "early")?;
-    let relay = Endpoint { address: network.relays[0].address.clone(), is_device: false };
+    let relay = Endpoint { address: network.relays[0].address.clone(), token: None };
     let (owner, feed_id) = (copy_credentials(&phone, &relay)?, feed.parse().unwrap());
     let posts = Connection::open(&get_device_endpoint(&newcomer)?, &owner).download(feed_id);
     let data = encode_posts(std::slice::from_ref(find_post(&posts, &post.id)));
