@@ -62,8 +62,6 @@ pub(crate) struct Grant {
     /// The number of grants in the proof chain, without the root's.
     depth: u8,
     pub is_key: bool,
-    /// For a key: the log index of the last post under this grant, or [`NONE`].
-    pub latest_entry: u32,
     /// For a key: the role grant that its last post used. It saves a lookup.
     recent_role_grant: Cell<u32>,
     /// The revocations below control index `examined_count` that cancel this grant.
@@ -278,7 +276,7 @@ impl Authority {
             rank,
             depth: if proof == NONE { 0 } else { self.get_grant(proof).depth.saturating_add(1) },
             is_key: post.kind().is_in_identity_log(),
-            latest_entry: NONE,
+
             recent_role_grant: Cell::new(NONE),
             cancellers: Cell::default(),
             examined_count: Cell::new(if proof == NONE { u32::MAX } else { 0 }),

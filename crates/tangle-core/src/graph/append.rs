@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::log::{EntryKind, NewEntry};
 use super::{Graph, RestoreError, StoredContent};
-use crate::authorization::{ControlSet, NONE, Proofs};
+use crate::authorization::{ControlSet, Proofs};
 use crate::limits::{MAX_LINKS, MAX_PARENTS};
 use crate::{Post, PostId, VerifiedPost};
 
@@ -32,15 +32,25 @@ impl Graph {
         if parents.iter().chain(links).chain([&key_proof, &role_proof]).any(|&ancestor| ancestor >= index) {
             return Err(create_error("an ancestor or proof is not an earlier entry"));
         }
-        let key_grant = self.get_control_index(key_proof).and_then(|proof| self.authority.get_key_grant(proof));
-        let key_grant = key_grant.ok_or_else(|| create_error("key_proof grants no key"))?;
-        let role_grant = self.authority.find_role_grant_of_key(self.log.get_id(role_proof), key_grant);
-        let role_grant = role_grant.ok_or_else(|| create_error("role_proof grants the author no role"))?;
+        let proofs = match self.restored_proofs.get(&(key_proof, role_proof)) {
+            Some(&proofs) => proofs,
+            None => self
+                .resolve_stored_proofs(key_proof, role_proof)
+                .ok_or_else(|| create_error("a proof names no grant"))?,
+        };
         let history = self.unite_histories(parents.iter().chain(links));
         let kind = if is_merge { EntryKind::Merge } else { EntryKind::Content };
-        let proofs = Proofs { key_grant, role_grant };
+
         self.append_entry(NewEntry { id, kind, timestamp, parents, links, history, proofs });
         Ok(())
+    }
+
+    fn resolve_stored_proofs(&mut self, key_proof: u32, role_proof: u32) -> Option<Proofs> {
+        let key_grant = self.authority.get_key_grant(self.get_control_index(key_proof)?)?;
+        let role_grant = self.authority.find_role_grant_of_key(self.log.get_id(role_proof), key_grant)?;
+        let proofs = Proofs { key_grant, role_grant };
+        self.restored_proofs.insert((key_proof, role_proof), proofs);
+        Some(proofs)
     }
 
     /// Appends a stored control post, of this tangle or linked, without judging it again.
@@ -74,13 +84,8 @@ impl Graph {
     }
 
     pub(super) fn append_entry(&mut self, entry: NewEntry) -> u32 {
-        let (kind, key_grant) = (entry.kind, entry.proofs.key_grant);
         self.chains.append_entry(&entry, &self.authority);
-        let index = self.log.append_entry(entry);
-        if kind != EntryKind::Linked && key_grant != NONE {
-            self.authority.grants[key_grant as usize].latest_entry = index;
-        }
-        index
+        self.log.append_entry(entry)
     }
 
     pub(super) fn append_control(&mut self, control_index: u32, edges: &[u32]) {

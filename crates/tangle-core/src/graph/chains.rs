@@ -59,6 +59,12 @@ impl ChainIndex {
         self.predecessors.push(std::mem::replace(&mut chain.tip, self.predecessors.len() as u32));
     }
 
+    /// Returns the last post of the graph's own tangle under `key_grant`.
+    pub fn find_own_tip(&self, key_grant: u32) -> Option<u32> {
+        let [chain_index, _] = *self.chain_indexes.get(key_grant as usize)?;
+        self.chains.get(chain_index as usize).map(|chain| chain.tip)
+    }
+
     pub fn estimate_memory_bytes(&self) -> usize {
         get_allocated_bytes(&self.chains)
             + get_allocated_bytes(&self.chain_indexes)

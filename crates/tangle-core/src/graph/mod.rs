@@ -27,7 +27,7 @@ use self::label::PastCache;
 use self::log::{EntryKind, Log};
 use self::rejected::RejectedPosts;
 pub use self::types::*;
-use crate::authorization::{Authority, Control, ControlSet, NONE};
+use crate::authorization::{Authority, Control, ControlSet, NONE, Proofs};
 use crate::index_table::get_allocated_bytes;
 use crate::{IdentityId, Kind, PostId, PublicKey, Rejection, TangleId, VerifiedPost};
 
@@ -53,6 +53,8 @@ pub struct Graph {
     unlinked_controls: BTreeSet<u32>,
     /// The control index of the tangle's root, or [`NONE`].
     root: u32,
+    /// The grants for the log indexes of a stored `key_proof` and `role_proof`.
+    restored_proofs: HashMap<(u32, u32), Proofs>,
     held: HeldPool,
     rejected: RejectedPosts,
     display_index: RefCell<DisplayIndex>,
@@ -71,6 +73,7 @@ impl Graph {
             linked_controls: HashMap::default(),
             unlinked_controls: BTreeSet::new(),
             root: NONE,
+            restored_proofs: HashMap::default(),
             held: HeldPool::default(),
             rejected: RejectedPosts::default(),
             display_index: RefCell::default(),
@@ -228,7 +231,7 @@ impl Graph {
     /// Returns the key's last post in this tangle's log.
     pub fn get_latest_post(&self, identity: &IdentityId, key: &PublicKey) -> Option<u32> {
         let grants = self.authority.iterate_grants(identity, &key.0, self.history);
-        grants.map(|grant| self.authority.get_grant(grant).latest_entry).filter(|&index| index != NONE).max()
+        grants.filter_map(|grant| self.chains.find_own_tip(grant)).max()
     }
 
     /// Remembers a rejection from before a restart.
@@ -249,6 +252,7 @@ impl Graph {
             + self.authority.estimate_memory_bytes()
             + get_allocated_bytes(&self.own_controls)
             + self.linked_controls.capacity() * size_of::<(IdentityId, SmallVec<[u32; 4]>)>()
+            + self.restored_proofs.capacity() * size_of::<((u32, u32), Proofs)>()
             + self.get_held_bytes()
             + self.rejected.estimate_memory_bytes()
             + self.display_index.borrow().estimate_memory_bytes()
