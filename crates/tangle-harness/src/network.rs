@@ -1,12 +1,13 @@
 //! A network of relay processes.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde_json::Value;
 
 use crate::error::get_string;
-use crate::{Harness, Invocation, Process, Proxy, ReservedPort, Result};
+use crate::{Error, Harness, Invocation, Process, Proxy, ReservedPort, Result};
 
 pub struct Network {
     pub ticket: String,
@@ -44,19 +45,15 @@ impl Harness {
     /// Like [`Self::start_network`], with `round_trip` between devices and relays. Relays reach each other directly.
     pub fn start_delayed_network(&self, relay_count: usize, round_trip: Duration) -> Result<Network> {
         let mut network = self.create_proxied_network(relay_count)?;
-        let mut table = String::from("\n[peer_addresses]\n");
-        for proxy in network.relays.iter().filter_map(|relay| relay.proxy.as_ref()) {
-            proxy.set_round_trip(round_trip);
-            table += &format!("\"{}\" = \"{}\"\n", proxy.address, proxy.target);
-        }
-        for relay in &network.relays {
-            std::fs::write(&relay.config_path, std::fs::read_to_string(&relay.config_path)? + &table)?;
-        }
+        let proxies = network.relays.iter().filter_map(|relay| relay.proxy.as_ref());
+        proxies.clone().for_each(|proxy| proxy.set_round_trip(round_trip));
+        let addresses: Vec<_> = proxies.map(|proxy| proxy.target).collect();
+        (0..relay_count).try_for_each(|index| network.set_peer_addresses(index, &addresses))?;
         network.start_relays()?;
         Ok(network)
     }
 
-    fn create_proxied_network(&self, relay_count: usize) -> Result<Network> {
+    pub(crate) fn create_proxied_network(&self, relay_count: usize) -> Result<Network> {
         let ports = reserve_ports(relay_count)?;
         let proxies = ports.iter().map(|port| Proxy::start(port.address)).collect::<Result<Vec<_>>>()?;
         let addresses: Vec<_> = proxies.iter().map(|proxy| proxy.address.to_string()).collect();
@@ -113,6 +110,16 @@ fn reserve_ports(count: usize) -> Result<Vec<ReservedPort>> {
 }
 
 impl Network {
+    /// Makes relay `index` dial the relays of the roster at `addresses`.
+    pub(crate) fn set_peer_addresses(&self, index: usize, addresses: &[SocketAddr]) -> Result<()> {
+        self.relays[index].edit_config(|config| {
+            let relays = config["signed_roster"]["roster"]["relays"].as_array().into_iter().flatten();
+            let keys = relays.filter_map(|relay| relay["key"].as_str().map(str::to_owned));
+            let table: toml::Table = keys.zip(addresses.iter().map(|address| address.to_string().into())).collect();
+            config.insert("peer_addresses".to_owned(), table.into());
+        })
+    }
+
     /// Starts every relay that is not running, all at once, and waits until they listen.
     pub fn start_relays(&mut self) -> Result<()> {
         for relay in &mut self.relays {
@@ -131,6 +138,18 @@ impl Relay {
         self.process.wait_until_ready()
     }
 
+    /// Sets the top-level keys and tables of `settings`, a TOML text, in the relay's configuration file.
+    pub fn configure(&self, settings: &str) -> Result<()> {
+        let settings = parse_toml(settings)?;
+        self.edit_config(|config| config.extend(settings))
+    }
+
+    fn edit_config(&self, edit: impl FnOnce(&mut toml::Table)) -> Result<()> {
+        let mut config = parse_toml(&std::fs::read_to_string(&self.config_path)?)?;
+        edit(&mut config);
+        Ok(std::fs::write(&self.config_path, config.to_string())?)
+    }
+
     /// Kills the relay and deletes its data.
     pub fn wipe(&mut self) -> Result<()> {
         self.process.kill();
@@ -143,4 +162,8 @@ pub(crate) fn remove_directory(directory: &Path) -> Result<()> {
         Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),
         _ => Ok(()),
     }
+}
+
+fn parse_toml(text: &str) -> Result<toml::Table> {
+    text.parse().map_err(|error| Error::UnexpectedState(format!("invalid TOML: {error}")))
 }
