@@ -120,8 +120,6 @@ impl DeviceNode {
         } else if self.identity.feed_lists.contains(&tangle) {
             self.refresh_feed_list()?;
         }
-        // A device that was restored from a backup receives posts of its own key, which may not be saved.
-        self.add_to_outbox(tangle, range.clone())?;
         self.handle_control_posts(now, tangle, range)
     }
 

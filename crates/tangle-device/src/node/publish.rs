@@ -73,12 +73,11 @@ impl DeviceNode {
         let store = self.engine.get_store_mut();
         let graph = store.get_graph(&tangle)?.ok_or(ComposeError::EmptyTangle(tangle))?;
         let Composition { tangle, posts, ids } = build(&mut composer, graph)?;
-        let first_index = store.get_graph(&tangle)?.map_or(0, Graph::len);
         store.insert_verified(tangle, posts, LOCAL_SOURCE)?;
         if tangle == self.identity.id {
             self.refresh_identity(now)?;
         }
-        self.add_to_outbox(tangle, first_index..u32::MAX)?;
+        self.add_appends_to_outbox();
         self.record_change();
         Ok(ids)
     }

@@ -155,6 +155,7 @@ impl DeviceNode {
                 record.key
             )));
         }
+        store.track_appends();
         // A log that damage has emptied is fetched again like any other tangle.
         let log = store.get_graph(&record.identity)?.cloned().unwrap_or_else(|| Graph::new(record.identity));
         let mut rng = ChaCha20Rng::from_seed(options.rng_seed);

@@ -1,6 +1,7 @@
 //! Group commit: one commit is in flight while the next one collects operations.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use tangle_core::{Post, TangleId, VerifiedPost};
@@ -36,6 +37,8 @@ pub(super) struct CommitQueue {
     /// The number of the last commit that has anything to write.
     last_needed_number: u64,
     last_sequence: u64,
+    /// `None` until `track_appends` is called.
+    appends: Option<Vec<(TangleId, Range<u32>)>>,
     barrier_count: u64,
     write_error: Option<String>,
     is_awaiting_retry: bool,
@@ -119,6 +122,17 @@ impl Store {
         barrier
     }
 
+    /// Makes the store record what `take_appends` returns.
+    pub fn track_appends(&mut self) {
+        self.commits.appends.get_or_insert_default();
+    }
+
+    /// Returns the log entries that were appended since the last call, durable or not. A value that the owner puts
+    /// before the next `poll_job` is in the same commit as the entries.
+    pub fn take_appends(&mut self) -> Vec<(TangleId, Range<u32>)> {
+        self.commits.appends.as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
     /// Returns the error of the last commit if it failed. The owner must then call `retry_writes` on a timer.
     pub fn get_write_error(&self) -> Option<&str> {
         self.commits.write_error.as_deref()
@@ -158,7 +172,11 @@ impl Store {
         let number = self.begin_write(tangle);
         let graph = &self.tangles[tangle].loaded.as_ref().expect("the graph is loaded").graph;
         let commits = &mut self.commits;
-        for (index, post) in (graph.len() - posts.len() as u32..).zip(posts) {
+        let range = graph.len() - posts.len() as u32..graph.len();
+        if let Some(appends) = &mut commits.appends {
+            appends.push((*tangle, range.clone()));
+        }
+        for (index, post) in range.zip(posts) {
             let source = get_source(&post);
             commits.last_sequence += 1;
             commits.open.bytes += estimate_post_bytes(&post);
