@@ -48,7 +48,7 @@ Only the redb alternative was built; the others were decided by the arithmetic g
 
 ## Do the crash tests notice a missing sync?
 
-Each of the store's six sync calls on the write and recovery paths, and the truncation after a failed fsync, was removed
+Six sync calls on the write and recovery paths, and the truncation after a failed fsync, were removed
 in turn. Six of the seven removals failed a test. The directory sync after a snapshot went unnoticed, because the
 in-memory disk undid directory changes only as a suffix, as ext4 does. It now keeps or undoes each change
 independently, and that removal fails too.

@@ -11,4 +11,5 @@ pub mod process_usage;
 pub mod processes;
 pub mod reference;
 pub mod replay;
+pub mod simulate;
 pub mod statistics;

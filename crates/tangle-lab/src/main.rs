@@ -24,6 +24,8 @@ enum Command {
     BareServer(tangle_lab::load::bare_server::Args),
     /// Sign the posts of test scenarios, ingest them, and print their verdicts and display order.
     Replay(tangle_lab::replay::Args),
+    /// Run the shipped relays and devices in a deterministic simulation with faults, and check the promises.
+    Simulate(tangle_lab::simulate::Args),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -35,5 +37,6 @@ fn main() -> anyhow::Result<()> {
         Command::Bench(benchmark) => tangle_lab::bench::run(benchmark, output),
         Command::BareServer(args) => tangle_lab::load::bare_server::run(args, output),
         Command::Replay(args) => tangle_lab::replay::run(args, output),
+        Command::Simulate(args) => tangle_lab::simulate::run(args, output),
     }
 }

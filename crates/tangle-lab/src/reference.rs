@@ -109,6 +109,16 @@ impl ReferenceModel {
         self.valid.get(id).map(|valid| &valid.post)
     }
 
+    /// Returns the causal past of a valid post, without the post itself.
+    pub fn get_past(&self, id: &PostId) -> Option<&History> {
+        self.valid.get(id).map(|valid| &valid.past)
+    }
+
+    /// Iterates over the valid posts of all tangles in ID order.
+    pub fn iterate_valid_posts(&self) -> impl Iterator<Item = &Post> {
+        self.valid.values().map(|valid| &valid.post)
+    }
+
     /// Returns those of the valid posts `ids` that belong to `tangle`, in display order.
     pub fn list_in_display_order(&self, tangle: TangleId, ids: impl IntoIterator<Item = PostId>) -> Vec<PostId> {
         let posts = ids.into_iter().filter_map(|id| self.valid.get(&id)).filter(|valid| valid.post.tangle() == tangle);

@@ -76,7 +76,7 @@ impl Network {
         assert!(!self.is_running(host), "{host:?} already runs a node");
         self.hosts[host.0].node = Some(Box::new(node));
         self.transport.start_host(host, key);
-        self.schedule_flush(host, self.get_elapsed());
+        self.request_flush(host);
     }
 
     /// Drops the host's node without a shutdown, and returns its unfinished jobs. Running one of those against a
@@ -103,7 +103,7 @@ impl Network {
             for event in std::mem::take(&mut self.hosts[host.0].backlog) {
                 self.deliver_event(host, event);
             }
-            self.schedule_flush(host, self.get_elapsed());
+            self.request_flush(host);
         }
     }
 
@@ -171,8 +171,13 @@ impl Network {
         call: impl FnOnce(&mut N, Time, &mut dyn Io) -> R,
     ) -> R {
         let result = self.enter_node(host, |node, now, io| call(downcast_node(Some(node)), now, io));
-        self.schedule_flush(host, self.get_elapsed());
+        self.request_flush(host);
         result.unwrap_or_else(|| panic!("{host:?} runs no node"))
+    }
+
+    /// Schedules a flush, as after a change that was made through `get_node`.
+    pub fn request_flush(&mut self, host: HostId) {
+        self.schedule_flush(host, self.get_elapsed());
     }
 
     /// Hands `event` to the host's node, if it runs one.

@@ -1,0 +1,273 @@
+//! What honest people do. A device may refuse any of it, for example for lack of a role.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngCore};
+use tangle_core::{KeyLevel, Role, SecretKey, TangleId, VerifiedPost};
+use tangle_device::{Contact, DeviceNode, PublishRequest};
+use tangle_store::MemoryDisk;
+use tangle_sync::{Event, Time};
+use tangle_virtual::{HostId, Stop};
+
+use super::machine::Machine;
+use super::world::{Person, World};
+
+const MAX_DEVICE_COUNT: usize = 6;
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// An operation with its relative frequency.
+pub type Weighted = (u32, fn(&mut World) -> Result<()>);
+
+const ACTIONS: [Weighted; 14] = [
+    (40, World::publish_posts),
+    (6, World::grant_role),
+    (4, World::revoke_member),
+    (3, World::revoke_device),
+    (3, World::link_device),
+    (1, World::recover_device),
+    (1, World::create_feed),
+    (2, World::follow_feed),
+    (6, World::toggle_online),
+    (3, World::discover_device),
+    (3, World::sync_directly),
+    (10, World::sign_dishonest_post),
+    (3, World::release_withheld_post),
+    (2, World::back_up_disk),
+];
+
+impl World {
+    pub fn perform_action(&mut self) -> Result<()> {
+        self.perform_weighted(&ACTIONS)
+    }
+
+    pub fn perform_weighted(&mut self, operations: &[Weighted]) -> Result<()> {
+        operations.choose_weighted(&mut self.rng, |(weight, _)| *weight)?.1(self)
+    }
+
+    /// Creates people with devices, and a feed that most of them may write.
+    pub fn populate(&mut self) -> Result<()> {
+        for person in 0..self.rng.random_range(2..=3) {
+            let (host, seed) = (self.add_device_machine(person), self.rng.random());
+            let (now, options, store) =
+                (self.network.get_time(host), self.draw_node_options(host), self.machines[host.0].open_store()?);
+            let (node, phrase) = DeviceNode::create(now, store, seed, "name", Some(self.ticket.clone()), options)?;
+            let key = DeviceNode::derive_device_key(&seed);
+            self.people.push(Person { identity: node.get_identity(), phrase, keys: vec![key.clone()] });
+            self.start_device(host, key, node)?;
+        }
+        self.create_feed()?;
+        self.link_device()?;
+        let delay = Duration::from_millis(self.rng.random_range(0..1500));
+        self.run_for(delay)
+    }
+
+    fn add_device_machine(&mut self, person: usize) -> HostId {
+        let machine = Machine::create_device(&mut self.network, self.machines.len(), person, &mut self.rng);
+        self.machines.push(machine);
+        HostId(self.machines.len() - 1)
+    }
+
+    /// Makes a call on a device, and records it as `name` if it succeeds.
+    fn call_device<T: std::fmt::Debug>(
+        &mut self,
+        name: &'static str,
+        host: HostId,
+        call: impl FnOnce(&mut DeviceNode, Time) -> tangle_device::Result<T>,
+    ) -> Option<T> {
+        let result = self.network.call_node(host, |node, now, _| call(node, now));
+        self.record_action(if result.is_ok() { name } else { "refused_action" }, host, (name, &result));
+        result.ok()
+    }
+
+    fn choose_device_and_feed(&mut self) -> Option<(HostId, TangleId)> {
+        Some((self.choose_host(Machine::is_awake_device)?, self.feeds.choose(&mut self.rng)?.0))
+    }
+
+    fn list_identity_posts(&mut self, host: HostId) -> Vec<VerifiedPost> {
+        let node = self.network.get_node::<DeviceNode>(host);
+        let identity = node.get_identity();
+        node.get_store_mut()
+            .get_graph(&identity)
+            .ok()
+            .flatten()
+            .map_or(Vec::new(), |log| log.list_identity_posts(&identity))
+    }
+
+    fn publish_posts(&mut self) -> Result<()> {
+        let Some((host, feed)) = self.choose_device_and_feed() else { return Ok(()) };
+        let count = if self.rng.random_ratio(1, 40) { 40 } else { self.rng.random_range(1..=2) };
+        let mut draw_body = || {
+            let mut body = vec![0; if self.rng.random_ratio(1, 30) { 40_000 } else { 20 }];
+            self.rng.fill_bytes(&mut body[..20]);
+            Bytes::from(body)
+        };
+        let request = PublishRequest { bodies: (0..count).map(|_| draw_body()).collect(), ..PublishRequest::default() };
+        self.call_device("publish", host, |node, now| node.publish(now, feed, request));
+        Ok(())
+    }
+
+    fn create_feed(&mut self) -> Result<()> {
+        let (Some(owner), is_public) = (self.choose_host(Machine::is_awake_device), self.rng.random_ratio(1, 4)) else {
+            return Ok(());
+        };
+        let Some(feed) = self.call_device("create_feed", owner, |node, now| node.create_feed(now, "feed", is_public))
+        else {
+            return Ok(());
+        };
+        self.feeds.push((feed, is_public));
+        for host in self.list_hosts(Machine::is_awake_device) {
+            if self.rng.random_ratio(5, 6) {
+                self.grant_role_to(owner, feed, host);
+            }
+            self.call_device("follow_feed", host, |node, now| node.follow_feed(now, feed));
+        }
+        Ok(())
+    }
+
+    fn follow_feed(&mut self) -> Result<()> {
+        let Some((host, feed)) = self.choose_device_and_feed() else { return Ok(()) };
+        match self.rng.random_ratio(1, 3) {
+            true => self.call_device("unfollow_feed", host, |node, now| node.unfollow_feed(now, feed)),
+            false => self.call_device("follow_feed", host, |node, now| node.follow_feed(now, feed)),
+        };
+        Ok(())
+    }
+
+    fn grant_role(&mut self) -> Result<()> {
+        if let (Some((host, feed)), Some(subject)) =
+            (self.choose_device_and_feed(), self.choose_host(Machine::is_awake_device))
+        {
+            self.grant_role_to(host, feed, subject);
+        }
+        Ok(())
+    }
+
+    fn grant_role_to(&mut self, host: HostId, feed: TangleId, subject: HostId) {
+        let role = *[Role::Reader, Role::Writer, Role::Writer, Role::Admin, Role::Admin]
+            .choose(&mut self.rng)
+            .expect("there are roles");
+        let contact = Contact {
+            identity: self.network.get_node::<DeviceNode>(subject).get_identity(),
+            posts: self.list_identity_posts(subject),
+        };
+        self.call_device("grant_role", host, |node, now| node.grant_role(now, feed, vec![contact], role));
+    }
+
+    fn revoke_member(&mut self) -> Result<()> {
+        let Some((host, feed)) = self.choose_device_and_feed() else { return Ok(()) };
+        let identities = self.people.choose(&mut self.rng).map(|person| person.identity).into_iter().collect();
+        self.call_device("revoke_member", host, |node, now| {
+            node.revoke_members(now, feed, identities).map(|report| report.id)
+        });
+        Ok(())
+    }
+
+    fn revoke_device(&mut self) -> Result<()> {
+        let Some(host) = self.choose_host(Machine::is_awake_device) else { return Ok(()) };
+        let node = self.network.get_node::<DeviceNode>(host);
+        let keys: Vec<_> =
+            node.list_keys().into_iter().filter(|info| !info.is_this_device).map(|info| info.key).collect();
+        if let Some(&key) = keys.choose(&mut self.rng) {
+            self.call_device("revoke_device", host, |node, now| node.revoke_keys(now, &[key]).map(|id| (key, id)));
+        }
+        Ok(())
+    }
+
+    fn toggle_online(&mut self) -> Result<()> {
+        let Some(host) = self.choose_host(Machine::is_awake_device) else { return Ok(()) };
+        let is_online = !self.network.get_node::<DeviceNode>(host).get_status().is_online;
+        self.set_online(host, is_online);
+        Ok(())
+    }
+
+    pub fn set_online(&mut self, host: HostId, is_online: bool) {
+        self.record_action("set_online", host, is_online);
+        self.network.call_node(host, |node: &mut DeviceNode, now, _| node.set_online(now, is_online));
+    }
+
+    fn discover_device(&mut self) -> Result<()> {
+        let hosts: Vec<_> =
+            self.list_hosts(Machine::is_awake_device).choose_multiple(&mut self.rng, 2).copied().collect();
+        if let [first, second] = hosts[..] {
+            self.record_action("discover_device", first, self.machines[second.0].address.clone());
+            for (host, peer) in [(first, second), (second, first)] {
+                self.network.deliver_event(host, Event::Discovered { address: self.machines[peer.0].address.clone() });
+            }
+        }
+        Ok(())
+    }
+
+    fn sync_directly(&mut self) -> Result<()> {
+        let [Some(host), Some(peer)] = [(); 2].map(|()| self.choose_host(Machine::is_awake_device)) else {
+            return Ok(());
+        };
+        let ticket = self.network.get_node::<DeviceNode>(peer).get_peer_ticket().unwrap_or_default();
+        self.call_device("direct_sync", host, |node, _| node.start_sync(&ticket).map(|_| peer));
+        Ok(())
+    }
+
+    /// Returns a machine of `person` that has no identity, adding one if the limit allows.
+    fn find_blank_device(&mut self, person: usize) -> Option<HostId> {
+        let blank = self.choose_host(|machine, _| machine.person == Some(person) && machine.secret_key.is_none());
+        let has_room = self.list_hosts(|machine, _| !machine.is_relay()).len() < MAX_DEVICE_COUNT;
+        blank.or_else(|| has_room.then(|| self.add_device_machine(person)))
+    }
+
+    /// Adds a key without the exchange of an invite.
+    fn link_device(&mut self) -> Result<()> {
+        let Some(inviter) = self.choose_host(Machine::is_awake_device) else { return Ok(()) };
+        let Some(person) = self.machines[inviter.0].person else { return Ok(()) };
+        let Some(host) = self.find_blank_device(person) else { return Ok(()) };
+        let key = SecretKey::generate(&mut self.rng);
+        let level = if self.rng.random() { KeyLevel::Manage } else { KeyLevel::Standard };
+        let result =
+            self.network.call_node(inviter, |node: &mut DeviceNode, now, _| node.provision_device(now, &key, level));
+        let Ok(grant) = result else { return Ok(()) };
+        self.record_action("link_device", host, (key.public_key(), level));
+        let (now, options, store) =
+            (self.network.get_time(host), self.draw_node_options(host), self.machines[host.0].open_store()?);
+        let node = DeviceNode::create_linked(now, store, key.clone(), grant, options)?;
+        self.people[person].keys.push(key.clone());
+        self.start_device(host, key, node)
+    }
+
+    /// Recovers an identity from its phrase, which revokes all of its other keys.
+    pub fn recover_device(&mut self) -> Result<()> {
+        let person = self.rng.random_range(0..self.people.len());
+        let Some(host) = self.find_blank_device(person) else { return Ok(()) };
+        let phrase = self.people[person].phrase.clone();
+        let (now, options, store) =
+            (self.network.get_time(host), self.draw_node_options(host), self.machines[host.0].open_store()?);
+        let node = DeviceNode::start_recovery(now, store, &phrase, Some(self.ticket.clone()), options)?;
+        self.network.start_node(host, node.get_key(), node);
+        let deadline = self.network.get_elapsed() + RECOVERY_TIMEOUT;
+        while !self.network.get_node::<DeviceNode>(host).is_current() && self.network.get_elapsed() < deadline {
+            self.run_for(Duration::from_millis(50))?;
+        }
+        let node = self.network.get_node::<DeviceNode>(host);
+        let log = node.get_recovered_log().ok().filter(|_| node.is_current());
+        self.stop_machine(host, Stop::Kill);
+        self.replace_disk(host, MemoryDisk::new());
+        let Some(log) = log else { return Ok(()) };
+
+        let key = SecretKey::generate(&mut self.rng);
+        self.record_action("recover_device", host, key.public_key());
+        let (now, options, store) =
+            (self.network.get_time(host), self.draw_node_options(host), self.machines[host.0].open_store()?);
+        let node = DeviceNode::create_recovered(now, store, key.clone(), &phrase, log, &[], options)?;
+        self.people[person].keys.push(key.clone());
+        self.start_device(host, key, node)
+    }
+
+    fn back_up_disk(&mut self) -> Result<()> {
+        for host in self.list_hosts(|machine, _| machine.secret_key.is_some()) {
+            let backup = self.machines[host.0].disk.copy_contents();
+            backup.crash(self.rng.random());
+            self.machines[host.0].backup = Some(backup);
+        }
+        Ok(())
+    }
+}

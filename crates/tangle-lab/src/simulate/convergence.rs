@@ -1,0 +1,167 @@
+//! The checks after healing: promise 5, and promises 1 and 2 on the converged state.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tangle_core::TangleId;
+use tangle_device::DeviceNode;
+use tangle_relay::list_homes;
+use tangle_virtual::HostId;
+
+use super::machine::Machine;
+use super::world::World;
+use crate::reference::History;
+
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+impl World {
+    pub fn check_convergence(&mut self) -> Result<()> {
+        let start = self.network.get_elapsed();
+        let fleet_posts = loop {
+            self.run_for(POLL_INTERVAL)?;
+            let (fleet_posts, elapsed) = (self.list_fleet_posts(), self.network.get_elapsed() - start);
+            match self.check_homes(&fleet_posts).and_then(|()| self.check_devices(&fleet_posts)) {
+                Ok(()) => {
+                    self.outcome.max_convergence_time = self.outcome.max_convergence_time.max(elapsed);
+                    break fleet_posts;
+                }
+                Err(error) if elapsed >= CONVERGENCE_TIMEOUT => {
+                    return Err(error.context("promise 5, 10 s after healing"));
+                }
+                Err(_) => {}
+            }
+        };
+        tracing::info!("{:.3?} converged", self.network.get_elapsed());
+
+        let hosts = self.list_hosts(Machine::is_running);
+        for (tangle, id) in &self.ledger.saved_posts {
+            let is_stored = hosts.iter().any(|host| self.ledger.get_ids(*host, tangle).contains(id));
+            ensure!(is_stored, "promise 1: saved post {id} of tangle {tangle} is lost");
+        }
+        self.check_graphs(&hosts)?;
+        self.round = super::world::Round { settled_posts: fleet_posts, ..Default::default() };
+        Ok(())
+    }
+
+    /// Returns whether the device on `host` may read `tangle`, judging its key by `key_history` and its role by
+    /// `role_history`.
+    pub fn can_read(&self, host: HostId, tangle: TangleId, key_history: &History, role_history: &History) -> bool {
+        let (machine, model) = (&self.machines[host.0], &self.ledger.model);
+        let (Some(person), Some(key)) = (machine.person, &machine.secret_key) else { return false };
+        let identity = self.people[person].identity;
+        model.is_key_live(identity, key.public_key(), key_history)
+            && (tangle == identity
+                || self.feeds.contains(&(tangle, true))
+                || model.has_live_role(tangle, identity, role_history))
+    }
+
+    /// Returns the union of all relays' posts, by tangle.
+    fn list_fleet_posts(&self) -> BTreeMap<TangleId, History> {
+        let mut posts: BTreeMap<_, History> = BTreeMap::new();
+        for host in self.list_hosts(|machine, network| machine.is_awake_relay(network)) {
+            for (tangle, log) in self.ledger.list_logs(host) {
+                posts.entry(*tangle).or_default().extend(&log.entries);
+            }
+        }
+        posts
+    }
+
+    fn check_homes(&self, fleet_posts: &BTreeMap<TangleId, History>) -> Result<()> {
+        for (tangle, posts) in fleet_posts {
+            let homes = list_homes(&self.roster.roster, tangle.as_bytes());
+            let is_home =
+                |machine: &&Machine| machine.secret_key.as_ref().is_some_and(|key| homes.contains(&key.public_key()));
+            for home in self.machines.iter().filter(is_home) {
+                let count = self.ledger.get_ids(home.host, tangle).len();
+                ensure!(
+                    count == posts.len(),
+                    "home {} has {count} of the {} posts of tangle {tangle}",
+                    home.address,
+                    posts.len()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn check_devices(&mut self, fleet_posts: &BTreeMap<TangleId, History>) -> Result<()> {
+        let fleet_history: History = fleet_posts.values().flatten().copied().collect();
+        let mut followed_feeds = BTreeMap::new();
+        for host in self.list_hosts(Machine::is_awake_device) {
+            let result = self.check_device(host, fleet_posts, &fleet_history, &mut followed_feeds);
+            result.with_context(|| self.machines[host.0].address.clone())?;
+        }
+        Ok(())
+    }
+
+    fn check_device(
+        &mut self,
+        host: HostId,
+        fleet_posts: &BTreeMap<TangleId, History>,
+        fleet_history: &History,
+        followed_feeds: &mut BTreeMap<TangleId, Vec<TangleId>>,
+    ) -> Result<()> {
+        let node = self.network.get_node::<DeviceNode>(host);
+        let (identity, feeds) = (node.get_identity(), node.list_followed_feeds());
+        // A revocation that only this device has must reach the relays too, so its own posts count for its access.
+        let own_logs = self.ledger.list_logs(host).filter(|(tangle, _)| **tangle == identity);
+        let key_history = own_logs.flat_map(|(_, log)| &log.ids).chain(fleet_history).copied().collect();
+        let is_key_live = self.can_read(host, identity, &key_history, fleet_history);
+        let mut unreadable_tangles = BTreeSet::new();
+        for tangle in feeds.iter().chain([&identity]) {
+            let (ids, empty) = (self.ledger.get_ids(host, tangle), History::new());
+            let expected = fleet_posts.get(tangle).unwrap_or(&empty);
+            if !self.can_read(host, *tangle, &key_history, &ids.union(expected).copied().collect()) {
+                unreadable_tangles.insert(*tangle);
+                continue;
+            }
+            let (missing_count, extra_count) = (expected.difference(ids).count(), ids.difference(expected).count());
+            ensure!(
+                ids == expected,
+                "it lacks {missing_count} posts of tangle {tangle}, and the relays lack {extra_count}"
+            );
+            let is_current = self.network.get_node::<DeviceNode>(host).is_tangle_current(tangle);
+            ensure!(is_current || ids.is_empty(), "tangle {tangle} is not current");
+        }
+        for (tangle, id) in &self.machines[host.0].unsaved_posts {
+            // The stated exception: relays refuse a key that can no longer write once its drain window has ended.
+            if !self.has_relay_clock_jumped
+                || (is_key_live && !unreadable_tangles.contains(tangle) && feeds.contains(tangle))
+            {
+                bail!("own post {id} of tangle {tangle} is not saved");
+            }
+        }
+        if is_key_live {
+            ensure!(
+                *followed_feeds.entry(identity).or_insert(feeds.clone()) == feeds,
+                "the person's devices follow different feeds"
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks each graph's order, and that digests are equal exactly for equal sets of posts.
+    fn check_graphs(&mut self, hosts: &[HostId]) -> Result<()> {
+        let (mut digests, mut sets) = (BTreeMap::new(), BTreeMap::new());
+        for &host in hosts {
+            let machine = &self.machines[host.0];
+            let store = machine.get_store(&mut self.network);
+            for (tangle, log) in self.ledger.list_logs(host) {
+                // A relay may be dropping a copy that it has handed off.
+                let Some(graph) = store.get_graph(tangle)? else { continue };
+                self.ledger.check_display_order(host, graph).with_context(|| machine.address.clone())?;
+                let digest = store.get_durable_checkpoint(tangle)?.digest;
+                let is_consistent = *digests.entry(&log.ids).or_insert(digest) == digest
+                    && *sets.entry(digest).or_insert(&log.ids) == &log.ids;
+                ensure!(
+                    is_consistent,
+                    "promise 2: the digest of tangle {tangle} on {} does not match its posts",
+                    machine.address
+                );
+            }
+        }
+        Ok(())
+    }
+}

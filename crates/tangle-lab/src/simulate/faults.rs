@@ -1,0 +1,304 @@
+//! The faults of networks, machines, disks and clocks, roster changes, and the healing at the end of a round.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tangle_core::{Roster, SignedRoster};
+use tangle_device::DeviceNode;
+use tangle_store::{Disk, FileName, MemoryDisk};
+use tangle_virtual::{HostId, Stop};
+
+use super::actions::Weighted;
+use super::dishonest_relay::SimulatedRelay;
+use super::machine::Machine;
+use super::world::World;
+
+/// Promise 1 covers the loss of two of a saved post's three copies.
+const MAX_LOSSES_PER_ROUND: usize = 2;
+const MAX_RELAY_COUNT: usize = 8;
+const MIN_RELAY_COUNT: usize = 3;
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+const FAULTS: [Weighted; 18] = [
+    (8, World::partition_network),
+    (6, World::cut_one_way),
+    (4, World::delay_host),
+    (8, World::heal_network),
+    (12, World::crash_machine),
+    (1, World::cut_all_power),
+    (12, World::restart_machine),
+    (5, World::toggle_pause),
+    (6, World::wipe_disk),
+    (5, World::roll_back_disk),
+    (2, World::damage_disk),
+    (2, World::fill_disk),
+    (3, World::fail_disk_call),
+    (3, World::skew_clock),
+    (1, World::skip_weeks),
+    (2, World::add_relay),
+    (2, World::drain_relay),
+    (2, World::corrupt_relay),
+];
+
+impl World {
+    pub fn inject_fault(&mut self) -> Result<()> {
+        self.perform_weighted(&FAULTS)
+    }
+
+    /// Ends every fault. Only a relay that was dishonest is restarted, so peers must recover by themselves.
+    pub fn heal_faults(&mut self) -> Result<()> {
+        self.heal_network()?;
+        for host in self.list_hosts(|_, _| true) {
+            self.machines[host.0].repair_disk();
+            self.network.set_paused(host, false);
+            if self.machines[host.0].is_awake_relay(&self.network)
+                && self.network.get_node::<SimulatedRelay>(host).tampering_rng.is_some()
+            {
+                self.stop_machine(host, Stop::Kill);
+            }
+            if !self.network.is_running(host) {
+                self.start_machine(host)?;
+            }
+            if self.machines[host.0].is_awake_device(&self.network)
+                && !self.network.get_node::<DeviceNode>(host).get_status().is_online
+            {
+                self.set_online(host, true);
+            }
+        }
+        // The only relay with the newest roster may have lost it.
+        self.announce_roster()
+    }
+
+    fn partition_network(&mut self) -> Result<()> {
+        let mut side = self.list_hosts(|_, _| true);
+        let probability = self.rng.random_range(0.15..0.5);
+        side.retain(|_| self.rng.random_bool(probability));
+        if let Some(&first) = side.first() {
+            self.record_action("partition", first, &side);
+            self.network.partition_hosts(&side);
+        }
+        Ok(())
+    }
+
+    /// Cuts one direction between a machine and some or all of the others.
+    fn cut_one_way(&mut self) -> Result<()> {
+        let Some(host) = self.choose_host(Machine::is_running) else { return Ok(()) };
+        let (is_outbound, probability) = (self.rng.random::<bool>(), if self.rng.random() { 1.0 } else { 0.3 });
+        let mut peers = self.list_hosts(|machine, _| machine.host != host);
+        peers.retain(|_| self.rng.random_bool(probability));
+        self.record_action("one_way_cut", host, (is_outbound, &peers));
+        self.network.cut_links(peers.into_iter().map(|peer| if is_outbound { (host, peer) } else { (peer, host) }));
+        Ok(())
+    }
+
+    fn delay_host(&mut self) -> Result<()> {
+        let Some(host) = self.choose_host(Machine::is_running) else { return Ok(()) };
+        let delay = Duration::from_millis(self.rng.random_range(50..700));
+        self.record_action("delay", host, delay);
+        self.network.set_extra_delay(host, delay);
+        Ok(())
+    }
+
+    fn heal_network(&mut self) -> Result<()> {
+        self.record_action("heal_network", HostId(0), ());
+        self.network.heal_links();
+        Ok(())
+    }
+
+    fn crash_machine(&mut self) -> Result<()> {
+        let Some(host) = self.choose_host(Machine::is_running) else { return Ok(()) };
+        let stop = if self.rng.random_ratio(1, 3) { Stop::Kill } else { Stop::PowerLoss };
+        self.record_action("crash", host, stop);
+        self.stop_machine(host, stop);
+        self.restart_sometimes(host)
+    }
+
+    fn restart_sometimes(&mut self, host: HostId) -> Result<()> {
+        if self.rng.random() {
+            self.record_action("restart", host, ());
+            self.start_machine(host)?;
+        }
+        Ok(())
+    }
+
+    fn cut_all_power(&mut self) -> Result<()> {
+        self.record_action("power_loss_everywhere", HostId(0), ());
+        let hosts = self.list_hosts(Machine::is_running);
+        hosts.iter().for_each(|host| self.stop_machine(*host, Stop::PowerLoss));
+        hosts.into_iter().try_for_each(|host| self.restart_sometimes(host))
+    }
+
+    fn restart_machine(&mut self) -> Result<()> {
+        let stopped = self.choose_host(|machine, network| machine.secret_key.is_some() && !machine.is_running(network));
+        let Some(host) = stopped else { return Ok(()) };
+        self.record_action("restart", host, ());
+        self.start_machine(host)
+    }
+
+    fn toggle_pause(&mut self) -> Result<()> {
+        let paused = self.choose_host(|machine, network| network.is_paused(machine.host));
+        let Some(host) = paused.or_else(|| self.choose_host(Machine::is_running)) else { return Ok(()) };
+        self.record_action("set_paused", host, paused.is_none());
+        self.network.set_paused(host, paused.is_none());
+        Ok(())
+    }
+
+    /// Chooses a machine that loses its copies, if the round has a loss left.
+    fn choose_loss(
+        &mut self,
+        name: &'static str,
+        is_selected: impl Fn(&Machine, &tangle_virtual::Network) -> bool,
+    ) -> Option<HostId> {
+        let host = self.choose_host(is_selected).filter(|_| self.round.loss_count < MAX_LOSSES_PER_ROUND)?;
+        self.round.loss_count += 1;
+        self.record_action(name, host, ());
+        Some(host)
+    }
+
+    /// A wiped relay keeps its configuration. A wiped device loses its key, and may be linked or recovered later.
+    fn wipe_disk(&mut self) -> Result<()> {
+        let Some(host) = self.choose_loss("wipe", |machine, _| machine.secret_key.is_some()) else { return Ok(()) };
+        self.replace_disk(host, MemoryDisk::new());
+        let machine = &mut self.machines[host.0];
+        if !machine.is_relay() {
+            (machine.secret_key, machine.backup) = (None, None);
+        }
+        self.restart_sometimes(host)
+    }
+
+    fn roll_back_disk(&mut self) -> Result<()> {
+        let Some(host) = self.choose_loss("rollback", |machine, _| machine.backup.is_some()) else { return Ok(()) };
+        let machine = &mut self.machines[host.0];
+        self.round.has_misleading_relay |= machine.is_relay();
+        let (backup, was_damaged) = (machine.backup.take().unwrap_or_default(), machine.is_damaged);
+        self.replace_disk(host, backup);
+        self.machines[host.0].is_damaged = was_damaged;
+        self.restart_sometimes(host)
+    }
+
+    /// Inverts a byte of a relay's log, and reads everything, so that the damage does not outlast the round unseen.
+    fn damage_disk(&mut self) -> Result<()> {
+        let Some(host) = self.choose_loss("damage", Machine::is_awake_relay) else { return Ok(()) };
+        let machine = &mut self.machines[host.0];
+        machine.repair_disk();
+        let mut segments = machine.disk.list_files()?;
+        segments.retain(|name| matches!(name, FileName::Segment(_)));
+        let Some(&segment) = segments.choose(&mut self.rng) else { return Ok(()) };
+        machine.disk.corrupt_byte(segment, self.rng.random_range(0..machine.disk.get_length(segment)?))?;
+        (machine.is_damaged, self.round.has_misleading_relay) = (true, true);
+        self.network.request_flush(host);
+        self.observe_machine(host, true)
+    }
+
+    fn fill_disk(&mut self) -> Result<()> {
+        let Some(host) = self.choose_host(Machine::is_running) else { return Ok(()) };
+        self.record_action("full_disk", host, ());
+        let disk = &self.machines[host.0].disk;
+        disk.set_capacity(Some(disk.get_used_bytes() + self.rng.random_range(0..1000)));
+        Ok(())
+    }
+
+    fn fail_disk_call(&mut self) -> Result<()> {
+        let Some(host) = self.choose_host(Machine::is_running) else { return Ok(()) };
+        self.record_action("failed_disk_call", host, ());
+        let disk = &self.machines[host.0].disk;
+        let call = disk.get_call_count() + self.rng.random_range(0..8);
+        disk.set_failing_calls(call..call + 1);
+        Ok(())
+    }
+
+    fn skew_clock(&mut self) -> Result<()> {
+        let Some(host) = self.choose_host(|_, _| true) else { return Ok(()) };
+        let max_offset_ms = *[5_000, DAY.as_millis() as i64, 3650 * DAY.as_millis() as i64]
+            .choose(&mut self.rng)
+            .expect("there are choices");
+        let offset_ms = self.rng.random_range(-max_offset_ms..max_offset_ms);
+        self.record_action("wrong_clock", host, offset_ms);
+        self.has_relay_clock_jumped |= self.machines[host.0].is_relay();
+        self.network.set_clock_offset(host, offset_ms);
+        Ok(())
+    }
+
+    /// Keeps a device offline while weeks pass.
+    fn skip_weeks(&mut self) -> Result<()> {
+        let Some(host) = self.choose_host(Machine::is_awake_device) else { return Ok(()) };
+        self.set_online(host, false);
+        self.run_for(Duration::from_millis(100))?;
+        let duration = DAY * self.rng.random_range(7..60);
+        self.record_action("weeks_offline", host, duration);
+        self.has_relay_clock_jumped = true;
+        self.network.skip_time(duration);
+        Ok(())
+    }
+
+    fn add_relay(&mut self) -> Result<()> {
+        if self.roster.roster.relays.len() >= MAX_RELAY_COUNT {
+            return Ok(());
+        }
+        let mut machine = Machine::create_relay(&mut self.network, self.machines.len(), &mut self.rng);
+        self.change_roster(|roster| roster.relays.push(machine.get_relay_info()))?;
+        machine.configured_roster = Some(self.roster.clone());
+        let host = machine.host;
+        self.machines.push(machine);
+        self.record_action("add_relay", host, ());
+        self.start_machine(host)
+    }
+
+    /// The first step of removing a relay. `remove_drained_relays` is the second.
+    fn drain_relay(&mut self) -> Result<()> {
+        let relays = &self.roster.roster.relays;
+        let candidates: Vec<_> = (0..relays.len()).filter(|index| !relays[*index].is_draining).collect();
+        let Some(&index) = candidates.choose(&mut self.rng).filter(|_| candidates.len() > MIN_RELAY_COUNT) else {
+            return Ok(());
+        };
+        self.record_action("drain_relay", HostId(0), relays[index].address.clone());
+        self.change_roster(|roster| roster.relays[index].is_draining = true)
+    }
+
+    /// Removes the draining relays from the roster and switches them off, once the homes have everything.
+    /// One address of the network ticket stays, because a device that never connected knows no other.
+    pub fn remove_drained_relays(&mut self) -> Result<()> {
+        let is_removable =
+            |relay: &&tangle_core::RelayInfo| relay.is_draining && relay.address != self.ticket.addresses[0];
+        let addresses: Vec<_> =
+            self.roster.roster.relays.iter().filter(is_removable).map(|relay| relay.address.clone()).collect();
+        for host in self.list_hosts(|machine, _| addresses.contains(&machine.address)) {
+            self.record_action("remove_relay", host, ());
+            self.replace_disk(host, MemoryDisk::new());
+            let machine = &mut self.machines[host.0];
+            (machine.secret_key, machine.backup) = (None, None);
+            let address = machine.address.clone();
+            self.change_roster(|roster| roster.relays.retain(|relay| relay.address != address))?;
+        }
+        Ok(())
+    }
+
+    fn change_roster(&mut self, change: impl FnOnce(&mut Roster)) -> Result<()> {
+        let mut roster = self.roster.roster.clone();
+        roster.version += 1;
+        change(&mut roster);
+        self.roster = SignedRoster::sign(roster, &self.operator_key)?;
+        self.announce_roster()
+    }
+
+    /// Hands the roster to one relay, which must pass it on.
+    fn announce_roster(&mut self) -> Result<()> {
+        if let Some(host) = self.choose_host(Machine::is_awake_relay) {
+            let roster = self.roster.clone();
+            self.network
+                .call_node(host, |relay: &mut SimulatedRelay, now, io| relay.node.offer_roster(now, io, roster))?;
+        }
+        Ok(())
+    }
+
+    fn corrupt_relay(&mut self) -> Result<()> {
+        let Some(host) = self.choose_loss("dishonest_relay", Machine::is_awake_relay) else { return Ok(()) };
+        self.round.has_misleading_relay = true;
+        self.network.get_node::<SimulatedRelay>(host).tampering_rng =
+            Some(ChaCha8Rng::seed_from_u64(self.rng.random()));
+        Ok(())
+    }
+}

@@ -1,0 +1,181 @@
+//! A simulated machine: its disk, and starting and stopping the node on it.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use tangle_core::{PostId, RelayInfo, SecretKey, SignedRoster, TangleId};
+use tangle_device::{DeviceNode, NodeOptions};
+use tangle_relay::{RelayNode, RelayOptions};
+use tangle_store::{Lane, MemoryDisk, Store, StoreOptions};
+use tangle_virtual::{HostId, Network, Stop};
+
+use super::dishonest_device::ExpectedVerdict;
+use super::dishonest_relay::SimulatedRelay;
+use super::world::World;
+
+pub struct Machine {
+    pub host: HostId,
+    pub address: String,
+    /// The index of a device's person; `None` for a relay.
+    pub person: Option<usize>,
+    /// `None` for a device without an identity, and for a relay that left the roster.
+    pub secret_key: Option<SecretKey>,
+    /// The roster in a relay's configuration file.
+    pub configured_roster: Option<SignedRoster>,
+    zone: String,
+    pub disk: Arc<MemoryDisk>,
+    pub backup: Option<MemoryDisk>,
+    pub store_options: StoreOptions,
+    /// Whether a damaged record may still remove posts.
+    pub is_damaged: bool,
+    /// The node's counters of commits and other changes when it was last observed.
+    pub observed_counts: (u64, u64),
+    /// Durable posts of the device's own key that it has not yet called saved.
+    pub unsaved_posts: Vec<(TangleId, PostId)>,
+    pub expected_verdicts: Vec<ExpectedVerdict>,
+}
+
+impl Machine {
+    pub fn create_relay(network: &mut Network, index: usize, rng: &mut ChaCha8Rng) -> Self {
+        let machine = Self::create(network, format!("relay{index}:1"), StoreOptions::for_relay(), rng);
+        Self { secret_key: Some(SecretKey::generate(rng)), zone: format!("zone{}", rng.random_range(0..3)), ..machine }
+    }
+
+    pub fn create_device(network: &mut Network, index: usize, person: usize, rng: &mut ChaCha8Rng) -> Self {
+        Self {
+            person: Some(person),
+            ..Self::create(network, format!("device{index}:1"), StoreOptions::for_device(), rng)
+        }
+    }
+
+    fn create(network: &mut Network, address: String, mut store_options: StoreOptions, rng: &mut ChaCha8Rng) -> Self {
+        // Small limits make a few posts exercise snapshots, compaction and eviction.
+        if rng.random_ratio(1, 3) {
+            (store_options.segment_bytes, store_options.snapshot_interval_bytes) = (8192, 4096);
+        }
+        if rng.random_ratio(1, 5) {
+            store_options.max_graph_memory_bytes = 0;
+        }
+        Self {
+            host: network.add_host(&address),
+            address,
+            person: None,
+            secret_key: None,
+            configured_roster: None,
+            zone: String::new(),
+            disk: Arc::default(),
+            backup: None,
+            store_options,
+            is_damaged: false,
+            observed_counts: (0, 0),
+            unsaved_posts: Vec::new(),
+            expected_verdicts: Vec::new(),
+        }
+    }
+
+    pub fn get_relay_info(&self) -> RelayInfo {
+        let key = self.secret_key.as_ref().expect("a relay in the roster has a key").public_key();
+        RelayInfo { key, address: self.address.clone(), zone: self.zone.clone(), is_draining: false }
+    }
+
+    pub fn is_relay(&self) -> bool {
+        self.person.is_none()
+    }
+
+    pub fn is_running(&self, network: &Network) -> bool {
+        network.is_running(self.host) && self.secret_key.is_some()
+    }
+
+    /// Returns whether the node can take a call.
+    pub fn is_awake(&self, network: &Network) -> bool {
+        self.is_running(network) && !network.is_paused(self.host)
+    }
+
+    pub fn is_awake_device(&self, network: &Network) -> bool {
+        !self.is_relay() && self.is_awake(network)
+    }
+
+    pub fn is_awake_relay(&self, network: &Network) -> bool {
+        self.is_relay() && self.is_awake(network)
+    }
+
+    /// Ends the injected disk faults, and opens the store.
+    pub fn open_store(&self) -> Result<Store> {
+        self.repair_disk();
+        Ok(Store::open(self.disk.clone(), self.store_options.clone())?)
+    }
+
+    pub fn repair_disk(&self) {
+        self.disk.set_capacity(None);
+        self.disk.set_failing_calls(0..0);
+    }
+
+    pub fn get_store<'a>(&self, network: &'a mut Network) -> &'a mut Store {
+        match self.is_relay() {
+            true => network.get_node::<SimulatedRelay>(self.host).node.get_store_mut(),
+            false => network.get_node::<DeviceNode>(self.host).get_store_mut(),
+        }
+    }
+}
+
+impl World {
+    pub fn draw_node_options(&mut self, host: HostId) -> NodeOptions {
+        NodeOptions {
+            rng_seed: self.rng.random(),
+            is_online: true,
+            listen_addresses: vec![self.machines[host.0].address.clone()],
+        }
+    }
+
+    /// Starts the node of a stopped machine from its disk, unless the machine has no key.
+    pub fn start_machine(&mut self, host: HostId) -> Result<()> {
+        let machine = &self.machines[host.0];
+        let Some(secret_key) = machine.secret_key.clone() else { return Ok(()) };
+        let store = machine.open_store()?;
+        let Some(roster) = machine.configured_roster.clone() else {
+            let node = DeviceNode::open(store, secret_key.clone(), self.draw_node_options(host))?;
+            return self.start_device(host, secret_key, node);
+        };
+        let key = secret_key.public_key();
+        let node = RelayNode::new(secret_key, roster, RelayOptions::default(), store, self.rng.random())?;
+        self.network.start_node(host, key, SimulatedRelay::new(node));
+        self.observe_machine(host, true)
+    }
+
+    pub fn start_device(&mut self, host: HostId, secret_key: SecretKey, node: DeviceNode) -> Result<()> {
+        self.network.start_node(host, secret_key.public_key(), node);
+        self.machines[host.0].secret_key = Some(secret_key);
+        self.observe_machine(host, true)
+    }
+
+    /// Stops a machine, perhaps in the middle of a write. Does nothing if it is stopped.
+    pub fn stop_machine(&mut self, host: HostId, stop: Stop) {
+        if !self.network.is_running(host) {
+            return;
+        }
+        let machine = &mut self.machines[host.0];
+        machine.expected_verdicts.retain(|expected| expected.is_durable);
+        for job in self.network.stop_node(host, stop).into_iter().filter(|job| job.lane() == Lane::Disk) {
+            machine.disk.set_failing_calls(machine.disk.get_call_count() + self.rng.random_range(0..6)..u64::MAX);
+            drop(job.run());
+            machine.disk.set_failing_calls(0..0);
+            // With every later call failing the store could not clean up, which is what a power loss leaves.
+            machine.disk.crash(self.rng.random());
+        }
+        if stop == Stop::PowerLoss {
+            machine.disk.crash(self.rng.random());
+        }
+    }
+
+    /// Stops a machine and gives it another disk.
+    pub fn replace_disk(&mut self, host: HostId, disk: MemoryDisk) {
+        self.stop_machine(host, Stop::PowerLoss);
+        let machine = &mut self.machines[host.0];
+        machine.disk = Arc::new(disk);
+        machine.is_damaged = false;
+        machine.expected_verdicts.clear();
+        self.ledger.forget_host(host);
+    }
+}

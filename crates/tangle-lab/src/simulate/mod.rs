@@ -1,0 +1,139 @@
+//! Deterministic simulation of the shipped relays and devices under faults. `docs/simulation.md` describes it.
+
+mod actions;
+mod convergence;
+mod dishonest_device;
+mod dishonest_relay;
+mod faults;
+mod ledger;
+mod machine;
+mod observer;
+mod world;
+
+use std::collections::BTreeMap;
+use std::panic::catch_unwind;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{anyhow, ensure};
+use serde::Serialize;
+
+use self::world::World;
+use crate::output::Output;
+use crate::process_usage::get_own_cpu_time;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The seed, or the first of `--count` seeds. `TANGLE_LOG=info` logs the actions, and `debug` the nodes too.
+    #[arg(long)]
+    seed: u64,
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// The default is the number of cores.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Start no further seed after this many have failed.
+    #[arg(long, default_value_t = 20)]
+    max_failures: usize,
+}
+
+/// What a simulation did. Equal seeds give equal outcomes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    pub trace_digest: [u8; 32],
+    /// How often each action, fault and check occurred.
+    pub counts: BTreeMap<&'static str, u64>,
+    pub max_convergence_time: Duration,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    seed_count: u64,
+    failed_seeds: Vec<u64>,
+    /// Only for a single seed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    trace_digest: Option<String>,
+    cpu_s_per_seed: f64,
+    max_convergence_ms: u128,
+    counts: BTreeMap<&'static str, u64>,
+}
+
+/// Runs one simulation. The error names the violated promise, or the panic of a node.
+pub fn simulate_seed(seed: u64) -> anyhow::Result<Outcome> {
+    catch_unwind(|| World::create(seed)?.run_rounds()).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(anyhow!("panic: {}", message.unwrap_or("no message")))
+    })
+}
+
+pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let thread_count = args.threads.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
+    let (started_count, report) = (AtomicU64::new(0), Mutex::new(Report::default()));
+    let run_seeds = || {
+        loop {
+            let number = started_count.fetch_add(1, Ordering::Relaxed);
+            if number >= args.count {
+                return;
+            }
+            let seed = args.seed.wrapping_add(number);
+            let result = simulate_seed(seed);
+            let mut report = report.lock().expect("no thread panics while it holds the report");
+            report.add_result(seed, result, args.count == 1);
+            if report.failed_seeds.len() >= args.max_failures {
+                return;
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..thread_count.max(1)).for_each(|_| drop(scope.spawn(run_seeds))));
+
+    let mut report = report.into_inner()?;
+    report.failed_seeds.sort_unstable();
+    report.cpu_s_per_seed = get_own_cpu_time().as_secs_f64() / report.seed_count.max(1) as f64;
+    output.print_report(&report)?;
+    ensure!(report.failed_seeds.is_empty(), "{} of {} seeds failed", report.failed_seeds.len(), report.seed_count);
+    Ok(())
+}
+
+impl Report {
+    fn add_result(&mut self, seed: u64, result: anyhow::Result<Outcome>, is_only_seed: bool) {
+        self.seed_count += 1;
+        match result {
+            Ok(outcome) => {
+                self.trace_digest = is_only_seed.then(|| tangle_core::PostId(outcome.trace_digest).to_string());
+                self.max_convergence_ms = self.max_convergence_ms.max(outcome.max_convergence_time.as_millis());
+                for (name, count) in outcome.counts {
+                    *self.counts.entry(name).or_default() += count;
+                }
+            }
+            Err(error) => {
+                eprintln!(
+                    "seed {seed} failed: {error:#}\n  reproduce: TANGLE_LOG=info tangle-lab simulate --seed {seed}"
+                );
+                self.failed_seeds.push(seed);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fixed_sample_keeps_the_promises() {
+        let mut report = Report::default();
+        (0..100).for_each(|seed| report.add_result(seed, simulate_seed(seed), false));
+        assert_eq!(report.failed_seeds, [0; 0]);
+        for name in ["saved_posts", "dishonest_rejected_posts", "wipe", "rollback", "remove_relay", "weeks_offline"] {
+            assert!(report.counts.contains_key(name), "the sample has no `{name}`");
+        }
+    }
+
+    #[test]
+    fn one_seed_gives_one_trace() {
+        let outcomes: Vec<_> = (100..110).map(|seed| simulate_seed(seed).unwrap()).collect();
+        assert_eq!(outcomes, (100..110).map(|seed| simulate_seed(seed).unwrap()).collect::<Vec<_>>());
+        assert_ne!(outcomes[0].trace_digest, outcomes[1].trace_digest);
+    }
+}

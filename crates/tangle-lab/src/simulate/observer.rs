@@ -1,0 +1,125 @@
+//! The checks that run after every step of a machine.
+
+use anyhow::{Context, Result, bail, ensure};
+use tangle_core::Verdict;
+use tangle_device::DeviceNode;
+use tangle_virtual::HostId;
+
+use super::ledger::Retention;
+use super::world::World;
+use crate::reference::History;
+
+impl World {
+    /// Checks what changed on `host`, or with `is_full` everything that it stores.
+    pub fn observe_machine(&mut self, host: HostId, is_full: bool) -> Result<()> {
+        let machine = &mut self.machines[host.0];
+        if !machine.is_running(&self.network) {
+            return Ok(());
+        }
+        let change_count =
+            if machine.is_relay() { 0 } else { self.network.get_node::<DeviceNode>(host).get_change_count() };
+        let counts = (machine.get_store(&mut self.network).get_statistics().commit_count, change_count);
+        let previous_counts = std::mem::replace(&mut machine.observed_counts, counts);
+        if !is_full && counts == previous_counts {
+            return Ok(());
+        }
+        let result = (|| {
+            if is_full || counts.0 != previous_counts.0 {
+                self.observe_posts(host, is_full)?;
+            }
+            if !self.machines[host.0].is_relay() {
+                self.check_saved_claims(host)?;
+                self.check_current_claims(host)?;
+                self.check_verdicts(host)?;
+            }
+            anyhow::Ok(())
+        })();
+        result.with_context(|| self.machines[host.0].address.clone())
+    }
+
+    fn observe_posts(&mut self, host: HostId, is_full: bool) -> Result<()> {
+        let machine = &mut self.machines[host.0];
+        let retention = match (machine.is_damaged, machine.is_relay()) {
+            (true, _) => Retention::None,
+            (false, true) => Retention::UntilHandoff,
+            (false, false) => Retention::Forever,
+        };
+        let store = machine.get_store(&mut self.network);
+        let entries = self.ledger.observe_store(host, store, machine.is_relay(), retention, is_full)?;
+        let (Some(person), Some(key)) = (machine.person, &machine.secret_key) else { return Ok(()) };
+        let identity = self.people[person].identity;
+        if is_full {
+            machine.unsaved_posts.clear();
+        }
+        for (tangle, post) in entries.into_iter().filter(|(tangle, post)| post.tangle() == *tangle) {
+            if post.header().key == key.public_key() {
+                machine.unsaved_posts.push((tangle, post.id()));
+            }
+            let may_read =
+                !self.feeds.contains(&(tangle, false)) || self.ledger.model.was_ever_granted(tangle, identity);
+            ensure!(may_read, "a person who never had a role received post {} of a members-only feed", post.id());
+        }
+        Ok(())
+    }
+
+    fn check_saved_claims(&mut self, host: HostId) -> Result<()> {
+        let node = self.network.get_node::<DeviceNode>(host);
+        let is_saved = |(tangle, id): &mut _| node.get_own_post_state(tangle, id).is_some_and(|state| state.is_saved);
+        let mut saved_posts = self.machines[host.0].unsaved_posts.extract_if(.., is_saved);
+        saved_posts.try_for_each(|(tangle, id)| self.ledger.record_saved(host, tangle, id))
+    }
+
+    /// A device that calls a feed current must have what all of its homes had before this round's faults.
+    fn check_current_claims(&mut self, host: HostId) -> Result<()> {
+        if self.round.has_misleading_relay {
+            return Ok(());
+        }
+        for (feed, settled) in &self.round.settled_posts {
+            let ids = self.ledger.get_ids(host, feed);
+            if !self.network.get_node::<DeviceNode>(host).is_tangle_current(feed) || settled.is_subset(ids) {
+                continue;
+            }
+            // Access that any post has ever cancelled may be the reason.
+            let all_posts: History = self.ledger.model.iterate_valid_posts().map(|post| post.id()).collect();
+            let settled_posts: History = self.round.settled_posts.values().flatten().copied().collect();
+            let revocations = self.ledger.model.iterate_valid_posts().filter(|post| post.kind().is_revocation());
+            let history = settled_posts.into_iter().chain(revocations.map(|post| post.id())).collect();
+            if self.can_read(host, *feed, &all_posts, &history) {
+                bail!(
+                    "tangle {feed} is called current, but lacks {} posts that all homes had",
+                    settled.difference(ids).count()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks promises 3 and 4 for the posts of dishonest devices, once the store has nothing pending.
+    fn check_verdicts(&mut self, host: HostId) -> Result<()> {
+        let store = self.network.get_node::<DeviceNode>(host).get_store_mut();
+        let expected_verdicts = &mut self.machines[host.0].expected_verdicts;
+        if expected_verdicts.is_empty() || store.get_statistics().pending_bytes > 0 {
+            return Ok(());
+        }
+        for expected in expected_verdicts.iter_mut() {
+            let Ok(graph) = store.get_graph(&expected.tangle) else { continue };
+            let verdict = graph.and_then(|graph| graph.get_verdict(&expected.id));
+            let is_correct = match verdict {
+                None => false,
+                Some(Verdict::Held) => expected.may_be_held,
+                Some(Verdict::Valid) => expected.is_valid,
+                Some(Verdict::Rejected(_)) => !expected.is_valid,
+            };
+            ensure!(
+                is_correct,
+                "promise 3: post {} has the verdict {verdict:?}; by the rules, is_valid is {}",
+                expected.id,
+                expected.is_valid
+            );
+            expected.is_durable = true;
+            expected.may_be_held &= verdict == Some(Verdict::Held);
+        }
+        expected_verdicts.retain(|expected| expected.may_be_held || !expected.is_durable);
+        Ok(())
+    }
+}

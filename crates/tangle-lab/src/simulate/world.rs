@@ -1,0 +1,159 @@
+//! One simulation: its machines, its people and its rounds of actions, faults and healing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tangle_core::{IdentityId, NetworkTicket, Roster, SecretKey, SignedRoster, TangleId};
+use tangle_device::RecoveryPhrase;
+use tangle_virtual::{HostId, Network, NetworkOptions};
+
+use super::Outcome;
+use super::dishonest_device::WithheldPost;
+use super::ledger::Ledger;
+use super::machine::Machine;
+use crate::reference::History;
+
+const ROUND_COUNT: usize = 2;
+/// Far above what a healthy simulation needs. Reaching it means that messages or timers loop.
+const MAX_STEP_COUNT: u64 = 1_000_000;
+
+pub struct Person {
+    pub identity: IdentityId,
+    pub phrase: RecoveryPhrase,
+    /// Every device key that the person ever had. A dishonest device may sign with any of them.
+    pub keys: Vec<SecretKey>,
+}
+
+/// What happened since all peers last converged.
+#[derive(Default)]
+pub struct Round {
+    /// Disks that were wiped, rolled back or damaged, and relays that turned dishonest.
+    pub loss_count: usize,
+    /// Whether a relay can be wrong about being current through no fault of the protocol.
+    pub has_misleading_relay: bool,
+    /// The posts that every home had when the round began.
+    pub settled_posts: BTreeMap<TangleId, History>,
+}
+
+pub struct World {
+    pub rng: ChaCha8Rng,
+    pub network: Network,
+    /// Indexed by `HostId`.
+    pub machines: Vec<Machine>,
+    pub people: Vec<Person>,
+    /// The shared feeds, each with whether it is public.
+    pub feeds: Vec<(TangleId, bool)>,
+    pub operator_key: SecretKey,
+    pub roster: SignedRoster,
+    pub ticket: NetworkTicket,
+    pub ledger: Ledger,
+    pub round: Round,
+    pub withheld_posts: Vec<WithheldPost>,
+    /// Whether a relay's wall clock has jumped, which may end a drain window.
+    pub has_relay_clock_jumped: bool,
+    pub outcome: Outcome,
+}
+
+fn draw_network_options(rng: &mut ChaCha8Rng) -> NetworkOptions {
+    let mut draw_micros = |choices: &[u64]| Duration::from_micros(*choices.choose(rng).expect("there are choices"));
+    let max_latency = draw_micros(&[300, 5_000, 25_000, 60_000]);
+    NetworkOptions {
+        latency: max_latency / 4..=max_latency,
+        disk_job_time: Duration::from_micros(300)..=draw_micros(&[1_000, 10_000, 60_000]),
+        compute_job_time: Duration::from_micros(30)..=draw_micros(&[200, 10_000]),
+        flush_delay: Duration::ZERO..=draw_micros(&[0, 300, 3_000]),
+        queue_scale: if rng.random_ratio(1, 4) { 64 } else { 1 },
+        ..NetworkOptions::default()
+    }
+}
+
+impl World {
+    pub fn create(seed: u64) -> Result<Self> {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut network = Network::new(rng.random(), draw_network_options(&mut rng));
+        let operator_key = SecretKey::generate(&mut rng);
+        let mut machines: Vec<Machine> = Vec::new();
+        for _ in 0..rng.random_range(3..=6) {
+            machines.push(Machine::create_relay(&mut network, machines.len(), &mut rng));
+        }
+        let relays: Vec<_> = machines.iter().map(Machine::get_relay_info).collect();
+        let addresses = relays.iter().take(3).map(|relay| relay.address.clone()).collect();
+        let mut world = Self {
+            ticket: NetworkTicket { operator_key: operator_key.public_key(), addresses },
+            roster: SignedRoster::sign(Roster { version: 1, relays }, &operator_key)?,
+            operator_key,
+            rng,
+            network,
+            machines,
+            people: Vec::new(),
+            feeds: Vec::new(),
+            ledger: Ledger::default(),
+            round: Round::default(),
+            withheld_posts: Vec::new(),
+            has_relay_clock_jumped: false,
+            outcome: Outcome::default(),
+        };
+        for host in world.list_hosts(|_, _| true) {
+            world.machines[host.0].configured_roster = Some(world.roster.clone());
+            world.start_machine(host)?;
+        }
+        world.populate()?;
+        Ok(world)
+    }
+
+    pub fn run_rounds(mut self) -> Result<Outcome> {
+        for number in 1..=ROUND_COUNT {
+            self.run_round().with_context(|| format!("round {number}, at {:.3?}", self.network.get_elapsed()))?;
+        }
+        self.outcome.trace_digest = self.network.get_trace_digest();
+        self.outcome.counts.insert("steps", self.network.get_step_count());
+        self.outcome.counts.insert("valid_posts", self.ledger.model.iterate_valid_posts().count() as u64);
+        self.outcome.counts.insert("saved_posts", self.ledger.saved_posts.len() as u64);
+        Ok(self.outcome)
+    }
+
+    fn run_round(&mut self) -> Result<()> {
+        let fault_probability = self.rng.random_range(0.1..0.5);
+        for _ in 0..self.rng.random_range(15..35) {
+            match self.rng.random_bool(fault_probability) {
+                true => self.inject_fault()?,
+                false => self.perform_action()?,
+            }
+            // From within one commit to beyond every failure detection timeout.
+            let max_delay_ms = *[2, 30, 30, 300, 300, 1500, 4000].choose(&mut self.rng).expect("there are choices");
+            let delay = Duration::from_micros(self.rng.random_range(0..max_delay_ms * 1000));
+            self.run_for(delay)?;
+        }
+        self.heal_faults()?;
+        self.check_convergence()?;
+        self.remove_drained_relays()
+    }
+
+    /// Advances the virtual time, and checks each machine after each of its steps.
+    pub fn run_for(&mut self, duration: Duration) -> Result<()> {
+        let deadline = self.network.get_elapsed() + duration;
+        while let Some(host) = self.network.run_step(deadline) {
+            ensure!(self.network.get_step_count() < MAX_STEP_COUNT, "livelock: {MAX_STEP_COUNT} steps have run");
+            self.observe_machine(host, false)?;
+        }
+        Ok(())
+    }
+
+    pub fn list_hosts(&self, is_selected: impl Fn(&Machine, &Network) -> bool) -> Vec<HostId> {
+        self.machines.iter().filter(|machine| is_selected(machine, &self.network)).map(|machine| machine.host).collect()
+    }
+
+    pub fn choose_host(&mut self, is_selected: impl Fn(&Machine, &Network) -> bool) -> Option<HostId> {
+        self.list_hosts(is_selected).choose(&mut self.rng).copied()
+    }
+
+    /// Counts and logs an action or fault.
+    pub fn record_action(&mut self, name: &'static str, host: HostId, detail: impl std::fmt::Debug) {
+        *self.outcome.counts.entry(name).or_default() += 1;
+        tracing::info!("{:.3?} {} {name} {detail:?}", self.network.get_elapsed(), self.machines[host.0].address);
+    }
+}
