@@ -120,7 +120,7 @@ impl Device {
     }
 
     async fn catch_up_on_feed(&self, feed: TangleId) -> Result<()> {
-        self.catch_up(move |node| !node.is_feed_followed(&feed) || node.is_tangle_current(&feed)).await.map(drop)
+        self.catch_up(move |node| !node.is_feed_followed(&feed) || node.is_tangle_synced(&feed)).await.map(drop)
     }
 
     /// Catches up on `feed`, which a demotion needs, and on the identity logs of `contacts`.
@@ -136,7 +136,7 @@ impl Device {
             Ok(())
         })
         .await?;
-        if self.catch_up(move |node| identities.iter().all(|identity| node.is_tangle_current(identity))).await? {
+        if self.catch_up(move |node| identities.iter().all(|identity| node.is_tangle_synced(identity))).await? {
             let bare_ids: Vec<_> =
                 contacts.iter().filter(|contact| contact.posts.is_empty()).map(|contact| contact.identity).collect();
             let are_known = move |node: &mut DeviceNode| {

@@ -30,6 +30,8 @@ const LOADED_ARRIVAL_COUNT: usize = 100_000;
 struct Subscription {
     channel: Option<ChannelId>,
     is_current: bool,
+    /// Whether the channel has brought all that the home has, even if that home has not caught up.
+    is_synced: bool,
     /// The arrival sequence number of the latest commit.
     activity: u64,
     /// The time of the latest commit that may have raced with posts at the homes.
@@ -94,6 +96,12 @@ impl DeviceNode {
     /// Like [`is_current`](Self::is_current), for one tangle.
     pub fn is_tangle_current(&self, tangle: &TangleId) -> bool {
         self.subscriptions.tangles.get(tangle).is_some_and(|state| state.is_current)
+    }
+
+    /// Tells whether the device has all posts of `tangle` that the reachable relays can give. Unlike
+    /// [`is_tangle_current`](Self::is_tangle_current), it also holds while too few homes run for any to be current.
+    pub fn is_tangle_synced(&self, tangle: &TangleId) -> bool {
+        self.subscriptions.tangles.get(tangle).is_some_and(|state| state.is_synced)
     }
 
     /// Syncs the identity log of another person for some seconds.
@@ -167,6 +175,7 @@ impl DeviceNode {
             if let Some(state) = subscriptions.tangles.get_mut(&tangle).filter(|state| state.reopen_time == Some(time))
             {
                 state.reopen_time = None;
+                state.is_synced = false;
                 subscriptions.obsolete_channels.extend(state.channel.take());
                 subscriptions.unopened.insert(tangle);
                 self.set_current(tangle, false);
@@ -231,6 +240,7 @@ impl DeviceNode {
         match event {
             EngineEvent::Synced { status, .. } => {
                 state.failure_count = 0;
+                state.is_synced = true;
                 self.set_current(tangle, status.is_current);
                 self.resume_notices(tangle);
             }
@@ -239,6 +249,7 @@ impl DeviceNode {
             EngineEvent::Closed { reason, .. } => {
                 tracing::debug!(%tangle, %reason, "a channel to the gateway ended");
                 state.channel = None;
+                state.is_synced = false;
                 let delay = (REOPEN_DELAY_STEP * state.failure_count).min(MAX_REOPEN_DELAY);
                 state.failure_count += 1;
                 match reason {
