@@ -35,7 +35,7 @@ pub(super) fn decode_sketch(
     sketch: &Sketch,
     peer_count: Option<u32>,
 ) -> Result<Decoding, ReconcileError> {
-    let (table, tag_bits) = match *sketch {
+    let (mut table, tag_bits) = match *sketch {
         Sketch::List(ref list) => {
             return Ok(compare_lengths(set, chains, std::iter::repeat(0), list.tag_bits, list.to_map()?));
         }
@@ -43,10 +43,14 @@ pub(super) fn decode_sketch(
             (Table::from_bytes(Layout { weight_bits, tag_bits }, cells)?, tag_bits)
         }
     };
+    chains.iter().for_each(|chain| table.add_entry(chain.get_tag(tag_bits), -i64::from(chain.length)));
     let decode_against = |baseline: &[Chain]| {
         let mut table = table.clone();
-        baseline.iter().for_each(|chain| table.add_entry(chain.get_tag(tag_bits), -i64::from(chain.length)));
-        Some(compare_lengths(set, chains, baseline.iter().map(|chain| chain.length), tag_bits, table.decode()?))
+        for (chain, truncated) in chains.iter().zip(baseline).filter(|(chain, other)| chain.length != other.length) {
+            table.add_entry(chain.get_tag(tag_bits), i64::from(chain.length - truncated.length));
+        }
+        let weights = table.decode()?;
+        Some(compare_lengths(set, chains, baseline.iter().map(|chain| chain.length), tag_bits, weights))
     };
     let decoding = decode_against(chains).or_else(|| {
         let count = peer_count.filter(|&count| count < set.count)?;

@@ -106,7 +106,9 @@ impl Reconciler {
             return Err(ReconcileError("an estimator must have 256 counters"));
         }
         let is_behind = self.offer_count == 1 && self.granularity == Granularity::Keys && offer.count < set.count;
-        if is_behind && self.get_prefix_digest(LogPrefix { count: offer.count, ..set }) == offer.digest {
+        // A digest costs a sort of the heads, which only pays if it can save a walk over a longer suffix.
+        let is_far_behind = is_behind && (set.count - offer.count) as usize > set.graph.get_head_count();
+        if is_far_behind && self.get_prefix_digest(LogPrefix { count: offer.count, ..set }) == offer.digest {
             let message = Message::Result { requested: TagList::new(64, vec![]), intersection_digest: offer.digest };
             let suffix = offer.count..set.count;
             return Ok(Step { difference: Some(vec![suffix]), ..send_message(&message) });

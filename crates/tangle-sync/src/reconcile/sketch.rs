@@ -7,8 +7,8 @@ use super::chains::Chain;
 use super::table::{Layout, Table};
 use super::{ReconcileError, count_bits};
 
-/// A differing chain shares its tag with another chain in at most one of `2^TAG_MARGIN_BITS` reconciliations.
-const TAG_MARGIN_BITS: u8 = 12;
+/// A differing chain shares its tag with another chain in about one of `2^TAG_MARGIN_BITS` reconciliations.
+const TAG_MARGIN_BITS: u8 = 10;
 
 /// A whole vector in either form.
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,8 +68,9 @@ pub(super) struct Capacity {
 
 impl Capacity {
     fn get_tag_bits(self, own_chain_count: usize, difference: Option<u64>) -> u8 {
-        let chain_count = own_chain_count as u64 + u64::from(self.peer_chain_count);
-        let bits = count_bits(chain_count) + count_bits(difference.unwrap_or(chain_count)) + TAG_MARGIN_BITS - 1;
+        let chain_count = (own_chain_count as u64).max(self.peer_chain_count.into());
+        let pair_count = chain_count.saturating_mul(difference.unwrap_or(chain_count));
+        let bits = count_bits(pair_count) + TAG_MARGIN_BITS;
         if self.needs_full_tags { 64 } else { bits.min(64) }
     }
 }

@@ -89,6 +89,8 @@ impl History {
         let parts = super::run_on_threads(thread_count, sign_branches)?;
         history.content = parts.into_iter().flatten().collect();
         history.content.sort_unstable_by_key(|timed| timed.step);
+        // Reallocating in log order makes the many passes over the posts sequential.
+        history.content = history.content.iter().map(|timed| TimedPost { post: timed.post.detach(), ..*timed }).collect();
         history.content.iter().for_each(|timed| history.branches[timed.branch].head = timed.post.id());
         Ok(history)
     }
