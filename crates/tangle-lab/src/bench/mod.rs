@@ -4,6 +4,7 @@ pub mod adversarial;
 pub mod backlog;
 pub mod city;
 pub mod fanout;
+pub mod format;
 pub mod frontier;
 pub mod ingest;
 pub mod reconnect;
@@ -33,6 +34,8 @@ pub enum Benchmark {
     Backlog(backlog::Args),
     /// Opens a feed with a million posts after a crash, and reads its pages.
     Reopen(reopen::Args),
+    /// Signing, encoding, decoding and verifying posts, with and without forgeries.
+    Format(format::Args),
     /// Sync of a large feed with many open branches, beside negentropy.
     Frontier(frontier::Args),
     /// The store alone: ingest cost, disk use and the time to open.
@@ -53,6 +56,7 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
         Benchmark::Adversarial(args) => adversarial::run(args, output),
         Benchmark::Backlog(args) => backlog::run(args, output),
         Benchmark::Reopen(args) => reopen::run(args, output),
+        Benchmark::Format(args) => format::run(args, output),
         Benchmark::Frontier(args) => frontier::run(args, output),
         Benchmark::Store(args) => store::run(args, output),
         Benchmark::Timeline(args) => timeline::run(args, output),

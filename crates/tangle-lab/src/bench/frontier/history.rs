@@ -90,7 +90,8 @@ impl History {
         history.content = parts.into_iter().flatten().collect();
         history.content.sort_unstable_by_key(|timed| timed.step);
         // Reallocating in log order makes the many passes over the posts sequential.
-        history.content = history.content.iter().map(|timed| TimedPost { post: timed.post.detach(), ..*timed }).collect();
+        history.content =
+            history.content.iter().map(|timed| TimedPost { post: timed.post.detach(), ..*timed }).collect();
         history.content.iter().for_each(|timed| history.branches[timed.branch].head = timed.post.id());
         Ok(history)
     }

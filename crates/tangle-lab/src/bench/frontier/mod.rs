@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
-use self::cases::{Case, list_cases};
+use self::cases::{Case, Sides, list_cases};
 use self::history::{BODY_BYTES, History};
 use self::session::CpuTime;
 use crate::output::Output;
@@ -43,6 +43,8 @@ struct Report {
     post_count: usize,
     branch_count: u32,
     cases: Vec<CaseReport>,
+    /// Keys that signed different posts at the two ends, which takes a pass over the history.
+    forked_key_cases: Vec<CaseReport>,
 }
 
 #[derive(Serialize)]
@@ -60,6 +62,8 @@ struct CaseReport {
     negentropy_round_trips: usize,
     /// `cpu_ms` plus signature verification and commits.
     cpu_with_verification_ms: f64,
+    /// The part of `cpu_ms` that finds the difference.
+    reconciliation_cpu_ms: f64,
     /// The mean bytes of a transferred post beyond its body, frames included.
     post_overhead_bytes: Option<usize>,
     duplicate_post_count: usize,
@@ -84,15 +88,17 @@ fn run_cases(args: &Args) -> Result<Report> {
             let report =
                 run_case(&history, args.posts, case, &mut rng).with_context(|| format!("case {}", case.get_name()))?;
             tracing::info!(name = report.name, "finished a case");
-            reports.push((number, report));
+            reports.push((number, case.sides, report));
         }
         Ok(reports)
     };
     let job_count = args.jobs.map_or((core_count / 2).clamp(1, 4), usize::from);
     let mut reports: Vec<_> = run_on_threads(job_count, run_worker)?.into_iter().flatten().collect();
-    reports.sort_by_key(|(number, _)| *number);
-    let cases = reports.into_iter().map(|(_, report)| report).collect();
-    Ok(Report { post_count: args.posts, branch_count: args.branches, cases })
+    reports.sort_by_key(|(number, ..)| *number);
+    let forked_key_cases =
+        reports.extract_if(.., |(_, sides, _)| *sides == Sides::ForkedKeys).map(|(.., report)| report).collect();
+    let cases = reports.into_iter().map(|(.., report)| report).collect();
+    Ok(Report { post_count: args.posts, branch_count: args.branches, cases, forked_key_cases })
 }
 
 fn run_case(history: &History, shared_count: usize, case: &Case, rng: &mut ChaCha8Rng) -> Result<CaseReport> {
@@ -115,10 +121,11 @@ fn run_case(history: &History, shared_count: usize, case: &Case, rng: &mut ChaCh
             + duplicate_post_count * mean_post_bytes.unwrap_or(0),
         total_bytes: measurement.total_bytes,
         round_trips: measurement.round_trips,
-        cpu_ms: get_larger_ms(|time| time.engine),
+        cpu_ms: get_larger_ms(|time| time.reconciliation + time.engine),
         negentropy_bytes,
         negentropy_round_trips,
-        cpu_with_verification_ms: get_larger_ms(|time| time.engine + time.jobs),
+        cpu_with_verification_ms: get_larger_ms(|time| time.reconciliation + time.engine + time.jobs),
+        reconciliation_cpu_ms: get_larger_ms(|time| time.reconciliation),
         post_overhead_bytes: mean_post_bytes.map(|bytes| bytes - BODY_BYTES),
         duplicate_post_count,
     })
@@ -144,8 +151,8 @@ mod tests {
     fn every_case_with_a_difference_of_100_converges_on_a_small_feed() {
         let args = Args { posts: 3000, branches: 100, filter: "100/".to_owned(), jobs: None, seed: 1 };
         let report = run_cases(&args).unwrap();
-        assert!(report.cases.len() > 24);
-        for case in report.cases.iter().filter(|case| !case.name.contains("forked_keys")) {
+        assert!(report.cases.len() >= 24 && report.forked_key_cases.len() == 1);
+        for case in &report.cases {
             assert!(case.round_trips <= 2 && case.duplicate_post_count == 0, "{}", case.name);
             assert!(case.summary_bytes * 5 <= case.total_bytes, "{}", case.name);
         }

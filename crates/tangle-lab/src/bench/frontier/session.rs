@@ -29,7 +29,9 @@ pub struct Measurement {
 
 #[derive(Clone, Copy, Default)]
 pub struct CpuTime {
-    /// The event-loop thread: reconciling, and reading, encoding, decoding and judging the posts.
+    /// Creating the `Open`, and handling it and the reconciliation messages.
+    pub reconciliation: Duration,
+    /// The rest of the event-loop thread: reading, encoding, decoding and judging the posts.
     pub engine: Duration,
     /// Signature verification and commits.
     pub jobs: Duration,
@@ -61,16 +63,16 @@ pub fn sync_stores(
         has_hint: case.peers == Peers::ReorderedWithHint,
         ..opener.create_open_options(feed)
     };
-    measure_cpu_time(&mut measurement.cpu_times[0].engine, || opener.open_channel(options));
+    measure_cpu_time(&mut measurement.cpu_times[0].reconciliation, || opener.open_channel(options));
     let mut response = Vec::new();
     loop {
         let request = run_flight(&mut opener, response, &mut measurement.cpu_times[0]);
-        measurement.round_trips += usize::from(measurement.count_frames(&request)?);
+        measurement.round_trips += usize::from(measurement.count_frames(&request));
         if request.is_empty() {
             break;
         }
         response = run_flight(&mut acceptor, request, &mut measurement.cpu_times[1]);
-        measurement.count_frames(&response)?;
+        measurement.count_frames(&response);
     }
 
     ensure!(opener.events.iter().any(|event| matches!(event, EngineEvent::Synced { .. })), "the opener is not synced");
@@ -84,7 +86,13 @@ pub fn sync_stores(
 
 /// Delivers `frames` to `end`, runs it until it is idle, and returns what it sent.
 fn run_flight(end: &mut End, frames: Vec<Bytes>, cpu_time: &mut CpuTime) -> Vec<Bytes> {
-    measure_cpu_time(&mut cpu_time.engine, || frames.into_iter().for_each(|frame| end.receive_frame(frame)));
+    for frame in frames {
+        let total = match classify_frame(&frame) {
+            FrameClass::Reconciliation => &mut cpu_time.reconciliation,
+            FrameClass::Posts | FrameClass::Other => &mut cpu_time.engine,
+        };
+        measure_cpu_time(total, || end.receive_frame(frame));
+    }
     loop {
         measure_cpu_time(&mut cpu_time.engine, || end.engine.flush(end.now, &mut end.io));
         end.events.extend(std::iter::from_fn(|| end.engine.poll_event()));
@@ -105,21 +113,35 @@ fn measure_cpu_time<T>(total: &mut Duration, action: impl FnOnce() -> T) -> T {
     result
 }
 
+enum FrameClass {
+    Reconciliation,
+    Posts,
+    Other,
+}
+
+fn classify_frame(frame: &Bytes) -> FrameClass {
+    let Ok(Frame::Channel { body, .. }) = Frame::decode(CONNECTION, frame) else { return FrameClass::Other };
+    match ChannelMessage::decode(&body) {
+        Ok(ChannelMessage::Open(_) | ChannelMessage::Reconcile(_)) => FrameClass::Reconciliation,
+        Ok(ChannelMessage::Posts { .. }) => FrameClass::Posts,
+        _ => FrameClass::Other,
+    }
+}
+
 impl Measurement {
     /// Adds the bytes of one flight, and returns whether it was a step in finding the difference.
-    fn count_frames(&mut self, frames: &[Bytes]) -> Result<bool> {
+    fn count_frames(&mut self, frames: &[Bytes]) -> bool {
         let mut is_reconciling = false;
         for frame in frames {
             // The transport prefixes each frame with its length in LEB128.
             let byte_count = frame.len() + frame.len().ilog2() as usize / 7 + 1;
             self.total_bytes += byte_count;
-            let Frame::Channel { body, .. } = Frame::decode(CONNECTION, frame)? else { continue };
-            match ChannelMessage::decode(&body)? {
-                ChannelMessage::Posts { .. } => self.post_bytes += byte_count,
-                ChannelMessage::Open(_) | ChannelMessage::Reconcile(_) => is_reconciling = true,
-                _ => {}
+            match classify_frame(frame) {
+                FrameClass::Posts => self.post_bytes += byte_count,
+                FrameClass::Reconciliation => is_reconciling = true,
+                FrameClass::Other => {}
             }
         }
-        Ok(is_reconciling)
+        is_reconciling
     }
 }
