@@ -24,7 +24,7 @@ pub(super) struct Chain {
     pub hash: u64,
     pub length: u32,
     /// The log index of the last post; unused if `length` is 0.
-    tip: u32,
+    pub tip: u32,
 }
 
 impl Chain {

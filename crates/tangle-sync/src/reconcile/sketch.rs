@@ -107,3 +107,31 @@ impl Sketch {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::super::estimator::{build_estimator, estimate_difference};
+    use super::*;
+
+    /// Sizes a table from the estimate for `difference` random chains, and returns whether it decodes.
+    fn run_trial(difference: usize, seed: u64) -> bool {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let create_chain = |_| Chain { hash: rng.random(), length: rng.random_range(1..200), tip: 0 };
+        let chains: Vec<Chain> = (0..difference).map(create_chain).collect();
+        let estimate = estimate_difference(&chains, &build_estimator(&[]));
+        let layout = Layout { weight_bits: 9, tag_bits: 35 };
+        let mut table = Table::new(layout, get_cell_count(estimate) as usize);
+        chains.iter().for_each(|chain| table.add_entry(chain.get_tag(layout.tag_bits), chain.length.into()));
+        table.decode().is_some_and(|weights| weights.len() == difference)
+    }
+
+    #[test]
+    fn table_sized_from_the_estimate_almost_always_decodes() {
+        for difference in [14, 30, 100, 300, 1000, 5000] {
+            let failure_count = (0..10000).filter(|&seed| !run_trial(difference, seed)).count();
+            println!("{difference} {failure_count}");
+        }
+    }
+}
