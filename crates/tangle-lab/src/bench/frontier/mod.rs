@@ -1,6 +1,5 @@
 //! `bench frontier`: the cost of syncing a large feed with many open branches, beside negentropy's.
 
-mod alternatives;
 mod baseline;
 mod cases;
 mod history;
@@ -68,7 +67,6 @@ struct CaseReport {
     /// The mean bytes of a transferred post beyond its body, frames included.
     post_overhead_bytes: Option<usize>,
     duplicate_post_count: usize,
-    alternatives: alternatives::Alternatives,
 }
 
 pub fn run(args: Args, output: Output) -> Result<()> {
@@ -107,9 +105,7 @@ fn run_case(history: &History, shared_count: usize, case: &Case, rng: &mut ChaCh
     let logs = history.build_logs(case, rng)?;
     let (negentropy_bytes, negentropy_round_trips) = baseline::run_negentropy(&logs, case.difference)?;
     let stores = run_on_threads(2, |side| session::create_store(history.feed, &logs[side]))?;
-    let stores: [_; 2] = stores.try_into().ok().context("expected two stores")?;
-    let graphs = stores.each_ref().map(|store| store.get_loaded_graph(&history.feed).expect("the graph is loaded"));
-    let alternatives = alternatives::measure_alternatives(graphs, case.difference)?;
+    let stores = stores.try_into().ok().context("expected two stores")?;
     let measurement = session::sync_stores(stores, history.feed, shared_count, case, rng.random())?;
     let get_larger_ms = |select: fn(CpuTime) -> Duration| {
         let [opener, acceptor] = measurement.cpu_times.map(select);
@@ -132,7 +128,6 @@ fn run_case(history: &History, shared_count: usize, case: &Case, rng: &mut ChaCh
         reconciliation_cpu_ms: get_larger_ms(|time| time.reconciliation),
         post_overhead_bytes: mean_post_bytes.map(|bytes| bytes - BODY_BYTES),
         duplicate_post_count,
-        alternatives,
     })
 }
 
