@@ -67,3 +67,9 @@ pub const MAX_SIZED_TABLES: u32 = 2;
 
 /// The offers that one end accepts at each granularity: one for each sized table, one before its list, and the list.
 pub const MAX_RECONCILE_OFFERS: u32 = MAX_SIZED_TABLES + 2;
+
+/// The sustained rate and the burst at which a node admits comparisons by post ID, counted in the posts of their
+/// tangles. Tangles of up to [`FREE_SCAN_POSTS`] are not counted.
+pub const SCAN_POSTS_PER_SECOND: u32 = 500_000;
+pub const SCAN_BURST_POSTS: u32 = 4_000_000;
+pub const FREE_SCAN_POSTS: u32 = 10_000;

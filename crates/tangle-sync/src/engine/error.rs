@@ -23,6 +23,9 @@ impl From<ChannelError> for CloseReason {
         let reason = error.to_string();
         match error {
             ChannelError::Store(_) => Self::Refused(Refusal { reason, retry_after: STORE_RETRY_DELAY }),
+            ChannelError::Reconcile(ReconcileError::Overloaded { retry_after }) => {
+                Self::Refused(Refusal { reason, retry_after })
+            }
             ChannelError::LogChanged => Self::Resync,
             ChannelError::Reconcile(_) | ChannelError::Protocol(_) => Self::ProtocolViolation(reason),
         }

@@ -29,6 +29,7 @@ pub use self::types::{
 use crate::limits::STALL_TIMEOUT;
 use crate::message::{ChannelId, ChannelMessage, CloseReason, send_channel_message};
 use crate::node::{ConnectionId, Io, Time};
+use crate::reconcile::ScanBudget;
 
 /// Runs the channels of one device or relay over its store.
 ///
@@ -56,6 +57,7 @@ pub struct Engine {
     /// Connections that may have unfinished channels.
     unfinished_connections: BTreeSet<ConnectionId>,
     stall_check_time: Option<Duration>,
+    scan_budget: ScanBudget,
     events: VecDeque<EngineEvent>,
 }
 
@@ -71,6 +73,7 @@ impl Engine {
             unacknowledged_channels: BTreeSet::new(),
             unfinished_connections: BTreeSet::new(),
             stall_check_time: None,
+            scan_budget: ScanBudget::default(),
             events: VecDeque::new(),
         }
     }
@@ -95,6 +98,7 @@ impl Engine {
 
     /// Sends what is due, starts the store's jobs and closes stalled channels.
     pub fn flush(&mut self, now: Time, io: &mut dyn Io) {
+        self.scan_budget.set_time(now.monotonic);
         loop {
             self.handle_store_events(io);
             self.send_ready(io);

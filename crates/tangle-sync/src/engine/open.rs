@@ -107,7 +107,7 @@ impl Engine {
             return self.start_streaming(key);
         }
         let summary = OpenerSummary { count: open.count, digest: open.digest, hint: &hint };
-        let start = |set: LogPrefix| Reconciler::start_acceptor(set, &offered.salt, &summary);
+        let start = |set: LogPrefix| Reconciler::start_acceptor(set, &offered.salt, &summary, &mut self.scan_budget);
         let (reconciler, step) = with_prefix(&mut self.store, &tangle, count, start)??;
         channel.phase = Phase::Reconciling(Box::new(Reconciliation { reconciler, count, round_trips: 1 }));
         self.update_access(io, key)?;
@@ -131,7 +131,7 @@ impl Engine {
         }
         let Phase::Reconciling(state) = &mut channel.phase else { return Ok(()) };
         let count = state.count;
-        let handle = |set: LogPrefix| state.reconciler.handle_message(set, data);
+        let handle = |set: LogPrefix| state.reconciler.handle_message(set, data, &mut self.scan_budget);
         let step = with_prefix(&mut self.store, &channel.tangle, count, handle)??;
         self.apply_step(io, key, step)
     }

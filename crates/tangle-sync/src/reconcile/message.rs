@@ -44,7 +44,7 @@ pub(super) fn encode_message(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(super) fn decode_message<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, ReconcileError> {
-    postcard::from_bytes(bytes).map_err(|_| ReconcileError("the message is malformed"))
+    postcard::from_bytes(bytes).map_err(|_| ReconcileError::Violation("the message is malformed"))
 }
 
 /// Splits a message into fragments of `RECONCILE_FRAGMENT_BYTES` and a last one that is shorter, possibly empty.
@@ -60,7 +60,7 @@ pub(super) struct Reassembler(Vec<u8>);
 impl Reassembler {
     pub fn add_fragment(&mut self, fragment: &[u8], post_count: u32) -> Result<Option<Message>, ReconcileError> {
         if self.0.len() + fragment.len() > get_message_limit(post_count) {
-            return Err(ReconcileError("the message exceeds the size limit for this tangle"));
+            return Err(ReconcileError::Violation("the message exceeds the size limit for this tangle"));
         }
         self.0.extend_from_slice(fragment);
         if fragment.len() == RECONCILE_FRAGMENT_BYTES {

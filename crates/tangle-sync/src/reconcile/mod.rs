@@ -5,6 +5,7 @@
 //! vectors until one of them decodes the difference. A digest of the intersection checks the result. If a forked
 //! chain makes it fail, the same procedure runs again with every post as a chain of its own.
 
+mod budget;
 mod chains;
 mod difference;
 mod estimator;
@@ -14,9 +15,11 @@ mod sketch;
 mod table;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use tangle_core::Graph;
 
+pub use budget::ScanBudget;
 pub use reconciler::{Reconciler, create_hint};
 
 use crate::message::ShortDigest;
@@ -47,10 +50,14 @@ pub struct Step {
     pub is_tentative: bool,
 }
 
-/// The peer sent a malformed or impossible message, or exceeded a limit.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("reconciliation failed: {0}")]
-pub struct ReconcileError(pub &'static str);
+pub enum ReconcileError {
+    /// The peer sent a malformed or impossible message, or exceeded a limit.
+    #[error("reconciliation failed: {0}")]
+    Violation(&'static str),
+    #[error("too many large tangles are being compared by post ID")]
+    Overloaded { retry_after: Duration },
+}
 
 /// The SplitMix64 output function. Its inputs derive from keyed hashes, so it needs no key of its own.
 fn mix_bits(value: u64) -> u64 {

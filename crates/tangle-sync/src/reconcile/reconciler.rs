@@ -7,7 +7,7 @@ use super::difference::{Decoding, Difference, decode_sketch, group_into_ranges, 
 use super::estimator::{COUNTER_COUNT, build_estimator, estimate_difference};
 use super::message::{Message, Offer, Reassembler, decode_message, encode_message, get_message_limit, split_message};
 use super::sketch::{Capacity, Sketch, TagList, get_table_capacity};
-use super::{LogPrefix, OpenerSummary, ReconcileError, Step};
+use super::{LogPrefix, OpenerSummary, ReconcileError, ScanBudget, Step};
 use crate::limits::{MAX_RECONCILE_OFFERS, MAX_SIZED_TABLES};
 use crate::message::{ShortDigest, shorten_digest};
 use crate::node::Salt;
@@ -15,6 +15,8 @@ use crate::node::Salt;
 /// The number of differing chains, and their largest difference in length, for a table sized without an estimate.
 const PROBE_DIFFERENCE: u64 = 7;
 const PROBE_MAX_WEIGHT: u32 = 2047;
+/// In a table for fewer chains, two of them share all four cells too often, which costs a round trip.
+const MIN_SIZED_DIFFERENCE: u64 = 48;
 
 /// Returns the `hint` of an `Open` for a recently active tangle: a sketch of at most about 170 bytes.
 pub fn create_hint(set: LogPrefix, salt: &Salt) -> Vec<u8> {
@@ -48,16 +50,23 @@ pub struct Reconciler {
 
 impl Reconciler {
     /// Starts the acceptor's end. The opener's set may be larger, and `set` may be empty or a prefix of it.
-    pub fn start_acceptor(set: LogPrefix, salt: &Salt, opener: &OpenerSummary) -> Result<(Self, Step), ReconcileError> {
+    pub fn start_acceptor(
+        set: LogPrefix,
+        salt: &Salt,
+        opener: &OpenerSummary,
+        budget: &mut ScanBudget,
+    ) -> Result<(Self, Step), ReconcileError> {
         let mut reconciler = Self::new(salt, false, Granularity::Keys);
         let chains = list_chains(set, Granularity::Keys, salt);
         let decoding = match opener.hint {
             [] => None,
-            hint if hint.len() > get_message_limit(0) => return Err(ReconcileError("the hint exceeds 64 KiB")),
+            hint if hint.len() > get_message_limit(0) => {
+                return Err(ReconcileError::Violation("the hint exceeds 64 KiB"));
+            }
             hint => Some(decode_sketch(set, &chains, &decode_message(hint)?, Some(opener.count))?),
         };
         let step = match decoding {
-            Some(Decoding::Decoded(difference)) => reconciler.conclude(set, difference, opener.digest)?,
+            Some(Decoding::Decoded(difference)) => reconciler.conclude(set, difference, opener.digest, budget)?,
             _ => reconciler.send_probe(set, &chains),
         };
         Ok((reconciler, step))
@@ -80,30 +89,35 @@ impl Reconciler {
         }
     }
 
-    pub fn handle_message(&mut self, set: LogPrefix, message: &[u8]) -> Result<Step, ReconcileError> {
+    pub fn handle_message(
+        &mut self,
+        set: LogPrefix,
+        message: &[u8],
+        budget: &mut ScanBudget,
+    ) -> Result<Step, ReconcileError> {
         match self.reassembler.add_fragment(message, set.count)? {
             None => Ok(Step::default()),
-            Some(Message::Offer(offer)) => self.handle_offer(set, &offer),
+            Some(Message::Offer(offer)) => self.handle_offer(set, &offer, budget),
             Some(Message::Result { requested, intersection_digest }) => {
-                self.handle_result(set, &requested, intersection_digest)
+                self.handle_result(set, &requested, intersection_digest, budget)
             }
             Some(Message::Confirmation) => match self.unconfirmed_difference.take() {
-                None => Err(ReconcileError("no result awaits a confirmation")),
+                None => Err(ReconcileError::Violation("no result awaits a confirmation")),
                 difference => Ok(Step { difference, ..Step::default() }),
             },
         }
     }
 
-    fn handle_offer(&mut self, set: LogPrefix, offer: &Offer) -> Result<Step, ReconcileError> {
+    fn handle_offer(&mut self, set: LogPrefix, offer: &Offer, budget: &mut ScanBudget) -> Result<Step, ReconcileError> {
         if offer.granularity > self.granularity {
-            *self = Self::new(&self.salt, self.is_opener, offer.granularity);
+            self.switch_to_posts(set, budget)?;
         }
         self.offer_count += 1;
         if offer.granularity != self.granularity || self.offer_count > MAX_RECONCILE_OFFERS {
-            return Err(ReconcileError("the peer sent too many offers"));
+            return Err(ReconcileError::Violation("the peer sent too many offers"));
         }
         if !matches!(offer.estimator.len(), 0 | COUNTER_COUNT) {
-            return Err(ReconcileError("an estimator must have 256 counters"));
+            return Err(ReconcileError::Violation("an estimator must have 256 counters"));
         }
         let is_behind = self.offer_count == 1 && self.granularity == Granularity::Keys && offer.count < set.count;
         // A digest costs a sort of the heads, which only pays if it can save a walk over a longer suffix.
@@ -115,9 +129,9 @@ impl Reconciler {
         }
         let chains = list_chains(set, self.granularity, &self.salt);
         match decode_sketch(set, &chains, &offer.sketch, is_behind.then_some(offer.count))? {
-            Decoding::Decoded(difference) => self.conclude(set, difference, offer.digest),
+            Decoding::Decoded(difference) => self.conclude(set, difference, offer.digest, budget),
             Decoding::Overloaded(cell_count) => Ok(self.send_sized_offer(set, &chains, offer, cell_count)),
-            Decoding::Inconsistent => self.restart_by_post(set),
+            Decoding::Inconsistent => self.restart_by_post(set, budget),
         }
     }
 
@@ -128,10 +142,11 @@ impl Reconciler {
         set: LogPrefix,
         Difference { surplus, requested }: Difference,
         peer_digest: ShortDigest,
+        budget: &mut ScanBudget,
     ) -> Result<Step, ReconcileError> {
         let digest = self.get_intersection_digest(set, &surplus);
         let Some(intersection_digest) = digest.filter(|digest| !requested.is_empty() || *digest == peer_digest) else {
-            return self.restart_by_post(set);
+            return self.restart_by_post(set, budget);
         };
         let needs_check = self.needs_check(&requested);
         let step = send_message(&Message::Result { requested, intersection_digest });
@@ -148,11 +163,12 @@ impl Reconciler {
         set: LogPrefix,
         requested: &TagList,
         intersection_digest: ShortDigest,
+        budget: &mut ScanBudget,
     ) -> Result<Step, ReconcileError> {
         let chains = if requested.is_empty() { Vec::new() } else { list_chains(set, self.granularity, &self.salt) };
         let is_correct = |surplus: &Vec<u32>| self.get_intersection_digest(set, surplus) == Some(intersection_digest);
         let Some(surplus) = resolve_request(set, chains, requested)?.filter(is_correct) else {
-            return self.restart_by_post(set);
+            return self.restart_by_post(set, budget);
         };
         let needs_confirmation = !self.is_opener && self.needs_check(requested);
         let step = if needs_confirmation { send_message(&Message::Confirmation) } else { Step::default() };
@@ -164,13 +180,19 @@ impl Reconciler {
         self.granularity == Granularity::Keys && !requested.is_empty()
     }
 
-    fn restart_by_post(&mut self, set: LogPrefix) -> Result<Step, ReconcileError> {
+    fn restart_by_post(&mut self, set: LogPrefix, budget: &mut ScanBudget) -> Result<Step, ReconcileError> {
         if self.granularity == Granularity::Posts {
-            return Err(ReconcileError("the peer's post IDs do not match its digest"));
+            return Err(ReconcileError::Violation("the peer's post IDs do not match its digest"));
         }
         tracing::debug!(tangle = %set.graph.tangle(), "chain lengths do not explain the difference; comparing post IDs");
-        *self = Self::new(&self.salt, self.is_opener, Granularity::Posts);
+        self.switch_to_posts(set, budget)?;
         Ok(self.send_probe(set, &list_chains(set, self.granularity, &self.salt)))
+    }
+
+    fn switch_to_posts(&mut self, set: LogPrefix, budget: &mut ScanBudget) -> Result<(), ReconcileError> {
+        budget.charge_scan(set.count)?;
+        *self = Self::new(&self.salt, self.is_opener, Granularity::Posts);
+        Ok(())
     }
 
     /// Offers a small sketch, with the estimator that the peer needs if that does not decode.
@@ -184,7 +206,8 @@ impl Reconciler {
     fn send_sized_offer(&mut self, set: LogPrefix, chains: &[Chain], offer: &Offer, cell_count: usize) -> Step {
         let estimate = estimate_difference(chains, &offer.estimator)
             .max((chains.len() as u64).abs_diff(offer.chain_count.into()))
-            .max(2 * get_table_capacity(cell_count));
+            .max(2 * get_table_capacity(cell_count))
+            .max(MIN_SIZED_DIFFERENCE);
         self.sized_table_count += 1;
         let capacity = Capacity {
             difference: (self.sized_table_count <= MAX_SIZED_TABLES).then_some(estimate),

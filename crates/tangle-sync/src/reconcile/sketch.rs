@@ -43,7 +43,7 @@ impl TagList {
 
     pub fn to_map(&self) -> Result<HashMap<u64, i64>, ReconcileError> {
         if !(1..=64).contains(&self.tag_bits) {
-            return Err(ReconcileError("`tag_bits` must be 1 to 64"));
+            return Err(ReconcileError::Violation("`tag_bits` must be 1 to 64"));
         }
         let mut tag = 0u64;
         let read_entry = |&(increment, count): &(u64, u32)| {
@@ -129,9 +129,9 @@ mod tests {
 
     #[test]
     fn table_sized_from_the_estimate_almost_always_decodes() {
-        for difference in [14, 30, 100, 300, 1000, 5000] {
-            let failure_count = (0..10000).filter(|&seed| !run_trial(difference, seed)).count();
-            println!("{difference} {failure_count}");
+        for difference in [50, 100, 1000] {
+            let failure_count = (0..1000).filter(|&seed| !run_trial(difference, seed)).count();
+            assert!(failure_count <= 10, "{failure_count} of 1000 tables for {difference} chains failed");
         }
     }
 }

@@ -67,11 +67,11 @@ impl Table {
 
     pub fn from_bytes(layout: Layout, bytes: &[u8]) -> Result<Self, ReconcileError> {
         if !(2..=32).contains(&layout.weight_bits) || !(1..=64).contains(&layout.tag_bits) {
-            return Err(ReconcileError("`weight_bits` must be 2 to 32, and `tag_bits` 1 to 64"));
+            return Err(ReconcileError::Violation("`weight_bits` must be 2 to 32, and `tag_bits` 1 to 64"));
         }
         let cell_bytes = layout.get_cell_bytes();
         if bytes.is_empty() || !bytes.len().is_multiple_of(cell_bytes * PARTITION_COUNT) {
-            return Err(ReconcileError("the cell count must be a positive multiple of 4"));
+            return Err(ReconcileError::Violation("the cell count must be a positive multiple of 4"));
         }
         let read_cell = |cell: &[u8]| cell.iter().rfold(0, |value, &byte| value << 8 | u128::from(byte));
         Ok(Self { layout, cells: bytes.chunks_exact(cell_bytes).map(read_cell).collect() })

@@ -10,9 +10,9 @@ use tangle_core::{
     Graph, Header, KeyLevel, Kind, Post, PostId, SecretKey, Signature, VerifiedPost, create_identity_root,
     sign_consent, sign_post,
 };
-use tangle_sync::limits::{MAX_RECONCILE_OFFERS, RECONCILE_FRAGMENT_BYTES};
+use tangle_sync::limits::{MAX_RECONCILE_OFFERS, RECONCILE_FRAGMENT_BYTES, SCAN_BURST_POSTS};
 use tangle_sync::message::shorten_digest;
-use tangle_sync::reconcile::{LogPrefix, OpenerSummary, ReconcileError, Reconciler, Step, create_hint};
+use tangle_sync::reconcile::{LogPrefix, OpenerSummary, ReconcileError, Reconciler, ScanBudget, Step, create_hint};
 use tangle_sync::{EngineEvent, Salt};
 
 use crate::support::*;
@@ -113,7 +113,8 @@ fn run_reconciliation(
     tamper(&mut hint);
     let digest = shorten_digest(&sets[0].graph.get_checkpoint(sets[0].count).digest, salt);
     let summary = OpenerSummary { count: sets[0].count, digest, hint: &hint };
-    let (acceptor, mut step) = Reconciler::start_acceptor(sets[1], salt, &summary)?;
+    let budget = &mut ScanBudget::default();
+    let (acceptor, mut step) = Reconciler::start_acceptor(sets[1], salt, &summary, budget)?;
     let mut ends = [Reconciler::start_opener(salt), acceptor];
     let (mut transcript, mut is_finished) = (Transcript { round_trips: 1, ..Transcript::default() }, [false; 2]);
     for sender in [1, 0].into_iter().cycle() {
@@ -129,7 +130,7 @@ fn run_reconciliation(
         transcript.round_trips += usize::from(sender == 0);
         for mut message in messages {
             tamper(&mut message);
-            step = ends[1 - sender].handle_message(sets[1 - sender], &message)?;
+            step = ends[1 - sender].handle_message(sets[1 - sender], &message, budget)?;
             transcript.messages.push((1 - sender, message));
         }
     }
@@ -165,7 +166,7 @@ fn random_histories_yield_the_exact_difference() {
             replica.publish(count, if has_forks { 0..key_count } else { keys }, rng);
             replica.reorder(*[1, 5, 200].choose(rng).unwrap())
         });
-        // Half of the sets are proper prefixes of their graphs, possibly empty ones.
+        // Some sets are proper prefixes of their graphs, possibly empty ones.
         let sets = replicas.each_ref().map(|replica| {
             let excluded_count = *[0, 0, 0, 1, 30, u32::MAX].choose(rng).unwrap();
             LogPrefix { count: replica.graph.len().saturating_sub(excluded_count), ..replica.get_set() }
@@ -276,14 +277,24 @@ fn peer_that_never_finishes_is_refused() {
     let (replicas, salt) = (create_diverged_replicas(), [1; 32]);
     let sets = replicas.each_ref().map(Replica::get_set);
     let (_, first_offer) = &run_reconciliation(sets, &salt, false, |_| {}).unwrap().messages[0];
-    let mut opener = Reconciler::start_opener(&salt);
+    let (mut opener, budget) = (Reconciler::start_opener(&salt), &mut ScanBudget::default());
     for _ in 0..MAX_RECONCILE_OFFERS {
-        let answer = opener.handle_message(sets[0], first_offer).unwrap();
+        let answer = opener.handle_message(sets[0], first_offer, budget).unwrap();
         assert!(answer.messages[0].len() <= 16 * sets[0].graph.list_chains().len());
     }
-    let error = opener.handle_message(sets[0], first_offer).unwrap_err();
-    assert_eq!(error, ReconcileError("the peer sent too many offers"));
+    let error = opener.handle_message(sets[0], first_offer, budget).unwrap_err();
+    assert_eq!(error, ReconcileError::Violation("the peer sent too many offers"));
 
-    let error = Reconciler::start_opener(&salt).handle_message(sets[0], &vec![0; RECONCILE_FRAGMENT_BYTES]);
-    assert_eq!(error.unwrap_err(), ReconcileError("the message exceeds the size limit for this tangle"));
+    let error = Reconciler::start_opener(&salt).handle_message(sets[0], &vec![0; RECONCILE_FRAGMENT_BYTES], budget);
+    assert_eq!(error.unwrap_err(), ReconcileError::Violation("the message exceeds the size limit for this tangle"));
+}
+
+#[test]
+fn repeated_false_summaries_exhaust_the_scan_budget() {
+    let (replica, salt, budget) = (create_replica(2, 100_000), [1; 32], &mut ScanBudget::default());
+    let set = replica.get_set();
+    let summary = OpenerSummary { count: set.count, digest: [0; 8], hint: &create_hint(set, &salt) };
+    let mut results = (0..100).map(|_| Reconciler::start_acceptor(set, &salt, &summary, budget).map(drop));
+    let admitted_count = results.position(|result| matches!(result, Err(ReconcileError::Overloaded { .. })));
+    assert_eq!(admitted_count, Some(SCAN_BURST_POSTS.div_ceil(set.count) as usize));
 }

@@ -1,0 +1,52 @@
+//! Limits how often peers can make a node compare a large tangle post by post.
+
+use std::time::Duration;
+
+use super::ReconcileError;
+use crate::limits::{FREE_SCAN_POSTS, SCAN_BURST_POSTS, SCAN_POSTS_PER_SECOND};
+
+/// A leaky bucket of posts, shared by all of a node's channels. A peer can cause a restart with one short message, and
+/// can open any number of channels.
+#[derive(Default)]
+pub struct ScanBudget {
+    now: Duration,
+    /// The time by which the scans so far are paid for.
+    empty_time: Duration,
+}
+
+impl ScanBudget {
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    /// Admits one comparison of `post_count` posts, however large, unless the bucket is full.
+    pub(super) fn charge_scan(&mut self, post_count: u32) -> Result<(), ReconcileError> {
+        if post_count <= FREE_SCAN_POSTS {
+            return Ok(());
+        }
+        let get_cost = |post_count: u32| Duration::from_secs(post_count.into()) / SCAN_POSTS_PER_SECOND;
+        let debt = self.empty_time.saturating_sub(self.now);
+        if debt >= get_cost(SCAN_BURST_POSTS) {
+            return Err(ReconcileError::Overloaded { retry_after: debt - get_cost(SCAN_BURST_POSTS / 2) });
+        }
+        self.empty_time = self.now + debt + get_cost(post_count);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_bucket_refuses_only_large_scans_until_the_retry_time() {
+        let mut budget = ScanBudget::default();
+        assert_eq!(budget.charge_scan(2 * SCAN_BURST_POSTS), Ok(()));
+        assert_eq!(budget.charge_scan(FREE_SCAN_POSTS), Ok(()));
+        let Err(ReconcileError::Overloaded { retry_after }) = budget.charge_scan(FREE_SCAN_POSTS + 1) else {
+            panic!("the scan was admitted");
+        };
+        budget.set_time(retry_after);
+        assert_eq!(budget.charge_scan(FREE_SCAN_POSTS + 1), Ok(()));
+    }
+}
