@@ -167,6 +167,11 @@ impl Process {
         self.send_signal(Signal::INT)
     }
 
+    /// Sends SIGHUP.
+    pub fn hang_up(&mut self) -> Result<()> {
+        self.send_signal(Signal::HUP)
+    }
+
     /// Sends SIGSTOP: the process freezes with its connections open.
     pub fn pause(&mut self) -> Result<()> {
         self.send_signal(Signal::STOP)

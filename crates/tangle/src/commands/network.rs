@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use tangle_core::RelayInfo;
+use tangle_core::{RelayInfo, TangleId};
+use tangle_relay::list_homes;
 use tangle_relay::operator::{NetworkDirectory, NetworkStatus, OperatorError, RelayAddress, RelayReport};
 
 use crate::context::Context;
@@ -48,6 +49,13 @@ enum Command {
         /// Wait up to this long, such as 10m, until every feed has its copies; fail otherwise
         #[arg(long, value_name = "TIMEOUT", value_parser = humantime::parse_duration)]
         wait: Option<Duration>,
+    },
+    /// Show the relays that store a feed or an identity log
+    Homes {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// The full ID of the feed or identity
+        id: TangleId,
     },
     /// Add a relay to the roster, and write its configuration
     AddRelay {
@@ -99,6 +107,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
             })
         }
         Command::Status { directory, wait } => show_status(&mut directory.open()?, wait, context),
+        Command::Homes { directory, id } => show_homes(&directory.open()?, &id, context),
         Command::AddRelay { directory, address } => add_relay(&mut directory.open()?, &address, context),
         Command::RemoveRelay { directory, relay, force } => {
             remove_relay(&mut directory.open()?, &relay, force, context)
@@ -125,6 +134,14 @@ fn show_status(directory: &mut NetworkDirectory, wait: Option<Duration>, context
         )),
         _ => Ok(()),
     }
+}
+
+fn show_homes(directory: &NetworkDirectory, tangle: &TangleId, context: &Context) -> anyhow::Result<()> {
+    let roster = &directory.get_roster().roster;
+    let homes: Vec<_> = list_homes(roster, &tangle.0).iter().filter_map(|key| roster.find_relay(key)).collect();
+    context.output.print_result(&json!({ "homes": homes }), || {
+        homes.iter().map(|home| escape_line(&home.address)).collect::<Vec<_>>().join("\n")
+    })
 }
 
 /// Makes sure that the next roster follows the network's newest one.

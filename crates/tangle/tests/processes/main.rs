@@ -8,6 +8,7 @@ mod api;
 mod bad_input;
 mod cluster;
 mod commands;
+mod fleet;
 mod main_job;
 mod modified_client;
 mod session;

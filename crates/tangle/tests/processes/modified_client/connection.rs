@@ -86,7 +86,7 @@ impl Connection {
         connection
     }
 
-    fn run_io(&self, action: impl FnOnce(&mut dyn Io, ConnectionId) + Send + 'static) {
+    pub fn run_io(&self, action: impl FnOnce(&mut dyn Io, ConnectionId) + Send + 'static) {
         let id = self.id;
         self.node.get_handle().call(move |_, _, io| action(io, id)).unwrap();
     }
@@ -119,7 +119,7 @@ impl Connection {
     }
 
     /// Opens a channel with an empty checkpoint, which matches every log.
-    fn open_channel(&mut self, tangle: TangleId, upload: Option<Vec<u8>>) -> ChannelId {
+    pub fn open_channel(&mut self, tangle: TangleId, upload: Option<Vec<u8>>) -> ChannelId {
         let channel = ChannelId { connection: self.id, is_opener: true, number: self.channel_count };
         self.channel_count += 1;
         let digest = shorten_digest(&Graph::new(tangle).get_checkpoint(0).digest, &self.salt);
@@ -135,7 +135,7 @@ impl Connection {
         channel
     }
 
-    fn wait_for_message<T>(
+    pub fn wait_for_message<T>(
         &self,
         expected: ChannelId,
         mut select: impl FnMut(ChannelMessage) -> Option<T>,

@@ -1,6 +1,6 @@
 //! What relays and devices do with a client that holds real keys and ignores the rules.
 
-mod connection;
+pub mod connection;
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -25,7 +25,7 @@ fn get_device_endpoint(device: &Device) -> Result<Endpoint> {
 }
 
 /// Copies the key from the device's disk, and fetches its identity log from `source`.
-fn copy_credentials(device: &Device, source: &Endpoint) -> Result<Credentials> {
+pub fn copy_credentials(device: &Device, source: &Endpoint) -> Result<Credentials> {
     let secret_key = std::fs::read_to_string(device.data_directory.join("device.key"))?.trim().parse().unwrap();
     let mut credentials =
         Credentials { secret_key, identity: device.account.identity.parse().unwrap(), identity_log: Vec::new() };
@@ -33,12 +33,12 @@ fn copy_credentials(device: &Device, source: &Endpoint) -> Result<Credentials> {
     Ok(credentials)
 }
 
-fn find_post<'a>(posts: &'a [Post], id: &str) -> &'a Post {
+pub fn find_post<'a>(posts: &'a [Post], id: &str) -> &'a Post {
     posts.iter().find(|post| post.id().to_string() == id).expect("the download has the post")
 }
 
 /// Signs a post with the proofs, links and body of `template`.
-fn sign_child(template: &Post, parent: PostId, credentials: &Credentials) -> Post {
+pub fn sign_child(template: &Post, parent: PostId, credentials: &Credentials) -> Post {
     let header = Header { parents: [parent].into_iter().collect(), ..template.header().clone() };
     sign_post(header, template.body().clone(), &credentials.secret_key).unwrap().into_post()
 }

@@ -1,0 +1,128 @@
+//! Runs the commands of `docs/operations.md`, with its example addresses and paths replaced.
+
+use std::path::Path;
+
+use serde_json::Value;
+use tangle_harness::{Fleet, Harness, Invocation, Network, Relay, ReservedPort, Result};
+
+use super::Scenario;
+use crate::support::create_harness;
+
+const GUIDE: &str = include_str!("../../../../../docs/operations.md");
+const HOSTS: [&str; 4] = ["a", "b", "c", "d"];
+
+struct Guide {
+    harness: Harness,
+    ports: Vec<ReservedPort>,
+}
+
+impl Guide {
+    /// Returns the `tangle` commands of a section, as they would run on the machine of relay `index`.
+    fn list_commands(&self, heading: &str, index: usize) -> Vec<Invocation> {
+        let section =
+            GUIDE.split("\n## ").find(|section| section.starts_with(heading)).expect("the guide has the section");
+        let root = self.harness.get_directory().display();
+        let replace_word = |word: &str| match word {
+            "network" => format!("{root}/network"),
+            "/etc/tangle/relay.toml" => format!("{root}/network/relay-{index}.toml"),
+            "127.0.0.1:9400" => "127.0.0.1:0".to_owned(),
+            "10m" => "1m".to_owned(),
+            path if path.starts_with('/') => format!("{root}/machine-{index}{path}"),
+            _ => HOSTS.iter().zip(&self.ports).fold(word.to_owned(), |word, (host, port)| {
+                word.replace(&format!("{host}.example.org:7400"), &port.address.to_string())
+            }),
+        };
+        let create_invocation = |line: &str| {
+            let (command, arguments) = line.split_once(' ').unwrap();
+            Invocation::new(["--json", command]).with_arguments(arguments.split(' ').map(replace_word))
+        };
+        let lines = section.lines().map(|line| line.trim_start_matches("ExecStart=/usr/local/bin/"));
+        lines.filter_map(|line| line.strip_prefix("tangle ")).map(create_invocation).collect()
+    }
+
+    /// Runs the commands of a section, and returns the last one's result.
+    fn run_section(&self, heading: &str, index: usize) -> Result<Value> {
+        let results = self
+            .list_commands(heading, index)
+            .into_iter()
+            .map(|command| self.harness.run_command(command)?.into_json());
+        Ok(results.collect::<Result<Vec<_>>>()?.pop().expect("the section has a command"))
+    }
+
+    /// Creates a relay with the command line of the systemd unit.
+    fn create_relay(&self, index: usize) -> Relay {
+        let root = self.harness.get_directory();
+        let config_path = root.join(format!("network/relay-{index}.toml"));
+        let mut relay = self.harness.create_relay(&self.ports[index].address.to_string(), &config_path);
+        relay.data_directory = root.join(format!("machine-{index}/var/lib/tangle-relay"));
+        relay.process.invocation = self.list_commands("Run a relay", index).remove(0);
+        relay
+    }
+}
+
+#[test]
+fn the_operators_guide_works_as_written() -> Result<()> {
+    let harness = create_harness()?;
+    let guide = Guide {
+        harness: harness.clone(),
+        ports: HOSTS.iter().map(|_| ReservedPort::reserve()).collect::<Result<_>>()?,
+    };
+    let ticket = guide.run_section("Create a network", 0)?["network"].as_str().unwrap().to_owned();
+    let mut fleet = Fleet::new(
+        &harness,
+        Network { ticket, directory: harness.get_directory().join("network"), relays: Vec::new() },
+    );
+    fleet.network.relays.extend((0..3).map(|index| guide.create_relay(index)));
+    let mut scenario = Scenario::start_on(fleet)?;
+    let mut feeds = scenario.create_public_feeds(6, 20)?;
+
+    scenario.run_under_load(&mut feeds, |scenario| {
+        let added = guide.run_section("Add a relay", 0)?;
+        let relays = &mut scenario.fleet.network.relays;
+        relays.push(guide.create_relay(3));
+        assert_eq!(Path::new(added["config"].as_str().unwrap()), relays[3].config_path);
+        relays[3].start()?;
+        guide.run_section("Remove a relay", 0)?;
+        relays[0].wipe()?;
+        // "Replace a relay or its disk" has no command of its own.
+        relays[1].wipe()?;
+        relays[1].start()?;
+        guide.run_section("Check the network", 0).map(drop)
+    })?;
+
+    scenario.wait_until("relay 2 has every post", || {
+        let relay = &scenario.fleet.network.relays[2];
+        let keys = crate::modified_client::copy_credentials(&scenario.owner, &scenario.get_endpoint(2))?;
+        let mut connection = crate::modified_client::connection::Connection::open(&scenario.get_endpoint(2), &keys);
+        let has_feed = |(feed, ids): &(String, std::collections::BTreeSet<String>)| {
+            connection
+                .download(feed.parse().unwrap())
+                .iter()
+                .filter(|post| ids.contains(&post.id().to_string()))
+                .count()
+                == ids.len()
+        };
+        Ok(feeds.iter().all(has_feed) && relay.read_metric("ready")? == 1)
+    })?;
+    let owner = scenario.owner.api.clone();
+    let mut busy_feed = [(owner.create_feed("Busy", true)?, Default::default())];
+    scenario.run_under_load(&mut busy_feed, |_| guide.run_section("Back up", 2).map(drop))?;
+
+    scenario.stop_devices();
+    scenario.fleet.network.relays.iter_mut().try_for_each(|relay| relay.wipe())?;
+    guide.run_section("Restore a backup", 2)?;
+    scenario.fleet.network.relays[1..].iter_mut().try_for_each(|relay| relay.start().map(drop))?;
+    let status = guide.run_section("Check the network", 0)?;
+    scenario.fleet.network.ticket = status["network"].as_str().unwrap().to_owned();
+    scenario.assert_readable(&feeds)?;
+
+    let log = scenario.fleet.network.relays[2].process.read_log()?;
+    let records: Vec<Value> =
+        log.lines().map(|line| serde_json::from_str(line).expect("each log line is JSON")).collect();
+    assert!(
+        records
+            .iter()
+            .any(|record| record["fields"]["message"] == "adopted a new roster" && record["fields"]["version"] == 4)
+    );
+    Ok(())
+}

@@ -1,0 +1,183 @@
+//! Empty, old, damaged and full disks.
+
+use std::path::Path;
+
+use tangle_harness::{Invocation, Result};
+
+use super::{REPAIR_TIMEOUT, Scenario};
+use crate::support::{assert_contains, create_harness};
+
+const POST_TEXT: &[u8] = b"a post that the relays must keep";
+
+#[test]
+fn wiping_every_relay_in_turn_loses_nothing_with_no_device_online() -> Result<()> {
+    let mut scenario = Scenario::start(5)?;
+    let feeds = scenario.create_public_feeds(10, 100)?;
+    scenario.stop_devices();
+    for index in 0..5 {
+        scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;
+        scenario.fleet.network.relays[index].wipe()?;
+        scenario.fleet.network.relays[index].start()?;
+    }
+    scenario.assert_readable(&feeds).map(drop)
+}
+
+#[test]
+fn status_and_metrics_count_the_feeds_that_are_short_of_copies() -> Result<()> {
+    let mut scenario = Scenario::start(3)?;
+    scenario.stop_devices();
+    let status = scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;
+    let tangle_count = status["relays"][0]["status"]["tangle_count"].as_u64().unwrap();
+    assert!(tangle_count >= 5, "{status}");
+    scenario.fleet.network.relays[2].wipe()?;
+    scenario.wait_until("every tangle is short", || {
+        Ok(scenario.sum_metric("under_replicated_tangles")? == 2 * tangle_count)
+    })?;
+    let status = scenario.fleet.run_network_command(&["status"])?;
+    assert_eq!(
+        (&status["under_replicated_count"], &status["is_fully_replicated"]),
+        (&tangle_count.into(), &false.into())
+    );
+    assert!(scenario.fleet.run_network_command(&["status", "--wait", "100ms"]).is_err());
+    scenario.fleet.network.relays[2].start()?;
+    scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;
+    assert_eq!(scenario.fleet.network.relays[2].read_metric("tangles")?, tangle_count);
+    Ok(())
+}
+
+#[test]
+fn relays_with_old_or_empty_disks_call_nothing_current_until_they_have_caught_up() -> Result<()> {
+    let mut scenario = Scenario::start(3)?;
+    let mut feeds = scenario.create_public_feeds(1, 10)?;
+    let (old_feeds, backup) = (feeds.clone(), scenario.fleet.harness.allocate_path("backup"));
+    scenario.wait_until("relay 0 has the posts", || {
+        let relays = &scenario.fleet.network.relays;
+        Ok(relays[0].read_metric("committed_posts_total")? * 3 == scenario.sum_metric("committed_posts_total")?)
+    })?;
+    let invocation =
+        Invocation::new(["relay", "backup", "--data-dir"])
+            .with_arguments([&scenario.fleet.network.relays[0].data_directory]);
+    scenario
+        .fleet
+        .harness
+        .run_command(invocation.with_arguments([Path::new("--output-dir"), &backup]))?
+        .into_stdout()?;
+    scenario.fleet.network.relays[0].wipe()?;
+    let (feed, ids) = &mut feeds[0];
+    ids.insert(scenario.owner.api.publish_saved(feed, "not in the backup")?.id);
+    scenario.stop_devices();
+
+    let relays = &mut scenario.fleet.network.relays;
+    relays[1].wipe()?;
+    relays[2].process.kill();
+    std::fs::rename(backup, &relays[0].data_directory)?;
+    relays[0].start()?;
+    relays[1].start()?;
+    // The two pass on what they have. The follower's own posts get saved, so it has had every answer.
+    let follower = scenario.assert_readable(&old_feeds)?;
+    scenario.fleet.harness.wait_until_saved(&follower, REPAIR_TIMEOUT)?;
+    assert!(!follower.api.get_feed(&feeds[0].0)?.is_current);
+
+    scenario.fleet.network.relays[2].start()?;
+    scenario.wait_until("the feed is current", || Ok(follower.api.get_feed(&feeds[0].0)?.is_current))?;
+    assert_eq!(follower.api.get_feed(&feeds[0].0)?.post_count, 11);
+    Ok(())
+}
+
+#[test]
+fn a_follower_with_the_last_copy_uploads_it_again() -> Result<()> {
+    let mut scenario = Scenario::start(3)?;
+    let feeds = scenario.create_public_feeds(1, 300)?;
+    let mut follower = scenario.assert_readable(&feeds)?;
+    scenario.stop_devices();
+    follower.process.kill();
+    scenario.fleet.network.relays.iter_mut().try_for_each(|relay| relay.wipe())?;
+    scenario.fleet.network.start_relays()?;
+    follower.start()?;
+    scenario.assert_readable(&feeds).map(drop)
+}
+
+/// Changes one byte in the middle of the stored posts, and returns the number of posts that it found.
+fn damage_one_post(directory: &Path) -> Result<usize> {
+    let path = std::fs::read_dir(directory)?.flatten().map(|entry| entry.path());
+    let path = path.filter(|path| path.extension().is_some_and(|extension| extension == "log")).min().unwrap();
+    let mut bytes = std::fs::read(&path)?;
+    let offsets: Vec<_> = (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(POST_TEXT)).collect();
+    bytes[offsets[offsets.len() / 2]] ^= 1;
+    std::fs::write(path, bytes)?;
+    Ok(offsets.len())
+}
+
+#[test]
+fn a_damaged_record_is_found_and_fetched_again() -> Result<()> {
+    let mut scenario = Scenario::start(3)?;
+    let feeds = scenario.create_public_feeds(1, 200)?;
+    scenario.stop_devices();
+    scenario.wait_until("all relays have the posts", || {
+        Ok(scenario.fleet.network.relays[0].read_metric("committed_posts_total")? * 3
+            == scenario.sum_metric("committed_posts_total")?)
+    })?;
+    let relay = &mut scenario.fleet.network.relays[0];
+    relay.process.terminate()?;
+    assert_eq!(damage_one_post(&relay.data_directory)?, 200);
+    let check = Invocation::new(["relay", "check", "--data-dir"]).with_arguments([&relay.data_directory]);
+    let output = scenario.fleet.harness.run_command(check.clone())?;
+    assert_eq!(output.status.code(), Some(1));
+    assert_contains(&output.stderr, "damaged");
+
+    // No device reads the feed, so the scrub must find the record.
+    relay.start()?;
+    scenario.wait_until("the damage is found", || Ok(scenario.sum_metric("damaged_records_total")? > 0))?;
+    scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;
+    scenario.fleet.network.relays[1..].iter_mut().try_for_each(|relay| relay.wipe())?;
+    scenario.assert_readable(&feeds)?;
+    scenario.fleet.network.relays[0].process.terminate()?;
+    scenario.fleet.harness.run_command(check)?.into_stdout().map(drop)
+}
+
+#[test]
+fn a_full_disk_gives_no_receipt_and_loses_nothing() -> Result<()> {
+    let mut fleet = create_harness()?.create_fleet(3)?;
+    // With SIGXFSZ ignored, a write past the file size limit fails like one to a full disk.
+    for relay in &mut fleet.network.relays {
+        relay.process.invocation.prefix = ["sh", "-c", "trap '' XFSZ; exec \"$@\"", "sh"].map(String::from).into();
+    }
+    let mut scenario = Scenario::start_on(fleet)?;
+    let mut feeds = scenario.create_public_feeds(1, 1000)?;
+    let (feed, ids) = &mut feeds[0];
+    let set_file_size_limit = |scenario: &Scenario, index: usize, limit| {
+        let pid = scenario.fleet.network.relays[index]
+            .process
+            .get_pid()
+            .and_then(|pid| rustix::process::Pid::from_raw(pid as i32));
+        let limit = rustix::process::Rlimit { current: limit, maximum: None };
+        rustix::process::prlimit(Some(pid.unwrap()), rustix::process::Resource::Fsize, limit).unwrap();
+    };
+    // The limit is below the size of the store, and above that of the process's log.
+    set_file_size_limit(&scenario, 0, Some(30_000));
+    ids.insert(scenario.owner.api.publish_saved(feed, "saved by the other two")?.id);
+    set_file_size_limit(&scenario, 1, Some(30_000));
+    let unsaved = scenario.owner.api.publish(feed, "stored by one relay")?.id;
+    for relay in &scenario.fleet.network.relays[..2] {
+        scenario.wait_until("the relay is not ready", || {
+            Ok(relay.get_endpoint("/readyz")?.body.contains("cannot be written"))
+        })?;
+        assert_contains(&relay.process.read_log()?, "cannot write to the store");
+    }
+    scenario
+        .wait_until("the post has one receipt", || Ok(scenario.owner.api.get_post(&unsaved)?["receipt_count"] != 0))?;
+    let failure_count = scenario.sum_metric("write_failures_total")?;
+    scenario.wait_until("the relays have retried", || {
+        Ok(scenario.sum_metric("write_failures_total")? >= failure_count + 4)
+    })?;
+    assert!(!scenario.owner.api.is_saved(&unsaved)?);
+
+    (0..2).for_each(|index| set_file_size_limit(&scenario, index, None));
+    scenario.wait_until_saved()?;
+    ids.insert(unsaved);
+    scenario.stop_devices();
+    scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;
+    scenario.fleet.network.relays[1..].iter_mut().try_for_each(|relay| relay.wipe())?;
+    scenario.fleet.network.relays[0].start()?;
+    scenario.assert_readable(&feeds).map(drop)
+}
