@@ -90,7 +90,9 @@ pub const RECEIPT_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 pub const MAX_PENDING_RECEIPT_REQUESTS: usize = 500_000;
 /// The most post IDs that a home remembers as covered by receipts that devices presented, and for how long.
 pub const MAX_RECEIPTED_POSTS: usize = 200_000;
-pub const RECEIPTED_POST_TIMEOUT: Duration = Duration::from_secs(600);
+pub const RECEIPTED_POST_TIMEOUT: Duration = Duration::from_secs(60);
+/// The most bytes of uploads that wait for the post that a receipt names.
+pub const MAX_DEFERRED_UPLOAD_BYTES: usize = 32 << 20;
 /// The most receipts of one session that a gateway passes to homes.
 pub const MAX_SESSION_RECEIPTS: usize = 4096;
 /// An identity's storage counter is written to disk each time that it has grown by this much.

@@ -56,7 +56,10 @@ pub(crate) enum SessionRequest {
     },
     Receipts(Vec<(TangleId, PostId)>),
     /// The posts of a receipt that the device presented and the gateway verified.
-    AdmitPosts(Vec<PostId>),
+    AdmitPosts {
+        key: PublicKey,
+        posts: Vec<PostId>,
+    },
     MailboxPut {
         mailbox: MailboxId,
         message: Bytes,

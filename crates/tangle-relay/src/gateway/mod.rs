@@ -158,6 +158,11 @@ impl Gateway {
         }
     }
 
+    /// Refills all buckets. Their debts are times, which mean nothing under other rates.
+    pub fn reset_rates(&mut self) {
+        self.remove_expired_state(Duration::MAX);
+    }
+
     pub fn remove_expired_state(&mut self, now: Duration) {
         self.identity_rates.remove_full_buckets(now);
         self.address_rates.remove_full_buckets(now);

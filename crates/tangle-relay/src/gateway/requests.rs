@@ -64,7 +64,8 @@ impl Gateway {
         };
         let forwarded_count = session.forwarded_receipt_counts.entry(link).or_default();
         if *forwarded_count < session.receipted_posts.len() {
-            let request = SessionRequest::AdmitPosts(session.receipted_posts[*forwarded_count..].to_vec());
+            let posts = session.receipted_posts[*forwarded_count..].to_vec();
+            let request = SessionRequest::AdmitPosts { key: session.key, posts };
             send_relay_message(context.io, link, &RelayMessage::Request { session: connection.0, request });
             *forwarded_count = session.receipted_posts.len();
         }
@@ -73,9 +74,12 @@ impl Gateway {
 
 impl Session {
     fn add_receipt(&mut self, context: &Context, receipt: Receipt) {
-        let room = MAX_SESSION_RECEIPTS - self.receipted_posts.len();
-        if room > 0 && context.mesh.find_listed_relay(&receipt.relay_key).is_some() && receipt.verify() {
-            self.receipted_posts.extend(receipt.post_ids.into_iter().take(room));
+        if context.mesh.find_listed_relay(&receipt.relay_key).is_some() && receipt.verify() {
+            if self.receipted_posts.len() + receipt.post_ids.len() > MAX_SESSION_RECEIPTS {
+                self.receipted_posts.clear();
+                self.forwarded_receipt_counts.clear();
+            }
+            self.receipted_posts.extend(receipt.post_ids.into_iter().take(MAX_SESSION_RECEIPTS));
         }
     }
 

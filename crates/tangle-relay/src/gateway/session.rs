@@ -30,7 +30,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 pub(super) struct Session {
-    key: PublicKey,
+    pub key: PublicKey,
     address: IpAddr,
     pub salt: Salt,
     pub identity: Option<IdentityId>,

@@ -3,17 +3,16 @@
 //! A refusal is not a verdict. The same posts are taken from a member, from a relay, or with a relay's receipt.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use foldhash::HashMap;
-use tangle_core::{Graph, IdentityId, Post, PostId, PublicKey, ReadAccess, TangleId, WriteStatus};
+use tangle_core::{Graph, IdentityId, Kind, Post, PublicKey, ReadAccess, TangleId, WriteStatus};
 use tangle_store::Store;
 use tangle_sync::{Reader, Refusal, Time, Upload};
 
-use super::decode_number;
+use super::evidence::ReceiptEvidence;
+use super::{HOME_SOURCE, decode_number};
 use crate::limits::{
-    MAX_RECEIPTED_POSTS, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, RECEIPTED_POST_TIMEOUT, RelayLimits,
-    STORAGE_COUNTER_STEP_BYTES,
+    MAX_STORAGE_COUNTERS, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, RelayLimits, STORAGE_COUNTER_STEP_BYTES,
 };
 
 /// Followed by a tangle and a key, or by a tangle alone for the shared window. The value is the start in Unix ms.
@@ -28,123 +27,40 @@ type Policy<'a> = (Time, &'a RelayLimits);
 
 #[derive(Default)]
 pub(crate) struct Admission {
-    /// The posts that presented receipts name, and their ancestors as far as they are known, with expiry times.
-    receipted_posts: HashMap<PostId, Duration>,
+    pub(super) evidence: ReceiptEvidence,
     /// Bytes that are not yet in an identity's stored counter.
     uncounted_bytes: HashMap<IdentityId, u64>,
 }
 
-/// Whose posts in an upload need a drain window.
-#[derive(Clone, Copy)]
-enum Standing {
-    /// Nobody's: the uploader is a current member.
-    Member,
-    /// Those of the keys that the tangle knows to be revoked.
-    Outsider,
-    /// Also those of the uploader's own key, of whose revocation the feed may have no notice yet.
-    RevokedKey(PublicKey),
-}
-
 impl Admission {
-    pub fn admit_upload(&mut self, store: &mut Store, policy: Policy, upload: &Upload) -> Result<(), Refusal> {
-        let identity = match upload.uploader {
+    pub fn admit_upload(&mut self, store: &mut Store, policy: Policy, upload: &mut Upload) -> Result<(), Refusal> {
+        let (identity, key, is_revoked) = match upload.uploader {
             Reader::Relay => return Ok(()),
-            Reader::Key(principal) => principal.identity,
-            Reader::RevokedKey { identity, .. } => *identity,
+            Reader::Key(principal) => (principal.identity, principal.key, false),
+            Reader::RevokedKey { identity, key } => (*identity, *key, true),
         };
-        let get_standing = |graph: &Graph| match upload.uploader {
-            Reader::RevokedKey { key, .. } => Standing::RevokedKey(*key),
-            Reader::Key(principal)
-                if identity == *upload.tangle
-                    || (graph.get_role(&identity).is_some()
-                        && graph.get_read_access(principal) == ReadAccess::Full) =>
-            {
-                Standing::Member
-            }
-            _ => Standing::Outsider,
-        };
-        self.admit_posts(store, policy, (&identity, upload.tangle), upload.posts, get_standing)
-    }
-
-    /// Tells whether the posts that a device presented with its `Hello` may be merged.
-    pub fn admit_identity_log(
-        &mut self,
-        store: &mut Store,
-        policy: Policy,
-        identity: &IdentityId,
-        posts: &[Post],
-        is_live: bool,
-    ) -> bool {
-        // The quota is left out: anybody may present a log, and a full quota must not block a recovery.
-        let standing = if is_live { Standing::Member } else { Standing::Outsider };
-        let Ok(graph) = store.get_graph(identity) else { return true };
-        let windows =
-            graph.map(|graph| self.list_required_windows(graph, posts, standing, policy.0)).unwrap_or_default();
-        windows.into_iter().all(|key| use_drain_window(store, policy, identity, key).is_ok())
-    }
-
-    fn admit_posts(
-        &mut self,
-        store: &mut Store,
-        policy: Policy,
-        (identity, tangle): (&IdentityId, &TangleId),
-        posts: &[Post],
-        get_standing: impl FnOnce(&Graph) -> Standing,
-    ) -> Result<(), Refusal> {
-        let graph = store
-            .get_graph(tangle)
-            .map_err(|error| Refusal { reason: error.to_string(), retry_after: OVERLOAD_RETRY_DELAY })?;
-        let new_posts = posts.iter().filter(|post| graph.is_none_or(|graph| !graph.contains(&post.id())));
-        let (mut byte_count, mut has_content) = (0, false);
-        for post in new_posts {
-            let header = post.header();
-            byte_count +=
-                (POST_OVERHEAD_BYTES + post.body().len() + 4 * (header.parents.len() + header.links.len())) as u64;
-            has_content |= !matches!(
-                header.kind,
-                tangle_core::Kind::RevokeKey { .. } | tangle_core::Kind::Revoke { .. } | tangle_core::Kind::KeyNotice
-            ) || !post.body().is_empty();
-        }
-        let windows = graph.map(|graph| self.list_required_windows(graph, posts, get_standing(graph), policy.0));
-        for key in windows.unwrap_or_default() {
-            use_drain_window(store, policy, tangle, key)?;
-        }
+        let tangle = upload.tangle;
+        let convert_error = |error| Refusal { reason: format!("{error}"), retry_after: OVERLOAD_RETRY_DELAY };
+        let graph = store.get_graph(tangle).map_err(convert_error)?;
+        let new_posts = upload.posts.iter().filter(|post| graph.is_none_or(|graph| !graph.contains(&post.id())));
         // Bare revocations pass a full quota, so that a thief cannot prevent them by filling it.
-        if has_content { self.charge_storage(store, policy.1, identity, byte_count) } else { Ok(()) }
-    }
-
-    /// Lists the windows that the new posts without a receipt need: a key's own, or `None` for the shared one.
-    fn list_required_windows(
-        &mut self,
-        graph: &Graph,
-        posts: &[Post],
-        standing: Standing,
-        now: Time,
-    ) -> Vec<Option<PublicKey>> {
-        let revoked_key = match standing {
-            Standing::Member => return Vec::new(),
-            Standing::Outsider => None,
-            Standing::RevokedKey(key) => Some(key),
-        };
-        let mut authors = BTreeMap::new();
-        // Descendants come last, so one reverse pass extends a receipt to the ancestors in this upload.
-        for post in posts.iter().rev().filter(|post| !graph.contains(&post.id())) {
-            let header = post.header();
-            if self.receipted_posts.contains_key(&post.id()) {
-                let ancestors = header.parents.iter().chain(&header.links).filter(|id| !graph.contains(id));
-                self.add_receipted_posts(now, ancestors.copied());
-            } else {
-                authors
-                    .entry((post.identity(), header.key))
-                    .or_insert_with(|| graph.get_write_status(&post.identity(), &header.key));
+        let byte_count = new_posts.filter(|post| !is_bare_revocation(post)).map(estimate_stored_bytes).sum::<usize>();
+        let is_member = matches!(upload.uploader, Reader::Key(principal) if identity == *tangle
+            || graph.is_some_and(|graph| graph.get_role(&identity).is_some() && graph.get_read_access(principal) == ReadAccess::Full));
+        let revoked_key = is_revoked.then_some(key);
+        if !is_member && let Err(refusal) = use_drain_windows(store, policy, tangle, upload.posts, revoked_key) {
+            let mut receipted = self.evidence.take_receipted_posts(&key, upload);
+            if use_drain_windows(store, policy, tangle, upload.posts, revoked_key).is_ok() {
+                receipted.append(upload.posts);
+                *upload.posts = receipted;
+                return Ok(());
             }
+            if !receipted.is_empty() {
+                store.submit(*tangle, receipted, HOME_SOURCE).map_err(convert_error)?;
+            }
+            return if self.evidence.defer_posts(&key, upload) { Ok(()) } else { Err(refusal) };
         }
-        let get_window = |((_, key), status): ((IdentityId, PublicKey), WriteStatus)| match status {
-            WriteStatus::Revoked { is_known_key } => Some(is_known_key.then_some(key)),
-            WriteStatus::Allowed => (revoked_key == Some(key)).then_some(Some(key)),
-            WriteStatus::NotGranted => (revoked_key == Some(key)).then_some(None),
-        };
-        authors.into_iter().filter_map(get_window).collect()
+        self.charge_storage(store, policy.1, &identity, byte_count as u64)
     }
 
     fn charge_storage(
@@ -154,6 +70,9 @@ impl Admission {
         identity: &IdentityId,
         byte_count: u64,
     ) -> Result<(), Refusal> {
+        if byte_count == 0 {
+            return Ok(());
+        }
         let key = [STORAGE_PREFIX, &identity.0].concat();
         let counted_bytes = store.get_value(&key).and_then(decode_number).unwrap_or(0);
         let uncounted_bytes = self.uncounted_bytes.entry(*identity).or_default();
@@ -171,40 +90,74 @@ impl Admission {
         Ok(())
     }
 
-    pub fn add_receipted_posts(&mut self, now: Time, posts: impl IntoIterator<Item = PostId>) {
-        let room = MAX_RECEIPTED_POSTS.saturating_sub(self.receipted_posts.len());
-        self.receipted_posts
-            .extend(posts.into_iter().take(room).map(|id| (id, now.monotonic + RECEIPTED_POST_TIMEOUT)));
-    }
-
-    /// Forgets expired receipts, and the small uncounted amounts if very many identities have one.
-    pub fn remove_expired_state(&mut self, now: Time) {
-        self.receipted_posts.retain(|_, expiry_time| *expiry_time > now.monotonic);
-        if self.uncounted_bytes.len() > crate::limits::MAX_STORAGE_COUNTERS {
+    /// Forgets the small uncounted amounts if very many identities have one.
+    pub fn trim_storage_counters(&mut self) {
+        if self.uncounted_bytes.len() > MAX_STORAGE_COUNTERS {
             self.uncounted_bytes.retain(|_, byte_count| *byte_count >= STORAGE_COUNTER_STEP_BYTES / 16);
         }
     }
 }
 
-/// Opens the window of `key` in `tangle` at its first use, and refuses once it has ended.
-fn use_drain_window(
+fn is_bare_revocation(post: &Post) -> bool {
+    matches!(post.kind(), Kind::RevokeKey { .. } | Kind::Revoke { .. } | Kind::KeyNotice) && post.body().is_empty()
+}
+
+pub(super) fn estimate_stored_bytes(post: &Post) -> usize {
+    POST_OVERHEAD_BYTES + post.body().len() + 4 * (post.header().parents.len() + post.header().links.len())
+}
+
+/// Opens the windows that `posts` from a non-member need, and refuses if one of them has ended. `revoked_key` is the
+/// uploader's key if its identity log revokes it, of which a feed may have no notice yet.
+///
+/// A key that a thief adds needs no window of its own here: its `add_key` travels with its first post, and is signed by
+/// a key that does.
+pub(super) fn use_drain_windows(
     store: &mut Store,
     (now, limits): Policy,
     tangle: &TangleId,
-    key: Option<PublicKey>,
+    posts: &[Post],
+    revoked_key: Option<PublicKey>,
 ) -> Result<(), Refusal> {
-    let value_key = [DRAIN_WINDOW_PREFIX, &tangle.0, key.as_ref().map_or(&[], |key| &key.0)].concat();
-    let start_ms = store.get_value(&value_key).and_then(decode_number).unwrap_or_else(|| {
-        store.put_value(&value_key, now.unix_ms.to_le_bytes().to_vec());
-        now.unix_ms
-    });
-    let window_seconds = limits.drain_window_seconds;
-    if now.unix_ms.saturating_sub(start_ms) < window_seconds.saturating_mul(1000) {
-        return Ok(());
+    let Ok(Some(graph)) = store.get_graph(tangle) else { return Ok(()) };
+    for (key, post) in list_required_windows(graph, posts, revoked_key) {
+        let value_key = [DRAIN_WINDOW_PREFIX, &tangle.0, key.as_ref().map_or(&[], |key| &key.0)].concat();
+        let window_seconds = limits.drain_window_seconds;
+        let reason = match store.get_value(&value_key).and_then(decode_number) {
+            Some(start_ms) if now.unix_ms.saturating_sub(start_ms) < window_seconds.saturating_mul(1000) => continue,
+            // Otherwise anybody could use up a key's window with a forged post.
+            None if tangle_core::verify_posts(vec![post.clone()]).0.is_empty() => {
+                "a post has a bad signature".to_owned()
+            }
+            None if window_seconds > 0 => {
+                store.put_value(&value_key, now.unix_ms.to_le_bytes().to_vec());
+                continue;
+            }
+            _ => format!(
+                "the author's key can no longer write here, and its drain window of {window_seconds} s has ended; a \
+                 current member can still pass its posts on"
+            ),
+        };
+        return Err(Refusal { reason, retry_after: POLICY_RETRY_DELAY });
     }
-    let reason = format!(
-        "the author's key can no longer write here, and its drain window of {window_seconds} s has ended; \
-         a current member can still pass its posts on"
-    );
-    Err(Refusal { reason, retry_after: POLICY_RETRY_DELAY })
+    Ok(())
+}
+
+/// Lists the windows that the new posts need, a key's own or `None` for the shared one, each with one such post.
+fn list_required_windows<'a>(
+    graph: &Graph,
+    posts: &'a [Post],
+    revoked_key: Option<PublicKey>,
+) -> Vec<(Option<PublicKey>, &'a Post)> {
+    let new_posts = posts.iter().filter(|post| !graph.contains(&post.id()));
+    let authors: BTreeMap<_, _> = new_posts.map(|post| ((post.identity(), post.header().key), post)).collect();
+    let get_window = |((identity, key), post)| {
+        let window = match graph.get_write_status(&identity, &key) {
+            WriteStatus::Revoked { is_known_key } => is_known_key.then_some(key),
+            _ if revoked_key != Some(key) => return None,
+            WriteStatus::Allowed => Some(key),
+            WriteStatus::NotGranted => None,
+        };
+        Some((window, post))
+    };
+    authors.into_iter().filter_map(get_window).collect()
 }

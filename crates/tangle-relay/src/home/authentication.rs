@@ -9,7 +9,8 @@ use tangle_core::{IdentityId, PrincipalError, PublicKey, decode_posts};
 use tangle_store::{Store, StoreError, SubmissionId};
 use tangle_sync::{ConnectionId, Reader, Readiness};
 
-use super::{Admission, Client, HELLO_SOURCE, list_clients_on};
+use super::admission::use_drain_windows;
+use super::{Client, HOME_SOURCE, list_clients_on};
 use crate::context::Context;
 use crate::limits::{OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY};
 use crate::message::SessionResponse;
@@ -36,7 +37,6 @@ impl Authenticator {
         &mut self,
         context: &mut Context,
         replication: &mut Replication,
-        admission: &mut Admission,
         client: Client,
         (identity, key, identity_log): (IdentityId, PublicKey, Bytes),
     ) {
@@ -59,9 +59,12 @@ impl Authenticator {
         let mut submission = None;
         if !posts.is_empty() {
             let is_live = matches!(find_reader(store, identity, key), Ok(Some(Reader::Key(_))));
-            // A refused merge leaves the key to be judged by the log that this relay has.
-            if admission.admit_identity_log(store, (context.now, &context.options.limits), &identity, &posts, is_live) {
-                match store.submit(identity, posts, HELLO_SOURCE) {
+            // No quota applies: anybody may present a log, and a full quota must not block a recovery. After a refusal,
+            // the key is judged by the log that this relay has.
+            if is_live
+                || use_drain_windows(store, (context.now, &context.options.limits), &identity, &posts, None).is_ok()
+            {
+                match store.submit(identity, posts, HOME_SOURCE) {
                     Ok(id) => submission = Some(id),
                     Err(error) => return fail_authentication(context, client, &error),
                 }

@@ -4,6 +4,7 @@
 
 mod admission;
 mod authentication;
+mod evidence;
 mod mailbox;
 mod receipts;
 
@@ -20,8 +21,8 @@ use crate::context::Context;
 use crate::message::{RelayMessage, SessionId, SessionRequest, SessionResponse};
 use crate::replication::Replication;
 
-/// The store's source of the identity logs that devices present.
-pub(crate) const HELLO_SOURCE: Source = Source(0);
+/// The store's source of the posts that the home submits outside a channel, such as presented identity logs.
+pub(crate) const HOME_SOURCE: Source = Source(0);
 
 /// A device's session at the gateway behind `link`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -62,10 +63,12 @@ impl Home {
         match request {
             SessionRequest::Authenticate { identity, key, identity_log } => {
                 let hello = (identity, key, identity_log);
-                self.authenticator.add_client(context, replication, &mut self.admission, client, hello);
+                self.authenticator.add_client(context, replication, client, hello);
             }
             SessionRequest::Receipts(posts) => self.receipts.add_requests(context, client, posts),
-            SessionRequest::AdmitPosts(posts) => self.admission.add_receipted_posts(context.now, posts),
+            SessionRequest::AdmitPosts { key, posts } => {
+                self.admission.evidence.add_receipted_posts(context.now.monotonic, key, posts)
+            }
             SessionRequest::MailboxPut { mailbox, message } => {
                 self.mailboxes.put_message(context, client, mailbox, message)
             }
@@ -88,7 +91,7 @@ impl Home {
                 self.receipts.check_requests(context, tangle);
                 self.authenticator.answer_clients(context, replication, tangle);
             }
-            StoreEvent::Ingested { submission, source: HELLO_SOURCE, .. } => {
+            StoreEvent::Ingested { submission, source: HOME_SOURCE, .. } => {
                 self.authenticator.finish_merge(context, replication, *submission);
             }
             _ => {}
@@ -105,10 +108,11 @@ impl Home {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.receipts.remove_expired_requests(context.now.monotonic);
+        self.admission.evidence.remove_expired_uploaders(context.now.monotonic);
     }
 
     pub fn remove_expired_state(&mut self, context: &mut Context) {
-        self.admission.remove_expired_state(context.now);
+        self.admission.trim_storage_counters();
         self.mailboxes.remove_expired_messages(context);
     }
 }

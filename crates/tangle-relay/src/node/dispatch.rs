@@ -174,7 +174,7 @@ impl Roles {
         }
         let policy = (context.now, &context.options.limits);
         let mut uploaded_tangle = None;
-        let mut admit_upload = |store: &mut Store, upload: &Upload| {
+        let mut admit_upload = |store: &mut Store, upload: &mut Upload| {
             let result = self.home.admission.admit_upload(store, policy, upload);
             if result.is_ok() && *upload.uploader != Reader::Relay {
                 uploaded_tangle = Some(*upload.tangle);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tangle_core::{RosterError, SecretKey, SignedRoster};
+use tangle_core::{RosterError, SecretKey, SignedRoster, TangleId};
 use tangle_store::Store;
 use tangle_sync::limits::STORE_RETRY_DELAY;
 use tangle_sync::{ConnectionId, Engine, Event, Io, Node, Time};
@@ -99,6 +99,9 @@ impl RelayNode {
 
     /// Applies new options. Sessions of identities that are no longer allowed end.
     pub fn set_options(&mut self, now: Time, io: &mut dyn Io, options: RelayOptions) {
+        if self.options.limits != options.limits {
+            self.roles.gateway.reset_rates();
+        }
         self.options = options;
         self.run_roles(now, io, |roles, context| roles.gateway.review_sessions(context, false));
     }
@@ -106,6 +109,11 @@ impl RelayNode {
     /// Returns why the relay should get no traffic, or `None` if it is ready.
     pub fn find_problem(&self) -> Option<&'static str> {
         self.roles.replication.find_problem(&self.mesh)
+    }
+
+    /// Tells whether the relay would report `tangle` as current to a device that asked now.
+    pub fn is_current(&mut self, tangle: &TangleId) -> bool {
+        self.roles.replication.is_current(&self.mesh, tangle)
     }
 
     /// Returns the relay's gauges and counters. It visits every stored tangle.

@@ -50,6 +50,12 @@ impl Replication {
         self.tangles.get(tangle).map_or(Readiness::Current, |state| state.readiness)
     }
 
+    pub fn is_current(&mut self, mesh: &Mesh, tangle: &TangleId) -> bool {
+        // The review forgets a tangle that is not stored.
+        self.due_reviews.insert(*tangle);
+        self.epoch.number > 0 && self.evaluate_readiness(mesh, tangle) == Readiness::Current
+    }
+
     /// Applies the rule. `Syncing` means that a reachable relay may have posts that this one is about to get.
     pub(super) fn evaluate_readiness(&mut self, mesh: &Mesh, tangle: &TangleId) -> Readiness {
         let state = self.tangles.entry(*tangle).or_default();

@@ -21,7 +21,7 @@ use tangle_sync::{CloseReason, Readiness};
 use self::scan::Scan;
 use self::state::{Epoch, PeerState, TangleState};
 use crate::context::Context;
-use crate::home::HELLO_SOURCE;
+use crate::home::HOME_SOURCE;
 use crate::limits::{BATCH_TANGLES, INVENTORY_TIMEOUT, MAX_BACKGROUND_TRANSFERS};
 use crate::message::Health;
 use crate::placement::RelayId;
@@ -129,7 +129,7 @@ impl Replication {
     pub fn handle_store_event(&mut self, context: &mut Context, event: &StoreEvent) {
         match event {
             StoreEvent::Committed { tangle, range, source, .. } => {
-                if *source == HELLO_SOURCE {
+                if *source == HOME_SOURCE {
                     self.open_active_channels(context, tangle, Some(range.start));
                 }
                 self.offer_commit(context, tangle);

@@ -36,7 +36,7 @@ impl Engine {
             }
             ChannelMessage::BroadcastPosts(data) if self.channels[&key].id.is_opener => {
                 let posts = decode_posts(body.slice_ref(data)).map_err(ChannelError::from_violation)?;
-                self.submit_posts(io, key, posts, (data.len(), 0), admission)?;
+                self.submit_posts(io, key, posts, (true, 0), admission)?;
             }
             ChannelMessage::Reconcile(data) => self.handle_reconcile(io, key, data)?,
             ChannelMessage::Synced(status) => {
@@ -82,21 +82,21 @@ impl Engine {
         if is_last {
             inbound.decoder = None;
         }
-        self.submit_posts(io, key, posts, (byte_count, byte_count as u32), admission)
+        self.submit_posts(io, key, posts, (is_last, byte_count as u32), admission)
     }
 
     fn submit_posts(
         &mut self,
         io: &mut dyn Io,
         key: ChannelKey,
-        posts: Vec<Post>,
-        (byte_count, window_bytes): (usize, u32),
+        mut posts: Vec<Post>,
+        (is_last, window_bytes): (bool, u32),
         admission: &mut Admission,
     ) -> Result<(), ChannelError> {
         let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
         let (id, tangle) = (channel.id, &channel.tangle);
-        let upload = Upload { channel: id, tangle, uploader: &channel.reader, posts: &posts, byte_count };
-        if let Err(refusal) = admission(&mut self.store, &upload) {
+        let mut upload = Upload { channel: id, tangle, uploader: &channel.reader, posts: &mut posts, is_last };
+        if let Err(refusal) = admission(&mut self.store, &mut upload) {
             channel.inbound.is_refusing = true;
             channel.inbound.decoder = None;
             send_channel_message(io, id, &ChannelMessage::Refuse(refusal));

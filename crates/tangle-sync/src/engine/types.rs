@@ -56,15 +56,17 @@ pub struct Upload<'a> {
     pub channel: ChannelId,
     pub tangle: &'a TangleId,
     pub uploader: &'a Reader,
-    pub posts: &'a [Post],
-    pub byte_count: usize,
+    /// What goes to the store. The admission may withhold posts, and add those that it withheld earlier.
+    pub posts: &'a mut Vec<Post>,
+    /// Whether the peer has no further chunk queued.
+    pub is_last: bool,
 }
 
 /// Decides whether an upload goes to the store. A refusal ends the uploads of that channel.
-pub type Admission<'a> = dyn FnMut(&mut Store, &Upload) -> Result<(), Refusal> + 'a;
+pub type Admission<'a> = dyn FnMut(&mut Store, &mut Upload) -> Result<(), Refusal> + 'a;
 
 /// The [`Admission`] of a device, which takes every valid post.
-pub fn admit_all(_: &mut Store, _: &Upload) -> Result<(), Refusal> {
+pub fn admit_all(_: &mut Store, _: &mut Upload) -> Result<(), Refusal> {
     Ok(())
 }
 

@@ -126,8 +126,8 @@ fn a_closed_network_serves_only_allowed_identities() -> Result<()> {
     let mut scenario = Scenario::start(3)?;
     let (owner, member) = (scenario.owner.account.identity.clone(), scenario.member.account.identity.clone());
     scenario.reconfigure_relays(&format!("allowed_identities = [{owner:?}]"))?;
-    scenario.wait_for_reason(&scenario.member, &format!("ask its operator to allow identity {member}"))?;
     let member_post = scenario.member.api.publish(&scenario.feed, "kept on the device")?.id;
+    scenario.wait_for_reason(&scenario.member, &format!("ask its operator to allow identity {member}"))?;
     let laptop = scenario.fleet.harness.link_device("laptop", &scenario.owner, "standard")?;
     let owner_post = scenario.owner.api.publish_saved(&scenario.feed, "allowed")?.id;
     scenario.wait_until("the owner's new device reads", || Ok(laptop.api.get_post(&owner_post).is_ok()))?;

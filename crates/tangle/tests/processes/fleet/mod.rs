@@ -117,7 +117,7 @@ impl Scenario {
     }
 
     fn get_endpoint(&self, relay_index: usize) -> Endpoint {
-        Endpoint { address: self.fleet.network.relays[relay_index].address.clone(), is_device: false }
+        Endpoint { address: self.fleet.network.relays[relay_index].address.clone(), token: None }
     }
 
     /// Runs `action` while the owner publishes to all `feeds` without a break. Each publish must be saved, and is added

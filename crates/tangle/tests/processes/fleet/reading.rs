@@ -1,6 +1,6 @@
 //! Who may read a members-only feed through a relay, and the drain window.
 
-use tangle_core::{Graph, PostId, encode_posts};
+use tangle_core::{Graph, PostEncoder, PostId, encode_posts};
 use tangle_harness::Result;
 use tangle_sync::message::shorten_digest;
 use tangle_sync::{ChannelId, ChannelMessage, ControlMessage, Frame, KeyStatus, Open, Reader, send_channel_message};
@@ -147,7 +147,20 @@ fn a_revoked_key_uploads_only_in_its_drain_window_or_with_a_receipt() -> Result<
         let mut connection = Connection::open(&relay, &thief);
         connection.send_control(ControlMessage::Receipt(tangle_core::Receipt::sign(vec![chain[2].id()], signer)));
         // Each chunk comes before the one that shows it to be in the receipt's past. The last is beyond the receipt.
-        chain.iter().for_each(|post| drop(connection.upload(feed_id, encode(post))));
+        let (channel, posts) = (connection.open_channel(feed_id, None), chain.clone());
+        connection.run_io(move |io, _| {
+            let mut encoder = PostEncoder::new();
+            for (index, post) in posts.iter().enumerate() {
+                let mut data = Vec::new();
+                encoder.encode(post, &mut data);
+                send_channel_message(io, channel, &ChannelMessage::Posts { is_last: index == 3, data: &data });
+            }
+        });
+        connection
+            .wait_for_message(channel, |message| matches!(message, ChannelMessage::Refuse(_)).then_some(()))
+            .unwrap();
+        // The acknowledgement of a later upload shows that the earlier ones are durable.
+        assert!(Connection::open(&relay, &member).upload(feed_id, encode(&first)));
         let stored = Connection::open(&relay, &member).download(feed_id);
         assert_eq!(stored.iter().filter(|post| chain.iter().any(|own| own.id() == post.id())).count(), expected_count);
     }
