@@ -40,25 +40,43 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
-    let print_log = async |session: &Session| {
+    // A single page is written after the session has ended, so that a pager does not keep the data directory locked.
+    let mut deferred_bytes = Vec::new();
+    let write = |bytes: &[u8]| {
+        if args.all || args.follow {
+            return write_bytes(bytes);
+        }
+        deferred_bytes.extend_from_slice(bytes);
+        Ok(())
+    };
+    let read_log = async |session: &Session| {
         let mut shutdown = args.follow.then(ShutdownSignal::install).transpose()?;
         session.catch_up().await?;
         let feed: Feed = session.client.get(&format!("/v1/feeds/{}", encode_component(&args.feed))).await?;
-        let event_cursor = print_history(session, &feed, &args).await?;
+        let event_cursor = write_history(session, &feed, &args, write).await?;
         session.client.call::<()>(Method::PUT, &format!("/v1/feeds/{}/read-marker", feed.id)).await?;
-        print_notes(session, &feed, &args).await?;
-        let Some(shutdown) = &mut shutdown else { return Ok(()) };
+        let notes = list_notes(session, &feed, &args).await?;
+        let Some(shutdown) = &mut shutdown else { return Ok(notes) };
+        notes.iter().for_each(|note| session.output.print_note(note));
         tokio::select! {
-            () = shutdown.wait() => Ok(()),
-            result = print_arrivals(session, &feed, &event_cursor) => result,
+            () = shutdown.wait() => Ok(Vec::new()),
+            result = print_arrivals(session, &feed, &event_cursor) => result.map(|()| Vec::new()),
         }
     };
-    Session::open(context, args.follow.then_some(&args.server)).await?.run(print_log).await
+    let notes = Session::open(context, args.follow.then_some(&args.server)).await?.run(read_log).await?;
+    write_bytes(&deferred_bytes)?;
+    notes.iter().for_each(|note| context.output.print_note(note));
+    Ok(())
 }
 
 /// Returns the event cursor of the first page. Posts that arrive while later pages are read may thus be printed twice
 /// by `--all --follow`, but none is missed.
-async fn print_history(session: &Session, feed: &Feed, args: &Args) -> anyhow::Result<String> {
+async fn write_history(
+    session: &Session,
+    feed: &Feed,
+    args: &Args,
+    mut write: impl FnMut(&[u8]) -> anyhow::Result<()>,
+) -> anyhow::Result<String> {
     let path = format!("/v1/feeds/{}/posts?limit={}", feed.id, args.limit);
     let mut page: PostPage =
         session.client.get(&format!("{path}{}", if args.all { "" } else { "&before=end" })).await?;
@@ -74,19 +92,19 @@ async fn print_history(session: &Session, feed: &Feed, args: &Args) -> anyhow::R
             text.push_str(&format_entry(post, session.output)?);
             text.extend((!is_array).then_some('\n'));
         }
-        write_bytes(std::mem::take(&mut text).as_bytes())?;
+        write(std::mem::take(&mut text).as_bytes())?;
         match page.next.filter(|_| args.all) {
             Some(next) => page = session.client.get(&format!("{path}&after={next}")).await?,
             None => break,
         }
     }
     if is_array {
-        write_bytes(format!("],\"post_count\":{},\"is_current\":{}}}\n", feed.post_count, feed.is_current).as_bytes())?;
+        write(format!("],\"post_count\":{},\"is_current\":{}}}\n", feed.post_count, feed.is_current).as_bytes())?;
     }
     Ok(event_cursor)
 }
 
-async fn print_notes(session: &Session, feed: &Feed, args: &Args) -> anyhow::Result<()> {
+async fn list_notes(session: &Session, feed: &Feed, args: &Args) -> anyhow::Result<Vec<String>> {
     let omitted_count = if args.all { 0 } else { feed.post_count.saturating_sub(args.limit.into()) };
     let is_behind = !feed.is_current && session.get_status().await?.network.is_some();
     let notes = [
@@ -95,8 +113,7 @@ async fn print_notes(session: &Session, feed: &Feed, args: &Args) -> anyhow::Res
         (feed.held_count > 0, format!("{} held until their ancestors arrive.", format_count(feed.held_count, "post"))),
         (is_behind, "This feed has not been reconciled with a relay, so newer posts may be missing.".to_owned()),
     ];
-    notes.iter().filter(|(applies, _)| *applies).for_each(|(_, note)| session.output.print_note(note));
-    Ok(())
+    Ok(notes.into_iter().filter_map(|(applies, note)| applies.then_some(note)).collect())
 }
 
 async fn print_arrivals(session: &Session, feed: &Feed, event_cursor: &str) -> anyhow::Result<()> {

@@ -7,7 +7,7 @@ use std::process::Stdio;
 use serde_json::Value;
 use tangle_harness::Result;
 
-use crate::support::{CONVERGENCE_TIMEOUT, assert_contains, create_harness, run_failing_command};
+use crate::support::{CONVERGENCE_TIMEOUT, Neighbours, assert_contains, create_harness, run_failing_command};
 
 #[test]
 fn concurrent_commands_take_turns_despite_a_stale_api_file() -> Result<()> {
@@ -100,6 +100,39 @@ fn long_log_is_paged_and_ends_quietly_on_a_closed_pipe() -> Result<()> {
     assert_contains(&BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap()?, "Wu Lin");
     let output = child.wait_with_output()?;
     assert_eq!((output.status.code(), output.stderr), (Some(0), Vec::new()));
+    Ok(())
+}
+
+#[test]
+fn log_in_a_pager_does_not_lock_out_other_commands() -> Result<()> {
+    let harness = create_harness()?;
+    let mut device = harness.start_person("Wu Lin", None)?;
+    device.api.publish_batch(device.account.personal_feed.as_ref().unwrap(), &vec!["x".repeat(1000); 500])?;
+    device.process.terminate()?;
+    let mut command = harness.create_command(&[]);
+    let mut child =
+        command.args(device.create_invocation(&["log", "Wu Lin"]).arguments).stdout(Stdio::piped()).spawn()?;
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    lines.next().unwrap()?;
+    device.run_json(&["post", "Wu Lin", "meanwhile"])?;
+    assert_eq!(lines.count(), 999);
+    assert!(child.wait()?.success());
+    Ok(())
+}
+
+#[test]
+fn sync_without_a_daemon_carries_imported_posts_to_the_relays() -> Result<()> {
+    const POST_COUNT: usize = 5000;
+    let mut neighbours = Neighbours::start(3)?;
+    neighbours.neighbour.process.terminate()?;
+    let Neighbours { harness, phone, laptop, neighbour: carrier, feed, .. } = &neighbours;
+    laptop.api.set_online(false)?;
+    laptop.api.publish_batch(feed, &vec!["x".repeat(1000); POST_COUNT])?;
+    let path = harness.allocate_path("export");
+    laptop.run_json(&["export", path.to_str().unwrap(), "--feed", feed])?;
+    carrier.run_json(&["import", path.to_str().unwrap(), "--offline"])?;
+    carrier.run_json(&["sync"])?;
+    assert_eq!(harness.wait_until_converged(feed, &[phone, laptop], CONVERGENCE_TIMEOUT)?.len(), POST_COUNT);
     Ok(())
 }
 
