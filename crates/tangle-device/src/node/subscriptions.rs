@@ -104,6 +104,12 @@ impl DeviceNode {
         self.subscriptions.tangles.get(tangle).is_some_and(|state| state.is_synced)
     }
 
+    /// Tells whether posts, other people's included, are still on their way to the relays. It visits every tangle.
+    pub fn is_uploading(&self) -> bool {
+        let states = self.subscriptions.tangles.values().filter(|state| state.refusal.is_none());
+        states.filter_map(|state| state.channel).any(|channel| !self.engine.is_delivered(channel))
+    }
+
     /// Syncs the identity log of another person for some seconds.
     pub fn look_up_identity(&mut self, now: Time, identity: IdentityId) {
         self.subscriptions.lookups.insert(identity, now.monotonic + CATCH_UP_TIMEOUT);

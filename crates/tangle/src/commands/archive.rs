@@ -43,6 +43,8 @@ pub struct ExportArgs {
 }
 
 /// Take in and follow the feeds of an exported file, with the same checks as for any post
+///
+/// The daemon, or `tangle sync`, then carries the posts on to the relays.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tangle import garden.tangle")]
 pub struct ImportArgs {
@@ -100,12 +102,7 @@ pub async fn run_import(args: ImportArgs, context: &Context) -> anyhow::Result<(
             tokio::fs::File::open(&args.file).await.with_context(|| format!("cannot read {}", args.file.display()))?;
         Body::from_stream(ReaderStream::with_capacity(file, READ_BUFFER_BYTES))
     };
-    let import = async |session: &Session| {
-        let report = run_with_progress(session, session.client.upload("/v1/import", body)).await?;
-        // Carries the imported posts on to the relays.
-        session.catch_up().await?;
-        Ok(report)
-    };
+    let import = async |session: &Session| run_with_progress(session, session.client.upload("/v1/import", body)).await;
     let report: ImportResponse = run_synced(context, import).await?;
     context.output.print_result(&report, || {
         format!(

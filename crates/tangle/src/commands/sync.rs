@@ -63,18 +63,18 @@ pub async fn run_connect(args: ConnectArgs, context: &Context) -> anyhow::Result
 }
 
 async fn sync_with_relays(session: &Session) -> anyhow::Result<()> {
-    let is_done = |status: &Status| status.is_current && status.unsaved_count == 0;
-    let mut status = session.get_relay_wait().wait_for_status(Duration::MAX, is_done).await?;
-    if let Some(device) = session.device.as_ref().filter(|_| is_done(&status))
+    let is_done = async |status: &Status| anyhow::Ok(status.is_current && session.is_flushed(status).await?);
+    let mut status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
+    if let Some(device) = session.device.as_ref().filter(|_| status.is_current)
         && device.call(|node, now| Ok(node.count_open_invites(now))).await? > 0
     {
         tokio::time::sleep(MAILBOX_DELAY).await;
-        status = session.get_relay_wait().wait_for_status(Duration::MAX, is_done).await?;
+        status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
     }
     if status.is_revoked {
         return Err(create_error("this device is revoked", "link it again in a new data directory"));
     }
-    if is_done(&status) {
+    if is_done(&status).await? {
         let feeds = format_count(status.feed_count, "feed");
         return session.output.print_result(&status, || format!("{feeds} current; all of your posts are saved."));
     }

@@ -134,17 +134,25 @@ impl Session {
     /// Waits briefly until a device in this process is current. A daemon keeps itself current.
     pub async fn catch_up(&self) -> anyhow::Result<()> {
         if self.device.is_some() {
-            self.relay_wait.wait_for_status(BRIEF_TIMEOUT, |status| status.is_current).await?;
+            self.relay_wait.wait_until(BRIEF_TIMEOUT, async |status| Ok(status.is_current)).await?;
         }
         Ok(())
     }
 
-    /// Waits briefly until a device in this process has no unsaved posts. A daemon goes on after the command.
+    /// Waits briefly until a device in this process has uploaded its posts. A daemon goes on after the command.
     pub async fn flush_outbox(&self) -> anyhow::Result<()> {
         if self.device.is_some() {
-            self.relay_wait.wait_for_status(BRIEF_TIMEOUT, |status| status.unsaved_count == 0).await?;
+            self.relay_wait.wait_until(BRIEF_TIMEOUT, async |status| self.is_flushed(status).await).await?;
         }
         Ok(())
+    }
+
+    /// Tells whether the own posts are saved, and whether ending this process would interrupt no upload.
+    pub async fn is_flushed(&self, status: &Status) -> anyhow::Result<bool> {
+        match &self.device {
+            Some(device) if status.unsaved_count == 0 => Ok(!device.call(|node, _| Ok(node.is_uploading())).await?),
+            _ => Ok(status.unsaved_count == 0),
+        }
     }
 }
 

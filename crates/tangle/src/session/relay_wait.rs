@@ -17,6 +17,8 @@ const BRIEF_CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long any wait goes on without progress. It covers a relay failover.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// Sending this much counts as progress. Heartbeats and retries take far longer than `STALL_TIMEOUT` to reach it.
+const UPLOAD_STEP_BYTES: u64 = 128 * 1024;
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct RelayWait {
@@ -32,15 +34,6 @@ impl RelayWait {
     }
 
     /// Returns the status once it satisfies `is_done`, or the last one when waiting ends.
-    pub async fn wait_for_status(
-        &self,
-        timeout: Duration,
-        is_done: impl Fn(&Status) -> bool,
-    ) -> anyhow::Result<Status> {
-        self.wait_until(timeout, async |status| Ok(is_done(status))).await
-    }
-
-    /// Like [`Self::wait_for_status`], for a condition that needs more calls.
     pub async fn wait_until(
         &self,
         timeout: Duration,
@@ -55,7 +48,9 @@ impl RelayWait {
             if is_done(&status).await? {
                 return Ok(status);
             }
-            let counts = Some((status.received_post_count, status.current_feed_count, status.unsaved_count));
+            let upload_step = status.bytes_sent / UPLOAD_STEP_BYTES;
+            let counts =
+                Some((status.received_post_count, status.current_feed_count, status.unsaved_count, upload_step));
             if std::mem::replace(&mut previous_counts, counts) != counts {
                 progressed_at = Instant::now();
             }
@@ -85,11 +80,12 @@ fn format_progress(status: &Status) -> String {
         return "Connecting to a relay".to_owned();
     }
     format!(
-        "{} of {} feeds current, {} received, {} unsaved, {} downloaded",
+        "{} of {} feeds current, {} received, {} unsaved, {} down, {} up",
         status.current_feed_count,
         status.feed_count,
         format_count(status.received_post_count, "post"),
         status.unsaved_count,
-        format_bytes(status.bytes_received)
+        format_bytes(status.bytes_received),
+        format_bytes(status.bytes_sent)
     )
 }
