@@ -1,6 +1,8 @@
 //! A device returns with a large backlog for a feed with many writers, branches, grants and revocations.
 
 mod cpu;
+mod relays;
+mod uploader;
 mod variant;
 
 use std::time::Duration;
@@ -11,6 +13,7 @@ use serde::Serialize;
 use tangle_core::{Graph, VerifiedPost};
 
 use self::cpu::{ControlCost, measure_authorization, measure_control_posts, measure_verification};
+use self::relays::{Convergence, measure_convergence};
 use self::variant::Variant;
 use crate::history::{Draft, FeedGenerator, FeedShape, sign_drafts, trust_drafts};
 use crate::output::Output;
@@ -37,12 +40,31 @@ pub struct Args {
     writer_count: u32,
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
     branch_count: u32,
+    /// Run one part alone.
+    #[arg(long)]
+    only: Option<Part>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum Part {
+    /// Verification and authorization in this process.
+    Cpu,
+    /// Convergence through relay and device processes.
+    Relays,
 }
 
 #[derive(Serialize)]
 struct Report {
     post_count: usize,
     branch_count: usize,
+    #[serde(flatten)]
+    cpu: Option<CpuReport>,
+    #[serde(flatten)]
+    convergence: Option<Convergence>,
+}
+
+#[derive(Serialize)]
+struct CpuReport {
     #[serde(flatten)]
     cost: Cost,
     control_post: ControlCost,
@@ -89,16 +111,17 @@ impl History {
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let history = History::generate(&args, 1, drop)?;
-    let long_history = History::generate(&args, 10, drop)?;
-    let measure = |&variant| measure_cost(variant, args.post_count, &history, &long_history);
+    let convergence = (args.only != Some(Part::Cpu)).then(|| measure_convergence(&args)).transpose()?;
+    let cpu = (args.only != Some(Part::Relays)).then(|| measure_cpu(&args, &history)).transpose()?;
+    output.print_report(&Report { post_count: args.post_count, branch_count: history.graph.get_head_count(), cpu, convergence })
+}
+
+fn measure_cpu(args: &Args, history: &History) -> anyhow::Result<CpuReport> {
+    let long_history = History::generate(args, 10, drop)?;
+    let measure = |&variant| measure_cost(variant, args.post_count, history, &long_history);
     let variants = Variant::value_variants().iter().map(measure).collect::<anyhow::Result<Vec<Cost>>>()?;
-    output.print_report(&Report {
-        post_count: args.post_count,
-        branch_count: history.graph.get_head_count(),
-        cost: variants[0].clone(),
-        control_post: measure_control_posts(&history.graph, &history.generator, TIMED_CONTROL_COUNT)?,
-        variants,
-    })
+    let control_post = measure_control_posts(&history.graph, &history.generator, TIMED_CONTROL_COUNT)?;
+    Ok(CpuReport { cost: variants[0].clone(), control_post, variants })
 }
 
 fn measure_cost(
@@ -108,7 +131,7 @@ fn measure_cost(
     long_history: &History,
 ) -> anyhow::Result<Cost> {
     let create_backlog = |history: &History| -> Vec<VerifiedPost> {
-        sign_drafts(&variant.generate_backlog(&history.generator, post_count))
+        sign_drafts(&variant.generate_backlog(&mut history.generator.clone(), post_count))
     };
     let (backlog, long_backlog) = (create_backlog(history), create_backlog(long_history));
     let mut samples: [Vec<Duration>; 3] = Default::default();

@@ -19,13 +19,13 @@ pub enum Variant {
 
 impl Variant {
     /// Returns the backlog in the order in which it arrives.
-    pub fn generate_backlog(self, generator: &FeedGenerator, post_count: usize) -> Vec<Draft> {
+    pub fn generate_backlog(self, generator: &mut FeedGenerator, post_count: usize) -> Vec<Draft> {
         let kind = match self {
             Self::OneKey | Self::NewestFirst => BacklogKind::OneKey,
             Self::ManyKeys => BacklogKind::ManyKeys(generator.writers.len()),
             Self::Joining => BacklogKind::Joining,
         };
-        let mut drafts = generator.clone().generate_backlog(kind, post_count);
+        let mut drafts = generator.generate_backlog(kind, post_count);
         if self == Self::NewestFirst {
             drafts.reverse();
         }
