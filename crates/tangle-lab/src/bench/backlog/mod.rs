@@ -113,7 +113,12 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let history = History::generate(&args, 1, drop)?;
     let convergence = (args.only != Some(Part::Cpu)).then(|| measure_convergence(&args)).transpose()?;
     let cpu = (args.only != Some(Part::Relays)).then(|| measure_cpu(&args, &history)).transpose()?;
-    output.print_report(&Report { post_count: args.post_count, branch_count: history.graph.get_head_count(), cpu, convergence })
+    output.print_report(&Report {
+        post_count: args.post_count,
+        branch_count: history.graph.get_head_count(),
+        cpu,
+        convergence,
+    })
 }
 
 fn measure_cpu(args: &Args, history: &History) -> anyhow::Result<CpuReport> {

@@ -57,7 +57,8 @@ impl Setup {
     fn start(args: &Args) -> Result<Self> {
         let harness = create_harness()?;
         let network = harness.start_network(3)?;
-        let (phone, follower) = (harness.start_person("phone", Some(&network))?, harness.start_person("follower", Some(&network))?);
+        let (phone, follower) =
+            (harness.start_person("phone", Some(&network))?, harness.start_person("follower", Some(&network))?);
         let mut drafts = Vec::new();
         let generator = History::generate(args, 1, |part| drafts.extend(part))?.generator;
         let identities = vec![phone.account.identity.parse()?, follower.account.identity.parse()?];
@@ -98,7 +99,8 @@ impl Setup {
     fn measure_phone(mut self, post_count: usize) -> Result<f64> {
         let phone = &self.phone;
         phone.api.set_online(false)?;
-        let texts: Vec<String> = (0..post_count).map(|index| format!("{index:0width$}", width = FeedShape::default().body_bytes)).collect();
+        let texts: Vec<String> =
+            (0..post_count).map(|index| format!("{index:0width$}", width = FeedShape::default().body_bytes)).collect();
         texts.chunks(MAX_PUBLISH_BATCH).try_for_each(|batch| phone.api.publish_batch(&self.feed, batch).map(drop))?;
         ensure!(phone.api.get_status()?.unsaved_count >= post_count as u64, "the phone saved posts while offline");
         self.content_count += post_count as u64;
