@@ -1,3 +1,4 @@
 //! Integration tests of tangle-core.
 
+mod authorization;
 mod format;

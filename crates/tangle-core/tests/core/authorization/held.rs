@@ -1,0 +1,99 @@
+//! Posts that wait for ancestors, and identity posts that wait for a link.
+
+use tangle_core::*;
+
+use super::support::{Device, Peer};
+
+/// Returns `count` posts in a chain below `parent`, oldest first.
+fn forge_chain(peer: &mut Peer, device: &Device, mut parent: PostId, count: usize) -> Vec<VerifiedPost> {
+    let forge_next = |_| {
+        let post = peer.forge_post(device, Kind::Content, Some(peer.feed.tangle()), &[parent], &[]);
+        parent = post.id();
+        post
+    };
+    (0..count).map(forge_next).collect()
+}
+
+#[test]
+fn a_held_post_names_what_it_waits_for_and_is_released_in_order() {
+    let (mut peer, owner) = Peer::new(1);
+    let root = peer.feed.tangle();
+    let chain = forge_chain(&mut peer, &owner.phone, root, 4);
+    let outcome = peer.feed.insert(vec![chain[3].clone(), chain[1].clone(), chain[2].clone(), chain[3].clone()]);
+    assert_eq!((outcome.held.len(), outcome.duplicate_count), (3, 1));
+    assert_eq!(peer.feed.list_missing_ancestors(), [chain[0].id()]);
+    assert_eq!(peer.feed.explain_post(&chain[3].id()), Some(Explanation::Held { missing: vec![chain[0].id()] }));
+
+    assert_eq!(peer.feed.insert(chain[..1].to_vec()).appended, chain);
+    assert_eq!(
+        (peer.feed.get_held_count(), peer.feed.get_held_bytes(), peer.feed.list_missing_ancestors()),
+        (0, 0, vec![])
+    );
+}
+
+#[test]
+fn identity_posts_enter_the_log_only_with_a_valid_post_that_links_them() {
+    let (mut peer, owner) = Peer::new(1);
+    let (root, checkpoint) = (peer.feed.tangle(), peer.feed.get_checkpoint(u32::MAX));
+    let revocation = peer.revoke_key(&owner.phone, &owner.laptop);
+    peer.feed.insert(peer.logs[&owner.identity].list_identity_posts(&owner.identity));
+    let rejected = peer.forge_post(&owner.laptop, Kind::Content, Some(root), &[root], &[revocation]);
+    assert_eq!(peer.feed.insert(vec![rejected]).rejected.len(), 1);
+    assert_eq!(
+        (peer.feed.get_verdict(&revocation), peer.feed.get_checkpoint(u32::MAX)),
+        (Some(Verdict::Held), checkpoint)
+    );
+    assert!(peer.feed.can_write(&owner.identity, &owner.laptop.key()));
+
+    let valid = peer.forge_post(&owner.phone, Kind::Content, Some(root), &[root], &[revocation]);
+    let appended = peer.feed.insert(vec![valid.clone()]).appended;
+    assert_eq!(appended.iter().map(|post| post.id()).collect::<Vec<_>>(), [revocation, valid.id()]);
+    assert_eq!(peer.feed.get_held_count(), 0);
+    assert!(!peer.feed.can_write(&owner.identity, &owner.laptop.key()));
+}
+
+#[test]
+fn a_stranger_adds_nothing_that_cannot_be_discarded() {
+    let (mut peer, owner) = Peer::new(1);
+    let (root, stranger) = (peer.feed.tangle(), peer.create_person().phone);
+    let mut posts = peer.logs[&stranger.identity].list_identity_posts(&stranger.identity);
+    let impostor = Device { identity: owner.identity, ..stranger.clone() };
+    posts.extend(
+        [&stranger, &impostor]
+            .map(|device| peer.forge_post(device, Kind::Merge, Some(root), &[root], &[stranger.key_proof])),
+    );
+    assert_eq!(peer.feed.insert(posts).rejected.len(), 2);
+    assert_eq!(peer.feed.trim_held(0, usize::MAX).len(), 3);
+    assert_eq!(peer.feed.get_held_count(), 0);
+}
+
+#[test]
+fn trimming_discards_strangers_first_and_then_the_busiest_key() {
+    let (mut peer, owner) = Peer::new(1);
+    let (missing, stranger) = (PostId([9; 32]), peer.create_person().phone);
+    let chains = [(&owner.phone, 10), (&owner.laptop, 100), (&stranger, 5)]
+        .map(|(device, count)| forge_chain(&mut peer, device, missing, count));
+    peer.feed.insert(chains.concat());
+    assert_eq!(peer.feed.trim_held(115, usize::MAX), []);
+    assert_eq!(peer.feed.trim_held(80, usize::MAX).len(), 45);
+    let held_counts = chains.each_ref().map(|chain| chain.iter().filter(|post| peer.feed.contains(&post.id())).count());
+    assert_eq!(held_counts, [10, 60, 0]);
+    assert!(
+        peer.feed.list_missing_ancestors().contains(&chains[1][39].id()),
+        "a discarded ancestor is requested again"
+    );
+}
+
+#[test]
+fn an_exhausted_budget_leaves_released_posts_held_until_the_next_call() {
+    let (mut peer, owner) = Peer::new(1);
+    let root = peer.feed.tangle();
+    let chain = forge_chain(&mut peer, &owner.phone, root, 100);
+    peer.feed.insert(chain[1..].to_vec());
+    let mut step_budget = 1000;
+    let first = peer.feed.insert_within_budget(&mut chain[..1].to_vec(), &mut step_budget).appended;
+    assert!(step_budget == 0 && (1..50).contains(&first.len()));
+    assert_eq!((peer.feed.get_held_count(), peer.feed.list_missing_ancestors()), (100 - first.len(), vec![]));
+    peer.feed.discard_held(&[chain[99].id()]);
+    assert_eq!([first, peer.feed.insert(Vec::new()).appended].concat(), chain[..99]);
+}

@@ -1,0 +1,74 @@
+//! Checkpoints, pages and restoring.
+
+use tangle_core::*;
+
+use super::random_history::Scenario;
+use super::support::Peer;
+
+fn generate_peer() -> Peer {
+    let mut scenario = Scenario::new(1);
+    (0..300).for_each(|_| drop(scenario.add_attacker_post()));
+    scenario.peer
+}
+
+#[test]
+fn a_prefix_has_the_checkpoint_of_a_graph_with_only_that_prefix() {
+    let peer = generate_peer();
+    let (mut prefix, mut digests) = (Graph::new(peer.feed.tangle()), Vec::new());
+    assert_eq!(peer.feed.get_checkpoint(0), Checkpoint::default());
+    for post in &peer.posts {
+        prefix.insert(vec![post.clone()]);
+        assert_eq!(peer.feed.get_checkpoint(prefix.len()), prefix.get_checkpoint(prefix.len()));
+    }
+    digests.extend((0..=prefix.len()).map(|count| prefix.get_checkpoint(count).digest));
+    digests.sort_unstable();
+    assert!(digests.windows(2).all(|pair| pair[0] != pair[1]));
+}
+
+#[test]
+fn pages_in_both_directions_list_the_same_order() {
+    let feed = generate_peer().feed;
+    for filter in [PageFilter::Content, PageFilter::AllKinds] {
+        let (mut forward, mut backward) = (Vec::new(), Vec::new());
+        for _ in 0..feed.len() {
+            backward.splice(..0, feed.list_page_before(backward.first().copied(), 7, filter));
+            forward.extend(feed.list_page_after(forward.last().copied(), 7, filter));
+        }
+        assert_eq!(forward, backward);
+        assert_eq!(forward, feed.list_page_before(None, usize::MAX, filter));
+        assert!(forward.is_sorted_by(|&left, &right| feed.compare_display_order(left, right).is_lt()));
+        assert_eq!(forward.iter().filter(|&&index| feed.is_content(index)).count() as u32, feed.get_content_count());
+    }
+}
+
+#[test]
+fn restoring_refuses_entries_that_do_not_fit() {
+    let (peer, _) = Peer::new(1);
+    let (mut graph, root) = (peer.feed.clone(), peer.feed.len() - 1);
+    let entry = StoredContent {
+        id: PostId([1; 32]),
+        is_merge: false,
+        timestamp: 1,
+        parents: &[root],
+        links: &[],
+        key_proof: 1,
+        role_proof: root,
+    };
+    assert!(graph.restore_content(StoredContent { parents: &[root + 1], ..entry }).is_err());
+    assert!(graph.restore_content(StoredContent { key_proof: root, ..entry }).is_err());
+    assert!(graph.restore_content(StoredContent { role_proof: 1, ..entry }).is_err());
+    assert!(graph.restore_control(peer.posts[0].clone()).is_err());
+    assert!(Graph::new(graph.tangle()).restore_control(peer.posts[1].clone()).is_err());
+    assert_eq!(graph.restore_content(entry), Ok(()));
+    assert_eq!(graph.get_index(&entry.id), Some(root + 1));
+}
+
+#[test]
+fn memory_is_small_for_a_tiny_graph_and_for_each_content_post() {
+    let (mut peer, owner) = Peer::new(1);
+    let (root, initial_bytes) = (peer.feed.tangle(), peer.feed.estimate_memory_bytes());
+    assert!(initial_bytes < 6000, "{initial_bytes}");
+    (0..3500).fold(root, |parent, _| peer.add_content(&owner.phone, root, parent));
+    let bytes_per_post = (peer.feed.estimate_memory_bytes() - initial_bytes) / 3500;
+    assert!((80..120).contains(&bytes_per_post), "{bytes_per_post}");
+}

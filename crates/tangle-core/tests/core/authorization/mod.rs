@@ -1,0 +1,10 @@
+//! The graph, the validity rules and composition. The rules' test vectors run in tangle-lab.
+
+mod access;
+mod compose;
+mod held;
+mod log;
+mod properties;
+mod random_history;
+mod reports;
+mod support;

@@ -1,0 +1,72 @@
+//! What a device reports around a revocation.
+
+use tangle_core::*;
+
+use super::support::{Peer, create_revoke};
+
+#[test]
+fn a_report_lists_what_a_key_added_transitively() {
+    let (mut peer, owner) = Peer::new(1);
+    let stolen = peer.add_key(&owner.recovery, KeyLevel::Manage, Vec::new());
+    let added = peer.add_key(&stolen, KeyLevel::Standard, Vec::new());
+    let app = peer.add_key(&added, KeyLevel::App, Vec::new());
+    let (admin, _) = peer.add_member(&added, Role::Admin);
+    let (writer, _) = peer.add_member(&admin.phone, Role::Writer);
+    peer.add_member(&owner.laptop, Role::Writer);
+
+    let keys = peer.logs[&owner.identity].list_keys_added_by(&[stolen.key()]);
+    assert_eq!(keys.iter().map(|info| info.key).collect::<Vec<_>>(), [added.key(), app.key()]);
+    let members = [(admin.identity, Role::Admin), (writer.identity, Role::Writer)]
+        .map(|(identity, role)| Member { identity, role });
+    assert_eq!(peer.feed.list_members_added_by_keys(&owner.identity, &[stolen.key()]), members);
+    assert_eq!(peer.feed.list_members_added_by_admins(&[admin.identity]), members[1..]);
+}
+
+#[test]
+fn lapsed_grants_are_listed_until_an_admin_restores_or_revokes_them() {
+    // grants <- the owner removes the admin
+    //    ^----- the admin, offline, grants a newcomer and removes a writer
+    let (mut peer, owner) = Peer::new(1);
+    let [admin, writer] = [Role::Admin, Role::Writer].map(|role| peer.add_member(&owner.phone, role).0);
+    let mut offline = peer.fork();
+    let (newcomer, _) = offline.add_member(&admin.phone, Role::Reader);
+    offline.post(&admin.phone, create_revoke(writer.identity)).unwrap();
+    assert_eq!(offline.feed.list_lapsed_grants(), []);
+
+    peer.post(&owner.phone, create_revoke(admin.identity)).unwrap();
+    peer.receive_from(&offline);
+    let lapsed: Vec<_> =
+        peer.feed.list_lapsed_grants().iter().map(|lapsed| (lapsed.identity, lapsed.role, lapsed.cause)).collect();
+    assert_eq!(
+        lapsed,
+        [
+            (writer.identity, Role::Writer, LapseCause::RevokerRevoked),
+            (newcomer.identity, Role::Reader, LapseCause::IssuerRevoked)
+        ]
+    );
+    peer.grant_role(&owner.phone, writer.identity, Role::Writer).unwrap();
+    peer.post(&owner.phone, create_revoke(newcomer.identity)).unwrap();
+    assert_eq!(peer.feed.list_lapsed_grants(), []);
+}
+
+#[test]
+fn a_key_notice_is_due_until_one_has_the_revocation_in_its_past() {
+    let (mut peer, owner) = Peer::new(1);
+    let list_due = |peer: &Peer, identity| peer.feed.list_due_key_notices(&peer.logs[identity]);
+    let revocation = peer.revoke_key(&owner.phone, &owner.laptop);
+    assert_eq!(list_due(&peer, &owner.identity), [revocation]);
+    peer.post(&owner.phone, Kind::Content).unwrap();
+    assert_eq!(list_due(&peer, &owner.identity), [revocation], "a link is not a notice");
+    peer.post(&owner.phone, Kind::KeyNotice).unwrap();
+    assert_eq!(list_due(&peer, &owner.identity), []);
+
+    let [linked, unlinked] = [(); 2].map(|()| peer.create_person());
+    let revocations = [&linked, &unlinked].map(|person| peer.revoke_key(&person.phone, &person.laptop));
+    assert_eq!(list_due(&peer, &unlinked.identity), [], "a stranger cannot post a notice");
+    peer.grant_role(&owner.phone, linked.identity, Role::Reader).unwrap();
+    peer.post(&owner.phone, Kind::Grant { identities: vec![unlinked.identity], role: Role::Reader }).unwrap();
+    assert_eq!(
+        (list_due(&peer, &linked.identity), list_due(&peer, &unlinked.identity)),
+        (vec![], vec![revocations[1]])
+    );
+}
