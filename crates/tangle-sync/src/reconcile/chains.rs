@@ -3,8 +3,7 @@
 use std::collections::BinaryHeap;
 
 use serde::{Deserialize, Serialize};
-use siphasher::sip::SipHasher13;
-use tangle_core::Graph;
+use tangle_core::{Graph, PostId};
 
 use super::LogPrefix;
 use crate::node::Salt;
@@ -44,16 +43,37 @@ impl Chain {
     }
 }
 
+/// Dietzfelbinger's vector multiply-shift hash. It is strongly universal: two IDs chosen without the salt share their
+/// top `n` hash bits with probability 2^-n. The peer knows the salt, but can only spoil its own reconciliation.
+struct NameHasher {
+    multipliers: [u128; 4],
+    offset: u128,
+}
+
+impl NameHasher {
+    fn new(salt: &Salt) -> Self {
+        let mut key = [[0; 16]; 5];
+        blake3::Hasher::new_keyed(salt).update(b"reconciliation").finalize_xof().fill(key.as_flattened_mut());
+        let [multipliers @ .., offset] = key.map(u128::from_le_bytes);
+        Self { multipliers, offset }
+    }
+
+    fn hash_id(&self, id: &PostId) -> u64 {
+        let words = id.0.as_chunks().0.iter().map(|word| u128::from(u64::from_le_bytes(*word)));
+        let products = words.zip(self.multipliers).map(|(word, multiplier)| word.wrapping_mul(multiplier));
+        (products.fold(self.offset, u128::wrapping_add) >> 64) as u64
+    }
+}
+
 /// Returns the non-empty chains of `set`.
 pub(super) fn list_chains(set: LogPrefix, granularity: Granularity, salt: &Salt) -> Vec<Chain> {
-    let key = blake3::keyed_hash(salt, b"reconciliation");
-    let hasher = SipHasher13::new_with_key(&std::array::from_fn(|index| key.as_bytes()[index]));
-    let hash_post = |index| hasher.hash(&set.graph.get_id(index).0);
+    let hasher = NameHasher::new(salt);
+    let hash_post = |index| hasher.hash_id(&set.graph.get_id(index));
     match granularity {
         Granularity::Posts => (0..set.count).map(|tip| Chain { hash: hash_post(tip), length: 1, tip }).collect(),
         Granularity::Keys => {
             let convert = |chain: &tangle_core::Chain| {
-                let hash = hasher.hash(&chain.key_proof.0);
+                let hash = hasher.hash_id(&chain.key_proof);
                 Chain { hash: if chain.is_linked { !hash } else { hash }, length: chain.length, tip: chain.tip }
             };
             let mut chains = truncate_by_arrival(set.graph.list_chains().iter().map(convert).collect(), set);
