@@ -19,6 +19,11 @@ pub(crate) enum RelayMessage {
         health: Health,
     },
     Health(Health),
+    /// The roster indexes of the relays that are unavailable to the sender.
+    View {
+        roster_version: u64,
+        unavailable: Vec<u16>,
+    },
     /// The receiver answers with its roster if that is newer, and with its own version if that is older.
     RosterVersion(u64),
     Roster(SignedRoster),

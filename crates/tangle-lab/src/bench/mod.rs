@@ -3,7 +3,9 @@
 pub mod adversarial;
 pub mod backlog;
 pub mod city;
+pub mod failover;
 pub mod fanout;
+pub mod fleet;
 pub mod format;
 pub mod frontier;
 pub mod ingest;
@@ -28,6 +30,10 @@ pub enum Benchmark {
     Reconnect(reconnect::Args),
     /// Relays with their full share of the city's connections and tangles.
     Share(share::Args),
+    /// The time to get over killed, frozen and cut-off relays, partitions and lost disks.
+    Failover(failover::Args),
+    /// A relay with 70,000 tangles while 200 relays start around it.
+    Fleet(fleet::Args),
     /// Histories that one member or stranger can sign to make authorization slow.
     Adversarial(adversarial::Args),
     /// A device returns with 40,000 posts for a feed with 2,000 writers and open branches.
@@ -49,6 +55,8 @@ pub enum Benchmark {
 pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
     match benchmark {
         Benchmark::City(args) => city::run(*args, output),
+        Benchmark::Failover(args) => failover::run(args, output),
+        Benchmark::Fleet(args) => fleet::run(args, output),
         Benchmark::Fanout(args) => fanout::run(args, output),
         Benchmark::Ingest(args) => ingest::run(args, output),
         Benchmark::Reconnect(args) => reconnect::run(args, output),

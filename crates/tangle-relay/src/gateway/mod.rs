@@ -40,8 +40,9 @@ pub(crate) struct Gateway {
     lost_relays: BTreeSet<RelayId>,
     is_rerouting_due: bool,
     send_queue_bytes: usize,
-    identity_rates: RateLimiter<[u8; 32]>,
-    address_rates: RateLimiter<IpAddr>,
+    /// Uploads and requests have separate buckets, so that a device past its upload rate still reads.
+    identity_rates: RateLimiter<([u8; 32], bool)>,
+    address_rates: RateLimiter<(IpAddr, bool)>,
     address_storage: RateLimiter<IpAddr>,
 }
 

@@ -33,10 +33,7 @@ impl Gateway {
             ControlMessage::Receipt(_) => (length as u64 + RECEIPT_COST_BYTES, false),
             _ => (length as u64 + REQUEST_COST_BYTES, false),
         };
-        // Requests for receipts are refused only by the limits of the posts that they name.
-        let is_free =
-            matches!(&message, ControlMessage::ReceiptRequest(posts) if posts.len() <= MAX_RECEIPT_REQUEST_IDS);
-        let result = if is_free { Ok(()) } else { self.charge_session(context, connection, cost, is_stored) };
+        let result = self.charge_session(context, connection, cost, is_stored);
         let Some(session) = self.sessions.get_mut(&connection) else { return };
         let result = result.and_then(|()| match message {
             ControlMessage::ReceiptRequest(posts) if session.reader.is_some() => {

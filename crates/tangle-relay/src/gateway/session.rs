@@ -113,7 +113,7 @@ impl Gateway {
         if self.pending_sessions.len() >= MAX_PENDING_SESSIONS || self.pending_bytes > MAX_PENDING_BYTES {
             return Err(context.create_refusal("too many devices are connecting at once", OVERLOAD_RETRY_DELAY));
         }
-        self.charge_session(context, connection, log_bytes as u64, true)
+        self.charge_session(context, connection, log_bytes as u64, false)
     }
 
     /// Makes sure that an active relay authenticates the session, and that all active ones know of its watches.
@@ -240,21 +240,17 @@ impl Gateway {
             _ => session.key.0,
         };
         let rate = create_rate(limits.identity_upload_bytes_per_second, SECOND, limits.identity_upload_burst_bytes);
-        if let Err(delay) = self.identity_rates.take_bytes(account, byte_count, rate, now) {
+        if let Err(delay) = self.identity_rates.take_bytes((account, is_stored), byte_count, rate, now) {
             let reason = format!("the identity exceeds the upload rate of {} bytes per second", rate.byte_count);
             return Err(context.create_refusal(reason, delay.max(OVERLOAD_RETRY_DELAY)));
         }
         let rate = create_rate(limits.address_upload_bytes_per_second, SECOND, limits.address_upload_burst_bytes);
-        if let Err(delay) = self.address_rates.take_bytes(session.address, byte_count, rate, now) {
+        if let Err(delay) = self.address_rates.take_bytes((session.address, is_stored), byte_count, rate, now) {
             let reason = format!("the address exceeds the upload rate of {} bytes per second", rate.byte_count);
             return Err(context.create_refusal(reason, delay.max(OVERLOAD_RETRY_DELAY)));
         }
-        // A device that has not been authenticated may only want to read, so its log is counted but never refused.
         let rate = create_rate(limits.address_storage_bytes_per_day, DAY, limits.address_storage_bytes_per_day);
-        if is_stored
-            && let Err(delay) = self.address_storage.take_bytes(session.address, byte_count, rate, now)
-            && session.deferred_frames.is_none()
-        {
+        if is_stored && let Err(delay) = self.address_storage.take_bytes(session.address, byte_count, rate, now) {
             let reason = format!("the address exceeds the storage limit of {} bytes per day", rate.byte_count);
             return Err(context.create_refusal(reason, delay.max(OVERLOAD_RETRY_DELAY)));
         }

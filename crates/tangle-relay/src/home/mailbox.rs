@@ -8,7 +8,10 @@ use tangle_sync::{ConnectionId, MailboxId};
 
 use super::{Client, decode_number, list_clients_on};
 use crate::context::Context;
-use crate::limits::{MAILBOX_RETENTION, MAX_MAILBOX_BYTES, MAX_MAILBOX_MESSAGES, POLICY_RETRY_DELAY};
+use crate::limits::{
+    MAILBOX_RETENTION, MAX_LINK_QUEUE_BYTES, MAX_MAILBOX_BYTES, MAX_MAILBOX_MESSAGES, OVERLOAD_RETRY_DELAY,
+    POLICY_RETRY_DELAY,
+};
 use crate::message::SessionResponse;
 
 /// Followed by a mailbox and the hash of a message. The value is the expiry in Unix ms, then the message.
@@ -50,6 +53,11 @@ impl Mailboxes {
     }
 
     pub fn add_watcher(&mut self, context: &mut Context, client: Client, mailbox: MailboxId) {
+        if context.io.get_queued_bytes(client.link) > MAX_LINK_QUEUE_BYTES {
+            let refusal =
+                context.create_refusal("the link from the mailbox's home is overloaded", OVERLOAD_RETRY_DELAY);
+            return client.send_response(context, SessionResponse::Refused(refusal));
+        }
         self.watchers.entry(mailbox).or_default().insert(client);
         // The present messages go out once, so that repeating a watch cannot fill the link.
         if !self.watched.entry(client).or_default().insert(mailbox) {

@@ -92,7 +92,7 @@ impl Mesh {
         }
         peer.link = Some(Link { connection, salt: info.salt, incarnation, is_outbound: info.is_outbound });
         (peer.health, peer.failure_count, peer.grace_time) = (health, 0, None);
-        (peer.is_resolved, peer.is_silent) = (true, false);
+        (peer.is_resolved, peer.is_silent, peer.has_local_view) = (true, false, false);
         if !is_local_key_lower && let Some(attempt) = peer.attempt.take() {
             io.close(attempt);
             self.connections.remove(&attempt);

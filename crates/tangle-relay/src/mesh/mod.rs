@@ -1,6 +1,7 @@
 //! The roster, and the links to the relays in it: one relay's view of the fleet.
 
 mod links;
+mod views;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -39,6 +40,10 @@ struct Peer {
     is_draining: bool,
     link: Option<Link>,
     health: Health,
+    /// The relays that this one has reported as unavailable to it.
+    unavailable: Vec<RelayId>,
+    /// Whether the link has carried the local view since that last changed.
+    has_local_view: bool,
     attempt: Option<ConnectionId>,
     /// The timeout of `attempt` or, without one, the time of the next.
     dial_time: Duration,
@@ -66,6 +71,8 @@ pub(crate) struct Mesh {
     ids: BTreeMap<PublicKey, RelayId>,
     /// Links and outbound attempts.
     connections: HashMap<ConnectionId, RelayId>,
+    /// The roster version and the unavailable relays that were last reported to the others.
+    reported_view: (u64, Vec<u16>),
     incarnation: u64,
     rng: ChaCha8Rng,
     next_timeout: Option<Duration>,
@@ -80,6 +87,8 @@ impl Peer {
             is_draining: false,
             link: None,
             health: Health::default(),
+            unavailable: Vec::new(),
+            has_local_view: false,
             attempt: None,
             dial_time: now,
             failure_count: 0,
@@ -102,6 +111,7 @@ impl Mesh {
             peers: vec![local],
             ids: BTreeMap::from([(key, RelayId::LOCAL)]),
             connections: HashMap::from_iter([(ConnectionId::LOOPBACK, RelayId::LOCAL)]),
+            reported_view: Default::default(),
             incarnation: rng.random(),
             rng,
             next_timeout: None,

@@ -147,6 +147,11 @@ impl Roles {
                 self.gateway.handle_response(context, relay, ConnectionId(session), response);
             }
             RelayMessage::Repair(message) => self.replication.handle_message(context, relay, message),
+            RelayMessage::View { roster_version, unavailable } => {
+                if context.mesh.record_view(relay, roster_version, &unavailable) {
+                    self.replication.handle_view_change(context);
+                }
+            }
             RelayMessage::Health(health) => context.mesh.set_health(context.io, relay, health),
             RelayMessage::RosterVersion(version) => compare_roster_versions(context, link, version),
             RelayMessage::Roster(roster) => drop(self.offer_roster(context, roster)?),

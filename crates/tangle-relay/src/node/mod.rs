@@ -229,6 +229,7 @@ impl Roles {
             return;
         }
         self.tick_time = now + TICK_INTERVAL;
+        context.mesh.report_view(context.io);
         self.connections.close_expired(context);
         self.gateway.handle_tick(context);
         self.home.handle_tick(context);

@@ -24,15 +24,17 @@ impl Replication {
         state.demand_time = now;
         let is_home = context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
         if readiness == Readiness::Current {
-            if !is_home || !context.engine.get_store().contains_tangle(tangle) {
+            if !is_home || state.readiness != readiness || !context.engine.get_store().contains_tangle(tangle) {
                 self.due_reviews.insert(*tangle);
             }
             return readiness;
         }
         state.waiting_time.get_or_insert(now);
-        state.readiness = state.limit_syncing(readiness, now);
+        let readiness = state.limit_syncing(readiness, now);
+        // Only a review raises it, since that also tells the channels that already wait.
+        state.readiness = state.readiness.min(readiness);
         self.due_reviews.insert(*tangle);
-        state.readiness
+        readiness
     }
 
     /// Registers a session that is authenticated by the identity log `identity`, which must then stay current.

@@ -99,7 +99,8 @@ impl Replication {
         }
         let is_due = now >= state.demand_time + HANDOFF_DELAY && context.engine.get_store().contains_tangle(tangle);
         let can_confirm = !homes.is_empty() && homes.iter().all(|&home| mesh.is_available(home));
-        if is_due && can_confirm { Need::Handoff } else { Need::None }
+        let is_unneeded = mesh.are_mutually_available(&homes) || !mesh.is_in_service(RelayId::LOCAL);
+        if is_due && can_confirm && is_unneeded { Need::Handoff } else { Need::None }
     }
 
     /// Takes or releases a slot for a background transfer, and tells whether the tangle holds one.

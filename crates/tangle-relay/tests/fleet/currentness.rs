@@ -1,0 +1,83 @@
+//! When a relay calls a tangle current.
+
+use std::time::Duration;
+
+use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet, create_posts, get_tangle};
+
+/// Starts three relays that all hold tangle 0, with two posts.
+fn start_with_posts() -> Fleet {
+    let mut fleet = Fleet::start(3);
+    fleet.insert_posts(0, create_posts(0, &[1]));
+    let tangle = get_tangle(0);
+    fleet.wait_until(|fleet| (0..3).all(|index| fleet.get_post_count(index, &tangle) == 2));
+    fleet
+}
+
+#[test]
+fn a_wiped_relay_is_current_no_earlier_than_it_has_the_posts() {
+    let (mut fleet, tangle) = (start_with_posts(), get_tangle(0));
+    fleet.wipe_relay(0);
+    fleet.start_relay(0);
+    fleet.wait_until(|fleet| fleet.is_current(0, &tangle));
+    assert_eq!(fleet.get_post_count(0, &tangle), 2);
+}
+
+#[test]
+fn two_wiped_relays_are_not_current_without_the_third_even_after_a_restart() {
+    let (mut fleet, tangle) = (start_with_posts(), get_tangle(0));
+    fleet.kill_relay(2);
+    (0..2).for_each(|index| fleet.wipe_relay(index));
+    for _ in 0..2 {
+        (0..2).for_each(|index| fleet.start_relay(index));
+        fleet.assert_during(2 * CONVERGENCE_TIMEOUT, |fleet| (0..2).all(|index| !fleet.is_current(index, &tangle)));
+        (0..2).for_each(|index| fleet.kill_relay(index));
+    }
+    (0..3).for_each(|index| fleet.start_relay(index));
+    fleet.wait_until(|fleet| fleet.is_current(0, &tangle));
+    assert_eq!(fleet.get_post_count(0, &tangle), 2);
+}
+
+#[test]
+fn one_kept_disk_is_not_enough_and_two_are() {
+    let (mut fleet, tangle) = (start_with_posts(), get_tangle(0));
+    (0..2).for_each(|index| fleet.kill_relay(index));
+    fleet.wipe_relay(2);
+    fleet.start_relay(0);
+    fleet.assert_during(2 * CONVERGENCE_TIMEOUT, |fleet| !fleet.is_current(0, &tangle));
+    fleet.start_relay(1);
+    fleet.wait_until(|fleet| fleet.is_current(0, &tangle) && fleet.is_current(1, &tangle));
+}
+
+#[test]
+fn the_last_running_home_stays_current_and_passes_that_on() {
+    let (mut fleet, tangle) = (start_with_posts(), get_tangle(0));
+    (1..3).for_each(|index| fleet.wipe_relay(index));
+    fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| fleet.is_current(0, &tangle));
+    fleet.start_relay(1);
+    fleet.wait_until(|fleet| fleet.is_current(1, &tangle));
+    assert_eq!(fleet.get_post_count(1, &tangle), 2);
+}
+
+#[test]
+fn a_relay_that_was_cut_off_or_paused_is_current_only_with_the_posts_that_it_missed() {
+    for is_paused in [false, true] {
+        let (mut fleet, tangle) = (start_with_posts(), get_tangle(0));
+        if is_paused {
+            fleet.network.set_paused(fleet.hosts[0], true)
+        } else {
+            fleet.partition_relays(&[0])
+        }
+        fleet.insert_posts(1, create_posts(0, &[2]));
+        fleet.network.run_for(Duration::from_secs(5));
+        assert!(fleet.is_current(1, &tangle));
+        fleet.network.heal_links();
+        fleet.network.set_paused(fleet.hosts[0], false);
+        // Like a device's request, any call lets the relay see the time.
+        fleet.network.call_node(
+            fleet.hosts[0],
+            tangle_sync::Node::flush as fn(&mut tangle_relay::RelayNode, _, &mut dyn tangle_sync::Io),
+        );
+        fleet.wait_until(|fleet| fleet.is_current(0, &tangle));
+        assert_eq!(fleet.get_post_count(0, &tangle), 3);
+    }
+}

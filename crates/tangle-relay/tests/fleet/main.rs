@@ -1,0 +1,5 @@
+//! Fleets of relays on a virtual network, for the rules that need exact timing or long periods.
+
+mod currentness;
+mod fleet;
+mod repair;

@@ -1,0 +1,99 @@
+//! Substitutes, handoff and anti-entropy.
+
+use std::time::Duration;
+
+use crate::fleet::{Fleet, create_posts, get_tangle};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+#[test]
+fn relays_converge_in_time_after_an_outage_of_ten_minutes() {
+    for is_one_way in [false, true] {
+        let mut fleet = Fleet::start(6);
+        if is_one_way {
+            let (senders, receivers) = (fleet.hosts[..3].to_vec(), fleet.hosts[3..].to_vec());
+            fleet.network.cut_links(
+                senders.iter().flat_map(|&sender| receivers.iter().map(move |&receiver| (sender, receiver))),
+            );
+        } else {
+            fleet.partition_relays(&[0, 1, 2]);
+        }
+        for index in 0..30 {
+            fleet.insert_posts(0, create_posts(index, &[1]));
+            fleet.insert_posts(5, create_posts(index, &[2]));
+        }
+        fleet.network.run_for(10 * MINUTE);
+        assert!((0..6).all(|index| fleet.get_status(index).tangle_count == 30), "each side keeps three copies");
+        fleet.network.heal_links();
+        let homes: Vec<_> = (0..30).map(get_tangle).map(|tangle| (tangle, fleet.rank_relays(&tangle))).collect();
+        fleet.wait_until(|fleet| {
+            homes.iter().all(|(tangle, ranked)| {
+                ranked.iter().map(|&index| fleet.get_post_count(index, tangle)).eq([3, 3, 3, 0, 0, 0])
+            })
+        });
+    }
+}
+
+#[test]
+fn a_substitute_keeps_its_copy_until_all_three_homes_have_it() {
+    let (mut fleet, tangle) = (Fleet::start(4), get_tangle(0));
+    let [first, second, third, substitute] = fleet.rank_relays(&tangle)[..] else { unreachable!() };
+    fleet.kill_relay(first);
+    fleet.insert_posts(second, create_posts(0, &[1]));
+    fleet.wait_until(|fleet| fleet.get_post_count(substitute, &tangle) == 2);
+    // The first home returns and is reachable, but cannot store anything.
+    fleet.start_relay(first);
+    fleet.disks[first].set_capacity(Some(fleet.disks[first].get_used_bytes()));
+    fleet.assert_during(2 * MINUTE, |fleet| fleet.get_post_count(substitute, &tangle) == 2);
+    fleet.disks[first].set_capacity(None);
+    fleet.wait_until(|fleet| fleet.get_post_count(substitute, &tangle) == 0);
+    assert!([first, second, third].iter().all(|&home| fleet.get_post_count(home, &tangle) == 2));
+}
+
+#[test]
+fn differing_views_converge_and_do_not_copy_a_tangle_over_and_over() {
+    let (mut fleet, tangle) = (Fleet::start(4), get_tangle(0));
+    let [first, second, third, substitute] = fleet.rank_relays(&tangle)[..] else { unreachable!() };
+    let hosts = (fleet.hosts[first], fleet.hosts[second]);
+    fleet.network.cut_links([hosts, (hosts.1, hosts.0)]);
+    for label in 1..=20 {
+        fleet.insert_posts(if label % 2 == 0 { first } else { second }, create_posts(0, &[label]));
+        fleet.wait_until(|fleet| {
+            [first, second, third].iter().all(|&home| fleet.get_post_count(home, &tangle) == label as u32 + 1)
+        });
+        fleet.network.run_for(Duration::from_secs(5));
+    }
+    fleet.network.run_for(5 * MINUTE);
+    assert_eq!(fleet.get_status(substitute).committed_post_count, 21);
+    assert!((0..4).all(|index| fleet.get_status(index).channel_count == 0));
+}
+
+#[test]
+fn anti_entropy_restores_a_copy_that_vanished_without_any_event() {
+    let (mut fleet, tangle) = (Fleet::start(3), get_tangle(0));
+    fleet.insert_posts(0, create_posts(0, &[1]));
+    fleet.network.run_for(2 * MINUTE);
+    fleet.get_node(2).get_store_mut().drop_tangle(&tangle).unwrap();
+    fleet.assert_during(7 * MINUTE, |fleet| fleet.get_post_count(2, &tangle) == 0);
+    fleet.network.run_for(2 * MINUTE);
+    assert_eq!(fleet.get_post_count(2, &tangle), 2);
+}
+
+#[test]
+fn a_restart_copies_nothing_that_the_homes_already_have() {
+    let mut fleet = Fleet::start(8);
+    for index in 0..200 {
+        let home = fleet.rank_relays(&get_tangle(index))[0];
+        fleet.insert_posts(home, create_posts(index, &[1]));
+    }
+    fleet.network.run_for(2 * MINUTE);
+    (0..8).for_each(|index| fleet.kill_relay(index));
+    for index in 0..8 {
+        fleet.start_relay(index);
+        fleet.network.run_for(Duration::from_secs(1));
+    }
+    fleet.network.run_for(MINUTE);
+    let statuses: Vec<_> = (0..8).map(|index| fleet.get_status(index)).collect();
+    assert_eq!(statuses.iter().map(|status| status.tangle_count).sum::<u64>(), 600);
+    assert!(statuses.iter().all(|status| status.committed_post_count == 0), "{statuses:?}");
+}
