@@ -72,6 +72,10 @@ impl Network {
         if connection.get_deadline() < self.now {
             return self.abort_connection(id, DisconnectReason::TimedOut);
         }
+        // An overloaded listener would otherwise spend its time on handshakes whose clients have already timed out.
+        if connection.is_inbound && connection.is_read_closed && connection.bytes_received == 0 {
+            return self.remove_connection(id);
+        }
         let Some(socket) = &mut connection.socket else { return };
         let length = match socket.read(&mut self.read_buffer) {
             Ok(0) => return self.abort_connection(id, DisconnectReason::ClosedByPeer),

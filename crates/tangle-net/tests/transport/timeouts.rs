@@ -32,6 +32,19 @@ fn paused_node_times_out_before_it_sees_buffered_frames() {
 }
 
 #[test]
+fn abandoned_handshake_gets_no_answer() {
+    let client =
+        Peer::start_with(TransportOptions { handshake_timeout: Duration::from_millis(200), ..create_options() });
+    let server = Peer::start();
+    let pause = server.pause_loop();
+    client.start_connecting(&server.address, None);
+    assert_eq!(client.expect_closed(), DisconnectReason::TimedOut);
+    drop(pause);
+    Peer::start().connect_to(&server);
+    assert_eq!(server.handle.get_counters().get_write_count(), 1);
+}
+
+#[test]
 fn silent_handshakes_time_out_in_both_directions() {
     let peer = Peer::start_with(TransportOptions { handshake_timeout: Duration::from_millis(200), ..create_options() });
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
