@@ -27,6 +27,9 @@ pub struct LocalArgs {
     /// Adds this round trip between devices and relays, with a proxy. Relays reach each other directly.
     #[arg(long, default_value_t = 0)]
     round_trip_ms: u32,
+    /// Replaces the relays' timeout for silent links. Hundreds of relays that share a few cores need a longer one.
+    #[arg(long)]
+    link_timeout_ms: Option<u64>,
     #[command(flatten)]
     workload: Workload,
 }
@@ -44,7 +47,8 @@ pub fn run_locally(args: LocalArgs) -> anyhow::Result<Report> {
         *address = proxy.address.to_string();
         proxies.push(proxy);
     }
-    let network = CityNetwork::new(&plan.workload, &roster_addresses)?;
+    let mut network = CityNetwork::new(&plan.workload, &roster_addresses)?;
+    network.link_timeout_ms = args.link_timeout_ms;
     let start_relay =
         |(index, address): (u32, &String)| network.start_relay(&harness, index, address, &listen_addresses);
     let mut relays = (0..).zip(&listen_addresses).map(start_relay).collect::<anyhow::Result<Vec<_>>>()?;

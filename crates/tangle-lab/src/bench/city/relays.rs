@@ -17,6 +17,7 @@ const TICKET_ADDRESS_COUNT: usize = 3;
 pub struct CityNetwork<'a> {
     workload: &'a Workload,
     roster: SignedRoster,
+    pub link_timeout_ms: Option<u64>,
 }
 
 fn derive_relay_key(workload: &Workload, index: u32) -> SecretKey {
@@ -33,7 +34,7 @@ impl<'a> CityNetwork<'a> {
         };
         let roster = Roster { version: 1, relays: (0..).zip(addresses).map(create_info).collect() };
         let roster = SignedRoster::sign(roster, &SecretKey::from_bytes(workload.derive_seed("operator", 0)))?;
-        Ok(Self { workload, roster })
+        Ok(Self { workload, roster, link_timeout_ms: None })
     }
 
     pub fn create_ticket(&self, device: u32) -> NetworkTicket {
@@ -58,6 +59,7 @@ impl<'a> CityNetwork<'a> {
         config.peer_addresses =
             self.roster.roster.relays.iter().map(|relay| relay.key).zip(peer_addresses.iter().cloned()).collect();
         config.listen_address = Some(listen_address.to_owned());
+        config.link_timeout_ms = self.link_timeout_ms;
         config.save(&config_path)?;
         let mut relay = harness.create_relay(&self.roster.roster.relays[index as usize].address, &config_path);
         relay.start()?;
