@@ -31,4 +31,5 @@ test("schemathesis finds no deviation from the OpenAPI document", async (context
     "exit",
   );
   assert.equal(exitCode, 0);
+  assert.ok((await device.callApi("GET", `/feeds/${feed}`)).post_count > 2, "no generated post was accepted");
 });

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 
 use crate::error::{ApiError, ApiResult};
 
-/// A JSON object in the request body. It needs no `Content-Type`, so that `curl -d` works, and an empty body is `{}`.
+/// A JSON object in the request body. It needs no `Content-Type`, so that `curl -d` works, and no body is `{}`.
 pub(crate) struct JsonBody<T>(pub T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
@@ -20,7 +20,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
             _ => ApiError::invalid_input(rejection.body_text()),
         })?;
         let json = match bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii() {
-            [] => b"{}",
+            [] | b"null" => b"{}",
             json @ [b'{', ..] => json,
             _ => return Err(ApiError::invalid_input("the request body must be a JSON object in UTF-8")),
         };

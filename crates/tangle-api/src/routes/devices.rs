@@ -24,7 +24,7 @@ pub async fn list_devices(caller: Caller) -> ApiResult<Json<DeviceList>> {
 #[utoipa::path(
     post,
     path = "/v1/devices/invites",
-    request_body = DeviceInviteRequest,
+    request_body = Option<DeviceInviteRequest>,
     responses((status = 200, body = DeviceInvite))
 )]
 pub async fn invite_device(

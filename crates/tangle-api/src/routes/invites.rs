@@ -17,7 +17,7 @@ use crate::types::*;
     post,
     path = "/v1/feeds/{feed}/invites",
     params(("feed" = String, Path)),
-    request_body = CreateInviteRequest,
+    request_body = Option<CreateInviteRequest>,
     responses((status = 200, body = Invite))
 )]
 pub async fn create_invite(

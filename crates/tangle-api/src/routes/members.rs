@@ -80,7 +80,7 @@ pub async fn list_lapsed_members(caller: Caller, Path(feed): Path<String>) -> Ap
     post,
     path = "/v1/feeds/{feed}/restorations",
     params(("feed" = String, Path)),
-    request_body = RestorationRequest,
+    request_body = Option<RestorationRequest>,
     responses((status = 200, body = MemberList))
 )]
 pub async fn restore_members(

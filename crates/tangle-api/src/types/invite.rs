@@ -13,9 +13,11 @@ pub struct CreateInviteRequest {
     pub role: Option<Role>,
     /// The default is 1.
     #[serde(default)]
+    #[schema(format = Int64, maximum = 4_294_967_295_u32)]
     pub max_use_count: Option<u32>,
     /// The default is 7 days.
     #[serde(default)]
+    #[schema(maximum = 31_622_400)]
     pub expires_in_s: Option<u64>,
 }
 
@@ -45,6 +47,7 @@ pub struct TicketRequest {
     pub ticket: String,
     /// How long to wait for the other device, in seconds. The default is 0.
     #[serde(default)]
+    #[schema(format = Int64, maximum = 4_294_967_295_u32)]
     pub timeout_s: Option<u32>,
 }
 

@@ -59,6 +59,7 @@ pub struct CreatePostQuery {
     #[param(inline)]
     pub wait: Option<WaitCondition>,
     /// The timeout of `wait`, in seconds; the default is 60. After it the response is 504, and the post stays in the outbox.
+    #[param(format = Int64, maximum = 4_294_967_295_u32)]
     pub timeout_s: Option<u32>,
 }
 
