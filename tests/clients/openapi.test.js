@@ -21,6 +21,7 @@ test("schemathesis finds no deviation from the OpenAPI document", async (context
     TOKEN: token,
     FEED: feed,
     POST: await createPost(),
+    DISPOSABLE_KEY: (await device.callApi("POST", "/apps", { name: "bot", feeds: [feed] })).key,
     DISPOSABLE_FEED: await createFeed("Disposable"),
     DISPOSABLE_POST: await createPost(),
   };

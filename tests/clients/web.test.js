@@ -92,12 +92,13 @@ test("two people with three devices share a feed, and one device is revoked", as
   await neighbor.getByLabel("邀请码").fill(` ${inviteCode}\n`);
   await clickButton(neighbor, "加入");
   await clickPostAction(neighbor, "tomatoes", "回复");
-  await publishPost(neighbor, "太好了，我带两个篮子来 🧺");
+  await publishPost(neighbor, "太好了，我带两个篮子来。");
   await findPost(owner, "篮子").getByRole("button", { name: "Wu Lin: The tomatoes" }).waitFor();
 
   // A second device is linked with one code.
   await clickButton(owner, "Devices");
   await clickButton(owner, "Link a device");
+  await owner.keyboard.type("Old laptop\n");
   const laptop = await openPage(
     await harness.startDevice("--link", await owner.locator(".ticket").innerText()),
     DESKTOP,
@@ -125,7 +126,7 @@ test("two people with three devices share a feed, and one device is revoked", as
   await laptop.getByText(/not been saved since .* set to offline/).waitFor();
   await takeScreenshot(laptop, "offline");
   await clickButton(owner, "Devices");
-  await owner.getByRole("button", { name: "This device was stolen" }).waitFor();
+  await owner.locator(".entry", { hasText: "Old laptop" }).getByText("This device was stolen").waitFor();
   await takeScreenshot(owner, "devices");
   await clickButton(owner, "This device was stolen");
   await clickButton(owner, "Revoke");
@@ -148,7 +149,8 @@ test("two people with three devices share a feed, and one device is revoked", as
   await takeScreenshot(neighbor, "phone");
 
   await clickPostAction(owner, "gate code", "Details");
-  await owner.locator(".drawing .selected").waitFor();
+  await owner.locator(".drawing .selected").scrollIntoViewIfNeeded();
+  await owner.locator(".drawing").getByText("Wu Lin announced a revoked device").waitFor();
   await owner.locator(".chain").getByText("Wu Lin created the feed").waitFor();
   await takeScreenshot(owner, "details");
   await closeDialogs(owner);

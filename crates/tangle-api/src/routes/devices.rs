@@ -35,7 +35,7 @@ pub async fn invite_device(
     if !matches!(level, KeyLevel::Standard | KeyLevel::Manage) {
         return Err(ApiError::invalid_input("level must be `standard` or `manage`"));
     }
-    Ok(Json(DeviceInvite { ticket: caller.device.invite_device(level.into(), Vec::new()).await? }))
+    Ok(Json(DeviceInvite { ticket: caller.device.invite_device(level.into(), Vec::new(), request.name).await? }))
 }
 
 /// Waits up to `timeout_s` for a device invite to be used.

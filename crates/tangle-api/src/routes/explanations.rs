@@ -30,7 +30,7 @@ pub async fn explain_post(caller: Caller, Path(id): Path<String>) -> ApiResult<J
     }))
 }
 
-/// Returns a valid post with its nearest ancestors and descendants.
+/// Returns a valid post with its nearest ancestors, descendants and concurrent posts.
 #[utoipa::path(
     get,
     path = "/v1/posts/{id}/neighborhood",

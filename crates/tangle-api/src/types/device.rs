@@ -29,6 +29,9 @@ pub struct DeviceInviteRequest {
     /// `standard`, the default, or `manage`.
     #[serde(default)]
     pub level: Option<KeyLevel>,
+    /// The new device's name, such as `laptop`. It goes into the identity log, which other people can read.
+    #[serde(default)]
+    pub name: Option<String>,
 }
 
 /// The response of `POST /v1/devices/invites`.

@@ -173,7 +173,7 @@ pub struct PostSummary {
     pub description: String,
 }
 
-/// The response of `GET /v1/posts/{id}/neighborhood`: a post with its nearest ancestors and descendants.
+/// The response of `GET /v1/posts/{id}/neighborhood`: a post with its nearest ancestors, descendants and concurrent posts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Neighborhood {
     /// Parents precede their children.

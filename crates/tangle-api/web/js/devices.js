@@ -2,8 +2,8 @@
 
 /** @import { DeviceKey, KeyRevocation, Status } from "./types.js" */
 import { callApi } from "./api.js";
-import { confirmAction, openDialog, renderLiveSection, runAction } from "./dialog.js";
-import { html, renderButton } from "./dom.js";
+import { confirmAction, openDialog, openForm, renderLiveSection, runAction } from "./dialog.js";
+import { html, renderButton, renderField } from "./dom.js";
 import { formatTime, messages } from "./i18n.js";
 import { openTicket } from "./ticket.js";
 
@@ -14,17 +14,22 @@ export function openDevices(status) {
   const canManage = status.level === "manage" && !status.is_revoked;
   /** @type {() => Promise<DeviceKey[]>} */
   const listDevices = async () => (await callApi("GET", "/devices")).devices;
-  const linkDevice = async () => {
-    const { ticket } = await callApi("POST", "/devices/invites", { level: "standard" });
-    await openTicket(messages.linkDevice, messages.linkInstructions, ticket);
-  };
   openDialog(
     messages.devices,
     renderLiveSection(listDevices, (devices) => devices.map((device) => renderDevice(device, canManage))),
     canManage
-      ? renderButton(messages.linkDevice, () => runAction(linkDevice), "primary")
+      ? renderButton(messages.linkDevice, openLinkForm, "primary")
       : html("p", { class: "muted" }, messages.manageNeeded),
   );
+}
+
+function openLinkForm() {
+  const name = html("input", { required: true, autofocus: true });
+  const createInvite = async () => {
+    const { ticket } = await callApi("POST", "/devices/invites", { level: "standard", name: name.value });
+    await openTicket(messages.linkDevice, messages.linkInstructions, ticket);
+  };
+  openForm(messages.linkDevice, messages.createInvite, createInvite, renderField(messages.newDeviceName, name));
 }
 
 /** @param {string} key */

@@ -122,6 +122,7 @@ export const english = {
   deviceName: (prefix) => `Device ${prefix}`,
   /** @type {(time: string) => string} */
   addedAt: (time) => `added ${time}`,
+  newDeviceName: "Name of the new device, such as “laptop”",
   linkInstructions:
     "On the new device, run `tangle init --link` with this code. It works once. Keep this device running.",
   stolen: "This device was stolen",

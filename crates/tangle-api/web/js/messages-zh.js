@@ -110,6 +110,7 @@ export const chinese = {
   linkDevice: "关联设备",
   deviceName: (prefix) => `设备 ${prefix}`,
   addedAt: (time) => `${time} 添加`,
+  newDeviceName: "新设备的名称，例如「笔记本」",
   linkInstructions: "在新设备上运行 `tangle init --link` 并输入此代码。代码仅可使用一次，请保持此设备运行。",
   stolen: "此设备已被盗",
   revoke: "撤销",

@@ -15,11 +15,11 @@ impl Device {
 
     /// Returns a single-use ticket for [`Device::link`]. `scope` is for [`KeyLevel::App`] only. This device must run
     /// when the ticket is used.
-    pub async fn invite_device(&self, level: KeyLevel, scope: Vec<TangleId>) -> Result<String> {
+    pub async fn invite_device(&self, level: KeyLevel, scope: Vec<TangleId>, name: Option<String>) -> Result<String> {
         let addresses = self.list_listen_addresses();
         self.call_and_commit(move |node, now| {
             node.set_listen_addresses(addresses);
-            node.invite_device(now, level, scope)
+            node.invite_device(now, level, scope, name)
         })
         .await
     }

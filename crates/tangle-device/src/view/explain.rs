@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 
 use tangle_core::{Explanation, Kind, Post, PostId, Rejection, TangleId, Verdict};
 
-use super::limits::{DESCENDANT_SEARCH_LENGTH, NEIGHBOR_COUNT};
+use super::limits::{NEIGHBOR_COUNT, NEIGHBOR_SEARCH_LENGTH};
 use super::reader::FeedReader;
 use super::{PostDetail, PostExplanation, PostSummary};
 use crate::{DeviceNode, Error, Result};
@@ -30,7 +30,7 @@ impl DeviceNode {
         self.read_feed(tangle, |reader| reader.explain_post(&id))
     }
 
-    /// Lists the valid post `id` with its nearest ancestors and descendants, parents first.
+    /// Lists the valid post `id` with its nearest ancestors, descendants and concurrent posts, parents first.
     pub fn list_neighbors(&mut self, tangle: TangleId, id: PostId) -> Result<Vec<PostSummary>> {
         self.read_feed(tangle, |reader| {
             reader.get_verdict(&id)?;
@@ -102,16 +102,25 @@ impl FeedReader<'_> {
                 frontier.extend(graph.get_parents(index));
             }
         }
-        let mut descendants = vec![center];
-        for index in center + 1..self.get_durable_count().min(center.saturating_add(DESCENDANT_SEARCH_LENGTH)) {
-            if descendants.len() > NEIGHBOR_COUNT {
-                break;
-            }
-            if graph.get_parents(index).iter().any(|parent| descendants.contains(parent)) {
+        let (mut descendants, mut concurrent_posts) = (vec![center], Vec::new());
+        let first_index = ancestors.first().copied().unwrap_or(center);
+        let search_range = first_index.max(center.saturating_sub(NEIGHBOR_SEARCH_LENGTH))
+            ..self.get_durable_count().min(center.saturating_add(NEIGHBOR_SEARCH_LENGTH));
+        for index in search_range.filter(|index| !ancestors.contains(index)) {
+            let parents = graph.get_parents(index);
+            if parents.iter().any(|parent| descendants.contains(parent)) {
                 descendants.push(index);
+                if descendants.len() > NEIGHBOR_COUNT {
+                    break;
+                }
+            } else if concurrent_posts.len() < NEIGHBOR_COUNT
+                && parents.iter().any(|parent| ancestors.contains(parent) || concurrent_posts.contains(parent))
+            {
+                concurrent_posts.push(index);
             }
         }
-        ancestors.into_iter().chain(descendants.into_iter().skip(1)).collect()
+        ancestors.extend(descendants.into_iter().chain(concurrent_posts));
+        ancestors.into_iter().collect()
     }
 
     fn summarize_post(&self, post: &Post) -> PostSummary {

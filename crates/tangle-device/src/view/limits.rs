@@ -13,7 +13,7 @@ pub const MIN_PREFIX_LENGTH: usize = 4;
 
 /// The posts that one read loads, which bounds the memory for their bodies.
 pub(super) const READ_CHUNK_POST_COUNT: usize = 128;
-/// The ancestors, and the descendants, in a post's neighborhood.
-pub(super) const NEIGHBOR_COUNT: usize = 10;
-/// The log entries after a post that are searched for its descendants.
-pub(super) const DESCENDANT_SEARCH_LENGTH: u32 = 100_000;
+/// The ancestors, the descendants and the concurrent posts, each, in a post's neighborhood.
+pub(super) const NEIGHBOR_COUNT: usize = 6;
+/// The log entries on each side of a post that are searched for its neighborhood.
+pub(super) const NEIGHBOR_SEARCH_LENGTH: u32 = 100_000;

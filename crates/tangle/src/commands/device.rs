@@ -46,6 +46,9 @@ enum Command {
         /// Let the new device link and revoke devices too
         #[arg(long)]
         manage: bool,
+        /// A name for the new device, such as `laptop`; the members of your feeds can read it
+        #[arg(long)]
+        name: Option<String>,
         #[command(flatten)]
         server: ServerOptions,
     },
@@ -53,7 +56,7 @@ enum Command {
     List,
     /// Revoke a device for good, in all of your feeds
     Revoke {
-        /// A key prefix from `tangle device list`
+        /// A name or key prefix from `tangle device list`
         key: String,
         /// Also revoke the keys and members that the device added, directly or not
         #[arg(long)]
@@ -68,9 +71,13 @@ enum Command {
 
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     match args.command {
-        Command::Invite { manage, server } => {
+        Command::Invite { manage, name, server } => {
             let level = if manage { KeyLevel::Manage } else { KeyLevel::Standard };
-            Session::open(context, Some(&server)).await?.run(async |session| invite_device(session, level).await).await
+            let request = DeviceInviteRequest { level: Some(level), name };
+            Session::open(context, Some(&server))
+                .await?
+                .run(async |session| invite_device(session, request).await)
+                .await
         }
         Command::List => run_synced(context, list_devices).await,
         Command::Revoke { key, cascade } => {
@@ -86,11 +93,10 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     }
 }
 
-async fn invite_device(session: &Session, level: KeyLevel) -> anyhow::Result<()> {
+async fn invite_device(session: &Session, request: DeviceInviteRequest) -> anyhow::Result<()> {
     let mut shutdown = ShutdownSignal::install()?;
     session.catch_up().await?;
-    let invite: DeviceInvite =
-        session.client.post("/v1/devices/invites", &DeviceInviteRequest { level: Some(level) }).await?;
+    let invite: DeviceInvite = session.client.post("/v1/devices/invites", &request).await?;
     let instructions =
         "On the new device, run `tangle init --link TICKET`. Whoever does so first, within an hour, can post as you.";
     print_ticket(session, &invite, &invite.ticket, instructions).await?;
@@ -129,6 +135,7 @@ async fn list_devices(session: &Session) -> anyhow::Result<()> {
         let rows = list.devices.iter().map(|device| {
             let state = if device.is_revoked { "revoked" } else { "live" };
             let state = format!("{state}{}", if device.is_this_device { ", this device" } else { "" });
+            let state = device.name.as_deref().map_or(state.clone(), |name| format!("{state} ({})", escape_line(name)));
             [shorten_id(&device.key).to_owned(), format_variant(device.level), format_time(device.added_at), state]
         });
         format_table(["KEY", "LEVEL", "ADDED", "STATE"], rows)

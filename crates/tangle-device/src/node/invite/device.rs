@@ -1,6 +1,5 @@
 //! The inviting end of linking a device.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{KeyLevel, Kind, PostId, PublicKey, SecretKey, Signature, TangleId, sign_consent};
 use tangle_sync::Time;
@@ -9,17 +8,28 @@ use super::ticket::{DeviceTicket, InviteMessage};
 use super::{IssuedInvite, LinkGrant, Route};
 use crate::limits::DEVICE_INVITE_LIFETIME;
 use crate::node::DeviceNode;
+use crate::node::publish::check_name;
+use crate::profile::ProfileRecord;
 use crate::{Error, Result};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct DeviceInvite {
     pub ticket: DeviceTicket,
     linked_key: Option<PublicKey>,
+    /// The name for the new key.
+    name: Option<String>,
 }
 
 impl DeviceNode {
     /// Returns a single-use ticket with which another device gets a key of `level`. `scope` is for app keys only.
-    pub fn invite_device(&mut self, now: Time, level: KeyLevel, scope: Vec<TangleId>) -> Result<String> {
+    pub fn invite_device(
+        &mut self,
+        now: Time,
+        level: KeyLevel,
+        scope: Vec<TangleId>,
+        name: Option<String>,
+    ) -> Result<String> {
+        name.as_deref().map(|name| check_name("device name", name)).transpose()?;
         let (required, scope) = match level {
             KeyLevel::App => (KeyLevel::Standard, self.check_scope(scope)?),
             KeyLevel::Standard | KeyLevel::Manage if scope.is_empty() => (KeyLevel::Manage, scope),
@@ -38,7 +48,7 @@ impl DeviceNode {
         let rendezvous = self.create_rendezvous(now, DEVICE_INVITE_LIFETIME)?;
         let ticket = DeviceTicket { rendezvous, identity: self.identity.id, issuer_key: self.key, level, scope };
         let text = ticket.encode();
-        self.store_invite(IssuedInvite::Device(DeviceInvite { ticket, linked_key: None }));
+        self.store_invite(IssuedInvite::Device(DeviceInvite { ticket, linked_key: None, name }));
         Ok(text)
     }
 
@@ -54,7 +64,7 @@ impl DeviceNode {
     /// [`create_linked`](Self::create_linked) for the new device.
     pub fn provision_device(&mut self, now: Time, secret_key: &SecretKey, level: KeyLevel) -> Result<LinkGrant> {
         let consent = sign_consent(secret_key, &self.identity.id, &self.key, level, &[]);
-        self.add_key(now, secret_key.public_key(), level, Vec::new(), consent)?;
+        self.add_key(now, secret_key.public_key(), level, Vec::new(), consent, None)?;
         Ok(LinkGrant {
             identity_posts: self.identity.log.list_identity_posts(&self.identity.id),
             network: self.gateway.network.clone(),
@@ -70,8 +80,13 @@ impl DeviceNode {
         level: KeyLevel,
         scope: Vec<TangleId>,
         consent: Signature,
+        name: Option<&str>,
     ) -> Result<PostId> {
-        self.post_to_identity_log(now, Kind::AddKey { key, level, scope, consent }, Bytes::new())
+        self.post_to_identity_log(
+            now,
+            Kind::AddKey { key, level, scope, consent },
+            ProfileRecord::with_name(name).encode(),
+        )
     }
 
     /// A repeated request of the linked key gets the same answer, so a link that was interrupted can be run again.
@@ -83,11 +98,11 @@ impl DeviceNode {
         key: PublicKey,
         consent: Signature,
     ) -> Result<()> {
-        let DeviceInvite { ticket, linked_key } = invite;
+        let DeviceInvite { ticket, linked_key, name } = invite;
         let result = match linked_key {
             Some(linked_key) if linked_key == key => Ok(()),
             Some(_) => Err(Error::Conflict("the invite has already been used; ask for a new one".into())),
-            None => self.link_key(now, ticket.clone(), key, consent),
+            None => self.link_key(now, ticket.clone(), key, consent, name),
         };
         let is_direct = matches!(route, Route::Peer(_));
         let reply = match result {
@@ -105,14 +120,21 @@ impl DeviceNode {
         Ok(())
     }
 
-    fn link_key(&mut self, now: Time, ticket: DeviceTicket, key: PublicKey, consent: Signature) -> Result<()> {
+    fn link_key(
+        &mut self,
+        now: Time,
+        ticket: DeviceTicket,
+        key: PublicKey,
+        consent: Signature,
+        name: Option<String>,
+    ) -> Result<()> {
         ticket.rendezvous.check_expiry(self.gateway.get_corrected_time_ms(now))?;
         // The key may have been added with an earlier invite whose answer was lost.
         let present = self.identity.log.get_principal(&key);
         if !present.is_ok_and(|present| present.level == ticket.level && present.scope == ticket.scope) {
-            self.add_key(now, key, ticket.level, ticket.scope.clone(), consent)?;
+            self.add_key(now, key, ticket.level, ticket.scope.clone(), consent, name.as_deref())?;
         }
-        self.store_invite(IssuedInvite::Device(DeviceInvite { ticket, linked_key: Some(key) }));
+        self.store_invite(IssuedInvite::Device(DeviceInvite { ticket, linked_key: Some(key), name }));
         Ok(())
     }
 }
