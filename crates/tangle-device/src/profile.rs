@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{Kind, Post, TangleId};
+use tangle_core::{Kind, Post, Signature, TangleId};
 
 /// The JSON body of an `add_key` or `identity_merge`. Unknown fields are ignored, so that later versions can add some.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +13,9 @@ pub(crate) struct ProfileRecord {
     /// Counts only in a post of the recovery key, so that a stolen key cannot redirect a recovery.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub feed_list: Option<TangleId>,
+    /// The signature of the feed list's root, whose other fields follow from the `add_key` before this post.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub feed_list_signature: Option<Signature>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub personal_feed: Option<TangleId>,
 }

@@ -162,6 +162,7 @@ impl DeviceNode {
         }
         let mut entries: Vec<_> = scope.into_iter().map(|feed| Entry { feed, is_followed: true }).collect();
         for list in self.feed_list.lists.clone() {
+            self.restore_feed_list_root(list)?;
             self.read_entries(list, &mut entries)?;
         }
         entries.extend(self.list_pending_entries());

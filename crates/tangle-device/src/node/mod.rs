@@ -7,6 +7,7 @@
 mod apps;
 mod commit;
 mod feed_list;
+mod feed_list_root;
 mod gateway;
 mod idempotency;
 mod identity;

@@ -222,11 +222,12 @@ impl DeviceNode {
     }
 
     fn create_first_feeds(&mut self, now: Time, recovery_key: &SecretKey, name: Option<&str>) -> Result<()> {
-        let feed_list = self.post_feed_root(now, false, Bytes::new())?;
+        let feed_list = self.create_feed_list(now)?;
         let feed_name = name.unwrap_or("Personal");
         let personal_feed = self.post_feed_root(now, false, crate::body::encode_feed_name(feed_name))?;
         let record = ProfileRecord {
-            feed_list: Some(feed_list),
+            feed_list: Some(feed_list.id()),
+            feed_list_signature: Some(feed_list.signature()),
             personal_feed: Some(personal_feed),
             ..ProfileRecord::with_name(name)
         };

@@ -104,13 +104,13 @@ impl World {
         followed_feeds: &mut BTreeMap<TangleId, Vec<TangleId>>,
     ) -> Result<()> {
         let node = self.network.get_node::<DeviceNode>(host);
-        let (identity, feeds) = (node.get_identity(), node.list_followed_feeds());
+        let (identity, feeds, feed_list) = (node.get_identity(), node.list_followed_feeds(), node.get_feed_list_id());
         // A revocation that only this device has must reach the relays too, so its own posts count for its access.
         let own_logs = self.ledger.list_logs(host).filter(|(tangle, _)| **tangle == identity);
         let key_history = own_logs.flat_map(|(_, log)| &log.ids).chain(fleet_history).copied().collect();
         let is_key_live = self.can_read(host, identity, &key_history, fleet_history);
         let mut unreadable_tangles = BTreeSet::new();
-        for tangle in feeds.iter().chain([&identity]) {
+        for tangle in feeds.iter().chain(&feed_list).chain([&identity]) {
             let (ids, empty) = (self.ledger.get_ids(host, tangle), History::new());
             let expected = fleet_posts.get(tangle).unwrap_or(&empty);
             if !self.can_read(host, *tangle, &key_history, &ids.union(expected).copied().collect()) {

@@ -67,10 +67,14 @@ impl Ledger {
         }
         for (tangle, log) in &mut logs {
             let count = store.get_durable_count(tangle) as usize;
-            let is_extension = !is_full && retention != Retention::None && count >= log.entries.len();
-            if is_extension && count == log.entries.len() {
+            let may_be_extension = !is_full && retention != Retention::None;
+            if may_be_extension && count == log.entries.len() {
                 continue;
             }
+            // One commit can drop a tangle and store it again in another order.
+            let has_prefix = |graph: &Graph| (0..).zip(&log.entries).all(|(index, id)| graph.get_id(index) == *id);
+            let is_extension =
+                may_be_extension && count > log.entries.len() && store.get_loaded_graph(tangle).is_some_and(has_prefix);
             let Some(posts) = read_log(store, tangle, if is_extension { log.entries.len() } else { 0 }, retention)?
             else {
                 continue;

@@ -1,0 +1,64 @@
+//! The root of the feed list, which every device can rebuild from the identity log.
+//!
+//! Otherwise a first device that is lost before its first sync would leave an identity log that names a feed which
+//! nobody has, and the person's other devices could never share their follows.
+
+use bytes::Bytes;
+use tangle_core::{Composition, Graph, Header, Kind, Post, TangleId, VerifiedPost, sign_post};
+use tangle_sync::Time;
+
+use super::{DeviceNode, IMPORT_SOURCE};
+use crate::profile::ProfileRecord;
+use crate::{Error, Result};
+
+/// Returns the header of the feed list that the key added by entry `index` creates, and that header's causal past.
+fn build_root(log: &Graph, index: u32) -> Option<(Header, Vec<VerifiedPost>)> {
+    let add_key = log.get_control_post(index)?;
+    let Kind::AddKey { key, .. } = add_key.kind() else { return None };
+    let header = Header {
+        tangle: None,
+        identity: Some(add_key.identity()),
+        key: *key,
+        timestamp: add_key.header().timestamp,
+        parents: Vec::new(),
+        links: vec![add_key.id()],
+        key_proof: Some(add_key.id()),
+        role_proof: None,
+        kind: Kind::FeedRoot { is_public: false, nonce: [0; 16] },
+    };
+    let past = log.list_causal_past(&[index]).into_iter().filter_map(|index| log.get_control_post(index));
+    Some((header, past.cloned().collect()))
+}
+
+/// Returns the root of `list` after its causal past, if a post of `log` has its signature.
+fn find_root(log: &Graph, list: TangleId) -> Option<Vec<Post>> {
+    (0..log.len()).find_map(|index| {
+        let signature = ProfileRecord::decode(log.get_control_post(index)?).feed_list_signature?;
+        let (header, past) = build_root(log, *log.get_parents(index).first()?)?;
+        let root = Post::new(header, Bytes::new(), signature).ok().filter(|root| root.id() == list)?;
+        Some(past.into_iter().map(Post::from).chain([root]).collect())
+    })
+}
+
+impl DeviceNode {
+    /// Signs the root of a feed list. The last post of the identity log must be the `add_key` of this device's key.
+    pub(super) fn create_feed_list(&mut self, now: Time) -> Result<VerifiedPost> {
+        let (header, mut posts) = build_root(&self.identity.log, self.identity.log.len() - 1)
+            .ok_or_else(|| Error::Conflict("the identity log does not end with this device's key".into()))?;
+        let root = sign_post(header, Bytes::new(), &self.secret_key).map_err(tangle_core::ComposeError::from)?;
+        posts.push(root.clone());
+        let composition = Composition { tangle: root.id(), posts, ids: vec![root.id()] };
+        self.sign_posts(now, self.identity.id, None, |_, _| Ok(composition))?;
+        Ok(root)
+    }
+
+    /// Submits the root of `list` unless the store has it.
+    pub(super) fn restore_feed_list_root(&mut self, list: TangleId) -> Result<()> {
+        if !self.get_store().contains_tangle(&list)
+            && let Some(posts) = find_root(&self.identity.log, list)
+        {
+            self.get_store_mut().submit(list, posts, IMPORT_SOURCE)?;
+        }
+        Ok(())
+    }
+}
