@@ -128,6 +128,11 @@ impl Network {
         self.transport.set_extra_delay(host, delay);
     }
 
+    /// Makes the host's node dishonest until it stops: it withholds, alters or repeats a third of its frames.
+    pub fn start_tampering(&mut self, host: HostId) {
+        self.transport.start_tampering(host);
+    }
+
     /// Sets the error of the host's wall clock. Its monotonic clock is unaffected.
     pub fn set_clock_offset(&mut self, host: HostId, offset_ms: i64) {
         self.hosts[host.0].clock_offset_ms = offset_ms;
@@ -287,7 +292,7 @@ impl Io for HostIo<'_> {
     }
 
     fn send(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
-        self.transport.send_frame(connection, parts.concat().into());
+        self.transport.send_or_tamper(self.host, connection, parts.concat());
     }
 
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore};
 use tangle_core::{KeyLevel, Role, SecretKey, TangleId, VerifiedPost};
-use tangle_device::{Contact, DeviceNode, PublishRequest};
+use tangle_device::{Contact, DeviceNode, InviteOptions, PublishRequest};
 use tangle_store::MemoryDisk;
 use tangle_sync::{Event, Time};
 use tangle_virtual::{HostId, Stop};
@@ -21,9 +21,10 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// An operation with its relative frequency.
 pub type Weighted = (u32, fn(&mut World) -> Result<()>);
 
-const ACTIONS: [Weighted; 14] = [
+const ACTIONS: [Weighted; 15] = [
     (40, World::publish_posts),
     (6, World::grant_role),
+    (2, World::invite_member),
     (4, World::revoke_member),
     (3, World::revoke_device),
     (3, World::link_device),
@@ -105,7 +106,11 @@ impl World {
             Bytes::from(body)
         };
         let request = PublishRequest { bodies: (0..count).map(|_| draw_body()).collect(), ..PublishRequest::default() };
-        self.call_device("publish", host, |node, now| node.publish(now, feed, request));
+        if self.call_device("publish", host, |node, now| node.publish(now, feed, request.clone())).is_none()
+            && let Some(feed) = self.network.get_node::<DeviceNode>(host).get_status().personal_feed
+        {
+            self.call_device("publish", host, |node, now| node.publish(now, feed, request));
+        }
         Ok(())
     }
 
@@ -154,6 +159,17 @@ impl World {
             posts: self.list_identity_posts(subject),
         };
         self.call_device("grant_role", host, |node, now| node.grant_role(now, feed, vec![contact], role));
+    }
+
+    fn invite_member(&mut self) -> Result<()> {
+        let Some((host, feed)) = self.choose_device_and_feed() else { return Ok(()) };
+        let invite = |node: &mut DeviceNode, now| Ok(node.invite_to_feed(now, feed, InviteOptions::default())?.ticket);
+        if let (Some(ticket), Some(invitee)) =
+            (self.call_device("invite", host, invite), self.choose_host(Machine::is_awake_device))
+        {
+            self.call_device("join", invitee, |node, now| node.start_join(now, &ticket));
+        }
+        Ok(())
     }
 
     fn revoke_member(&mut self) -> Result<()> {

@@ -36,6 +36,7 @@ impl World {
         tracing::info!("{:.3?} converged", self.network.get_elapsed());
 
         let hosts = self.list_hosts(Machine::is_running);
+        hosts.iter().try_for_each(|host| self.observe_machine(*host, true))?;
         for (tangle, id) in &self.ledger.saved_posts {
             let is_stored = hosts.iter().any(|host| self.ledger.get_ids(*host, tangle).contains(id));
             ensure!(is_stored, "promise 1: saved post {id} of tangle {tangle} is lost");
@@ -149,8 +150,7 @@ impl World {
             let machine = &self.machines[host.0];
             let store = machine.get_store(&mut self.network);
             for (tangle, log) in self.ledger.list_logs(host) {
-                // A relay may be dropping a copy that it has handed off.
-                let Some(graph) = store.get_graph(tangle)? else { continue };
+                let graph = store.get_graph(tangle)?.context("an observed tangle is missing")?;
                 self.ledger.check_display_order(host, graph).with_context(|| machine.address.clone())?;
                 let digest = store.get_durable_checkpoint(tangle)?.digest;
                 let is_consistent = *digests.entry(&log.ids).or_insert(digest) == digest

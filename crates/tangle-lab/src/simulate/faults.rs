@@ -3,16 +3,15 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use rand::Rng;
 use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
 use tangle_core::{Roster, SignedRoster};
 use tangle_device::DeviceNode;
+use tangle_relay::RelayNode;
 use tangle_store::{Disk, FileName, MemoryDisk};
 use tangle_virtual::{HostId, Stop};
 
 use super::actions::Weighted;
-use super::dishonest_relay::SimulatedRelay;
 use super::machine::Machine;
 use super::world::World;
 
@@ -22,7 +21,7 @@ const MAX_RELAY_COUNT: usize = 8;
 const MIN_RELAY_COUNT: usize = 3;
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
-const FAULTS: [Weighted; 18] = [
+const FAULTS: [Weighted; 20] = [
     (8, World::partition_network),
     (6, World::cut_one_way),
     (4, World::delay_host),
@@ -40,7 +39,9 @@ const FAULTS: [Weighted; 18] = [
     (1, World::skip_weeks),
     (2, World::add_relay),
     (2, World::drain_relay),
-    (2, World::corrupt_relay),
+    (3, World::make_relay_dishonest),
+    (3, World::make_device_dishonest),
+    (2, World::prolong_faults),
 ];
 
 impl World {
@@ -48,15 +49,13 @@ impl World {
         self.perform_weighted(&FAULTS)
     }
 
-    /// Ends every fault. Only a relay that was dishonest is restarted, so peers must recover by themselves.
+    /// Ends every fault. Only a node that was dishonest is restarted, so peers must recover by themselves.
     pub fn heal_faults(&mut self) -> Result<()> {
         self.heal_network()?;
         for host in self.list_hosts(|_, _| true) {
             self.machines[host.0].repair_disk();
             self.network.set_paused(host, false);
-            if self.machines[host.0].is_awake_relay(&self.network)
-                && self.network.get_node::<SimulatedRelay>(host).tampering_rng.is_some()
-            {
+            if self.round.dishonest_hosts.contains(&host) {
                 self.stop_machine(host, Stop::Kill);
             }
             if !self.network.is_running(host) {
@@ -288,17 +287,31 @@ impl World {
     fn announce_roster(&mut self) -> Result<()> {
         if let Some(host) = self.choose_host(Machine::is_awake_relay) {
             let roster = self.roster.clone();
-            self.network
-                .call_node(host, |relay: &mut SimulatedRelay, now, io| relay.node.offer_roster(now, io, roster))?;
+            self.network.call_node(host, |relay: &mut RelayNode, now, io| relay.offer_roster(now, io, roster))?;
         }
         Ok(())
     }
 
-    fn corrupt_relay(&mut self) -> Result<()> {
+    fn make_relay_dishonest(&mut self) -> Result<()> {
         let Some(host) = self.choose_loss("dishonest_relay", Machine::is_awake_relay) else { return Ok(()) };
         self.round.has_misleading_relay = true;
-        self.network.get_node::<SimulatedRelay>(host).tampering_rng =
-            Some(ChaCha8Rng::seed_from_u64(self.rng.random()));
+        self.round.dishonest_hosts.push(host);
+        self.network.start_tampering(host);
         Ok(())
+    }
+
+    fn make_device_dishonest(&mut self) -> Result<()> {
+        let Some(host) = self.choose_host(Machine::is_awake_device) else { return Ok(()) };
+        self.record_action("dishonest_device", host, ());
+        self.round.dishonest_hosts.push(host);
+        self.network.start_tampering(host);
+        Ok(())
+    }
+
+    /// Lets the present faults last beyond every backoff and idle timeout.
+    fn prolong_faults(&mut self) -> Result<()> {
+        let duration = Duration::from_secs(if self.rng.random_ratio(1, 10) { 620 } else { 35 });
+        self.record_action("long_outage", HostId(0), duration);
+        self.run_for(duration)
     }
 }

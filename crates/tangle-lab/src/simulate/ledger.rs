@@ -20,7 +20,7 @@ pub enum Retention {
     Forever,
     /// A relay: a handoff to three other relays.
     UntilHandoff,
-    /// Its disk was damaged, wiped or rolled back.
+    /// Anything, because its disk is damaged or it is dishonest.
     None,
 }
 

@@ -12,7 +12,6 @@ use tangle_store::{Lane, MemoryDisk, Store, StoreOptions};
 use tangle_virtual::{HostId, Network, Stop};
 
 use super::dishonest_device::ExpectedVerdict;
-use super::dishonest_relay::SimulatedRelay;
 use super::world::World;
 
 pub struct Machine {
@@ -51,12 +50,15 @@ impl Machine {
     }
 
     fn create(network: &mut Network, address: String, mut store_options: StoreOptions, rng: &mut ChaCha8Rng) -> Self {
-        // Small limits make a few posts exercise snapshots, compaction and eviction.
+        // Small limits make a few posts exercise snapshots, compaction, eviction and backpressure.
         if rng.random_ratio(1, 3) {
             (store_options.segment_bytes, store_options.snapshot_interval_bytes) = (8192, 4096);
         }
         if rng.random_ratio(1, 5) {
             store_options.max_graph_memory_bytes = 0;
+        }
+        if rng.random_ratio(1, 8) {
+            store_options.max_pending_bytes = 10_000;
         }
         Self {
             host: network.add_host(&address),
@@ -114,7 +116,7 @@ impl Machine {
 
     pub fn get_store<'a>(&self, network: &'a mut Network) -> &'a mut Store {
         match self.is_relay() {
-            true => network.get_node::<SimulatedRelay>(self.host).node.get_store_mut(),
+            true => network.get_node::<RelayNode>(self.host).get_store_mut(),
             false => network.get_node::<DeviceNode>(self.host).get_store_mut(),
         }
     }
@@ -140,7 +142,7 @@ impl World {
         };
         let key = secret_key.public_key();
         let node = RelayNode::new(secret_key, roster, RelayOptions::default(), store, self.rng.random())?;
-        self.network.start_node(host, key, SimulatedRelay::new(node));
+        self.network.start_node(host, key, node);
         self.observe_machine(host, true)
     }
 

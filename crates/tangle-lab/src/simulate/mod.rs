@@ -3,7 +3,6 @@
 mod actions;
 mod convergence;
 mod dishonest_device;
-mod dishonest_relay;
 mod faults;
 mod ledger;
 mod machine;

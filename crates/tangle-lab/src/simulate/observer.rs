@@ -39,7 +39,8 @@ impl World {
 
     fn observe_posts(&mut self, host: HostId, is_full: bool) -> Result<()> {
         let machine = &mut self.machines[host.0];
-        let retention = match (machine.is_damaged, machine.is_relay()) {
+        let is_dishonest_relay = machine.is_relay() && self.round.dishonest_hosts.contains(&host);
+        let retention = match (machine.is_damaged || is_dishonest_relay, machine.is_relay()) {
             (true, _) => Retention::None,
             (false, true) => Retention::UntilHandoff,
             (false, false) => Retention::Forever,
@@ -71,7 +72,7 @@ impl World {
 
     /// A device that calls a feed current must have what all of its homes had before this round's faults.
     fn check_current_claims(&mut self, host: HostId) -> Result<()> {
-        if self.round.has_misleading_relay {
+        if self.round.has_misleading_relay || self.round.dishonest_hosts.contains(&host) {
             return Ok(());
         }
         for (feed, settled) in &self.round.settled_posts {

@@ -33,6 +33,7 @@ pub struct Person {
 pub struct Round {
     /// Disks that were wiped, rolled back or damaged, and relays that turned dishonest.
     pub loss_count: usize,
+    pub dishonest_hosts: Vec<HostId>,
     /// Whether a relay can be wrong about being current through no fault of the protocol.
     pub has_misleading_relay: bool,
     /// The posts that every home had when the round began.

@@ -22,6 +22,7 @@ struct Machine {
     key: Option<PublicKey>,
     is_powered_off: bool,
     is_paused: bool,
+    is_tampering: bool,
     extra_delay: Duration,
 }
 
@@ -67,6 +68,7 @@ impl Transport {
     pub fn stop_host(&mut self, host: HostId, stop: Stop) {
         let machine = &mut self.machines[host.0];
         (machine.key, machine.is_paused, machine.is_powered_off) = (None, false, stop == Stop::PowerLoss);
+        machine.is_tampering = false;
         self.reset_connections(host);
         self.refresh_endpoints();
     }
@@ -93,6 +95,24 @@ impl Transport {
 
     pub fn set_extra_delay(&mut self, host: HostId, delay: Duration) {
         self.machines[host.0].extra_delay = delay;
+    }
+
+    pub fn start_tampering(&mut self, host: HostId) {
+        self.machines[host.0].is_tampering = true;
+    }
+
+    /// Sends `frame`, unless `sender` tampers with it.
+    pub fn send_or_tamper(&mut self, sender: HostId, connection: ConnectionId, mut frame: Vec<u8>) {
+        match self.machines[sender.0].is_tampering.then(|| self.rng.random_range(0..16)) {
+            Some(0 | 1) => return,
+            Some(2 | 3) => {
+                let offset = self.rng.random_range(0..frame.len());
+                frame[offset] ^= 1 << self.rng.random_range(0..8);
+            }
+            Some(4) => self.send_frame(connection, frame.clone().into()),
+            _ => {}
+        }
+        self.send_frame(connection, frame.into());
     }
 
     pub fn draw_flush_delay(&mut self) -> Duration {
