@@ -1,0 +1,59 @@
+# Reconciling sets whose checkpoints differ
+
+**Problem.** Two peers share a million posts in different arrival orders. They must find their difference in two round
+trips, with at most half of negentropy's bytes, and without a pass over the history.
+
+**Decision.** Sketch the vector of per-key chain lengths, check the result with a digest of the intersection, and fall
+back to post IDs if a key has forked. [docs/reconciliation.md](../docs/reconciliation.md) specifies it.
+
+## Methods built
+
+All ran on the `never_met` logs of `tangle-lab bench frontier`: 2,000 branches and 8,000 keys. The two rateless IBLTs are in
+commit 16b302e, and 5943899 removes them. They ran without the engine and count only the symbols up to the first that
+completes decoding, at 13 bytes each, so their bytes are lower bounds. The bytes of chain lengths are real frames, from
+the same commit.
+
+| Difference | negentropy 0.5 | Rateless IBLT of post IDs | Rateless IBLT of heads | Chain lengths |
+| --- | --- | --- | --- | --- |
+| 1 | 2,285 | 13 | 26 | 544 |
+| 100 at the opener, recent, many branches | 1,806 | 2,028 | 3,731 | 544 |
+| 100 at both, recent, few branches | 5,227 | 1,690 | 156, and 5,446 shared posts | 892 |
+| 100 at both, recent, many branches | 5,227 | 2,067 | 3,601, and 1,320 shared posts | 2,133 |
+| 100 at both, scattered, many branches | 165,821 | 1,820 | 3,289, and 1,324 shared posts | 2,128 |
+| 1,000 at both, recent, many branches | 34,509 | 17,654 | 29,055, and 101,800 shared posts | 14,051 |
+| 40,000 at the opener, recent, many branches | 2,681 | 706,641 | 70,863 | 616 |
+| 40,000 at both, recent, many branches | 1,322,047 | 704,756 | 71,123, and 2,000,000 shared posts | 73,650 |
+| 40,000 at both, scattered, few branches | 31,975,653 | 703,170 | 260, and 10 shared posts | 974 |
+| CPU a side for a difference of 100 | not measured | 237–324 ms | not measured | 1.0–2.3 ms |
+
+- **Post IDs** lose on time, and on bytes against a recent difference. Cached symbols would remove the pass, but a cache cannot
+  use the connection's salt and must be rebuilt or stored for each tangle. A time window covers only recent differences.
+  Neither was built, because neither changes the bytes.
+- **Heads** determine a set but not a difference. When both ends extend one branch, neither knows the other's head, so each
+  sends the whole branch. That is the ordinary case of two people replying to the same post. Finding each fork point
+  would take more round trips.
+- **Chain lengths** have the same blind spot, but only when one key forks, which is rare. That case took 3 round trips, 3,218 bytes and
+  94 ms for a difference of 100.
+
+## Details that mattered
+
+- **negentropy is cheap when its client is ahead:** about 2 kB for any recent difference, because the server only lists its
+  own IDs. No sketch of the difference can halve that. So the first offer has a table of only 24 cells, which the end with more
+  posts tries against its oldest posts by arrival and by timestamp.
+- **One entry for each key.** A set of (key, tip) items has two entries for each differing key, which by arithmetic
+  exceeds half of negentropy's bytes at a difference of 100. Weighted cells need one. Weight, tag and checksum share one
+  integer of about 7 bytes.
+- **A fixed table, not a rateless one.** Two round trips leave room for one sized message, so being rateless saves nothing,
+  and each entry would update about `2 ln m` symbols instead of 4. The price is a 256-byte estimator and 1.75 cells for each entry.
+- **Table size.** In 10,000 trials each, tables of `1.75 d + 12` cells failed 152 times at `d` = 14, 85 at 30, 26 at 100, and
+  16 to 18 from 300 to 5,000. Sized tables therefore have at least 96 cells.
+- **The acceptor does not wait for the check.** When both ends have posts of their own, only the opener can verify the
+  result. Waiting would add a round trip to every such sync, to save duplicates after a rare fork.
+- **The fallback is a lever for a liar.** One false digest cost a pass over the history, and channels can be reopened
+  without limit. A node-wide budget now bounds that. An attacker who drains it delays only forks in tangles above 10,000 posts.
+
+## What remains
+
+The time follows the keys and heads, not the difference: each step hashes every key, and each digest sorts the heads. With
+8,000 branches and 16,000 keys, a difference of 100 often takes more than 5 ms a side. Keeping the hashed chains between
+messages would save one pass, for 16 bytes a key in every open reconciliation; that was not built.
