@@ -59,6 +59,10 @@ impl Fleet {
         self.network.relays[index].proxy.iter().for_each(Proxy::cut);
     }
 
+    pub fn set_link_round_trip(&self, round_trip: Duration) {
+        self.links.values().for_each(|proxy| proxy.set_round_trip(round_trip));
+    }
+
     pub fn heal_links(&self) {
         let device_proxies = self.network.relays.iter().filter_map(|relay| relay.proxy.as_ref());
         self.links.values().chain(device_proxies).for_each(Proxy::heal);

@@ -8,8 +8,11 @@ use tangle_harness::{Device, Fleet};
 
 use crate::output::Output;
 use crate::processes::create_harness;
+use crate::statistics::LatencySummary;
 
 const RELAY_COUNT: usize = 6;
+const LINK_ROUND_TRIP: Duration = Duration::from_millis(20);
+const RECONNECT_COUNT: usize = 40;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
@@ -45,6 +48,8 @@ struct Report {
     refill_s: f64,
     /// From killing a home until a substitute has its copies.
     substitution_s: f64,
+    /// Reconnect to current with 20 ms between relays and no other delay, on a gateway that is not the identity's home.
+    reconnect_over_slow_links: LatencySummary,
 }
 
 type Fault = fn(&mut Fleet, usize) -> tangle_harness::Result<()>;
@@ -71,6 +76,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         })?,
         refill_s: scenario.measure_repair(true)?,
         substitution_s: scenario.measure_repair(false)?,
+        reconnect_over_slow_links: scenario.measure_reconnects()?,
     };
     output.print_report(&report)
 }
@@ -141,6 +147,26 @@ impl Scenario {
         self.wait_until_shown(&self.follower, &writer_post.id)?;
         self.wait_until_shown(&self.writer, &follower_post.id)?;
         Ok(start.elapsed().as_secs_f64())
+    }
+
+    fn measure_reconnects(&mut self) -> Result<LatencySummary> {
+        let identity_homes = self.fleet.list_homes(&self.writer.account.identity)?;
+        let all: Vec<_> = (0..RELAY_COUNT).collect();
+        self.reset(&all)?;
+        self.fleet.set_link_round_trip(LINK_ROUND_TRIP);
+        let mut samples_ms = Vec::new();
+        while samples_ms.len() < RECONNECT_COUNT {
+            self.writer.api.set_online(false)?;
+            let start = Instant::now();
+            self.writer.api.set_online(true)?;
+            while !self.writer.api.get_status()?.is_current {
+                anyhow::ensure!(start.elapsed() < TIMEOUT, "the device is not current after {TIMEOUT:?}");
+            }
+            let duration_ms = start.elapsed().as_secs_f64() * 1e3;
+            samples_ms
+                .extend((!identity_homes.contains(&self.fleet.find_gateway(&self.writer)?)).then_some(duration_ms));
+        }
+        Ok(LatencySummary::from_samples(&mut samples_ms))
     }
 
     fn measure_repair(&mut self, is_restarted: bool) -> Result<f64> {

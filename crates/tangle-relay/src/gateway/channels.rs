@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tangle_core::TangleId;
 use tangle_sync::{
-    ChannelId, ChannelMessage, CloseReason, ConnectionId, Open, Refusal, send_channel_body, send_channel_message,
+    ChannelId, ChannelMessage, CloseReason, ConnectionId, Open, Reader, Refusal, send_channel_body,
+    send_channel_message,
 };
 
 use super::Gateway;
-use super::routes::RouteId;
+use super::routes::{Delivery, Route, RouteId};
 use crate::context::Context;
 use crate::limits::{
     MAX_DEVICE_QUEUE_BYTES, MAX_LINK_QUEUE_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, REQUEST_COST_BYTES,
@@ -24,7 +26,13 @@ impl Gateway {
         let route = session.routes.get(&device.number).copied();
         match (ChannelMessage::decode(body), route) {
             (Ok(ChannelMessage::Open(open)), None) => {
-                if let Err(refusal) = self.open_route(context, device, open, body.len()) {
+                let result = match session.reader.clone() {
+                    Some(reader) => self.open_route(context, device, open, body.len(), reader),
+                    None => {
+                        Err(context.create_refusal("the identity log does not add this key", UNKNOWN_KEY_RETRY_DELAY))
+                    }
+                };
+                if let Err(refusal) = result {
                     send_channel_message(context.io, device, &ChannelMessage::Close(CloseReason::Refused(refusal)));
                 }
             }
@@ -52,18 +60,16 @@ impl Gateway {
         }
     }
 
-    fn open_route(
+    pub(super) fn open_route(
         &mut self,
         context: &mut Context,
         device: ChannelId,
         open: Open,
         length: usize,
-    ) -> Result<(), Refusal> {
+        reader: Reader,
+    ) -> Result<RouteId, Refusal> {
         self.charge_session(context, device.connection, length as u64 + REQUEST_COST_BYTES, false)?;
-        let Some(session) = self.sessions.get_mut(&device.connection) else { return Ok(()) };
-        let Some(reader) = session.reader.clone() else {
-            return Err(context.create_refusal("the identity log does not add this key", UNKNOWN_KEY_RETRY_DELAY));
-        };
+        let session = self.sessions.get_mut(&device.connection).expect("the caller has the session's reader");
         let limits = &context.options.limits;
         if session.routes.len() >= limits.max_subscriptions_per_connection {
             let reason = format!("the connection has {} subscriptions, which is the limit", session.routes.len());
@@ -82,7 +88,7 @@ impl Gateway {
         session.routes.insert(device.number, route);
         let message = ChannelMessage::ProxiedOpen { open, reader, salt: session.salt };
         send_channel_message(context.io, route.to_channel(), &message);
-        Ok(())
+        Ok(route)
     }
 
     fn forward_upload(&mut self, context: &mut Context, device: ChannelId, id: RouteId, body: &[u8]) {
@@ -105,11 +111,15 @@ impl Gateway {
     }
 
     /// Passes a home's message to the device. Returns false if the channel is not a proxied one.
-    pub fn forward_to_device(&mut self, context: &mut Context, channel: ChannelId, body: &[u8]) -> bool {
+    pub fn forward_to_device(&mut self, context: &mut Context, channel: ChannelId, body: &Bytes) -> bool {
         let id = RouteId { link: channel.connection, number: channel.number };
-        let Some(device) = self.routes.get_route(id).map(|route| route.device) else { return false };
+        let Some(&mut Route { device, is_speculative, .. }) = self.routes.get_route(id) else { return false };
+        if is_speculative {
+            self.hold_message(context, id, body);
+            return true;
+        }
         match ChannelMessage::decode(body) {
-            Ok(ChannelMessage::Live) => self.routes.mark_live(id),
+            Ok(ChannelMessage::Live) => self.routes.set_delivery(id, Delivery::Live),
             Ok(ChannelMessage::Close(reason)) => self.close_route(context, id, Some(reason), false),
             Ok(ChannelMessage::Posts { .. }) if self.is_over_budget(context, device.connection) => {
                 context.counters.slow_consumer_count += 1;
@@ -134,10 +144,11 @@ impl Gateway {
         link: ConnectionId,
         tangle: &TangleId,
         origin: Option<u64>,
-        body: &[u8],
+        body: &Bytes,
     ) {
         let result = self.routes.fan_out(context.io, link, tangle, origin, body);
         context.counters.delivery_count += result.delivery_count;
+        result.held_routes.into_iter().for_each(|route| self.hold_message(context, route, body));
         for route in result.slow_routes {
             context.counters.slow_consumer_count += 1;
             self.close_route(context, route, Some(CloseReason::Resync), true);

@@ -1,6 +1,7 @@
 //! The gateway role: one connection for each device, proxied to the homes of its tangles.
 //!
-//! A gateway stores and verifies nothing. It has the identity's home authenticate a device (`session`), maps the
+//! A gateway stores and verifies nothing. It has the identity's home authenticate a device (`session`,
+//! `speculation`), maps the
 //! device's channels to channels on links (`channels`), copies broadcasts (`routes`) and passes on receipt and mailbox
 //! requests (`requests`).
 
@@ -9,6 +10,7 @@ mod rate_limit;
 mod requests;
 mod routes;
 mod session;
+mod speculation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;

@@ -27,16 +27,27 @@ pub(super) struct Route {
     pub tangle: TangleId,
     /// Whether the gateway has refused an upload, and discards the rest.
     pub is_refusing: bool,
+    /// Whether the device's authentication is outstanding, so that it may be sent nothing from the home.
+    pub is_speculative: bool,
     /// The index in the subscription's `followers`.
     follower_index: u32,
+}
+
+/// What happens to a broadcast for one route.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Delivery {
+    /// The home has not yet said that broadcasts apply.
+    Skipped,
+    /// They apply, but the route is speculative.
+    Held,
+    Live,
 }
 
 struct Follower {
     connection: ConnectionId,
     device_number: u64,
     route_number: u64,
-    /// Whether the home has said that broadcasts apply.
-    is_live: bool,
+    delivery: Delivery,
 }
 
 /// The routes of one tangle. They all use one home, so that each post crosses one link once.
@@ -67,6 +78,7 @@ pub(super) struct FanOut {
     pub delivery_count: u64,
     /// The routes whose devices read too slowly. They have not got the frame, and must be closed.
     pub slow_routes: Vec<RouteId>,
+    pub held_routes: Vec<RouteId>,
 }
 
 impl RouteTable {
@@ -95,8 +107,13 @@ impl RouteTable {
         let id = RouteId { link: subscription.link, number: allocate_number(subscription.link) };
         let follower_index = subscription.followers.len() as u32;
         let (connection, device_number) = (device.connection, device.number);
-        subscription.followers.push(Follower { connection, device_number, route_number: id.number, is_live: false });
-        self.routes.insert(id, Route { device, tangle, is_refusing: false, follower_index });
+        subscription.followers.push(Follower {
+            connection,
+            device_number,
+            route_number: id.number,
+            delivery: Delivery::Skipped,
+        });
+        self.routes.insert(id, Route { device, tangle, is_refusing: false, is_speculative: false, follower_index });
         id
     }
 
@@ -112,11 +129,11 @@ impl RouteTable {
         Some(route)
     }
 
-    pub fn mark_live(&mut self, id: RouteId) {
+    pub fn set_delivery(&mut self, id: RouteId, delivery: Delivery) {
         if let Some(route) = self.routes.get(&id)
             && let Some(subscription) = self.subscriptions.get_mut(&route.tangle)
         {
-            subscription.followers[route.follower_index as usize].is_live = true;
+            subscription.followers[route.follower_index as usize].delivery = delivery;
         }
     }
 
@@ -139,7 +156,10 @@ impl RouteTable {
             subscription.unchecked_bytes = 0;
         }
         for follower in &subscription.followers {
-            if !follower.is_live || Some(follower.route_number) == origin {
+            if follower.delivery != Delivery::Live || Some(follower.route_number) == origin {
+                if follower.delivery == Delivery::Held {
+                    result.held_routes.push(RouteId { link, number: follower.route_number });
+                }
                 continue;
             }
             if checks_queues && io.get_queued_bytes(follower.connection) > SLOW_CONSUMER_QUEUE_BYTES {

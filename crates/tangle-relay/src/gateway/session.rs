@@ -14,6 +14,7 @@ use tangle_sync::{
 
 use super::rate_limit::Rate;
 use super::routes::RouteId;
+use super::speculation::Speculation;
 use super::{Gateway, get_limited_address};
 use crate::context::Context;
 use crate::limits::{
@@ -42,7 +43,9 @@ pub(super) struct Session {
     pub reader: Option<Reader>,
     /// The frames, with their lengths, that arrived before the first authentication; `None` after it.
     deferred_frames: Option<Vec<(Frame, usize)>>,
-    deferred_bytes: usize,
+    pub speculation: Option<Speculation>,
+    /// The size of the deferred frames and of the speculation's held messages.
+    pub deferred_bytes: usize,
     /// By the device's channel number.
     pub routes: BTreeMap<u64, RouteId>,
     /// The watched mailboxes, with the relays that know of the watch.
@@ -75,6 +78,7 @@ impl Gateway {
             authenticator: None,
             reader: None,
             deferred_frames: Some(Vec::new()),
+            speculation: None,
             deferred_bytes: log_bytes,
             routes: BTreeMap::new(),
             mailboxes: BTreeMap::new(),
@@ -144,6 +148,8 @@ impl Gateway {
             send_request(context, previous, connection, SessionRequest::End);
             session.mailboxes.values_mut().for_each(|relays| relays.retain(|relay| *relay != previous));
             session.watch_mailboxes(context, connection);
+        } else if relay != RelayId::LOCAL && session.deferred_frames.as_ref().is_some_and(Vec::is_empty) {
+            session.speculation = Speculation::from_identity_log(identity, session.key, &session.identity_log);
         }
         let request =
             SessionRequest::Authenticate { identity, key: session.key, identity_log: session.identity_log.clone() };
@@ -158,6 +164,9 @@ impl Gateway {
         frame: Frame,
         length: usize,
     ) -> Option<Frame> {
+        if self.sessions.get(&connection)?.speculation.is_some() && self.open_speculatively(context, &frame) {
+            return None;
+        }
         let session = self.sessions.get_mut(&connection)?;
         let Some(frames) = &mut session.deferred_frames else { return Some(frame) };
         frames.push((frame, length));
@@ -214,8 +223,9 @@ impl Gateway {
         self.pending_bytes -= std::mem::take(&mut session.deferred_bytes);
         self.pending_sessions.remove(&connection);
         send_control_message(context.io, connection, &ControlMessage::Welcome { unix_ms: context.now.unix_ms, status });
-        for route in std::mem::take(&mut session.routes).into_values() {
-            self.close_route(context, route, Some(CloseReason::Resync), true);
+        let routes: Vec<_> = session.routes.values().copied().collect();
+        if !self.confirm_speculation(context, connection) {
+            routes.into_iter().for_each(|route| self.close_route(context, route, Some(CloseReason::Resync), true));
         }
         for (frame, length) in deferred_frames {
             self.handle_device_frame(context, connection, frame, length);

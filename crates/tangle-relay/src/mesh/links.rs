@@ -46,6 +46,7 @@ impl Mesh {
             } else {
                 let connection = io.connect(options.peer_addresses.get(&peer.key).unwrap_or(address), Some(peer.key));
                 (peer.attempt, peer.dial_time) = (Some(connection), now + options.link_timeout * 3 / 2);
+                peer.has_sent_hello = false;
                 self.connections.insert(connection, relay);
             }
         }
@@ -53,17 +54,22 @@ impl Mesh {
         self.next_timeout = unlinked.flat_map(|peer| [Some(peer.dial_time), peer.grace_time]).flatten().min();
     }
 
-    pub fn is_attempt(&self, connection: ConnectionId) -> bool {
-        self.connections.get(&connection).is_some_and(|&relay| self.get_peer(relay).attempt == Some(connection))
+    /// Sends the `LinkHello` if `connection` is an attempt to reach a relay.
+    pub fn handle_connected(&mut self, io: &mut dyn Io, connection: ConnectionId) {
+        if let Some(relay) = self.connections.get(&connection) {
+            self.peers[relay.to_index()].has_sent_hello = true;
+            self.send_hello(io, connection);
+        }
     }
 
-    pub fn send_hello(&self, io: &mut dyn Io, connection: ConnectionId) {
+    fn send_hello(&self, io: &mut dyn Io, connection: ConnectionId) {
         let (roster_version, health) = (self.get_roster_version(), self.get_health(RelayId::LOCAL));
         let hello = RelayMessage::LinkHello { incarnation: self.incarnation, roster_version, health };
         send_relay_message(io, connection, &hello);
     }
 
-    /// Makes `connection`, on which `relay` sent its `LinkHello`, the link to that relay, or closes it as a duplicate.
+    /// Makes `connection`, on which `relay` sent its `LinkHello`, the link to that relay, unless it is a duplicate.
+    /// Returns whether it did.
     pub fn accept_link(
         &mut self,
         io: &mut dyn Io,
@@ -72,16 +78,15 @@ impl Mesh {
         connection: ConnectionId,
         info: &ConnectionInfo,
         (incarnation, health): (u64, Health),
-    ) {
+    ) -> bool {
         let is_local_key_lower = self.get_key(RelayId::LOCAL) < self.get_key(relay);
         let peer = &mut self.peers[relay.to_index()];
         peer.attempt.take_if(|attempt| *attempt == connection);
-        // When both ends dial at once, both keep the connection that the lower key dialled.
-        let is_preferred = |is_outbound: bool| is_outbound == is_local_key_lower;
-        let is_superseded = |link: Link| link.incarnation == incarnation && is_preferred(link.is_outbound);
-        if peer.link.is_some_and(is_superseded) && !is_preferred(info.is_outbound) {
-            self.connections.remove(&connection);
-            return io.close(connection);
+        // When both ends have dialled, both keep the connection of the lower key, and the higher key closes its own.
+        let is_own_in_use = (peer.attempt.is_some() && peer.has_sent_hello)
+            || peer.link.is_some_and(|link| link.is_outbound && link.incarnation == incarnation);
+        if is_local_key_lower && !info.is_outbound && is_own_in_use {
+            return false;
         }
         if let Some(previous) = peer.link {
             io.close(previous.connection);
@@ -93,7 +98,7 @@ impl Mesh {
         peer.link = Some(Link { connection, salt: info.salt, incarnation, is_outbound: info.is_outbound });
         (peer.health, peer.failure_count, peer.grace_time) = (health, 0, None);
         (peer.is_resolved, peer.is_silent, peer.has_local_view) = (true, false, false);
-        if !is_local_key_lower && let Some(attempt) = peer.attempt.take() {
+        if let Some(attempt) = peer.attempt.take() {
             io.close(attempt);
             self.connections.remove(&attempt);
         }
@@ -103,6 +108,7 @@ impl Mesh {
             self.send_hello(io, connection);
         }
         self.events.push_back(MeshEvent::LinkUp(relay));
+        true
     }
 
     /// Handles the end of a link or an attempt. Other connections are ignored.

@@ -45,6 +45,8 @@ struct Peer {
     /// Whether the link has carried the local view since that last changed.
     has_local_view: bool,
     attempt: Option<ConnectionId>,
+    /// Whether `attempt` has carried a `LinkHello`, so that the other end may already use it.
+    has_sent_hello: bool,
     /// The timeout of `attempt` or, without one, the time of the next.
     dial_time: Duration,
     failure_count: u32,
@@ -90,6 +92,7 @@ impl Peer {
             unavailable: Vec::new(),
             has_local_view: false,
             attempt: None,
+            has_sent_hello: false,
             dial_time: now,
             failure_count: 0,
             is_resolved: false,

@@ -30,9 +30,7 @@ enum Violation {
 
 impl Roles {
     pub(super) fn handle_connected(&mut self, context: &mut Context, connection: ConnectionId, info: ConnectionInfo) {
-        if context.mesh.is_attempt(connection) {
-            context.mesh.send_hello(context.io, connection);
-        }
+        context.mesh.handle_connected(context.io, connection);
         if let Err(refusal) = self.connections.add_connection(context, connection, info) {
             send_control_message(context.io, connection, &ControlMessage::Refused(refusal));
             context.io.close(connection);
@@ -85,16 +83,10 @@ impl Roles {
         match message {
             RelayMessage::LinkHello { incarnation, roster_version, health } => {
                 // An unlisted key stays unassigned: it may be a new relay, which is about to send a newer roster.
-                if let Some(relay) = context.mesh.find_listed_relay(&info.peer_key).filter(|&id| id != RelayId::LOCAL) {
+                let relay = context.mesh.find_listed_relay(&info.peer_key).filter(|&id| id != RelayId::LOCAL);
+                let (io, options, hello) = (&mut *context.io, context.options, (incarnation, health));
+                if relay.is_some_and(|relay| context.mesh.accept_link(io, options, relay, connection, &info, hello)) {
                     self.connections.remove_connection(connection);
-                    context.mesh.accept_link(
-                        context.io,
-                        context.options,
-                        relay,
-                        connection,
-                        &info,
-                        (incarnation, health),
-                    );
                 }
                 compare_roster_versions(context, connection, roster_version);
             }

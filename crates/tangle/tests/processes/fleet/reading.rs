@@ -1,12 +1,12 @@
 //! Who may read a members-only feed through a relay, and the drain window.
 
-use tangle_core::{Graph, PostEncoder, PostId, encode_posts};
+use tangle_core::{Graph, Header, Post, PostEncoder, PostId, encode_posts};
 use tangle_harness::Result;
 use tangle_sync::message::shorten_digest;
 use tangle_sync::{ChannelId, ChannelMessage, ControlMessage, Frame, KeyStatus, Open, Reader, send_channel_message};
 
 use super::Scenario;
-use crate::modified_client::connection::Connection;
+use crate::modified_client::connection::{Connection, Credentials};
 use crate::modified_client::{copy_credentials, find_post, sign_child};
 use crate::support::CONVERGENCE_TIMEOUT;
 
@@ -31,13 +31,24 @@ fn fetch_post(connection: &mut Connection, feed: PostId, post: PostId) -> bool {
     connection.wait_for_frame(read_frame).unwrap()
 }
 
+/// Opens a channel right behind the `Hello`, and checks that it is closed before anything else is sent on it.
+fn assert_not_served(mut connection: Connection, feed: PostId) {
+    let channel = connection.open_channel(feed, None);
+    assert_eq!(
+        connection.wait_for_message(channel, |message| Some(matches!(message, ChannelMessage::Close(_)))),
+        Some(true)
+    );
+}
+
 /// ```text
 /// root ── grant ── before ── revoke(member) ── after
 /// ```
 #[test]
 fn strangers_read_nothing_and_a_removed_member_only_its_revocation_on_every_relay() -> Result<()> {
-    let scenario = Scenario::start(5)?;
+    let scenario = Scenario::start_proxied(5)?;
     let Scenario { fleet, owner, member, feed } = &scenario;
+    // Slow links keep each authentication outstanding while a gateway that is the feed's home already has the posts.
+    fleet.set_link_round_trip(std::time::Duration::from_millis(40));
     let stranger = fleet.harness.start_person("Li Na", Some(&fleet.network))?;
     fleet.harness.wait_until_saved(&stranger, CONVERGENCE_TIMEOUT)?;
     let before = owner.api.publish_saved(feed, "before")?.id;
@@ -58,18 +69,15 @@ fn strangers_read_nothing_and_a_removed_member_only_its_revocation_on_every_rela
         }
 
         // A stranger's key that presents the owner's identity log is not the owner.
-        let mut connection = Connection::open(
-            &endpoint,
-            &crate::modified_client::connection::Credentials {
-                secret_key: stranger_keys.secret_key.clone(),
-                ..owner_keys.clone()
-            },
-        );
-        let channel = connection.open_channel(feed_id, None);
-        assert_eq!(
-            connection.wait_for_message(channel, |message| Some(matches!(message, ChannelMessage::Close(_)))),
-            Some(true)
-        );
+        let mut forged_keys = Credentials { secret_key: stranger_keys.secret_key.clone(), ..owner_keys.clone() };
+        assert_not_served(Connection::open(&endpoint, &forged_keys), feed_id);
+
+        // Nor is one that adds itself to that log with a bad signature, although a gateway opens its channels early.
+        let template = owner_keys.identity_log.last().unwrap();
+        let kind = stranger_keys.identity_log.last().unwrap().kind().clone();
+        let header = Header { kind, ..template.header().clone() };
+        forged_keys.identity_log.push(Post::new(header, template.body().clone(), template.signature()).unwrap());
+        assert_not_served(Connection::open(&endpoint, &forged_keys), feed_id);
 
         // Only a gateway may name the reader of a channel.
         let connection = Connection::open(&endpoint, &stranger_keys);
