@@ -47,9 +47,9 @@ struct Phase {
 #[derive(Serialize)]
 struct Report {
     fleet_start: Phase,
-    relay_death: Phase,
     /// From `kill -9` of the first relay.
     restart: Phase,
+    relay_death: Phase,
     idle_cpu_share: f64,
     peak_rss_mb: f64,
 }
@@ -65,7 +65,6 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     fleet.network.relays[0].start()?;
 
     let fleet_start = measure_phase(&mut fleet, &args, |fleet| Ok(fleet.network.start_relays()?))?;
-    let relay_death = measure_phase(&mut fleet, &args, |fleet| Ok(fleet.network.relays[1].wipe()?))?;
     let start_cpu_time = read_usage(&fleet.network.relays[0].process)?.cpu_time;
     std::thread::sleep(IDLE_DURATION);
     let usage = read_usage(&fleet.network.relays[0].process)?;
@@ -73,10 +72,11 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     fleet.network.relays[0].start()?;
     let start_s = start.elapsed().as_secs_f64();
     let restart = measure_phase(&mut fleet, &args, |_| Ok(()))?;
+    let relay_death = measure_phase(&mut fleet, &args, |fleet| Ok(fleet.network.relays[1].wipe()?))?;
     output.print_report(&Report {
         fleet_start,
-        relay_death,
         restart: Phase { duration_s: start_s + restart.duration_s, ..restart },
+        relay_death,
         idle_cpu_share: (usage.cpu_time - start_cpu_time).div_duration_f64(IDLE_DURATION),
         peak_rss_mb: usage.peak_rss_bytes as f64 / 1e6,
     })

@@ -297,7 +297,7 @@ impl Roles {
             counters,
             ..RelayStatus::default()
         };
-        self.replication.count_copies(mesh, engine.get_store(), &mut status);
+        self.replication.count_copies(mesh, &mut status);
         status
     }
 }

@@ -115,7 +115,7 @@ impl Replication {
     /// Offers a tangle with new posts to the active relays that get no posts from this one by a channel.
     pub(super) fn offer_commit(&mut self, context: &mut Context, tangle: &TangleId) {
         let state = self.tangles.entry(*tangle).or_default();
-        state.activity_time = context.now.monotonic;
+        (state.activity_time, state.has_posts) = (context.now.monotonic, true);
         let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
         if !relays.contains(&RelayId::LOCAL) && state.review_time.is_none() {
             self.due_reviews.insert(*tangle);

@@ -67,8 +67,11 @@ impl Replication {
         if !has_kept_disk {
             mark_disk_as_replaced(store);
         }
+        let create_state = |tangle| {
+            (tangle, TangleState { has_posts: store.get_durable_count(&tangle) > 0, ..TangleState::default() })
+        };
         Self {
-            tangles: store.list_tangles().into_iter().map(|tangle| (tangle, TangleState::default())).collect(),
+            tangles: store.list_tangles().into_iter().map(create_state).collect(),
             peers: Vec::new(),
             epoch: Epoch::default(),
             has_kept_disk,

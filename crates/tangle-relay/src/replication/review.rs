@@ -134,7 +134,7 @@ impl Replication {
         }
         tracing::debug!(%tangle, "handed off a copy");
         context.counters.handoff_count += 1;
-        state.current_epoch = 0;
+        (state.current_epoch, state.has_posts) = (0, false);
         for channel in state.peers.iter().filter_map(|peer| peer.channel).collect::<Vec<_>>() {
             self.close_channel(context, tangle, channel);
         }

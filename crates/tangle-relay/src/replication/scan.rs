@@ -9,10 +9,11 @@ use tangle_core::TangleId;
 use tangle_sync::Readiness;
 
 use super::Replication;
+use super::state::PeerState;
 use crate::context::Context;
 use crate::limits::{BATCH_TANGLES, MIN_SCAN_INTERVAL};
 use crate::mesh::Mesh;
-use crate::placement::RelayId;
+use crate::placement::{RelayId, RelaySet};
 use crate::status::RelayStatus;
 
 #[derive(Default)]
@@ -58,12 +59,12 @@ impl Replication {
             self.start_scan(context);
         }
         let Some(mut running) = self.scan.running.take() else { return };
-        let (mesh, store) = (&*context.mesh, context.engine.get_store());
+        let mesh = &*context.mesh;
         let (mut visited_count, mut offers) = (0, Vec::new());
         for (tangle, state) in self.tangles.range_mut((running.cursor, Bound::Unbounded)).take(BATCH_TANGLES) {
             (running.cursor, visited_count) = (Bound::Excluded(*tangle), visited_count + 1);
             let targets = mesh.list_targets(&tangle.0, &mut state.homes);
-            let homes = mesh.get_homes(&tangle.0, &mut state.homes).clone();
+            let homes = RelaySet::from_slice(mesh.get_homes(&tangle.0, &mut state.homes));
             if !homes.contains(&RelayId::LOCAL) || state.readiness != Readiness::Current || !state.peers.is_empty() {
                 self.due_reviews.insert(*tangle);
             }
@@ -73,11 +74,11 @@ impl Replication {
                 // A home that becomes a target asks for an inventory, but a substitute does not know that it is one.
                 let is_new = !homes.contains(&relay) && !state.targets.contains(&relay);
                 let is_compared = running.is_anti_entropy && state.get_channel(relay).is_none();
-                if !(is_inventory || is_new || is_compared) || store.get_durable_count(tangle) == 0 {
+                if !(is_inventory || is_new || is_compared) || !state.has_posts {
                     continue;
                 }
-                if is_inventory || is_new {
-                    state.mark_unconfirmed(relay);
+                if (is_inventory || is_new) && !state.unconfirmed.contains(&relay) {
+                    state.unconfirmed.push(relay);
                 }
                 if is_inventory {
                     self.peers[relay.to_index()].inventory.push_back(*tangle);
@@ -122,33 +123,36 @@ impl Replication {
             Scan { earliest_start_time: context.now.monotonic + interval, running: Some(running), ..Scan::default() };
     }
 
-    /// Counts the tangles that lack copies. It visits all of them, so it runs only on request.
-    pub fn count_copies(&mut self, mesh: &Mesh, store: &tangle_store::Store, status: &mut RelayStatus) {
+    /// Counts the tangles that lack copies. It visits all of them at once, so it uses only what the scan has cached.
+    pub fn count_copies(&mut self, mesh: &Mesh, status: &mut RelayStatus) {
         let expected_count = mesh.get_expected_copy_count();
+        let is_compared = |(index, peer): (u16, &PeerState)| {
+            let relay = RelayId(index);
+            let is_offered = peer.has_inventory && peer.inventory_request.is_none() && !self.scan.is_listing(relay);
+            mesh.is_available(relay) && (relay == RelayId::LOCAL || is_offered)
+        };
+        let compared: Vec<bool> = (0..).zip(&self.peers).map(is_compared).collect();
         for (tangle, state) in &mut self.tangles {
             let is_behind = state.is_damaged || state.peers.iter().any(|peer| matches!(peer.offer, Some((_, true))));
             status.pending_repair_count += u64::from(is_behind);
-            let homes = mesh.get_homes(&tangle.0, &mut state.homes).clone();
-            let mut holders = mesh.list_targets(&tangle.0, &mut state.homes);
-            let is_confirmed = |relay: RelayId| {
-                let peer = &self.peers[relay.to_index()];
-                let is_offered = peer.has_inventory && peer.inventory_request.is_none() && !self.scan.is_listing(relay);
-                is_offered
-                    && (homes.contains(&relay) || state.targets.is_empty() || state.targets.contains(&relay))
-                    && !state.unconfirmed.contains(&relay)
-            };
-            holders.retain(|&mut relay| {
-                mesh.is_available(relay) && if relay == RelayId::LOCAL { !is_behind } else { is_confirmed(relay) }
-            });
-            let is_home = homes.contains(&RelayId::LOCAL);
-            if (is_home && holders.len() >= expected_count) || store.get_durable_count(tangle) == 0 {
+            if !state.has_posts {
                 continue;
             }
-            status.substitute_count += u64::from(!is_home);
-            if holders.len() < expected_count {
+            // A tangle that is newer than the last scan went to its targets with its commits.
+            if state.targets.is_empty() {
+                state.targets = mesh.list_targets(&tangle.0, &mut state.homes);
+            }
+            status.substitute_count +=
+                u64::from(!mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL));
+            let mut holders = state.targets.iter().filter(|&&relay| {
+                let is_complete =
+                    if relay == RelayId::LOCAL { !is_behind } else { !state.unconfirmed.contains(&relay) };
+                is_complete && compared.get(relay.to_index()) == Some(&true)
+            });
+            if holders.clone().count() < expected_count {
                 status.under_replicated_count += 1;
                 status.primary_under_replicated_count +=
-                    u64::from(holders.first().is_none_or(|&first| first == RelayId::LOCAL));
+                    u64::from(holders.next().is_none_or(|&first| first == RelayId::LOCAL));
             }
         }
     }

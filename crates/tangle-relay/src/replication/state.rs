@@ -58,6 +58,8 @@ pub(super) struct Replica {
 
 pub(super) struct TangleState {
     pub homes: CachedHomes,
+    /// Whether the log has durable posts. It spares scans a lookup in the store.
+    pub has_posts: bool,
     /// The targets at the last scan.
     pub targets: RelaySet,
     /// The targets that may lack posts: they have not yet confirmed an offer.
@@ -89,6 +91,7 @@ impl Default for TangleState {
     fn default() -> Self {
         Self {
             homes: CachedHomes::default(),
+            has_posts: false,
             targets: RelaySet::new(),
             unconfirmed: RelaySet::new(),
             peers: Vec::new(),
@@ -128,11 +131,5 @@ impl TangleState {
     /// Tells whether a channel is still in its first transfer.
     pub fn is_fetching(&self) -> bool {
         self.peers.iter().any(|peer| peer.channel.is_some() && !peer.is_synced)
-    }
-
-    pub fn mark_unconfirmed(&mut self, relay: RelayId) {
-        if !self.unconfirmed.contains(&relay) {
-            self.unconfirmed.push(relay);
-        }
     }
 }
