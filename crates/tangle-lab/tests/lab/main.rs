@@ -1,4 +1,5 @@
 //! Integration tests of tangle-lab.
 
+mod city;
 mod history;
 mod replay;

@@ -93,7 +93,7 @@ pub fn run_host(args: HostArgs) -> anyhow::Result<HostSummary> {
     let (setup_s, failure_counts) = (measurements.setup_s, measurements.failure_counts.clone());
     let (workload, plan_fingerprint) = (plan.workload.clone(), plan.summarize().fingerprint);
     let parameters = RunParameters { workload, host_count, start_unix_s: args.start_unix_s, plan_fingerprint };
-    let bytes = postcard::to_extend(&HostResult { parameters, host_index, measurements }, RESULT_MAGIC.to_vec())?;
+    let bytes = encode_result(&HostResult { parameters, host_index, measurements })?;
     std::fs::write(&args.result_file, &bytes).with_context(describe_write)?;
     Ok(HostSummary { host_index, setup_s, result_bytes: bytes.len(), failure_counts })
 }
@@ -135,6 +135,10 @@ fn run_share(
     Ok(())
 }
 
+fn encode_result(result: &HostResult) -> postcard::Result<Vec<u8>> {
+    postcard::to_extend(result, RESULT_MAGIC.to_vec())
+}
+
 fn read_result(path: &Path) -> anyhow::Result<HostResult> {
     let bytes = std::fs::read(path)?;
     let payload =
@@ -167,4 +171,35 @@ pub fn merge_results(paths: &[PathBuf]) -> anyhow::Result<Report> {
     let is_same_plan = plan.summarize().fingerprint == parameters.plan_fingerprint;
     ensure!(is_same_plan, "this program derives another plan than the hosts did; merge with the hosts' version");
     Ok(Report::new(&plan, parameters.host_count, 0, measurements))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Merges one file for each `(host_index, digest)` of a two-host run with one feed and no load.
+    fn merge_digests(hosts: &[(u32, u32)]) -> anyhow::Result<Vec<String>> {
+        let directory = tempfile::tempdir()?;
+        let workload = Workload::parse_flags("--feeds 1 --posts-per-second 0 --offline-s 0");
+        let mut paths = Vec::new();
+        for &(host_index, digest) in hosts {
+            let plan_fingerprint = Plan::generate(workload.clone())?.summarize().fingerprint;
+            let parameters =
+                RunParameters { workload: workload.clone(), host_count: 2, start_unix_s: 1, plan_fingerprint };
+            let mut measurements = Measurements::default();
+            measurements.record_digest(0, digest);
+            let path = directory.path().join(paths.len().to_string());
+            std::fs::write(&path, encode_result(&HostResult { parameters, host_index, measurements })?)?;
+            paths.push(path);
+        }
+        Ok(merge_results(&paths)?.failure_counts.into_keys().collect())
+    }
+
+    #[test]
+    fn merge_detects_divergent_missing_and_repeated_hosts() {
+        assert!(merge_digests(&[(0, 7), (1, 7)]).unwrap().is_empty());
+        assert_eq!(merge_digests(&[(0, 7), (1, 8)]).unwrap(), ["divergent_feed"]);
+        assert_eq!(merge_digests(&[(1, 7)]).unwrap(), ["missing_host"]);
+        assert!(merge_digests(&[(1, 7), (1, 7)]).is_err());
+    }
 }

@@ -63,6 +63,8 @@ pub fn run_locally(args: LocalArgs) -> anyhow::Result<Report> {
         measurements.merge(&load.join().expect("the load thread panicked")?);
         anyhow::Ok(measurements)
     })?;
+    // Ending hundreds of relays one by one takes long, since the others redial each of them.
+    harness.cancel();
     measurements.setup_s = setup_s;
     Ok(Report::new(&plan, 1, args.round_trip_ms, measurements))
 }

@@ -1,0 +1,30 @@
+//! `bench city` on a few real processes. Only its checks are asserted, no latency.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+
+#[test]
+fn every_follower_gets_every_post_despite_races_and_a_killed_relay() {
+    let lab = Path::new(env!("CARGO_BIN_EXE_tangle-lab"));
+    // `cargo test --workspace` builds `tangle`, but testing this package alone does not.
+    if !lab.with_file_name("tangle").exists() {
+        let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
+        let status = Command::new(env!("CARGO")).args(["build", "--package", "tangle", "--profile", profile]).status();
+        assert!(status.unwrap().success());
+    }
+    let flags = "bench city --json --relays 3 --devices 6 --feeds 12 --feeds-per-device 6 --posts-per-second 20 \
+        --duration-s 5 --online-s 2 --offline-s 1 --races-per-second 2 --backlog-posts 100 --round-trip-ms 10 \
+        --fault kill:1:2:1";
+    let output = Command::new(lab).args(flags.split_whitespace()).output().unwrap();
+    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{stdout}\n{stderr}");
+    let report: Value = serde_json::from_str(&stdout).unwrap();
+    assert_eq!(report["delivery_count"], report["plan"]["delivery_count"]);
+    for count in ["delivery_count", "race_count", "reconnect_count"] {
+        assert!(report["plan"][count].as_u64().unwrap() > 0, "{count}");
+    }
+    // A TCP handshake, a TLS handshake and the sync take a round trip each.
+    assert!(report["reconnect_to_current"]["p50_ms"].as_f64().unwrap() >= 30.0, "{report}");
+}
