@@ -18,8 +18,8 @@ const HOME_COUNT: usize = 3;
 pub enum Retention {
     /// A device: nothing.
     Forever,
-    /// A relay: a handoff to three other relays.
-    UntilHandoff,
+    /// A relay: a handoff to three other relays, of which the dishonest ones may confirm what they lack.
+    UntilHandoff { dishonest_count: usize },
     /// Anything, because its disk is damaged or it is dishonest.
     None,
 }
@@ -120,7 +120,7 @@ impl Ledger {
             self.relay_holders.get(&(tangle, id)).into_iter().flatten().filter(|holder| **holder != host).count();
         match retention {
             Retention::Forever => bail!("promise 4: shown post {id} of tangle {tangle} disappeared"),
-            Retention::UntilHandoff if other_count < HOME_COUNT => {
+            Retention::UntilHandoff { dishonest_count } if other_count + dishonest_count < HOME_COUNT => {
                 bail!(
                     "promise 1: post {id} of tangle {tangle} was dropped when only {other_count} other relays had stored it"
                 )

@@ -1,5 +1,6 @@
 //! A simulated machine: its disk, and starting and stopping the node on it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -34,6 +35,8 @@ pub struct Machine {
     /// Durable posts of the device's own key that it has not yet called saved.
     pub unsaved_posts: Vec<(TangleId, PostId)>,
     pub expected_verdicts: Vec<ExpectedVerdict>,
+    /// Members-only feeds that the device got without a role while a relay, which can read them, was dishonest.
+    pub leaked_feeds: BTreeSet<TangleId>,
 }
 
 impl Machine {
@@ -74,6 +77,7 @@ impl Machine {
             observed_counts: (0, 0),
             unsaved_posts: Vec::new(),
             expected_verdicts: Vec::new(),
+            leaked_feeds: BTreeSet::new(),
         }
     }
 

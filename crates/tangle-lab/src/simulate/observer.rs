@@ -38,11 +38,12 @@ impl World {
     }
 
     fn observe_posts(&mut self, host: HostId, is_full: bool) -> Result<()> {
+        let dishonest_count = self.round.dishonest_hosts.iter().filter(|host| self.machines[host.0].is_relay()).count();
         let machine = &mut self.machines[host.0];
         let is_dishonest_relay = machine.is_relay() && self.round.dishonest_hosts.contains(&host);
         let retention = match (machine.is_damaged || is_dishonest_relay, machine.is_relay()) {
             (true, _) => Retention::None,
-            (false, true) => Retention::UntilHandoff,
+            (false, true) => Retention::UntilHandoff { dishonest_count },
             (false, false) => Retention::Forever,
         };
         let store = machine.get_store(&mut self.network);
@@ -58,7 +59,10 @@ impl World {
             }
             let may_read =
                 !self.feeds.contains(&(tangle, false)) || self.ledger.model.was_ever_granted(tangle, identity);
-            ensure!(may_read, "a person who never had a role received post {} of a members-only feed", post.id());
+            if !may_read && dishonest_count > 0 {
+                machine.leaked_feeds.insert(tangle);
+            }
+            ensure!(may_read || machine.leaked_feeds.contains(&tangle), "a person who never had a role received post {} of a members-only feed", post.id());
         }
         Ok(())
     }
