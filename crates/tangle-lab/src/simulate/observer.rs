@@ -62,7 +62,11 @@ impl World {
             if !may_read && dishonest_count > 0 {
                 machine.leaked_feeds.insert(tangle);
             }
-            ensure!(may_read || machine.leaked_feeds.contains(&tangle), "a person who never had a role received post {} of a members-only feed", post.id());
+            ensure!(
+                may_read || machine.leaked_feeds.contains(&tangle),
+                "a person who never had a role received post {} of a members-only feed",
+                post.id()
+            );
         }
         Ok(())
     }

@@ -39,3 +39,14 @@ fn barrier_waits_for_exactly_the_earlier_writes() {
     assert_eq!(store.get_value(b"key"), Some(&[2][..]));
     assert_eq!(store.run_until_idle().unwrap(), [StoreEvent::BarrierReached { barrier: second_barrier }]);
 }
+
+#[test]
+fn appends_are_reported_before_their_commit_starts() {
+    let (feed, mut store) = (Feed::new(1, 2, 10), open_store(&create_disk()));
+    store.track_appends();
+    store.submit(feed.id, feed.get_posts(..), SOURCE).unwrap();
+    let verification = store.poll_job().unwrap();
+    store.complete_job(verification.run());
+    assert_eq!((store.take_appends(), store.get_durable_count(&feed.id)), (vec![(feed.id, 0..5)], 0));
+    assert_eq!(store.take_appends(), []);
+}

@@ -1,0 +1,61 @@
+# Simulation
+
+## Problem
+
+Most of the risk is in orders of events that real processes rarely produce: a crash between two commits, a receipt
+that crosses a rollback, a handoff during a roster change. We needed 100,000 runs, each reproducible from its seed.
+
+## Design
+
+- **Our own virtual network, not turmoil.** The nodes are state machines behind `Io`, without tokio or sockets, so there
+  was nothing for turmoil to intercept. We did not build a turmoil version.
+- **Heartbeats are computed.** An endpoint records whether it would hear its peer, and a timeout is scheduled only when
+  it would not. Idle connections cost no steps.
+- **Many small worlds.** A seed has about 6,000 steps and costs 0.07 to 0.1 CPU-seconds with real signatures.
+- **Ground truth after every step.** The checker reads each commit, so a wrong claim fails when it is made. Waiting for
+  the two losses that would expose it would need far more seeds.
+
+## Bugs in the product
+
+Seeds are not listed, because every change to the code changes the traces.
+
+| Bug | Frequency | Cause | Fix |
+| --- | --- | --- | --- |
+| A device called an own post saved that no relay had | 112 of the first 300 seeds | An own post that is durable and not in the outbox counts as saved. One that came from a peer, as after restoring a backup, entered the outbox only after its commit. A crash in between made the error permanent. | The store reports appends before their commit starts, so the outbox record is in the same commit. |
+| A person's devices never followed the same feeds again | 1 of 9,000 | The first device linked another and was destroyed before its first sync. The identity log named a feed list whose root nobody had, and follows stayed local for good. | The identity log carries the root's signature, from which any device rebuilds the root. |
+
+For the second, letting any key name a replacement list would have let a stolen key redirect a recovery, and sending
+the root with a link would not have helped a recovery.
+
+## Bugs in the checks
+
+Each was traced to its cause before the check was changed.
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| "Current, but lacks posts" right after convergence | Convergence ignored the feed list, and a live post was still on its way. | Stricter: the feed list must converge too. |
+| "A post is stored twice", "the digest does not match" | A relay dropped a tangle and began to store it again between two observations. | The checker compares the whole prefix, and reads everything again before it compares digests. |
+| "Dropped when only two others had stored it" | A dishonest relay withheld a reconciliation message, which amounts to confirming falsely. | A dishonest relay counts as a possible false confirmation, and may lose its own copies. It already counted as one of the two losses. |
+| "A person without a role received a post" | Seen once, in a round with a relay that dropped frames. One `Close` that it withholds keeps a channel in a broadcast group. | Not a violation in a round with a dishonest relay, which can read the feed anyway. |
+| "Current, but lacks posts" on a dishonest device | The device had corrupted its own messages. | Not checked on that device in that round. |
+
+## Can the checks fail?
+
+`scripts/check-planted-bugs` plants each bug alone in a copy of the tree. All were caught.
+
+| Planted bug | First failing seed | Check |
+| --- | --- | --- |
+| A receipt before the commit | 5 | Saved, but one relay has stored it |
+| A commit without fsync | 0 | A shown post disappeared |
+| Saved after one receipt | 0 | Saved, but one relay has stored it |
+| Two receipts from one relay | 0 | Saved, but one relay has stored it |
+| A receipt without ancestors | 31 | Saved, but one relay has stored it |
+| Judging by current membership | 2 | An own post is not saved 10 s after healing |
+| Ignoring a key's revocation | 27 | A post that the rules reject is stored |
+| Dropping held posts | 1 | A held post has no verdict |
+| Order by arrival | 0 | The display order differs from the reference |
+| A wiped relay that calls itself current | 45 | Current, but lacks posts that all homes had |
+| A copy dropped before handoff | 1 | Dropped when only two others had stored it |
+| No repair from inventories | 5 | A home lacks posts 10 s after healing |
+| Skipping signature verification | 5 | A forged post is stored |
+| Serving a members-only feed to anyone | 13 | A person without a role received a post |
