@@ -36,7 +36,7 @@ impl StoreOptions {
 
     pub fn for_relay() -> Self {
         Self {
-            max_graph_memory_bytes: 384 << 20,
+            max_graph_memory_bytes: 256 << 20,
             max_pending_bytes: 64 << 20,
             max_held_bytes: 2 << 30,
             tracks_arrivals: false,

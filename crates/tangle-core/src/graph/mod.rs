@@ -9,6 +9,7 @@ mod held;
 mod insert;
 mod label;
 mod log;
+mod reader_set;
 mod rejected;
 mod reports;
 mod types;
@@ -30,6 +31,7 @@ pub use self::types::*;
 use crate::authorization::{Authority, Control, ControlSet, NONE, Proofs};
 use crate::index_table::get_allocated_bytes;
 use crate::{IdentityId, Kind, PostId, PublicKey, Rejection, TangleId, VerifiedPost};
+pub use reader_set::ReaderSet;
 
 /// One tangle, with the identity posts that it links.
 ///

@@ -125,13 +125,15 @@ fn measure_baseline(connection_count: usize, delivery_bytes: usize) -> Result<f6
     let mut server = harness.spawn_process("bare-server", invocation)?;
     let address = server.wait_until_ready()?["listen_address"].as_str().context("no listen_address")?.to_owned();
     let sinks = (0..get_thread_count()).map(|_| start_sink(None)).collect::<Result<Vec<_>>>()?;
-    for sink in sinks.iter().cycle().take(connection_count) {
+    for (index, sink) in sinks.iter().cycle().take(connection_count).enumerate() {
         let address = address.clone();
         sink.get_handle().submit(move |_, _, io| {
             io.connect(&address, None);
         })?;
-        // The server accepts one connection at a time.
-        std::thread::sleep(Duration::from_micros(500));
+        // The server accepts one connection at a time, and a waiting one would time out.
+        while sink.get_handle().call(|sink, _, _| sink.connection_count)? < index / sinks.len() {
+            std::thread::sleep(Duration::from_micros(200));
+        }
     }
     let stdout = server.wait_for_exit()?.into_stdout()?;
     let report: serde_json::Value = serde_json::from_str(stdout.lines().last().unwrap_or_default())?;

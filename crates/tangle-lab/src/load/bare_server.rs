@@ -80,12 +80,13 @@ pub fn time_download(address: &str, byte_count: usize) -> Result<Duration> {
 /// Starts a client thread that discards what it receives. With `download`, it asks for that many bytes and reports them.
 pub fn start_sink(download: Option<(usize, mpsc::Sender<()>)>) -> Result<RunningNode<Sink>> {
     let transport = Transport::bind(TransportOptions::new(SecretKey::from_bytes([1; 32])))?;
-    Ok(transport.start(Sink { download, received_bytes: 0 })?)
+    Ok(transport.start(Sink { download, received_bytes: 0, connection_count: 0 })?)
 }
 
 pub struct Sink {
     download: Option<(usize, mpsc::Sender<()>)>,
-    pub received_bytes: usize,
+    received_bytes: usize,
+    pub connection_count: usize,
 }
 
 impl Node for Sink {
@@ -95,6 +96,7 @@ impl Node for Sink {
                 io.send(connection, &[byte_count.to_string().as_bytes()]);
             }
             (Event::Connected { connection, .. }, None) => {
+                self.connection_count += 1;
                 let hour = Duration::from_secs(3600);
                 io.set_keepalive(connection, Keepalive { interval: hour, timeout: hour });
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tangle_core::{Checkpoint, Graph, TangleId};
+use tangle_core::{Checkpoint, Graph, Principal, ReadAccess, TangleId};
 
 use super::Store;
 use super::held::StoredCounts;
@@ -52,6 +52,16 @@ impl Store {
     /// the last four used.
     pub fn get_loaded_graph(&self, tangle: &TangleId) -> Option<&Graph> {
         Some(&self.tangles.get(tangle)?.loaded.as_ref()?.graph)
+    }
+
+    /// Returns what `principal` may read. For a member, it does not load a graph that was evicted.
+    pub fn get_read_access(&mut self, tangle: &TangleId, principal: &Principal) -> Result<ReadAccess> {
+        let readers = self.tangles.get(tangle).and_then(|state| state.readers.as_ref());
+        if readers.is_some_and(|readers| readers.has_full_access(tangle, principal)) {
+            return Ok(ReadAccess::Full);
+        }
+        // An unknown tangle has nothing to leak.
+        Ok(self.get_graph(tangle)?.map_or(ReadAccess::Full, |graph| graph.get_read_access(principal)))
     }
 
     /// Returns the length of the durable prefix of the tangle's log.
@@ -110,7 +120,8 @@ impl Store {
         let appended = loaded.graph.insert(held.posts).appended;
         self.graph_cache.record_use(&mut loaded);
         self.graph_cache.tangles.insert(*tangle);
-        self.tangles.entry(*tangle).or_default().loaded = Some(loaded);
+        let state = self.tangles.entry(*tangle).or_default();
+        (state.loaded, state.readers) = (Some(loaded), None);
         self.queue_entries(tangle, appended, |_| Source::NONE);
     }
 
@@ -137,7 +148,9 @@ impl Store {
             }
             if self.is_settled(&self.tangles[&tangle]) && !self.damaged_tangles.contains(&tangle) {
                 self.refresh_checkpoint(&tangle);
+                let readers = self.get_loaded_graph(&tangle).map(|graph| Box::new(graph.create_reader_set()));
                 self.unload_graph(&tangle);
+                self.tangles.entry(tangle).or_default().readers = readers;
             }
         }
     }

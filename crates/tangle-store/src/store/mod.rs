@@ -13,7 +13,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tangle_core::{Checkpoint, TangleId};
+use tangle_core::{Checkpoint, ReaderSet, TangleId};
 
 use self::commit::CommitQueue;
 use self::graphs::{GraphCache, LoadedGraph};
@@ -71,6 +71,8 @@ struct TangleState {
     last_commit: u64,
     /// A checkpoint of some durable prefix of the log.
     checkpoint: Option<Checkpoint>,
+    /// Present only from the eviction of the graph until its next load, so it cannot be out of date.
+    readers: Option<Box<ReaderSet>>,
 }
 
 impl Store {

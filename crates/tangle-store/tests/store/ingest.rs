@@ -1,6 +1,7 @@
 //! Deduplication, verification, ordering and reading.
 
 use tangle_core::{Header, Kind, Post};
+use tangle_core::{KeyLevel, Principal, ReadAccess};
 use tangle_store::{Arrival, IngestReport, Job, Lane, Source, Store, StoreError, StoreEvent, StoreOptions};
 
 use crate::support::*;
@@ -163,6 +164,23 @@ fn graphs_are_evicted_under_the_budget_and_loaded_on_demand() {
         checkpoints
     );
     assert_eq!(store.get_statistics().loaded_graph_count, 0);
+}
+
+#[test]
+fn read_check_of_a_member_does_not_load_an_evicted_graph() {
+    let options = StoreOptions { max_graph_memory_bytes: 1, ..StoreOptions::for_relay() };
+    let mut store = Store::open(create_disk(), options).unwrap();
+    let feeds: Vec<_> = (0..12).map(|seed| Feed::new(seed, 1, 10)).collect();
+    for feed in &feeds {
+        ingest_posts(&mut store, feed.id, feed.get_posts(..));
+    }
+    for (reader, expected, is_loaded) in [(0, ReadAccess::Full, false), (1, ReadAccess::None, true)] {
+        let root = &feeds[reader].posts[2];
+        let (identity, key) = (root.identity(), root.header().key);
+        let principal = Principal { identity, key, level: KeyLevel::Manage, scope: Vec::new() };
+        assert_eq!(store.get_read_access(&feeds[0].id, &principal).unwrap(), expected);
+        assert_eq!(store.get_loaded_graph(&feeds[0].id).is_some(), is_loaded);
+    }
 }
 
 #[test]

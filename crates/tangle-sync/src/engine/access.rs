@@ -79,10 +79,7 @@ fn may_read_from(access: &ReadAccess, index: u32) -> bool {
 fn get_read_access(store: &mut Store, tangle: &TangleId, reader: &Reader) -> Result<ReadAccess, StoreError> {
     Ok(match reader {
         Reader::Relay => ReadAccess::Full,
-        // An unknown tangle has nothing to leak, and the commit of its root repeats the check.
-        Reader::Key(principal) => {
-            store.get_graph(tangle)?.map_or(ReadAccess::Full, |graph| graph.get_read_access(principal))
-        }
+        Reader::Key(principal) => store.get_read_access(tangle, principal)?,
         Reader::RevokedKey { identity, .. } if identity == tangle => ReadAccess::Full,
         Reader::RevokedKey { .. } => ReadAccess::None,
     })
