@@ -15,6 +15,9 @@ use std::process::ExitCode;
 use crate::arguments::Arguments;
 use crate::context::Context;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     let Arguments { global, command } = Arguments::parse_or_exit();
     logging::init_logging(global.log_format, command.is_service());
