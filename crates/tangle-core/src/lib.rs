@@ -12,6 +12,7 @@ pub mod limits;
 mod post;
 mod receipt;
 mod roster;
+mod segmented_vec;
 mod ticket;
 mod verify;
 

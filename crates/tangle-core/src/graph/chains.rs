@@ -5,6 +5,7 @@ use super::log::{EntryKind, NewEntry};
 use crate::PostId;
 use crate::authorization::{Authority, NONE};
 use crate::index_table::get_allocated_bytes;
+use crate::segmented_vec::SegmentedVec;
 
 /// The posts of one tangle that are signed under one key grant, in log order.
 ///
@@ -27,7 +28,7 @@ pub(super) struct ChainIndex {
     /// By key grant and `is_linked`: an index into `chains`, or [`NONE`].
     chain_indexes: Vec<[u32; 2]>,
     /// By log index: the previous post of the same chain, or [`NONE`].
-    predecessors: Vec<u32>,
+    predecessors: SegmentedVec<u32>,
 }
 
 impl ChainIndex {
@@ -56,7 +57,7 @@ impl ChainIndex {
         }
         let chain = &mut self.chains[*chain_index as usize];
         chain.length += 1;
-        self.predecessors.push(std::mem::replace(&mut chain.tip, self.predecessors.len() as u32));
+        self.predecessors.push(std::mem::replace(&mut chain.tip, self.predecessors.len()));
     }
 
     /// Returns the last post of the graph's own tangle under `key_grant`.
@@ -68,7 +69,7 @@ impl ChainIndex {
     pub fn estimate_memory_bytes(&self) -> usize {
         get_allocated_bytes(&self.chains)
             + get_allocated_bytes(&self.chain_indexes)
-            + get_allocated_bytes(&self.predecessors)
+            + self.predecessors.estimate_memory_bytes()
     }
 }
 
@@ -80,6 +81,6 @@ impl Graph {
 
     /// Returns the post before `index` in its chain, or `None` for the first.
     pub fn get_chain_predecessor(&self, index: u32) -> Option<u32> {
-        Some(self.chains.predecessors[index as usize]).filter(|&predecessor| predecessor != NONE)
+        Some(self.chains.predecessors[index]).filter(|&predecessor| predecessor != NONE)
     }
 }

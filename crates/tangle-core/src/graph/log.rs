@@ -6,6 +6,7 @@ use super::Checkpoint;
 use crate::PostId;
 use crate::authorization::{ControlSet, NONE, Proofs};
 use crate::index_table::{IndexTable, get_allocated_bytes};
+use crate::segmented_vec::SegmentedVec;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum EntryKind {
@@ -54,10 +55,10 @@ pub(super) struct NewEntry<'a> {
 
 #[derive(Clone, Default)]
 pub(super) struct Log {
-    ids: Vec<PostId>,
-    entries: Vec<Entry>,
-    details: Vec<EntryDetail>,
-    edges: Vec<u32>,
+    ids: SegmentedVec<PostId>,
+    entries: SegmentedVec<Entry>,
+    details: SegmentedVec<EntryDetail>,
+    edges: SegmentedVec<u32>,
     /// By log index: the number of edges that name the entry.
     child_counts: Vec<u32>,
     /// Indexes a prefix of `ids` that lacks fewer than [`INDEXING_GROUP_SIZE`].
@@ -72,23 +73,23 @@ pub(super) struct Log {
 
 impl Log {
     pub fn len(&self) -> u32 {
-        self.entries.len() as u32
+        self.entries.len()
     }
 
     pub fn get_entry(&self, index: u32) -> &Entry {
-        &self.entries[index as usize]
+        &self.entries[index]
     }
 
     pub fn get_timestamp(&self, index: u32) -> u64 {
-        self.details[index as usize].timestamp
+        self.details[index].timestamp
     }
 
     pub fn get_id(&self, index: u32) -> &PostId {
-        &self.ids[index as usize]
+        &self.ids[index]
     }
 
     pub fn get_proofs(&self, index: u32) -> Proofs {
-        self.details[index as usize].proofs
+        self.details[index].proofs
     }
 
     #[inline]
@@ -99,24 +100,24 @@ impl Log {
 
     /// Like `find_index`, for an ID that is often the last entry's.
     pub fn find_parent_index(&self, id: &PostId) -> Option<u32> {
-        if self.ids.last() == Some(id) { Some(self.len() - 1) } else { self.find_index(id) }
+        self.len().checked_sub(1).filter(|&last| self.get_id(last) == id).or_else(|| self.find_index(id))
     }
 
     /// Adds the remaining entries to the hash index, which makes lookups of absent IDs faster.
     pub fn update_table(&mut self) {
-        let get_id = |index: u32| &self.ids[index as usize];
-        self.table.grow_dense_table(self.ids.len(), get_id);
-        (self.table.len()..self.ids.len()).for_each(|index| self.table.insert_index(index as u32, get_id));
+        let get_id = |index: u32| &self.ids[index];
+        self.table.grow_dense_table(self.ids.len() as usize, get_id);
+        (self.table.len() as u32..self.ids.len()).for_each(|index| self.table.insert_index(index, get_id));
     }
 
     /// Returns the parents and then the links.
     pub fn get_edges(&self, index: u32) -> &[u32] {
-        let detail = &self.details[index as usize];
-        &self.edges[detail.edge_start as usize..][..usize::from(detail.parent_count + detail.link_count)]
+        let detail = &self.details[index];
+        self.edges.get_slice(detail.edge_start, usize::from(detail.parent_count + detail.link_count))
     }
 
     pub fn split_edges(&self, index: u32) -> (&[u32], &[u32]) {
-        self.get_edges(index).split_at(self.details[index as usize].parent_count.into())
+        self.get_edges(index).split_at(self.details[index].parent_count.into())
     }
 
     pub fn get_head_count(&self) -> usize {
@@ -132,12 +133,7 @@ impl Log {
     }
 
     pub fn reserve(&mut self, entry_count: usize) {
-        self.ids.reserve(entry_count);
-        self.entries.reserve(entry_count);
-        self.details.reserve(entry_count);
-        self.edges.reserve(entry_count);
-        self.child_counts.reserve(entry_count);
-        self.table.grow_dense_table(self.ids.len() + entry_count, |index| &self.ids[index as usize]);
+        self.table.grow_dense_table(self.ids.len() as usize + entry_count, |index| &self.ids[index]);
     }
 
     /// Appends a post that is not in the log, and returns its index.
@@ -151,26 +147,25 @@ impl Log {
             depth = depth.max(parent.depth + 1);
         }
         for &ancestor in parents.iter().chain(links) {
-            let first_child = &mut self.entries[ancestor as usize].first_child;
+            let first_child = &mut self.entries[ancestor].first_child;
             self.head_count -= usize::from(*first_child == NONE);
             *first_child = index.min(*first_child);
             self.child_counts[ancestor as usize] += 1;
         }
         self.child_counts.push(0);
-        let edge_start = u32::try_from(self.edges.len()).expect("one tangle has fewer than 2^32 edges");
+        let edge_start = self.edges.push_slices(parents, links);
         let (parent_count, link_count) = (parents.len() as u16, links.len() as u16);
         self.details.push(EntryDetail { timestamp, proofs, edge_start, parent_count, link_count });
-        self.edges.extend_from_slice(parents);
-        self.edges.extend_from_slice(links);
+
         self.entries.push(Entry { order_time, depth, history, first_child: NONE, kind });
         self.ids.push(id);
-        if self.ids.len() - self.table.len() >= INDEXING_GROUP_SIZE {
+        if self.ids.len() as usize - self.table.len() >= INDEXING_GROUP_SIZE {
             self.update_table();
         }
         self.content_count += u32::from(kind == EntryKind::Content);
 
         if self.head_candidates.len() > 2 * self.head_count + 2 {
-            self.head_candidates.retain(|&index| self.entries[index as usize].first_child == NONE);
+            self.head_candidates.retain(|&index| self.entries[index].first_child == NONE);
         }
         self.head_candidates.push(index);
         self.head_count += 1;
@@ -225,8 +220,7 @@ impl Log {
         if count <= self.len() - count {
             return (0..count).filter(is_head).collect();
         }
-        let later_edges =
-            self.details.get(count as usize).map_or(&[][..], |next| &self.edges[next.edge_start as usize..]);
+        let later_edges = (count..self.len()).flat_map(|index| self.get_edges(index));
         let mut heads: Vec<u32> = self.head_candidates.iter().chain(later_edges).copied().filter(is_head).collect();
         heads.sort_unstable();
         heads.dedup();
@@ -246,10 +240,10 @@ impl Log {
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {
-        get_allocated_bytes(&self.ids)
-            + get_allocated_bytes(&self.entries)
-            + get_allocated_bytes(&self.details)
-            + get_allocated_bytes(&self.edges)
+        self.ids.estimate_memory_bytes()
+            + self.entries.estimate_memory_bytes()
+            + self.details.estimate_memory_bytes()
+            + self.edges.estimate_memory_bytes()
             + get_allocated_bytes(&self.child_counts)
             + get_allocated_bytes(&self.head_candidates)
             + self.table.estimate_memory_bytes()

@@ -67,7 +67,7 @@ fn restoring_refuses_entries_that_do_not_fit() {
 fn memory_is_small_for_a_tiny_graph_and_for_each_content_post() {
     let (mut peer, owner) = Peer::new(1);
     let (root, initial_bytes) = (peer.feed.tangle(), peer.feed.estimate_memory_bytes());
-    assert!(initial_bytes < 6000, "{initial_bytes}");
+    assert!(initial_bytes < 7000, "{initial_bytes}");
     (0..3500).fold(root, |parent, _| peer.add_content(&owner.phone, root, parent));
     let bytes_per_post = (peer.feed.estimate_memory_bytes() - initial_bytes) / 3500;
     assert!((80..120).contains(&bytes_per_post), "{bytes_per_post}");
