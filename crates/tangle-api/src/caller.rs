@@ -82,7 +82,7 @@ pub(crate) fn list_visible_feeds(node: &DeviceNode, scope: Option<&[TangleId]>) 
 fn find_feed(node: &mut DeviceNode, query: &str, scope: Option<&[TangleId]>) -> tangle_device::Result<TangleId> {
     let (mut exact_matches, mut other_matches) = (Vec::new(), Vec::new());
     for feed in list_visible_feeds(node, scope) {
-        let name = node.get_feed(feed)?.name;
+        let name = node.get_feed_name(feed)?;
         if name.as_deref() == Some(query) {
             exact_matches.push(feed);
         } else if name.is_some_and(|name| name.to_lowercase() == query.to_lowercase()) || matches_prefix(&feed, query) {

@@ -89,6 +89,7 @@ impl DeviceNode {
             }
             StoreEvent::WriteRecovered => self.feed_list.has_pending_follows = true,
             StoreEvent::Damaged { tangle } => {
+                self.discard_overviews();
                 log_failure("rebuild the outbox", self.rebuild_outbox(tangle));
                 log_failure("read the feed list", self.refresh_feed_list());
             }

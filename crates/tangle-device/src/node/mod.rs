@@ -16,6 +16,7 @@ mod keys;
 mod members;
 mod notices;
 mod outbox;
+pub(crate) mod overview;
 mod peer;
 mod publish;
 mod setup;

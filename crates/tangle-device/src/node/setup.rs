@@ -183,6 +183,9 @@ impl DeviceNode {
         node.load_outbox();
         node.schedule_all_notices(Time::default(), true);
         node.load_activity();
+        if node.get_store().get_open_report().is_damaged {
+            node.discard_overviews();
+        }
         Ok(node)
     }
 

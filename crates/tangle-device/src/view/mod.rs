@@ -26,6 +26,7 @@ pub use types::*;
 pub use write::encode_message;
 
 use self::reader::{FeedIndex, FeedReader};
+pub use crate::node::overview::FeedOverview;
 use crate::{DeviceNode, Result};
 
 /// The indexes of the tangles that have been read since the start.
@@ -51,6 +52,7 @@ impl DeviceNode {
         if self.get_unread_count(feed)? == 0 {
             return Ok(());
         }
+        self.clear_overview_unread_count(feed);
         self.read_feed(feed, |reader| {
             reader.mark_read();
             Ok(())
