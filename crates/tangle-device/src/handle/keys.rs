@@ -34,11 +34,11 @@ impl Device {
     /// Revokes device or application keys. When online, it catches up on the identity log first, and returns after the
     /// key notices are posted.
     pub async fn revoke_keys(&self, keys: Vec<PublicKey>) -> Result<RevocationReport> {
-        let is_reachable = self.catch_up(|node| node.is_tangle_current(&node.get_identity())).await?;
+        let is_reachable = self.catch_up(|node| node.is_tangle_synced(&node.get_identity())).await?;
         let revoked_keys = keys.clone();
         let id = self.call_and_commit(move |node, now| node.revoke_keys(now, &revoked_keys)).await?;
         if is_reachable {
-            self.catch_up(|node| node.is_revoked() || (node.is_current() && !node.has_pending_notices())).await?;
+            self.catch_up(|node| node.is_revoked() || !node.is_notice_imminent()).await?;
         }
         self.call_and_commit(move |node, _| node.report_key_revocation(id, &keys)).await
     }

@@ -93,7 +93,7 @@ impl Device {
     /// Revokes every live key but `kept_keys` with the recovery key, and adds a key for this device. Then waits a
     /// while for the history, the key notices and the receipts.
     ///
-    /// Without `network` it knows no earlier key, and so revokes none.
+    /// Without `network` it knows no earlier key. The new device then revokes them when a sync brings them.
     pub async fn recover(
         data_directory: &Path,
         phrase: &RecoveryPhrase,

@@ -90,7 +90,7 @@ impl DeviceNode {
             let is_local = new_signers.any(|(_, signer)| self.is_local_key(signer));
             self.schedule_all_notices(now, is_local);
         }
-        Ok(())
+        self.revoke_keys_from_before_recovery(now)
     }
 
     /// Tells whether `key` signs on this device.

@@ -19,6 +19,7 @@ mod outbox;
 pub(crate) mod overview;
 mod peer;
 mod publish;
+mod recovery;
 mod setup;
 mod status;
 mod subscriptions;

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rand::Rng;
-use tangle_core::{Kind, PostId, TangleId};
+use tangle_core::{KeyLevel, Kind, PostId, TangleId};
 use tangle_sync::Time;
 
 use super::DeviceNode;
@@ -15,8 +14,11 @@ use crate::{Error, Result};
 
 /// The number of `revoke_key` posts for which a feed is known to need no notice. It spares loading every feed.
 const CHECKED_COUNTS: Table<usize> = Table::new("notice/1/");
-/// The person's other devices wait one to two times this long, so that usually only the revoking device posts.
+/// The person's other devices wait this long for the notices of the revoking device.
 const DEFERRAL: Duration = Duration::from_secs(2);
+/// A device also waits this long for each earlier live device, up to `MAX_RANK`, so that only one of them posts.
+const RANK_DELAY: Duration = Duration::from_secs(1);
+const MAX_RANK: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -48,6 +50,12 @@ impl DeviceNode {
         !self.notices.pending.is_empty()
     }
 
+    /// Tells whether a pending notice is about to be posted, and does not wait for a home that cannot catch up.
+    pub(crate) fn is_notice_imminent(&self) -> bool {
+        let is_blocked = |tangle| self.is_tangle_synced(tangle) && !self.is_tangle_current(tangle);
+        !is_blocked(&self.identity.id) && !self.notices.pending.iter().all(is_blocked)
+    }
+
     /// Posts the pending key notices without waiting to catch up, and returns their IDs.
     pub fn post_key_notices(&mut self, now: Time) -> Result<Vec<PostId>> {
         let feeds = self.list_pending_notice_feeds().into_iter();
@@ -57,7 +65,7 @@ impl DeviceNode {
 
     /// Checks all of the person's feeds after a new `revoke_key`, at once if `is_immediate`.
     pub(super) fn schedule_all_notices(&mut self, now: Time, is_immediate: bool) {
-        let delay = if is_immediate { Duration::ZERO } else { DEFERRAL.mul_f64(self.rng.random_range(1.0..2.0)) };
+        let delay = if is_immediate { Duration::ZERO } else { DEFERRAL + self.get_rank_delay() };
         self.notices.start_time = now.monotonic + delay;
         let list = &self.feed_list;
         let feeds: Vec<_> = list.lists.iter().chain(&list.followed).chain(&list.unfollowed).copied().collect();
@@ -65,9 +73,12 @@ impl DeviceNode {
     }
 
     /// Checks `feed` again, because a control post may have given the person a role or a notice there.
-    pub(super) fn schedule_notice(&mut self, feed: TangleId) -> Result<()> {
+    pub(super) fn schedule_notice(&mut self, now: Time, feed: TangleId) -> Result<()> {
         if self.identity.revocations.is_empty() || !self.is_tangle_followed(&feed) || !self.is_notice_due(feed)? {
             return Ok(());
+        }
+        if !self.notices.is_pending(&feed) {
+            self.notices.start_time = self.notices.start_time.max(now.monotonic + self.get_rank_delay());
         }
         CHECKED_COUNTS.delete(self.get_store_mut(), feed.as_bytes());
         self.mark_notice_if_unchecked(feed);
@@ -109,6 +120,11 @@ impl DeviceNode {
                 self.notices.start_time = now.monotonic + RETRY_DELAY;
             }
         }
+    }
+
+    fn get_rank_delay(&self) -> Duration {
+        let devices = self.list_keys().into_iter().filter(|info| !info.is_revoked && info.level != KeyLevel::App);
+        RANK_DELAY * devices.take_while(|info| !info.is_this_device).take(MAX_RANK).count() as u32
     }
 
     fn is_notice_due(&mut self, feed: TangleId) -> Result<bool> {

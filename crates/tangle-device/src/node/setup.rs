@@ -123,7 +123,9 @@ impl DeviceNode {
         let mut node = Self::initialize(store, secret_key, log.posts, log.network, log.roster, options)?;
         let live_keys = node.list_keys().into_iter().filter(|info| !info.is_revoked).map(|info| info.key);
         let (kept, revoked): (Vec<_>, Vec<_>) = live_keys.partition(|key| kept_keys.contains(key));
-        if let Some(key) = kept_keys.iter().find(|key| !kept.contains(key)) {
+        if node.gateway.network.is_none() {
+            node.defer_recovery(kept_keys);
+        } else if let Some(key) = kept_keys.iter().find(|key| !kept.contains(key)) {
             return Err(Error::NotFound(format!(
                 "key {key} cannot be kept, because it is not a live key of the identity"
             )));

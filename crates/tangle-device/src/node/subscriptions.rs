@@ -249,6 +249,9 @@ impl DeviceNode {
                 state.is_synced = true;
                 self.set_current(tangle, status.is_current);
                 self.resume_notices(tangle);
+                if status.is_current && tangle == self.identity.id {
+                    crate::error::log_failure("complete the recovery", self.finish_recovery(now));
+                }
             }
             EngineEvent::Delivered { .. } => state.refusal = None,
             EngineEvent::Refused { refusal, .. } => self.handle_refusal(now, tangle, refusal),

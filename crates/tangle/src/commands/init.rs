@@ -23,8 +23,8 @@ Examples:
   tangle init --recover --network TICKET           after losing the devices; asks for the 24 words";
 
 const RECOVERY_WITHOUT_NETWORK_WARNING: &str = "\
-warning: without --network, this device knows none of the earlier keys and revokes none. After it has synced, check
-`tangle device list`, and revoke the lost ones.";
+warning: without --network, this device knows none of the earlier keys, and they stay valid for now. It revokes
+them at its first sync with one of your devices or a relay. If a device was stolen, recover with --network instead.";
 
 const PHRASE_WORD_COUNT: usize = 24;
 

@@ -1,5 +1,7 @@
 //! `tangle log`.
 
+use std::collections::HashSet;
+
 use axum::http::Method;
 use tangle_api::types::{Feed, Post, PostPage, PostState};
 
@@ -53,14 +55,14 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         let mut shutdown = args.follow.then(ShutdownSignal::install).transpose()?;
         session.catch_up().await?;
         let feed: Feed = session.client.get(&format!("/v1/feeds/{}", encode_component(&args.feed))).await?;
-        let event_cursor = write_history(session, &feed, &args, write).await?;
+        let start = write_history(session, &feed, &args, write).await?;
         session.client.call::<()>(Method::PUT, &format!("/v1/feeds/{}/read-marker", feed.id)).await?;
         let notes = list_notes(session, &feed, &args).await?;
         let Some(shutdown) = &mut shutdown else { return Ok(notes) };
         notes.iter().for_each(|note| session.output.print_note(note));
         tokio::select! {
             () = shutdown.wait() => Ok(Vec::new()),
-            result = print_arrivals(session, &feed, &event_cursor) => result.map(|()| Vec::new()),
+            result = print_arrivals(session, &feed, start) => result.map(|()| Vec::new()),
         }
     };
     let notes = Session::open(context, args.follow.then_some(&args.server)).await?.run(read_log).await?;
@@ -69,18 +71,24 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the event cursor of the first page. Posts that arrive while later pages are read may thus be printed twice
-/// by `--all --follow`, but none is missed.
+/// Where `--follow` continues after the history.
+struct FollowStart {
+    /// The event cursor of the first page.
+    event_cursor: String,
+    /// The posts of pages that were read after further arrivals, which the events may repeat.
+    printed_ids: HashSet<String>,
+}
+
 async fn write_history(
     session: &Session,
     feed: &Feed,
     args: &Args,
     mut write: impl FnMut(&[u8]) -> anyhow::Result<()>,
-) -> anyhow::Result<String> {
+) -> anyhow::Result<FollowStart> {
     let path = format!("/v1/feeds/{}/posts?limit={}", feed.id, args.limit);
     let mut page: PostPage =
         session.client.get(&format!("{path}{}", if args.all { "" } else { "&before=end" })).await?;
-    let event_cursor = std::mem::take(&mut page.event_cursor);
+    let mut start = FollowStart { event_cursor: page.event_cursor.clone(), printed_ids: HashSet::new() };
     let is_array = session.output.is_json && !args.follow;
     let mut text = String::from(if is_array { r#"{"posts":["# } else { "" });
     let mut separator = "";
@@ -93,6 +101,9 @@ async fn write_history(
             text.extend((!is_array).then_some('\n'));
         }
         write(std::mem::take(&mut text).as_bytes())?;
+        if args.follow && page.event_cursor != start.event_cursor {
+            start.printed_ids.extend(page.posts.into_iter().map(|post| post.id));
+        }
         match page.next.filter(|_| args.all) {
             Some(next) => page = session.client.get(&format!("{path}&after={next}")).await?,
             None => break,
@@ -101,7 +112,7 @@ async fn write_history(
     if is_array {
         write(format!("],\"post_count\":{},\"is_current\":{}}}\n", feed.post_count, feed.is_current).as_bytes())?;
     }
-    Ok(event_cursor)
+    Ok(start)
 }
 
 async fn list_notes(session: &Session, feed: &Feed, args: &Args) -> anyhow::Result<Vec<String>> {
@@ -116,12 +127,15 @@ async fn list_notes(session: &Session, feed: &Feed, args: &Args) -> anyhow::Resu
     Ok(notes.into_iter().filter_map(|(applies, note)| applies.then_some(note)).collect())
 }
 
-async fn print_arrivals(session: &Session, feed: &Feed, event_cursor: &str) -> anyhow::Result<()> {
-    let path = format!("/v1/events?feed={}&after={}", feed.id, encode_component(event_cursor));
+async fn print_arrivals(session: &Session, feed: &Feed, mut start: FollowStart) -> anyhow::Result<()> {
+    let path = format!("/v1/events?feed={}&after={}", feed.id, encode_component(&start.event_cursor));
     let mut events = EventReader::new(session.client.open_stream(Method::GET, &path).await?);
     while let Some(event) = events.read_event().await {
         if matches!(event.name.as_str(), "post" | "post_update") {
-            crate::output::write_line(&format_entry(&serde_json::from_str(&event.data)?, session.output)?)?;
+            let post: Post = serde_json::from_str(&event.data)?;
+            if event.name == "post_update" || !start.printed_ids.remove(&post.id) {
+                crate::output::write_line(&format_entry(&post, session.output)?)?;
+            }
         }
     }
     Err(create_error("the daemon has stopped", "run this command again; it also works without the daemon"))

@@ -1,0 +1,46 @@
+//! Completes a recovery that began without a network, and so without the identity log.
+//!
+//! The recovery key is not kept, so the new device's `manage` key revokes the earlier keys when it learns of them.
+
+use tangle_core::{KeyLevel, PublicKey};
+use tangle_sync::Time;
+
+use super::DeviceNode;
+use super::values::Setting;
+use crate::Result;
+
+/// The keys to keep, until the identity log has been current once.
+const KEPT_KEYS: Setting<Option<Vec<PublicKey>>> = Setting::new("deferred-recovery/1");
+
+impl DeviceNode {
+    pub(super) fn defer_recovery(&mut self, kept_keys: &[PublicKey]) {
+        KEPT_KEYS.put(self.get_store_mut(), &Some(kept_keys.to_vec()));
+    }
+
+    /// Revokes the live keys that are not kept and were added without knowledge of this device's key.
+    pub(super) fn revoke_keys_from_before_recovery(&mut self, now: Time) -> Result<()> {
+        let kept_keys = KEPT_KEYS.get(self.get_store()).flatten();
+        let Some(kept_keys) = kept_keys.filter(|_| self.identity.is_live_device()) else { return Ok(()) };
+        let log = &self.identity.log;
+        let keys = log.list_keys(&self.identity.id);
+        let own_index = keys.iter().find(|info| info.key == self.key).and_then(|info| log.get_index(&info.grant));
+        let is_earlier = |index| !log.list_causal_past(&[index]).into_iter().any(|index| Some(index) == own_index);
+        let live_keys = keys.iter().filter(|info| info.level != KeyLevel::Recovery && info.revoked_by.is_none());
+        let earlier_keys = live_keys.filter(|info| log.get_index(&info.grant).is_some_and(is_earlier));
+        let revoked: Vec<_> = earlier_keys.map(|info| info.key).filter(|key| !kept_keys.contains(key)).collect();
+        // The new post refreshes the identity, which calls this again for any further keys.
+        match revoked.chunks(tangle_core::limits::MAX_SUBJECTS).next() {
+            Some(keys) => self.revoke_keys(now, keys).map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// Ends a deferred recovery, now that the identity log is current.
+    pub(super) fn finish_recovery(&mut self, now: Time) -> Result<()> {
+        if KEPT_KEYS.get(self.get_store()).flatten().is_some() {
+            self.revoke_keys_from_before_recovery(now)?;
+            KEPT_KEYS.put(self.get_store_mut(), &None);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,129 @@
+//! Reconnecting, failing over and `is_current`.
+
+use std::time::Duration;
+
+use tangle_core::{NetworkTicket, Role, SecretKey};
+use tangle_device::DeliveryProblemCause;
+
+use crate::support::{ROUND_TRIP, World};
+
+#[test]
+fn is_current_is_never_true_before_the_feeds_of_the_feed_list_have_arrived() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feeds: Vec<_> = (0..5).map(|_| world.create_feed(phone)).collect();
+    feeds.iter().for_each(|feed| drop(world.publish(phone, *feed, 300).unwrap()));
+    world.wait_until_settled(phone);
+    let laptop = world.link_device(phone);
+    world.wait_until(laptop, |node| node.is_current());
+    for feed in feeds {
+        assert_eq!(world.get_node(laptop).get_feed(feed).unwrap().post_count, 300);
+    }
+}
+
+/// A second flight of channels would cost two more round trips: one to the gateway and one on to the homes.
+#[test]
+fn reconnecting_30_feeds_takes_one_flight() {
+    let mut world = World::start();
+    let (writer, reader) = (world.add_person(), world.add_person());
+    let feeds: Vec<_> = (0..30).map(|_| world.create_feed(writer)).collect();
+    feeds.iter().for_each(|feed| world.add_member(writer, *feed, reader, Role::Reader));
+    world.network.run_for(Duration::from_secs(5));
+    world.set_online(reader, false);
+    assert!(!world.get_status(reader).is_current);
+    feeds.iter().for_each(|feed| drop(world.publish(writer, *feed, 10).unwrap()));
+    world.network.run_for(Duration::from_secs(2));
+    world.set_online(reader, true);
+    let duration = world.wait_until(reader, |node| node.is_current());
+    eprintln!("reconnect to current: {duration:?}");
+    assert!(duration < ROUND_TRIP * 4, "{duration:?}");
+    assert!(feeds.iter().all(|feed| world.get_node(reader).get_feed(*feed).unwrap().post_count == 10));
+}
+
+#[test]
+fn a_frozen_relay_costs_a_reconnect_one_stagger_and_its_own_devices_under_5_s() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let gateway = world.find_gateway(phone);
+    world.network.set_paused(gateway, true);
+    let detection = world.wait_until(phone, |node| !node.is_current());
+    let failover = detection + world.wait_until(phone, |node| node.is_current());
+    assert!(failover < Duration::from_secs(4), "{failover:?}");
+    let reconnect = |_| {
+        world.set_online(phone, false);
+        world.set_online(phone, true);
+        world.wait_until(phone, |node| node.is_current())
+    };
+    let slowest = (0..6).map(reconnect).max().unwrap();
+    eprintln!("failover: {failover:?}; slowest reconnect beside a frozen relay: {slowest:?}");
+    assert!((Duration::from_millis(250)..Duration::from_millis(500)).contains(&slowest), "{slowest:?}");
+}
+
+#[test]
+fn no_backoff_delays_the_reconnect_after_a_long_partition() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feed = world.create_feed(phone);
+    world.network.partition_hosts(&[phone]);
+    let published_ms = world.network.get_time(phone).unix_ms;
+    world.publish(phone, feed, 1).unwrap();
+    world.network.run_for(Duration::from_secs(600));
+    let problem = world.get_status(phone).delivery_problem.unwrap();
+    assert_eq!((problem.cause, problem.since_ms), (DeliveryProblemCause::RelaysUnreachable, published_ms));
+    world.network.heal_links();
+    let duration = world.wait_until_settled(phone);
+    eprintln!("healed to saved: {duration:?}");
+    assert!(duration < Duration::from_secs(2), "{duration:?}");
+    assert_eq!(world.get_status(phone).delivery_problem, None);
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_from_the_other_relays_is_replaced() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let (feed, gateway) = (world.create_feed(phone), world.find_gateway(phone));
+    world.wait_until_settled(phone);
+    let others = world.relays.iter().filter(|relay| **relay != gateway);
+    world.network.cut_links(others.flat_map(|&other| [(gateway, other), (other, gateway)]));
+    world.publish(phone, feed, 1).unwrap();
+    world.wait_until_settled(phone);
+    assert_ne!(world.find_gateway(phone), gateway);
+}
+
+#[test]
+fn relays_of_another_operator_get_no_posts() {
+    let mut world = World::start();
+    let operator_key = SecretKey::from_bytes([99; 32]).public_key();
+    let (phone, _) = world.add_person_with(Some(NetworkTicket { operator_key, ..world.ticket.clone() }));
+    let feed = world.create_feed(phone);
+    world.network.run_for(Duration::from_secs(5));
+    for relay in world.relays.clone() {
+        assert!(!world.network.get_node::<tangle_relay::RelayNode>(relay).get_store_mut().contains_tangle(&feed));
+    }
+    assert!(!world.get_status(phone).is_connected);
+    assert!(world.get_node(phone).get_relay_error().unwrap().contains("operator"));
+}
+
+#[test]
+fn a_large_clock_offset_corrects_timestamps_also_offline_after_a_restart() {
+    let mut world = World::start();
+    let (phone, _) = world.add_person_with(Some(world.ticket.clone()));
+    world.network.set_clock_offset(phone, -3_600_000);
+    let feed = world.create_feed(phone);
+    world.wait_until_settled(phone);
+    world.restart_device(phone, false);
+    let id = world.publish(phone, feed, 1).unwrap()[0];
+    let expected_ms = world.network.get_time(world.relays[0]).unix_ms;
+    let graph = world.get_node(phone).get_store_mut().get_graph(&feed).unwrap().unwrap();
+    assert!(graph.get_timestamp(graph.get_index(&id).unwrap()).abs_diff(expected_ms) < 1000);
+}
+
+#[test]
+fn an_idle_device_sets_no_timer() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    (0..50).for_each(|_| _ = world.create_feed(phone));
+    world.network.run_for(Duration::from_secs(60));
+    assert!(world.get_status(phone).is_current);
+    assert_eq!(tangle_sync::Node::get_next_timeout(world.get_node(phone)), None);
+}

@@ -1,0 +1,102 @@
+//! Key notices, reports and recovery.
+
+use std::time::Duration;
+
+use tangle_core::{Kind, Role, SecretKey, TangleId};
+use tangle_device::{DeviceNode, Error, Member};
+use tangle_virtual::HostId;
+
+use crate::support::{TIMEOUT, World, open_store};
+
+fn count_notices(world: &mut World, host: HostId, feed: TangleId) -> usize {
+    let graph = world.get_node(host).get_store_mut().get_graph(&feed).unwrap().unwrap();
+    (0..graph.len())
+        .filter_map(|index| graph.get_control_post(index))
+        .filter(|post| *post.kind() == Kind::KeyNotice)
+        .count()
+}
+
+fn revoke_device(world: &mut World, host: HostId, revoked: HostId) {
+    let key = world.get_node(revoked).get_key();
+    world.call(host, |node, now| node.revoke_keys(now, &[key])).unwrap();
+}
+
+#[test]
+fn each_feed_gets_one_notice_after_catching_up_even_if_unfollowed_or_joined_later() {
+    let mut world = World::start();
+    let (phone, neighbour) = (world.add_person(), world.add_person());
+    let [laptop, tablet] = [(); 2].map(|()| world.link_device(phone));
+    let [followed, unfollowed] = [(); 2].map(|()| world.create_feed(phone));
+    world.call(phone, |node, now| node.unfollow_feed(now, unfollowed)).unwrap();
+    let old_contact = world.get_status(phone).contact.parse().unwrap();
+    world.network.run_for(TIMEOUT);
+    world.set_online(phone, false);
+    revoke_device(&mut world, phone, laptop);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(count_notices(&mut world, phone, followed), 0);
+
+    world.restart_device(phone, true);
+    world.network.run_for(TIMEOUT);
+    assert!(matches!(world.publish(laptop, followed, 1), Err(Error::Forbidden(_))));
+    let later = world.create_feed(neighbour);
+    world.call(phone, |node, now| node.follow_feed(now, later)).unwrap();
+    world.network.run_for(TIMEOUT);
+    world.call(neighbour, |node, now| node.grant_role(now, later, vec![old_contact], Role::Writer)).unwrap();
+    world.network.run_for(TIMEOUT);
+    world.restart_device(phone, true);
+    world.network.run_for(TIMEOUT);
+    assert_eq!([followed, unfollowed, later].map(|feed| count_notices(&mut world, tablet, feed)), [1, 1, 1]);
+}
+
+/// ```text
+/// root ── grant(reported) ──┬── key_notice            (phone)
+///                           └── grant(lapsed)         (laptop, offline)
+/// ```
+#[test]
+fn a_revocation_reports_the_members_it_saw_and_those_it_did_not_see_lapse() {
+    let mut world = World::start();
+    let [phone, reported, lapsed] = [(); 3].map(|()| world.add_person());
+    let (laptop, feed) = (world.link_device(phone), world.create_feed(phone));
+    world.network.run_for(TIMEOUT);
+    world.add_member(laptop, feed, reported, Role::Writer);
+    world.network.run_for(TIMEOUT);
+    world.set_online(laptop, false);
+    world.add_member(laptop, feed, lapsed, Role::Writer);
+    let key = world.get_node(laptop).get_key();
+    let report = world
+        .call(phone, |node, now| node.revoke_keys(now, &[key]).and_then(|id| node.report_key_revocation(id, &[key])));
+    let [reported, lapsed] = [reported, lapsed].map(|host| world.get_node(host).get_identity());
+    assert_eq!(report.unwrap().added_members.iter().map(|member| member.identity).collect::<Vec<_>>(), [reported]);
+    world.network.run_for(TIMEOUT);
+    world.set_online(laptop, true);
+    world.network.run_for(TIMEOUT);
+    let expected = Member { identity: lapsed, role: Role::Writer };
+    assert!(!world.get_node(phone).list_members(feed).unwrap().contains(&expected));
+    assert_eq!(
+        world.call(phone, |node, now| node.restore_members(now, feed, &[])).unwrap(),
+        std::slice::from_ref(&expected)
+    );
+    assert!(world.get_node(phone).list_members(feed).unwrap().contains(&expected));
+}
+
+#[test]
+fn a_recovery_without_a_network_revokes_the_earlier_keys_when_it_learns_of_them() {
+    let mut world = World::start();
+    let (phone, phrase) = world.add_person_with(Some(world.ticket.clone()));
+    let (kept, feed) = (world.link_device(phone), world.create_feed(phone));
+    world.publish(phone, feed, 2).unwrap();
+    world.wait_until_settled(phone);
+    let (key, kept_key) = (SecretKey::from_bytes(world.draw_seed()), world.get_node(kept).get_key());
+    let recovered = world.add_device(key.clone(), |now, store, options| {
+        let fetcher = DeviceNode::start_recovery(now, open_store(&Default::default()), &phrase, None, options.clone());
+        let log = fetcher.unwrap().get_recovered_log().unwrap();
+        DeviceNode::create_recovered(now, store, key, &phrase, log, &[kept_key], options).unwrap()
+    });
+    world.restart_device(recovered, true);
+    let ticket = world.ticket.clone();
+    world.call(recovered, |node, _| node.set_network(ticket)).unwrap();
+    world.wait_for_post_count(recovered, feed, 2);
+    world.network.run_for(Duration::from_secs(10));
+    assert_eq!([phone, kept, recovered].map(|host| world.get_status(host).is_revoked), [true, false, false]);
+    assert_eq!(count_notices(&mut world, kept, feed), 1);
+}

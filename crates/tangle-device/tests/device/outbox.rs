@@ -1,0 +1,113 @@
+//! The states of own posts.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tangle_core::{Receipt, SecretKey};
+use tangle_device::{DeliveryProblemCause, Error, OwnPostState, PublishRequest};
+use tangle_sync::{ConnectionId, ControlMessage, Event, Io, Keepalive, Node, send_control_message};
+use tangle_virtual::Stop;
+
+use crate::support::World;
+
+#[test]
+fn one_relay_gives_one_receipt_which_survives_a_power_loss() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feed = world.create_feed(phone);
+    world.wait_until_settled(phone);
+    for relay in [1, 2] {
+        world.network.stop_node(world.relays[relay], Stop::Kill);
+    }
+    let ids = world.publish(phone, feed, 3).unwrap();
+    world.network.run_for(Duration::from_secs(30));
+    assert_eq!(world.get_status(phone).delivery_problem.unwrap().cause, DeliveryProblemCause::TooFewReceipts);
+    world.restart_device(phone, false);
+    for id in &ids {
+        let expected = OwnPostState { receipt_count: 1, is_saved: false };
+        assert_eq!(world.get_node(phone).get_own_post_state(&feed, id), Some(expected));
+    }
+    assert_eq!(world.get_status(phone).unsaved_count, 3);
+}
+
+/// Keeps the last frame that is sent.
+#[derive(Default)]
+struct FrameRecorder(Bytes);
+
+impl Io for FrameRecorder {
+    fn connect(&mut self, _: &str, _: Option<tangle_core::PublicKey>) -> ConnectionId {
+        ConnectionId(7)
+    }
+    fn send(&mut self, _: ConnectionId, parts: &[&[u8]]) {
+        self.0 = parts.concat().into();
+    }
+    fn get_queued_bytes(&self, _: ConnectionId) -> usize {
+        0
+    }
+    fn set_keepalive(&mut self, _: ConnectionId, _: Keepalive) {}
+    fn close(&mut self, _: ConnectionId) {}
+    fn spawn_job(&mut self, _: tangle_store::Job) {}
+}
+
+#[test]
+fn only_valid_receipts_of_distinct_roster_relays_count() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feed = world.create_feed(phone);
+    world.set_online(phone, false);
+    let ids = world.publish(phone, feed, 3).unwrap();
+    world.network.run_for(Duration::from_secs(1));
+    let (now, mut io, connection) = (world.network.get_time(phone), FrameRecorder::default(), ConnectionId(7));
+    let [first, second, outsider] = [200, 201, 1].map(|seed| SecretKey::from_bytes([seed; 32]));
+    let node = world.get_node(phone);
+    node.set_online(now, true);
+    node.flush(now, &mut io);
+    let info = tangle_sync::ConnectionInfo {
+        peer_key: first.public_key(),
+        is_outbound: true,
+        remote_ip: [127, 0, 0, 1].into(),
+        salt: [0; 32],
+    };
+    node.handle_event(now, Event::Connected { connection, info }, &mut io);
+    let mut deliver = |receipt| {
+        send_control_message(&mut io, connection, &ControlMessage::Receipt(receipt));
+        node.handle_event(now, Event::Frame { connection, frame: io.0.clone() }, &mut io);
+        ids.iter().map(|id| node.get_own_post_state(&feed, id).unwrap().receipt_count).collect::<Vec<_>>()
+    };
+    assert_eq!(deliver(Receipt::sign(vec![ids[2]], &outsider)), [0, 0, 0]);
+    assert_eq!(deliver(Receipt { relay_key: second.public_key(), ..Receipt::sign(vec![ids[2]], &first) }), [0, 0, 0]);
+    assert_eq!(deliver(Receipt::sign(vec![ids[1]], &first)), [1, 1, 0]);
+    assert_eq!(deliver(Receipt::sign(vec![ids[2]], &first)), [1, 1, 1]);
+    assert_eq!(deliver(Receipt::sign(vec![ids[1]], &second)), [2, 2, 1]);
+}
+
+#[test]
+fn an_idempotency_key_is_bound_to_its_content_and_feed() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let [feed, other_feed] = [(); 2].map(|()| world.create_feed(phone));
+    let mut publish = |feed, text: &'static str| {
+        let request =
+            PublishRequest { bodies: vec![text.into()], idempotency_key: Some("key".into()), ..Default::default() };
+        world.call(phone, |node, now| node.publish(now, feed, request))
+    };
+    let ids = publish(feed, "text").unwrap();
+    assert_eq!(publish(feed, "text").unwrap(), ids);
+    assert!(matches!(publish(feed, "other text"), Err(Error::Conflict(_))));
+    assert_ne!(publish(other_feed, "text").unwrap(), ids);
+}
+
+#[test]
+fn posts_in_an_unfollowed_feed_are_still_saved() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    world.set_online(phone, false);
+    let feed = world.create_feed(phone);
+    let id = world.publish(phone, feed, 1).unwrap()[0];
+    world.call(phone, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.network.run_for(Duration::from_secs(1));
+    world.restart_device(phone, true);
+    assert!(!world.get_node(phone).get_own_post_state(&feed, &id).unwrap().is_saved);
+    world.wait_until_settled(phone);
+    assert!(!world.get_node(phone).is_feed_followed(&feed));
+}

@@ -1,0 +1,109 @@
+//! Direct syncs and live peers.
+
+use std::time::Duration;
+
+use tangle_core::{Role, SecretKey};
+use tangle_sync::{ControlMessage, Event, Frame, Io, Node, Time, send_control_message};
+use tangle_virtual::HostId;
+
+use crate::support::{TIMEOUT, World, get_address};
+
+fn announce_to_each_other(world: &mut World, hosts: &[HostId]) {
+    for &host in hosts {
+        for &other in hosts.iter().filter(|other| **other != host) {
+            world.network.deliver_event(host, Event::Discovered { address: get_address(other) });
+        }
+    }
+}
+
+#[test]
+fn one_sync_in_either_direction_brings_feeds_that_only_the_feed_list_names() {
+    let mut world = World::start();
+    let (phone, _) = world.add_person_with(None);
+    let laptop = world.link_device(phone);
+    for (opener, acceptor) in [(phone, laptop), (laptop, phone)] {
+        let feed = world.create_feed(phone);
+        world.publish(phone, feed, 3).unwrap();
+        world.sync_directly(opener, acceptor).unwrap();
+        assert_eq!(world.get_node(laptop).get_feed(feed).unwrap().post_count, 3);
+    }
+    let report = world.sync_directly(phone, laptop).unwrap();
+    assert_eq!((report.posts_sent, report.posts_received, report.round_trips), (0, 0, 1));
+}
+
+#[test]
+fn discovered_devices_stay_live_through_new_feeds_and_a_partition() {
+    let mut world = World::start();
+    let [admin, member, outsider] = [(); 3].map(|()| world.add_person_with(None).0);
+    announce_to_each_other(&mut world, &[admin, member, outsider]);
+    world.network.run_for(TIMEOUT);
+    let identity = world.get_node(admin).get_identity();
+    assert!(!world.get_node(member).get_store().contains_tangle(&identity), "strangers exchange no identity");
+
+    let feed = world.create_feed(admin);
+    world.add_member(admin, feed, member, Role::Writer);
+    world.call(outsider, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.publish(admin, feed, 1).unwrap();
+    world.wait_for_post_count(member, feed, 1);
+    world.network.partition_hosts(&[member]);
+    world.publish(member, feed, 1).unwrap();
+    world.network.run_for(Duration::from_secs(120));
+    world.network.heal_links();
+    world.wait_for_post_count(admin, feed, 2);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(world.get_status(admin).local_peer_count, 2);
+    assert_eq!(world.get_node(outsider).get_feed(feed).unwrap().post_count, 0);
+}
+
+/// Returns every `Peer` message to its sender, and keeps what it receives.
+#[derive(Default)]
+struct Reflector {
+    frames: Vec<Frame>,
+}
+
+impl Node for Reflector {
+    fn handle_event(&mut self, _: Time, event: Event, io: &mut dyn Io) {
+        if let Event::Frame { connection, frame } = event {
+            let frame = Frame::decode(connection, &frame).unwrap();
+            if let Frame::Control(message @ ControlMessage::Peer(_)) = &frame {
+                send_control_message(io, connection, message);
+            }
+            self.frames.push(frame);
+        }
+    }
+
+    fn flush(&mut self, _: Time, _: &mut dyn Io) {}
+
+    fn get_next_timeout(&self) -> Option<Duration> {
+        None
+    }
+}
+
+#[test]
+fn a_stranger_that_reflects_the_tags_gets_nothing_but_the_tags() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feed = world.create_feed(phone);
+    let stranger = world.network.add_host("stranger:1");
+    world.network.start_node(stranger, SecretKey::from_bytes([77; 32]).public_key(), Reflector::default());
+    world.network.deliver_event(phone, Event::Discovered { address: "stranger:1".into() });
+    world.network.run_for(Duration::from_secs(2));
+    let frames = &world.network.get_node::<Reflector>(stranger).frames;
+    let [Frame::Control(ControlMessage::Peer(tags))] = &frames[..] else { panic!("{frames:?}") };
+    assert!(!tags.windows(8).any(|window| feed.as_bytes().starts_with(window)));
+}
+
+#[test]
+fn a_revoked_device_delivers_its_posts_and_gets_only_its_revocation() {
+    let mut world = World::start();
+    let (phone, _) = world.add_person_with(None);
+    let (laptop, feed) = (world.link_device(phone), world.create_feed(phone));
+    world.sync_directly(laptop, phone).unwrap();
+    let key = world.get_node(laptop).get_key();
+    world.call(phone, |node, now| node.revoke_keys(now, &[key])).unwrap();
+    world.publish(phone, feed, 5).unwrap();
+    world.publish(laptop, feed, 2).unwrap();
+    world.sync_directly(laptop, phone).unwrap();
+    assert!(world.get_status(laptop).is_revoked);
+    assert_eq!([phone, laptop].map(|host| world.get_node(host).get_feed(feed).unwrap().post_count), [7, 2]);
+}

@@ -1,0 +1,186 @@
+//! The fixture: three relays and any number of devices, 40 ms apart.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tangle_core::{KeyLevel, NetworkTicket, PostId, RelayInfo, Role, Roster, SecretKey, SignedRoster, TangleId};
+use tangle_device::{DeviceNode, NodeOptions, PublishRequest, Result, Status, SyncReport};
+use tangle_relay::{RelayNode, RelayOptions};
+use tangle_store::{MemoryDisk, Store, StoreOptions};
+use tangle_sync::Time;
+use tangle_virtual::{HostId, Network, NetworkOptions, Stop};
+
+pub const ROUND_TRIP: Duration = Duration::from_millis(40);
+pub const TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct World {
+    pub network: Network,
+    pub ticket: NetworkTicket,
+    pub relays: Vec<HostId>,
+    devices: BTreeMap<HostId, (SecretKey, Arc<MemoryDisk>)>,
+    seed_count: u8,
+}
+
+pub fn open_store(disk: &Arc<MemoryDisk>) -> Store {
+    Store::open(disk.clone(), StoreOptions::for_device()).unwrap()
+}
+
+pub fn get_address(host: HostId) -> String {
+    format!("host{}:1", host.0)
+}
+
+impl World {
+    pub fn start() -> Self {
+        let options = NetworkOptions { latency: ROUND_TRIP / 2..=ROUND_TRIP / 2, ..Default::default() };
+        let mut network = Network::new(1, options);
+        let relays: Vec<_> = (0..3).map(|index| network.add_host(&get_address(HostId(index)))).collect();
+        let get_key = |host: HostId| SecretKey::from_bytes([200 + host.0 as u8; 32]);
+        let describe = |&host| RelayInfo {
+            key: get_key(host).public_key(),
+            address: get_address(host),
+            zone: String::new(),
+            is_draining: false,
+        };
+        let roster = Roster { version: 1, relays: relays.iter().map(describe).collect() };
+        let roster = SignedRoster::sign(roster, &SecretKey::from_bytes([255; 32])).unwrap();
+        for &host in &relays {
+            let store = Store::open(Arc::new(MemoryDisk::new()), StoreOptions::for_relay()).unwrap();
+            let node = RelayNode::new(get_key(host), roster.clone(), RelayOptions::default(), store, host.0 as u64);
+            network.start_node(host, get_key(host).public_key(), node.unwrap());
+        }
+        network.run_for(Duration::from_secs(5));
+        let ticket = NetworkTicket {
+            operator_key: roster.operator_key,
+            addresses: relays.iter().copied().map(get_address).collect(),
+        };
+        Self { network, ticket, relays, devices: BTreeMap::new(), seed_count: 0 }
+    }
+
+    pub fn draw_seed(&mut self) -> [u8; 32] {
+        self.seed_count += 1;
+        [self.seed_count; 32]
+    }
+
+    /// Starts the node that `create` returns on a new host.
+    pub fn add_device(
+        &mut self,
+        key: SecretKey,
+        create: impl FnOnce(Time, Store, NodeOptions) -> DeviceNode,
+    ) -> HostId {
+        let host = self.network.add_host(&get_address(HostId(self.relays.len() + self.devices.len())));
+        let disk = Arc::new(MemoryDisk::new());
+        let node = create(self.network.get_time(host), open_store(&disk), self.create_options(host, true));
+        self.network.start_node(host, key.public_key(), node);
+        self.devices.insert(host, (key, disk));
+        host
+    }
+
+    pub fn add_person_with(&mut self, network: Option<NetworkTicket>) -> (HostId, tangle_device::RecoveryPhrase) {
+        let (seed, mut phrase) = (self.draw_seed(), None);
+        let host = self.add_device(DeviceNode::derive_device_key(&seed), |now, store, options| {
+            let created = DeviceNode::create(now, store, seed, "person", network, options).unwrap();
+            phrase = Some(created.1);
+            created.0
+        });
+        (host, phrase.unwrap())
+    }
+
+    /// Creates an identity, and runs until its device is current.
+    pub fn add_person(&mut self) -> HostId {
+        let (host, _) = self.add_person_with(Some(self.ticket.clone()));
+        self.wait_until_settled(host);
+        host
+    }
+
+    /// Starts another device of the person of `inviter`, and does not run the network.
+    pub fn link_device(&mut self, inviter: HostId) -> HostId {
+        let key = SecretKey::from_bytes(self.draw_seed());
+        let grant = self.call(inviter, |node, now| node.provision_device(now, &key, KeyLevel::Standard)).unwrap();
+        self.add_device(key.clone(), |now, store, options| {
+            DeviceNode::create_linked(now, store, key, grant, options).unwrap()
+        })
+    }
+
+    /// Cuts the device's power and starts it again.
+    pub fn restart_device(&mut self, host: HostId, is_online: bool) {
+        self.network.stop_node(host, Stop::PowerLoss);
+        let (key, disk) = self.devices[&host].clone();
+        disk.crash(1);
+        let node = DeviceNode::open(open_store(&disk), key.clone(), self.create_options(host, is_online));
+        self.network.start_node(host, key.public_key(), node.unwrap());
+    }
+
+    fn create_options(&mut self, host: HostId, is_online: bool) -> NodeOptions {
+        NodeOptions { rng_seed: self.draw_seed(), is_online, listen_addresses: vec![get_address(host)] }
+    }
+
+    pub fn call<T>(&mut self, host: HostId, call: impl FnOnce(&mut DeviceNode, Time) -> T) -> T {
+        self.network.call_node(host, |node: &mut DeviceNode, now, _| call(node, now))
+    }
+
+    pub fn get_node(&mut self, host: HostId) -> &mut DeviceNode {
+        self.network.get_node(host)
+    }
+
+    pub fn get_status(&mut self, host: HostId) -> Status {
+        self.get_node(host).get_status()
+    }
+
+    pub fn find_gateway(&mut self, host: HostId) -> HostId {
+        let address = self.get_status(host).relay_address;
+        *self.relays.iter().find(|relay| Some(get_address(**relay)) == address).unwrap()
+    }
+
+    pub fn set_online(&mut self, host: HostId, is_online: bool) {
+        self.call(host, |node, now| node.set_online(now, is_online));
+        self.network.run_for(Duration::from_millis(1));
+    }
+
+    pub fn create_feed(&mut self, host: HostId) -> TangleId {
+        self.call(host, |node, now| node.create_feed(now, "feed", false)).unwrap()
+    }
+
+    pub fn add_member(&mut self, admin: HostId, feed: TangleId, member: HostId, role: Role) {
+        let contact = self.get_status(member).contact.parse().unwrap();
+        self.call(admin, |node, now| node.grant_role(now, feed, vec![contact], role)).unwrap();
+        self.call(member, |node, now| node.follow_feed(now, feed)).unwrap();
+    }
+
+    pub fn publish(&mut self, host: HostId, feed: TangleId, post_count: usize) -> Result<Vec<PostId>> {
+        let request = PublishRequest { bodies: vec![Bytes::from_static(b"text"); post_count], ..Default::default() };
+        self.call(host, |node, now| node.publish(now, feed, request))
+    }
+
+    pub fn sync_directly(&mut self, host: HostId, peer: HostId) -> Result<SyncReport> {
+        self.network.run_for(ROUND_TRIP);
+        let ticket = self.get_status(peer).peer_ticket.unwrap();
+        let (id, mut result) = (self.call(host, |node, _| node.start_sync(&ticket))?, None);
+        self.wait_until(host, |node| {
+            result = node.take_sync_result(id);
+            result.is_some()
+        });
+        result.unwrap()
+    }
+
+    /// Tests `condition` after every step, so that no state escapes it. Returns the time taken.
+    #[track_caller]
+    pub fn wait_until(&mut self, host: HostId, mut condition: impl FnMut(&mut DeviceNode) -> bool) -> Duration {
+        let start_time = self.network.get_elapsed();
+        while !condition(self.get_node(host)) {
+            assert!(self.network.run_step(start_time + TIMEOUT).is_some(), "timeout: {:#?}", self.get_status(host));
+        }
+        self.network.get_elapsed() - start_time
+    }
+
+    #[track_caller]
+    pub fn wait_until_settled(&mut self, host: HostId) -> Duration {
+        self.wait_until(host, |node| node.is_current() && node.get_unsaved_count() == 0)
+    }
+
+    #[track_caller]
+    pub fn wait_for_post_count(&mut self, host: HostId, feed: TangleId, post_count: u64) -> Duration {
+        self.wait_until(host, |node| node.get_feed(feed).is_ok_and(|feed| feed.post_count == post_count))
+    }
+}

@@ -1,0 +1,115 @@
+//! A stolen laptop keeps writing while its owner revokes it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tangle_harness::{ApiClient, Result};
+
+use crate::support::{CONVERGENCE_TIMEOUT, Neighbours, assert_contains, collect_ids};
+
+const BATCH_SIZE: usize = 500;
+
+/// Reads the timeline until `is_done`, and checks that each reading keeps the previous one's posts in their order.
+fn watch_timeline(api: &ApiClient, feed: &str, is_done: &AtomicBool) -> Result<()> {
+    let mut previous: Vec<String> = Vec::new();
+    loop {
+        let is_last = is_done.load(Ordering::SeqCst);
+        let present: Vec<_> = api.list_posts(feed)?.into_iter().map(|post| post.id).collect();
+        let mut remaining = present.iter();
+        assert!(previous.iter().all(|id| remaining.any(|other| other == id)), "a shown post vanished or moved");
+        if is_last {
+            return Ok(());
+        }
+        previous = present;
+    }
+}
+
+/// ```text
+/// 1,000 posts ─┬─ 2,000 posts ── 2,000 posts     laptop
+///              └─ key_notice ── 1 post           phone
+/// ```
+/// The neighbour gets the first 2,000 late posts directly and before the notice, the phone gets them through the relays
+/// after it, and the last 2,000 come from the laptop's own relay connection.
+#[test]
+fn five_thousand_posts_race_their_devices_revocation() -> Result<()> {
+    let neighbours = Neighbours::start(3)?;
+    let Neighbours { harness, phone, laptop, neighbour, feed, .. } = &neighbours;
+    let observers = [phone, neighbour];
+    let streams = observers.iter().map(|device| device.api.open_events(None)).collect::<Result<Vec<_>>>()?;
+    let publish = |batch_count| laptop.api.publish_batch(feed, &vec!["stolen"; batch_count * BATCH_SIZE]);
+    let race = || -> Result<_> {
+        let early_ids = publish(2)?;
+        harness.wait_until_converged(feed, &[phone, laptop, neighbour], CONVERGENCE_TIMEOUT)?;
+        laptop.api.set_online(false)?;
+        neighbour.api.set_online(false)?;
+        let mut late_ids = publish(4)?;
+        phone.api.revoke_device(&laptop.account.key)?;
+        phone.api.publish_saved(feed, "my laptop was stolen")?;
+        laptop.api.sync_with(&neighbour.api)?;
+        late_ids.extend(publish(4)?);
+        neighbour.api.set_online(true)?;
+        laptop.api.set_online(true)?;
+        harness.wait_until("the late posts arrive", CONVERGENCE_TIMEOUT, || {
+            Ok(phone.api.get_feed(feed)?.post_count == 5001)
+        })?;
+        Ok((early_ids, late_ids, harness.wait_until_converged(feed, &observers, CONVERGENCE_TIMEOUT)?))
+    };
+    let is_done = AtomicBool::new(false);
+    let (early_ids, late_ids, timeline) = std::thread::scope(|scope| {
+        let watchers = observers.map(|device| {
+            let (api, is_done) = (device.api.clone(), &is_done);
+            scope.spawn(move || watch_timeline(&api, feed, is_done))
+        });
+        let result = race();
+        is_done.store(true, Ordering::SeqCst);
+        watchers.into_iter().try_for_each(|watcher| watcher.join().unwrap())?;
+        result
+    })?;
+
+    let labels: BTreeMap<_, _> = timeline.iter().map(|post| (&post.id, post.concurrent_with_revocation)).collect();
+    assert!(early_ids.iter().all(|id| !labels[id]) && late_ids.iter().all(|id| labels[id]));
+    for stream in streams {
+        let mut ids = Vec::new();
+        while ids.len() < timeline.len() {
+            let event = stream.receive_event(CONVERGENCE_TIMEOUT)?.expect("the stream has every shown post");
+            ids.extend(event.parse_post()?.map(|post| post.id));
+        }
+        assert_eq!(ids.iter().cloned().collect::<BTreeSet<_>>(), collect_ids(&timeline));
+        let mut remaining = ids.iter();
+        assert!(early_ids.iter().chain(&late_ids).all(|id| remaining.any(|other| other == id)), "events are causal");
+    }
+    assert!(laptop.api.get_status()?.is_revoked);
+    let response = laptop.api.send_request("POST", &format!("/v1/feeds/{feed}/posts"), &[], br#"{"text":"again"}"#)?;
+    assert_eq!(response.status, 403);
+    assert_contains(&response.body, "revoked");
+    Ok(())
+}
+
+#[test]
+fn recovery_without_a_network_revokes_the_old_key_at_the_first_sync() -> Result<()> {
+    let harness = crate::support::create_harness()?;
+    let phone = harness.start_person("Wu Lin", None)?;
+    let feed = phone.api.create_feed("Garden", false)?;
+    phone.api.publish(&feed, "Tomatoes are in")?;
+    let mut recovered = harness.create_device("new phone");
+    recovered.init(&["--recover"], phone.account.recovery_phrase.as_ref().unwrap())?;
+    recovered.start()?;
+    recovered.api.sync_with(&phone.api)?;
+    assert_eq!(recovered.api.list_posts(&feed)?.len(), 1);
+    assert!(phone.api.get_status()?.is_revoked);
+    recovered.api.publish(&feed, "I am back").map(drop)
+}
+
+#[test]
+fn a_demoted_writer_still_reads_and_a_member_who_leaves_is_gone() -> Result<()> {
+    let neighbours = Neighbours::start(3)?;
+    let Neighbours { harness, phone, neighbour, feed, .. } = &neighbours;
+    phone.api.grant_role(feed, &[&neighbour.account.identity], "reader")?;
+    phone.api.publish(feed, "after the demotion")?;
+    assert_eq!(neighbours.wait_until_converged()?.len(), 1);
+    assert_contains(&neighbour.api.publish(feed, "refused").unwrap_err().to_string(), "writer");
+    neighbour.run_json(&["feed", "leave", "Garden"])?;
+    harness.wait_until("the member is gone", CONVERGENCE_TIMEOUT, || Ok(phone.api.list_members(feed)?.len() == 1))?;
+    assert!(neighbour.api.list_feeds()?.iter().all(|entry| entry.id != *feed));
+    Ok(())
+}
