@@ -15,7 +15,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (phone, _recovery_phrase) =
         Device::create(&directory.path().join("phone"), "Wu Lin", None, options.clone()).await?;
     let feed = phone.create_feed("Garden".into(), false).await?;
-    let request = PublishRequest { bodies: vec![encode_message("Tomatoes are in", None)?], ..Default::default() };
+    let request =
+        PublishRequest { bodies: vec![encode_message("Tomatoes are in".into(), None)?], ..Default::default() };
     let ids = phone.publish(feed, request).await?;
 
     let ticket = phone.invite_device(KeyLevel::Standard, Vec::new(), Some("laptop".into())).await?;

@@ -2,11 +2,16 @@
 
 use std::time::Duration;
 
-use tangle_core::{Role, SecretKey};
-use tangle_sync::{ControlMessage, Event, Frame, Io, Node, Time, send_control_message};
+use tangle_core::{KeyLevel, Role, SecretKey};
+use tangle_device::DeviceNode;
+use tangle_sync::limits::STALL_TIMEOUT;
+use tangle_sync::{
+    ChannelId, ChannelMessage, ConnectionId, ControlMessage, Event, Frame, Io, Node, Open, Time, send_channel_message,
+    send_control_message,
+};
 use tangle_virtual::HostId;
 
-use crate::support::{TIMEOUT, World, get_address};
+use crate::support::{TIMEOUT, World, get_address, open_store};
 
 fn announce_to_each_other(world: &mut World, hosts: &[HostId]) {
     for &host in hosts {
@@ -106,4 +111,79 @@ fn a_revoked_device_delivers_its_posts_and_gets_only_its_revocation() {
     world.sync_directly(laptop, phone).unwrap();
     assert!(world.get_status(laptop).is_revoked);
     assert_eq!([phone, laptop].map(|host| world.get_node(host).get_feed(feed).unwrap().post_count), [7, 2]);
+}
+
+/// A device whose `Open`s claim the largest possible log, and which sends nothing else on its channels.
+struct LyingDevice(DeviceNode);
+
+struct LyingIo<'a>(&'a mut dyn Io);
+
+impl Io for LyingIo<'_> {
+    fn send(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+        let Ok(Frame::Channel { channel, body }) = Frame::decode(connection, &parts.concat().into()) else {
+            return self.0.send(connection, parts);
+        };
+        if let Ok(ChannelMessage::Open(open)) = ChannelMessage::decode(&body) {
+            let message = ChannelMessage::Open(Open { count: u32::MAX, digest: [1; 8], ..open });
+            send_channel_message(self.0, ChannelId { is_opener: true, ..channel }, &message);
+        }
+    }
+    fn connect(&mut self, address: &str, expected_key: Option<tangle_core::PublicKey>) -> ConnectionId {
+        self.0.connect(address, expected_key)
+    }
+    fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
+        self.0.get_queued_bytes(connection)
+    }
+    fn set_keepalive(&mut self, connection: ConnectionId, keepalive: tangle_sync::Keepalive) {
+        self.0.set_keepalive(connection, keepalive);
+    }
+    fn close(&mut self, connection: ConnectionId) {
+        self.0.close(connection);
+    }
+    fn spawn_job(&mut self, job: tangle_store::Job) {
+        self.0.spawn_job(job);
+    }
+}
+
+impl Node for LyingDevice {
+    fn handle_event(&mut self, now: Time, event: Event, io: &mut dyn Io) {
+        if !matches!(&event, Event::Frame { connection, frame } if matches!(Frame::decode(*connection, frame), Ok(Frame::Channel { .. })))
+        {
+            self.0.handle_event(now, event, &mut LyingIo(io));
+        }
+    }
+
+    fn flush(&mut self, now: Time, io: &mut dyn Io) {
+        // Its clock stands still, so that only the honest end can time out.
+        self.0.flush(Time { monotonic: Duration::ZERO, ..now }, &mut LyingIo(io));
+    }
+
+    fn get_next_timeout(&self) -> Option<Duration> {
+        None
+    }
+}
+
+#[test]
+fn a_peer_that_lies_about_its_log_and_never_finishes_is_dropped_while_honest_peers_converge() {
+    let mut world = World::start();
+    let (phone, _) = world.add_person_with(None);
+    let (laptop, feed) = (world.link_device(phone), world.create_feed(phone));
+    world.publish(phone, feed, 100).unwrap();
+    let (key, now) = (SecretKey::from_bytes([78; 32]), world.network.get_time(phone));
+    let grant = world.call(phone, |node, now| node.provision_device(now, &key, KeyLevel::Standard)).unwrap();
+    let ticket = grant.peer_ticket.clone().unwrap();
+    let mut node =
+        DeviceNode::create_linked(now, open_store(&Default::default()), key.clone(), grant, Default::default())
+            .unwrap();
+    let id = node.start_sync(&ticket).unwrap();
+    world.sync_directly(laptop, phone).unwrap();
+    let liar = world.network.add_host("liar:1");
+    world.network.start_node(liar, key.public_key(), LyingDevice(node));
+    world.publish(phone, feed, 100).unwrap();
+    world.network.run_for(Duration::from_secs(1));
+    world.sync_directly(laptop, phone).unwrap();
+    assert_eq!(world.get_node(laptop).get_feed(feed).unwrap().post_count, 200);
+    world.network.run_for(2 * STALL_TIMEOUT);
+    let error = world.network.get_node::<LyingDevice>(liar).0.take_sync_result(id).unwrap().unwrap_err();
+    assert!(error.to_string().contains("the peer refused: the channel made no progress"), "{error}");
 }

@@ -152,3 +152,27 @@ fn a_truncated_or_damaged_export_changes_nothing() -> Result<()> {
     assert_eq!(other.api.get_feed(&feed)?.digest, phone.api.get_feed(&feed)?.digest);
     Ok(())
 }
+
+#[test]
+fn reconnecting_2000_unchanged_feeds_costs_at_most_64_bytes_a_feed() -> Result<()> {
+    const FEED_COUNT: u64 = 2000;
+    let harness = create_harness()?;
+    let network = harness.start_network(3)?;
+    let phone = harness.start_person("Wu Lin", Some(&network))?;
+    (0..FEED_COUNT).try_for_each(|_| phone.api.create_feed("Garden", false).map(drop))?;
+    harness.wait_until_saved(&phone, CONVERGENCE_TIMEOUT)?;
+    let wait_for_current_byte_count = || {
+        harness.wait_for_value("the device is current", CONVERGENCE_TIMEOUT, || {
+            let status = phone.api.get_status()?;
+            Ok(status.is_current.then_some(status.bytes_sent + status.bytes_received))
+        })
+    };
+    wait_for_current_byte_count()?;
+    phone.api.set_online(false)?;
+    let status = phone.api.get_status()?;
+    phone.api.set_online(true)?;
+    let byte_count = wait_for_current_byte_count()? - status.bytes_sent - status.bytes_received;
+    eprintln!("{} bytes a feed, handshake included", byte_count as f64 / FEED_COUNT as f64);
+    assert!(byte_count <= 64 * FEED_COUNT, "{byte_count} bytes");
+    Ok(())
+}
