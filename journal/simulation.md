@@ -29,14 +29,15 @@ the root with a link would not have helped a recovery.
 
 ## Bugs in the checks
 
-Each was traced to its cause before the check was changed.
+The two with a dishonest relay were confirmed in frame-level traces, and the digest failure by the store's counts. The
+other causes were inferred from the log of actions, and those failures have not recurred.
 
 | Failure | Cause | Change |
 | --- | --- | --- |
 | "Current, but lacks posts" right after convergence | Convergence ignored the feed list, and a live post was still on its way. | Stricter: the feed list must converge too. |
 | "A post is stored twice", "the digest does not match" | A relay dropped a tangle and began to store it again between two observations. | The checker compares the whole prefix, and reads everything again before it compares digests. |
-| "Dropped when only two others had stored it" | A dishonest relay withheld a reconciliation message, which amounts to confirming falsely. | A dishonest relay counts as a possible false confirmation, and may lose its own copies. It already counted as one of the two losses. |
-| "A person without a role received a post" | Seen once, in a round with a relay that dropped frames. One `Close` that it withholds keeps a channel in a broadcast group. | Not a violation in a round with a dishonest relay, which can read the feed anyway. |
+| "Dropped when only two others had stored it" | A dishonest home altered its `Close`, and the leaving relay took that as a confirmation. | A dishonest relay counts as a possible false confirmation, and may lose its own copies. It already counted as one of the two losses. |
+| "A person without a role received a post" | A dishonest home withheld the `Close` that takes a channel out of a broadcast group. | Not a violation in a round with a dishonest relay, which can read the feed anyway. |
 | "Current, but lacks posts" on a dishonest device | The device had corrupted its own messages. | Not checked on that device in that round. |
 
 ## Can the checks fail?
