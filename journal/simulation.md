@@ -38,6 +38,7 @@ other causes were inferred from the log of actions, and those failures have not 
 | "A post is stored twice", "the digest does not match" | A relay dropped a tangle and began to store it again between two observations. | The checker compares the whole prefix, and reads everything again before it compares digests. |
 | "Dropped when only two others had stored it" | A dishonest home altered its `Close`, and the leaving relay took that as a confirmation. | A dishonest relay counts as a possible false confirmation, and may lose its own copies. It already counted as one of the two losses. |
 | "A person without a role received a post" | A dishonest home withheld the `Close` that takes a channel out of a broadcast group. | Not a violation in a round with a dishonest relay, which can read the feed anyway. |
+| The checker's own read failed with `Damaged` | Injected damage was first found when the checker loaded an evicted graph, and the store rightly refused the read. | That graph is skipped on a machine with injected damage. |
 | "Current, but lacks posts" on a dishonest device | The device had corrupted its own messages. | Not checked on that device in that round. |
 
 ## Can the checks fail?

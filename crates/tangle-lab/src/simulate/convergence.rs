@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tangle_core::TangleId;
 use tangle_device::DeviceNode;
 use tangle_relay::list_homes;
+use tangle_store::StoreError;
 use tangle_virtual::HostId;
 
 use super::machine::Machine;
@@ -150,7 +151,11 @@ impl World {
             let machine = &self.machines[host.0];
             let store = machine.get_store(&mut self.network);
             for (tangle, log) in self.ledger.list_logs(host) {
-                let graph = store.get_graph(tangle)?.context("an observed tangle is missing")?;
+                let graph = match store.get_graph(tangle) {
+                    // Injected damage to a record of held posts is found only when the graph is loaded again.
+                    Err(StoreError::Damaged { .. }) if machine.is_damaged => continue,
+                    result => result?.context("an observed tangle is missing")?,
+                };
                 self.ledger.check_display_order(host, graph).with_context(|| machine.address.clone())?;
                 let digest = store.get_durable_checkpoint(tangle)?.digest;
                 let is_consistent = *digests.entry(&log.ids).or_insert(digest) == digest
