@@ -56,6 +56,10 @@ pub const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// so these delays matter only after a partition.
 pub const MIN_DIAL_DELAY: Duration = Duration::from_millis(100);
 pub const MAX_DIAL_DELAY: Duration = Duration::from_millis(1500);
+/// After a timeout, the end with the higher key leaves dialling to the other for up to this long.
+pub const SECONDARY_DIAL_DELAY: Duration = Duration::from_secs(6);
+/// A relay has at most this many attempts at a time, or a quarter of the roster if that is more.
+pub const MIN_CONCURRENT_DIALS: usize = 32;
 /// The send queue size of a link from which a gateway refuses new channels and uploads.
 pub const MAX_LINK_QUEUE_BYTES: usize = 16 << 20;
 

@@ -3,10 +3,14 @@
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::SliceRandom;
 use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Io, Keepalive, send_relay_message};
 
-use super::{Link, Mesh, MeshEvent};
-use crate::limits::{MAX_DIAL_DELAY, MIN_DIAL_DELAY, STARTUP_SUBSTITUTE_DELAY, SUBSTITUTE_DELAY};
+use super::{Link, Mesh, MeshEvent, Peer};
+use crate::limits::{
+    MAX_DIAL_DELAY, MIN_CONCURRENT_DIALS, MIN_DIAL_DELAY, SECONDARY_DIAL_DELAY, STARTUP_SUBSTITUTE_DELAY,
+    SUBSTITUTE_DELAY,
+};
 use crate::message::{Health, RelayMessage};
 use crate::options::RelayOptions;
 use crate::placement::RelayId;
@@ -38,26 +42,46 @@ impl Mesh {
             if peer.grace_time.take_if(|time| *time <= now).is_some() {
                 self.events.push_back(MeshEvent::ViewChanged);
             }
-            let is_due = peer.link.is_none() && peer.dial_time <= now;
-            let Some(address) = peer.address.as_ref().filter(|_| is_due) else { continue };
-            if let Some(attempt) = peer.attempt {
+            if let Some(attempt) = peer.attempt.filter(|_| peer.dial_time <= now) {
                 io.close(attempt);
                 self.handle_closed(now, attempt, &DisconnectReason::TimedOut);
-            } else {
-                let connection = io.connect(options.peer_addresses.get(&peer.key).unwrap_or(address), Some(peer.key));
-                (peer.attempt, peer.dial_time) = (Some(connection), now + options.link_timeout * 3 / 2);
-                peer.has_sent_hello = false;
-                self.connections.insert(connection, relay);
             }
         }
+        // Handshakes cost far more than heartbeats, so without a bound they keep an overloaded fleet overloaded.
+        let attempt_count = self.peers.iter().filter(|peer| peer.attempt.is_some()).count();
+        let free_count = MIN_CONCURRENT_DIALS.max(self.roster.roster.relays.len() / 4).saturating_sub(attempt_count);
+        let is_waiting = |peer: &Peer| peer.link.is_none() && peer.attempt.is_none() && peer.address.is_some();
+        let waiting = self.list_other_relays().filter(|&relay| is_waiting(self.get_peer(relay)));
+        let mut due: Vec<_> = waiting.filter(|&relay| self.get_peer(relay).dial_time <= now).collect();
+        // The shuffle keeps relays that start together from all dialling the same ones first.
+        due.shuffle(&mut self.rng);
+        due.sort_by_key(|&relay| self.get_peer(relay).dial_time);
+        for &relay in due.iter().take(free_count) {
+            let peer = &mut self.peers[relay.to_index()];
+            let Some(address) = options.peer_addresses.get(&peer.key).or(peer.address.as_ref()) else { continue };
+            let connection = io.connect(address, Some(peer.key));
+            (peer.attempt, peer.has_sent_hello) = (Some(connection), false);
+            peer.dial_time = now + get_attempt_timeout(options);
+            self.connections.insert(connection, relay);
+        }
+        // A relay that is due and waits for a free attempt needs no timer: the end of each attempt calls this again.
         let unlinked = self.peers.iter().filter(|peer| peer.link.is_none() && peer.address.is_some());
-        self.next_timeout = unlinked.flat_map(|peer| [Some(peer.dial_time), peer.grace_time]).flatten().min();
+        let times = unlinked.flat_map(|peer| [Some(peer.dial_time), peer.grace_time]).flatten();
+        self.next_timeout = times.filter(|time| *time > now).min();
     }
 
     /// Sends the `LinkHello` if `connection` is an attempt to reach a relay.
-    pub fn handle_connected(&mut self, io: &mut dyn Io, connection: ConnectionId) {
+    pub fn handle_connected(
+        &mut self,
+        now: Duration,
+        io: &mut dyn Io,
+        options: &RelayOptions,
+        connection: ConnectionId,
+    ) {
         if let Some(relay) = self.connections.get(&connection) {
-            self.peers[relay.to_index()].has_sent_hello = true;
+            // The handshake is paid for, so a slow relay gets more time to answer.
+            let peer = &mut self.peers[relay.to_index()];
+            (peer.has_sent_hello, peer.dial_time) = (true, now + get_attempt_timeout(options));
             self.send_hello(io, connection);
         }
     }
@@ -107,6 +131,7 @@ impl Mesh {
         if !info.is_outbound {
             self.send_hello(io, connection);
         }
+        self.next_timeout = Some(Duration::ZERO);
         self.events.push_back(MeshEvent::LinkUp(relay));
         true
     }
@@ -114,6 +139,7 @@ impl Mesh {
     /// Handles the end of a link or an attempt. Other connections are ignored.
     pub fn handle_closed(&mut self, now: Duration, connection: ConnectionId, reason: &DisconnectReason) {
         let Some(relay) = self.connections.remove(&connection) else { return };
+        let is_local_key_lower = self.get_key(RelayId::LOCAL) < self.get_key(relay);
         let peer = &mut self.peers[relay.to_index()];
         let is_timeout = *reason == DisconnectReason::TimedOut;
         if peer.attempt.take_if(|attempt| *attempt == connection).is_some() {
@@ -134,8 +160,11 @@ impl Mesh {
         }
         peer.is_silent |= is_timeout;
         if peer.attempt.is_none() {
-            let exponent = if is_timeout { 0 } else { peer.failure_count.min(8) };
-            let delay = (MIN_DIAL_DELAY * (1 << exponent)).min(MAX_DIAL_DELAY);
+            let delay = match (is_timeout, is_local_key_lower) {
+                (true, true) => MIN_DIAL_DELAY,
+                (true, false) => SECONDARY_DIAL_DELAY,
+                (false, _) => (MIN_DIAL_DELAY * (1 << peer.failure_count.min(8))).min(MAX_DIAL_DELAY),
+            };
             peer.dial_time = now + self.rng.random_range(delay / 2..=delay);
         }
         self.next_timeout = Some(now);
@@ -149,4 +178,8 @@ impl Mesh {
             self.handle_closed(now, connection, &DisconnectReason::Failed("closed by this relay".to_owned()));
         }
     }
+}
+
+fn get_attempt_timeout(options: &RelayOptions) -> Duration {
+    options.link_timeout * 3 / 2
 }

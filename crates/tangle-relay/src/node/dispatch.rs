@@ -30,7 +30,7 @@ enum Violation {
 
 impl Roles {
     pub(super) fn handle_connected(&mut self, context: &mut Context, connection: ConnectionId, info: ConnectionInfo) {
-        context.mesh.handle_connected(context.io, connection);
+        context.mesh.handle_connected(context.now.monotonic, context.io, context.options, connection);
         if let Err(refusal) = self.connections.add_connection(context, connection, info) {
             send_control_message(context.io, connection, &ControlMessage::Refused(refusal));
             context.io.close(connection);

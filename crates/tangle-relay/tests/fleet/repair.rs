@@ -97,3 +97,14 @@ fn a_restart_copies_nothing_that_the_homes_already_have() {
     assert_eq!(statuses.iter().map(|status| status.tangle_count).sum::<u64>(), 600);
     assert!(statuses.iter().all(|status| status.committed_post_count == 0), "{statuses:?}");
 }
+
+#[test]
+fn a_relay_heals_in_time_while_more_relays_are_silent_than_it_dials_at_once() {
+    let mut fleet = Fleet::start(80);
+    (30..80).for_each(|index| fleet.network.set_paused(fleet.hosts[index], true));
+    fleet.partition_relays(&[0]);
+    fleet.network.run_for(MINUTE);
+    assert_eq!(fleet.get_status(0).linked_relay_count, 1);
+    fleet.network.heal_links();
+    fleet.wait_until(|fleet| fleet.get_status(0).linked_relay_count == 30);
+}
