@@ -16,13 +16,17 @@ pub(super) enum ChannelError {
     Protocol(String),
     #[error("the log no longer has a queued entry")]
     LogChanged,
+    #[error("{0} posts lack ancestors and exceed the limit on held posts")]
+    HeldLimit(u32),
 }
 
 impl From<ChannelError> for CloseReason {
     fn from(error: ChannelError) -> Self {
         let reason = error.to_string();
         match error {
-            ChannelError::Store(_) => Self::Refused(Refusal { reason, retry_after: STORE_RETRY_DELAY }),
+            ChannelError::Store(_) | ChannelError::HeldLimit(_) => {
+                Self::Refused(Refusal { reason, retry_after: STORE_RETRY_DELAY })
+            }
             ChannelError::Reconcile(ReconcileError::Overloaded { retry_after }) => {
                 Self::Refused(Refusal { reason, retry_after })
             }

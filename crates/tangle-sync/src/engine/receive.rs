@@ -153,6 +153,10 @@ impl Engine {
             return Err(ChannelError::Protocol(format!("{} posts have a bad signature", report.invalid_count)));
         }
         let inbound = &mut channel.inbound;
+        // Before `Synced`, the sender repeats posts that went ahead of their ancestors. Later ones it must be told of.
+        if report.refused_count > 0 && inbound.has_peer_synced {
+            return Err(ChannelError::HeldLimit(report.refused_count));
+        }
         if let Some(PendingInput::Posts(window_bytes @ 1..)) = inbound.pending.pop_front() {
             inbound.committed_bytes += u64::from(window_bytes);
             self.unacknowledged_channels.insert(key);

@@ -1,9 +1,12 @@
 //! Peers that forge, stall, refuse or send posts out of order.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tangle_core::{Post, encode_posts};
+use tangle_store::{MemoryDisk, Store, StoreOptions};
 use tangle_sync::limits::STALL_TIMEOUT;
+use tangle_sync::pair::Pair;
 use tangle_sync::{ChannelMessage, CloseReason, EngineEvent, Refusal, send_channel_body, send_channel_message};
 
 use crate::support::*;
@@ -19,6 +22,26 @@ fn missing_ancestors_are_fetched() {
     let data = encode_posts(&[Post::clone(posts.last().unwrap())]);
     send_channel_message(&mut pair.opener.io, channel, &ChannelMessage::Posts { is_last: true, data: &data });
     pair.run_until_idle();
+    assert_converged(&mut pair, feed);
+}
+
+#[test]
+fn post_past_the_held_limit_is_refused_and_arrives_with_its_ancestors_later() {
+    let mut owner = Person::new(1);
+    let options = StoreOptions { max_held_bytes_per_tangle: 1, ..StoreOptions::for_relay() };
+    let open_store = |options| Store::open(Arc::new(MemoryDisk::new()), options).unwrap();
+    let mut pair = Pair::new(open_store(StoreOptions::for_device()), open_store(options), [7; 32]);
+    let feed = owner.create_feed(&mut pair.opener);
+    let channel = connect(&mut pair, feed);
+    let posts = owner.publish(&mut pair.opener, feed, 2);
+    pair.opener.io.frames.clear();
+    let data = encode_posts(&[Post::clone(&posts[1])]);
+    send_channel_message(&mut pair.opener.io, channel, &ChannelMessage::Posts { is_last: true, data: &data });
+    pair.run_until_idle();
+    let reason = find_close_reason(&pair.opener);
+    assert!(matches!(&reason, Some(CloseReason::Refused(refusal)) if refusal.reason.contains("held")), "{reason:?}");
+
+    connect(&mut pair, feed);
     assert_converged(&mut pair, feed);
 }
 
