@@ -15,7 +15,7 @@ pub(crate) const CHUNK_BYTES: usize = 256 << 10;
 const MAX_CHUNK_BYTES: usize = 64 << 20;
 
 /// Each checksum covers all earlier bytes but the checksums, so chunks cannot be lost or reordered unnoticed.
-pub(crate) struct ExportWriter<W> {
+pub struct ExportWriter<W> {
     output: W,
     hasher: blake3::Hasher,
     byte_count: u64,

@@ -17,7 +17,7 @@ pub mod view;
 
 pub use contact::Contact;
 pub use error::{Error, Result};
-pub use export_file::ExportReader;
+pub use export_file::{ExportReader, ExportWriter};
 pub use handle::{Device, get_invite_network};
 pub use node::{DeviceNode, ImportId, LinkGrant, LinkNode, NodeOptions, RecoveredLog, SyncId};
 pub use phrase::RecoveryPhrase;

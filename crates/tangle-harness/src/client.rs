@@ -1,12 +1,13 @@
 //! A blocking client of a device's HTTP API.
 
+use std::path::Path;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use ureq::http;
 
-use crate::error::parse_json;
+use crate::error::{get_string, parse_json};
 use crate::{DeviceEntry, Error, EventStream, Feed, FeedEntry, Member, Post, PostPage, Result, Status, SyncReport};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -46,6 +47,25 @@ impl ApiClient {
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0);
         let agent = config.max_idle_connections(64).max_idle_connections_per_host(64).build().into();
         Self { url: url.trim_end_matches('/').to_owned(), token: token.to_owned(), timeout: DEFAULT_TIMEOUT, agent }
+    }
+
+    /// Returns a client for the daemon that wrote `api.json` in `data_directory`.
+    pub fn read_api_file(data_directory: &Path) -> Result<Self> {
+        let file: Value = parse_json("api.json", &std::fs::read_to_string(data_directory.join("api.json"))?)?;
+        Ok(Self::new(&get_string(&file, "url")?, &get_string(&file, "token")?))
+    }
+
+    /// Returns the body of a successful response that is not text.
+    pub fn get_bytes(&self, path: &str) -> Result<Vec<u8>> {
+        let request = format!("GET {}{path}", self.url);
+        let result = self.start_request("GET", path, &[], &[], Some(self.timeout)).and_then(|response| {
+            Ok((response.status().as_u16(), response.into_body().into_with_config().limit(u64::MAX).read_to_vec()?))
+        });
+        match result {
+            Ok((200, body)) => Ok(body),
+            Ok((status, body)) => Err(Error::Status { request, status, body: String::from_utf8_lossy(&body).into() }),
+            Err(cause) => Err(Error::Transport { request, cause: cause.into() }),
+        }
     }
 
     /// Sends any request. An error status is not an error here.

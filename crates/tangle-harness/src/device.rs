@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::error::{get_string, parse_json};
+use crate::error::parse_json;
 use crate::network::remove_directory;
 use crate::{ApiClient, CommandOutput, Error, Harness, Invocation, Network, Post, Process, Result};
 
@@ -133,8 +133,7 @@ impl Device {
 
     /// Returns a client for the daemon that wrote `api.json`.
     pub fn read_api_file(&self) -> Result<ApiClient> {
-        let file: Value = parse_json("api.json", &std::fs::read_to_string(self.data_directory.join("api.json"))?)?;
-        Ok(ApiClient::new(&get_string(&file, "url")?, &get_string(&file, "token")?))
+        ApiClient::read_api_file(&self.data_directory)
     }
 
     /// Kills the daemon and deletes the data directory, keys included.

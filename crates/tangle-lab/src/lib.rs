@@ -3,12 +3,16 @@
 //! Each command is a module with a clap `Args` type and `run(Args, Output)`.
 
 pub mod bench;
+pub mod chaos;
+pub mod check;
 pub mod histogram;
 pub mod history;
 pub mod load;
 pub mod output;
+pub mod power_loss;
 pub mod process_usage;
 pub mod processes;
+pub mod recording;
 pub mod reference;
 pub mod replay;
 pub mod simulate;

@@ -1,0 +1,150 @@
+//! Readers converge within 10 seconds of healing, and a feed that is called current is complete.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use super::history::{Account, HealedInterval, History, iterate_before};
+use super::record::{CONVERGENCE_LIMIT_US, Operation, Record, Summary};
+use super::{Promise, Report};
+
+pub fn check_convergence(history: &History, report: &mut Report) {
+    for interval in history.iterate_healed_intervals() {
+        let (start_us, end_us) = (interval.record.start_us, interval.record.end_us);
+        let records = history.records.iter().filter(|record| record.end_us >= start_us && record.end_us <= end_us);
+        let records: Vec<_> = records.collect();
+        let mut last_change_us = start_us;
+        for (feed, (is_public, _)) in history.collect_feeds() {
+            let readers = list_readers(history, &interval, &records, feed, is_public);
+            let summaries = records
+                .iter()
+                .filter(|record| readers.contains(&*record.device))
+                .filter_map(|record| Some((*record, get_summary(record).filter(|summary| summary.feed == feed)?)));
+            let summaries: Vec<_> = summaries.collect();
+            check_feed(history, &interval, feed, &readers, &summaries, report);
+            let mut latest = HashMap::new();
+            for (record, summary) in summaries {
+                if latest.insert(&record.device, summary).is_some_and(|previous| previous != summary) {
+                    last_change_us = last_change_us.max(record.end_us);
+                }
+            }
+        }
+        report.convergence_ms.push((last_change_us - start_us) / 1000);
+        report.load_averages.push(interval.load_average);
+    }
+}
+
+fn get_summary(record: &Record) -> Option<&Summary> {
+    match &record.operation {
+        Operation::Summary(summary) => Some(summary),
+        Operation::Timeline(timeline) => Some(&timeline.summary),
+        _ => None,
+    }
+}
+
+/// Returns the connected devices that must have all of `feed`. Membership is the latest list from the feed's creator,
+/// so that a device cannot exempt itself by not receiving its grant.
+fn list_readers<'a>(
+    history: &History,
+    interval: &HealedInterval<'a>,
+    records: &[&Record],
+    feed: &str,
+    is_public: bool,
+) -> BTreeSet<&'a str> {
+    let members = records.iter().rev().find_map(|record| match &record.operation {
+        Operation::Members { feed: listed_feed, identities } if listed_feed == feed => Some(identities),
+        _ => None,
+    });
+    let is_reader = |account: &Account| {
+        account.feeds.iter().any(|followed| followed == feed)
+            && (is_public || members.is_none_or(|members| members.iter().any(|member| member == account.identity)))
+            && !history.is_key_revocation_requested(account.key, interval.record.end_us)
+    };
+    let accounts = history.collect_accounts();
+    interval.devices.iter().map(String::as_str).filter(|device| accounts.get(device).is_some_and(is_reader)).collect()
+}
+
+fn check_feed(
+    history: &History,
+    interval: &HealedInterval,
+    feed: &str,
+    readers: &BTreeSet<&str>,
+    summaries: &[(&Record, &Summary)],
+    report: &mut Report,
+) {
+    let start_us = interval.record.start_us;
+    let expected: BTreeSet<_> = history
+        .iterate_operations()
+        .take_while(|(record, _)| record.end_us < start_us)
+        .filter_map(|(record, operation)| match operation {
+            Operation::PublishAccepted { feed: post_feed, id, is_saved, .. }
+            | Operation::PostState { feed: post_feed, id, is_saved: is_saved @ true, .. } => {
+                (post_feed == feed && (*is_saved || interval.devices.contains(&record.device))).then_some(id.as_str())
+            }
+            _ => None,
+        })
+        .collect();
+    let late_summaries = summaries.iter().filter(|(record, _)| record.start_us >= start_us + CONVERGENCE_LIMIT_US);
+    let mut digest_counts = BTreeMap::new();
+    late_summaries.clone().for_each(|(_, summary)| *digest_counts.entry(&summary.digest).or_insert(0) += 1);
+    let common_digest = digest_counts.into_iter().max_by_key(|(_, count)| *count).map(|(digest, _)| digest);
+
+    let mut unread_devices = readers.clone();
+    for (record, summary) in late_summaries {
+        let context =
+            format!("{} ms after healing, at load {}", (record.start_us - start_us) / 1000, interval.load_average);
+        let has_common_digest = Some(&summary.digest) == common_digest;
+        report.assert(Promise::Convergence, record, has_common_digest && summary.is_current, || {
+            format!("{context}: has the most common digest: {has_common_digest}; {summary:?}")
+        });
+        if let Operation::Timeline(timeline) = &record.operation {
+            unread_devices.remove(&*record.device);
+            let description = format!("accepted posts {context}");
+            report.assert_superset(
+                Promise::Convergence,
+                record,
+                (feed, &timeline.ids),
+                expected.iter().copied(),
+                &description,
+            );
+        }
+    }
+    report.assert(Promise::Convergence, interval.record, unread_devices.is_empty(), || {
+        format!("feed {feed:.12} could not be read on {unread_devices:?} after the limit")
+    });
+}
+
+/// A feed that is current on a connection has the posts that were saved before a healed interval that lasted 10 seconds
+/// and preceded the connection. Newer posts may still be on their way to the home that answered.
+pub fn check_current_feeds(history: &History, report: &mut Report) {
+    let (accounts, feeds, saved) = (history.collect_accounts(), history.collect_feeds(), history.collect_saved_posts());
+    let intervals: Vec<_> = history.iterate_healed_intervals().map(|interval| interval.record).collect();
+    let mut disconnections: HashMap<&str, Vec<u64>> = HashMap::new();
+    let mut permanent_roles = BTreeSet::new();
+    for (record, operation) in history.iterate_operations() {
+        match operation {
+            Operation::Disconnected => disconnections.entry(&record.device).or_default().push(record.start_us),
+            Operation::GrantRequest { feed, identity, is_permanent: true } => {
+                permanent_roles.insert((feed.as_str(), identity.as_str()));
+            }
+            _ => {}
+        }
+    }
+    for (record, timeline) in history.iterate_timelines().filter(|(_, timeline)| timeline.summary.is_current) {
+        let feed = timeline.summary.feed.as_str();
+        let times = disconnections.get(&*record.device).into_iter().flatten();
+        let Some(&disconnected_us) = times.filter(|&&time_us| time_us < record.start_us).max() else { continue };
+        let Some(interval) = intervals
+            .iter()
+            .rfind(|interval| interval.start_us + CONVERGENCE_LIMIT_US <= interval.end_us.min(disconnected_us))
+        else {
+            continue;
+        };
+        let (Some(account), Some((is_public, _))) = (accounts.get(&*record.device), feeds.get(feed)) else { continue };
+        // A reader whose access has ended is current with less than the whole feed.
+        let has_full_access = *is_public || permanent_roles.contains(&(feed, account.identity));
+        if has_full_access && !history.is_key_revocation_requested(account.key, record.end_us) {
+            let expected = iterate_before(saved.get(feed), interval.start_us);
+            let description = "posts that were saved long before this connection, and is current";
+            report.assert_superset(Promise::CurrentIsComplete, record, (feed, &timeline.ids), expected, description);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Saved, shown and held posts are not lost.
+
+use std::collections::HashMap;
+
+use super::history::{History, iterate_before};
+use super::record::{Operation, Verdict};
+use super::{Promise, Report};
+
+pub fn check_saved_posts(history: &History, report: &mut Report) {
+    let saved = history.collect_saved_posts();
+    report.counts.insert("saved_posts", saved.values().map(|posts| posts.len()).sum());
+    for (record, timeline) in history.iterate_timelines().filter(|(_, timeline)| timeline.is_read_back) {
+        let feed = timeline.summary.feed.as_str();
+        let expected = iterate_before(saved.get(feed), record.start_us);
+        report.assert_superset(Promise::SavedPostsSurvive, record, (feed, &timeline.ids), expected, "saved posts");
+    }
+}
+
+pub fn check_shown_posts_stay(history: &History, report: &mut Report) {
+    let shown = history.collect_shown_posts();
+    for (record, timeline) in history.iterate_timelines() {
+        let feed = timeline.summary.feed.as_str();
+        let expected = iterate_before(shown.get(&(&*record.device, feed)), record.start_us);
+        report.assert_superset(Promise::ShownPostsStay, record, (feed, &timeline.ids), expected, "posts shown earlier");
+    }
+}
+
+pub fn check_held_posts(history: &History, report: &mut Report) {
+    let shown = history.collect_shown_posts();
+    let mut held_since = HashMap::new();
+    for (record, operation) in history.iterate_operations() {
+        let Operation::PostState { feed, id, verdict, .. } = operation else { continue };
+        let first_shown = shown.get(&(&*record.device, feed.as_str())).and_then(|posts| posts.get(id.as_str()));
+        if first_shown.is_some_and(|first| first.end_us < record.start_us) {
+            report.assert(Promise::ShownPostsStay, record, *verdict == Verdict::Valid, || {
+                format!("post {id} was shown, and now has the verdict {verdict:?}")
+            });
+        }
+        if held_since.get(&(&record.device, id)).is_some_and(|&time_us| time_us < record.start_us) {
+            report.assert(Promise::HeldPostsAreKept, record, *verdict != Verdict::Unknown, || {
+                format!("post {id} was held, and is now unknown")
+            });
+        }
+        if *verdict == Verdict::Held {
+            held_since.entry((&record.device, id)).or_insert(record.end_us);
+        }
+    }
+    report.counts.insert("held_posts", held_since.len());
+}
+
+pub fn check_crashes(history: &History, report: &mut Report) {
+    for (record, operation) in history.iterate_operations() {
+        if let Operation::Crash { log_tail } = operation {
+            report.assert(Promise::NoCrash, record, false, || format!("the process ended by itself: {log_tail}"));
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! What devices show is what the reference rules make of the signed posts.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use anyhow::{Context, Result};
+use data_encoding::HEXLOWER;
+use tangle_core::{Kind, Post, PostId, TangleId, decode_posts, verify_posts};
+
+use super::history::History;
+use super::record::{Operation, Record, Timeline, Verdict, abbreviate_id};
+use super::{Promise, Report};
+use crate::reference::ReferenceModel;
+
+/// The recorded posts of one feed, with the identity posts that it links, and their reference verdicts.
+struct JudgedFeed {
+    feed: TangleId,
+    model: ReferenceModel,
+    /// By abbreviated ID. It has only the posts with a good signature whose ancestors were all recorded.
+    posts: HashMap<String, Post>,
+    /// The index in display order of each valid content post.
+    display_indexes: HashMap<String, usize>,
+    /// For each valid post, its content ancestors that no other content post stands between.
+    content_parents: HashMap<String, BTreeSet<String>>,
+}
+
+fn iterate_ancestors(post: &Post) -> impl Iterator<Item = &PostId> {
+    post.header().parents.iter().chain(&post.header().links)
+}
+
+impl JudgedFeed {
+    fn new(feed: TangleId, posts: Vec<Post>) -> Self {
+        let mut pending: Vec<_> = verify_posts(posts).0.into_iter().map(|post| post.into_post()).collect();
+        let (mut model, mut posts) = (ReferenceModel::default(), HashMap::new());
+        let mut content_parents: HashMap<_, BTreeSet<_>> = HashMap::new();
+        loop {
+            let pending_count = pending.len();
+            pending.retain(|post| {
+                if !iterate_ancestors(post).all(|id| posts.contains_key(&abbreviate_id(id))) {
+                    return true;
+                }
+                if model.insert_post(post) {
+                    let parents = post.header().parents.iter().flat_map(|parent| {
+                        match model.get_valid_post(parent).map(Post::kind) {
+                            Some(Kind::Content) => BTreeSet::from([abbreviate_id(parent)]),
+                            _ => content_parents[&abbreviate_id(parent)].clone(),
+                        }
+                    });
+                    let parents = parents.collect();
+                    content_parents.insert(abbreviate_id(post.id()), parents);
+                }
+                posts.insert(abbreviate_id(post.id()), post.clone());
+                false
+            });
+            if pending.len() == pending_count {
+                break;
+            }
+        }
+        let content_ids = model.iterate_valid_posts().filter(|post| *post.kind() == Kind::Content).map(Post::id);
+        let order = model.list_in_display_order(feed, content_ids);
+        let display_indexes = order.iter().map(abbreviate_id).zip(0..).collect();
+        Self { feed, model, posts, display_indexes, content_parents }
+    }
+
+    /// Returns the valid posts among `ids` whose ancestors are all among `ids`.
+    fn select_complete_posts(&self, ids: &[String]) -> BTreeSet<PostId> {
+        let valid_posts = ids.iter().filter(|id| self.content_parents.contains_key(*id)).map(|id| &self.posts[id]);
+        let mut complete: BTreeMap<_, _> = valid_posts.map(|post| (post.id(), post)).collect();
+        loop {
+            let is_incomplete = |post: &&&Post| iterate_ancestors(post).any(|id| !complete.contains_key(id));
+            let incomplete: HashSet<_> = complete.values().filter(is_incomplete).map(|post| post.id()).collect();
+            if incomplete.is_empty() {
+                return complete.into_keys().collect();
+            }
+            complete.retain(|id, _| !incomplete.contains(id));
+        }
+    }
+
+    fn check_timeline(&self, record: &Record, timeline: &Timeline, report: &mut Report) {
+        let feed = &timeline.summary.feed;
+        let is_sorted = timeline.ids.iter().filter_map(|id| self.display_indexes.get(id)).is_sorted();
+        report
+            .assert(Promise::ReferenceOrder, record, is_sorted, || format!("feed {feed:.12} is not in display order"));
+        if timeline.is_stable {
+            let ancestors = timeline.ids.iter().filter_map(|id| self.content_parents.get(id)).flatten();
+            let (ids, description) = ((feed.as_str(), &*timeline.ids), "ancestors of shown posts");
+            report.assert_superset(
+                Promise::ValidPostsAreShown,
+                record,
+                ids,
+                ancestors.map(String::as_str),
+                description,
+            );
+        }
+    }
+
+    /// `timeline` was read after the export of `exported_ids`.
+    fn check_export(&self, exported_ids: &[String], record: &Record, timeline: &Timeline, report: &mut Report) {
+        let complete = self.select_complete_posts(exported_ids);
+        let expected = complete.iter().map(abbreviate_id).filter(|id| self.display_indexes.contains_key(id));
+        let expected: Vec<_> = expected.collect();
+        let ids = (timeline.summary.feed.as_str(), &*timeline.ids);
+        let description = "valid posts of the device's export";
+        report.assert_superset(
+            Promise::ValidPostsAreShown,
+            record,
+            ids,
+            expected.iter().map(String::as_str),
+            description,
+        );
+    }
+
+    fn check_state(&self, record: &Record, id: &str, verdict: Verdict, parents: &[String], report: &mut Report) {
+        let Some(post) = self.posts.get(id) else { return };
+        if verdict == Verdict::Rejected {
+            report.assert(Promise::ValidPostsAreShown, record, !self.content_parents.contains_key(id), || {
+                format!("post {id} of feed {} is rejected, but valid by the reference rules", self.feed)
+            });
+        } else if verdict == Verdict::Valid {
+            let is_equal = post.header().parents.iter().map(abbreviate_id).eq(parents.iter().cloned());
+            report.assert(Promise::ShownPostsAreValid, record, is_equal, || {
+                format!("post {id} has the parents {parents:?}, which are not those that were signed")
+            });
+        }
+    }
+}
+
+pub fn check_graphs(history: &History, report: &mut Report) -> Result<()> {
+    let mut posts_by_feed: BTreeMap<&str, Vec<Post>> = BTreeMap::new();
+    for (_, operation) in history.iterate_operations() {
+        if let Operation::SignedPosts { feed, stream } = operation {
+            let posts = decode_posts(HEXLOWER.decode(stream.as_bytes())?.into());
+            posts_by_feed.entry(feed).or_default().extend(posts.context("a recorded post stream is malformed")?);
+        }
+    }
+    let shown = history.collect_shown_posts();
+    let mut unjudged_ids = HashSet::new();
+    for (feed, posts) in posts_by_feed {
+        let judged = JudgedFeed::new(feed.parse().with_context(|| format!("malformed feed ID {feed}"))?, posts);
+        count_posts(&judged, report);
+        let mut exports: HashMap<&str, (&Record, &[String])> = HashMap::new();
+        for (record, operation) in history.iterate_operations() {
+            match operation {
+                Operation::Export { feed: other, ids } if other == feed => {
+                    exports.insert(&record.device, (record, ids));
+                }
+                Operation::Timeline(timeline) if timeline.summary.feed == feed => {
+                    judged.check_timeline(record, timeline, report);
+                    if let Some((_, ids)) =
+                        exports.get(&*record.device).filter(|(export, _)| export.end_us <= record.start_us)
+                    {
+                        judged.check_export(ids, record, timeline, report);
+                    }
+                }
+                Operation::PostState { feed: other, id, verdict, parents, .. } if other == feed => {
+                    judged.check_state(record, id, *verdict, parents, report);
+                }
+                _ => {}
+            }
+        }
+        for ((device, _), posts) in shown.iter().filter(|((_, other), _)| *other == feed) {
+            for (&id, first) in posts {
+                // A post that was lost with a wiped device before any export cannot be judged.
+                let is_exported_later = exports.get(device).is_some_and(|(export, _)| export.start_us > first.end_us);
+                if !judged.posts.contains_key(id) && !is_exported_later {
+                    unjudged_ids.insert(id);
+                    continue;
+                }
+                report.assert(Promise::ShownPostsAreValid, first, judged.display_indexes.contains_key(id), || {
+                    let is_rejected = judged.posts.contains_key(id);
+                    let reason =
+                        if is_rejected { "the reference rules reject it" } else { "no export has it with its past" };
+                    format!("post {id} of feed {feed:.12} is shown, but {reason}")
+                });
+            }
+        }
+    }
+    report.counts.insert("unjudged_shown_posts", unjudged_ids.len());
+    Ok(())
+}
+
+fn count_posts(judged: &JudgedFeed, report: &mut Report) {
+    let mut add_count = |name, count| *report.counts.entry(name).or_default() += count;
+    add_count("invalid_posts", judged.posts.len() - judged.content_parents.len());
+    for post in judged.model.iterate_valid_posts().filter(|post| post.tangle() == judged.feed) {
+        match post.kind() {
+            Kind::Content => add_count("content_posts", 1),
+            Kind::Grant { .. } => add_count("grants", 1),
+            Kind::Revoke { .. } => add_count("member_revocations", 1),
+            Kind::KeyNotice => add_count("key_notices", 1),
+            _ => {}
+        }
+    }
+}

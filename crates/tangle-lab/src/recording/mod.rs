@@ -1,0 +1,8 @@
+//! Calls a device's HTTP API, and writes each call and response to a history for [`crate::check`].
+
+mod archive;
+mod client;
+mod recorder;
+
+pub use client::RecordingClient;
+pub use recorder::{Recorder, get_unix_time_us};
