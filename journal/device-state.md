@@ -1,6 +1,6 @@
 # The outbox, the feed list and key notices
 
-These are design decisions with the faults that tests found in them. No alternative was built or timed.
+These are design decisions with the faults that tests found in them. Alternatives without figures were not built.
 
 ## Outbox
 
@@ -15,6 +15,10 @@ relay has confirmed, and asks again for what the walk did not reach.
 
 Wrong guess: own posts that return from a peer could enter the outbox when their commit is reported. They then counted
 as saved until the next flush, and for good after a crash in that window. They now enter it before the commit.
+
+The map from post ID to outbox entry was a B-tree, for determinism, although nothing iterates it. With a million unsaved
+posts, `tangle-lab bench timeline` opened the device in 5.0 and 4.8 s, and with a hash map in 1.5 and 2.2 s. These were
+two alternating runs of a development build on an overloaded machine, so only the direction is reliable.
 
 ## Feed list
 

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::Range;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tangle_core::{Graph, PostId, PublicKey, Receipt, TangleId};
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
@@ -56,7 +57,8 @@ struct TangleOutbox {
 #[derive(Default)]
 pub(super) struct Outbox {
     tangles: BTreeMap<TangleId, TangleOutbox>,
-    locations: BTreeMap<PostId, (TangleId, u32)>,
+    /// Never iterated, so its order affects nothing.
+    locations: HashMap<PostId, (TangleId, u32)>,
     due_tangles: BTreeSet<TangleId>,
     pub repeat_time: Option<Duration>,
 }
@@ -115,6 +117,9 @@ impl Outbox {
                 self.locations.remove(&post.id);
                 outbox.posts.remove(&index);
             }
+        }
+        if self.locations.is_empty() {
+            self.locations.shrink_to_fit();
         }
         match outbox.posts.keys().next() {
             None => drop(self.tangles.remove(&tangle)),
@@ -188,6 +193,7 @@ impl DeviceNode {
         if indexes.is_empty() {
             return Ok(());
         }
+        self.outbox.locations.reserve(indexes.len());
         let outbox = self.outbox.tangles.entry(tangle).or_default();
         let previous_first_index = outbox.posts.keys().next().copied();
         for &index in &indexes {
