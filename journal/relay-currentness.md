@@ -42,4 +42,7 @@ property, so they use channels, and pay the round trip.
   only set the period. Relays now report whom they cannot reach, and the count is 21.
 - **Status requests stalled the event loop.** Counting the feeds that are short of copies ranked each degraded feed again
   and looked it up in the store. In a profile of `bench fleet --relay-count 30`, that and the scan's store lookups were
-  about 40% of the relay's samples. Both now read fields that are cached with the feed.
+  about 40% of the relay's samples. Both now read fields that are cached with the feed. On an otherwise idle 32-core
+  machine, with 200 relays and 70,000 tangles, three alternating runs of 50add76 and 6819dfe gave for a relay's death: the
+  longest event-loop round trip 21-24 ms before and 5-8 ms after, and 0.50-0.58 CPU-s before and 0.11-0.17 after. The later
+  commit also has mimalloc, whose share I did not separate.
