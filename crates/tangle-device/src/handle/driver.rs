@@ -35,6 +35,14 @@ struct Observer<N> {
     changes: watch::Sender<u64>,
 }
 
+impl<N> Observer<N> {
+    fn add_waiter(&mut self, mut waiter: impl FnMut(&mut N) -> bool + Send + 'static) {
+        if !waiter(&mut self.node) {
+            self.waiters.push(Box::new(waiter));
+        }
+    }
+}
+
 impl<N: ObservableNode> Node for Observer<N> {
     fn handle_event(&mut self, now: Time, event: Event, io: &mut dyn Io) {
         self.node.handle_event(now, event, io);
@@ -73,6 +81,12 @@ impl<N: ObservableNode> Driver<N> {
         receiver
     }
 
+    /// Runs `waiter` on the node's thread at once and after each change, until it returns true or the node stops.
+    pub fn observe_changes(&self, waiter: impl FnMut(&mut N) -> bool + Send + 'static) {
+        // A stopped node drops the waiter, which is how the waiter's owner learns of it.
+        let _ = self.handle.submit(|observer, _, _| observer.add_waiter(waiter));
+    }
+
     pub async fn call<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&mut N, Time) -> Result<T> + Send + 'static,
@@ -92,17 +106,14 @@ impl<N: ObservableNode> Driver<N> {
                 Ok(value) => Some((sender, value)),
                 Err(error) => return drop(sender.send(Err(error))),
             };
-            let mut waiter = move |node: &mut N| {
+            observer.add_waiter(move |node: &mut N| {
                 let Some((_, value)) = state.as_mut().filter(|(sender, _)| !sender.is_closed()) else { return true };
                 let result = is_complete(node, value);
                 if let Some((sender, value)) = state.take_if(|_| result != Ok(false)) {
                     drop(sender.send(result.map(|_| value)));
                 }
                 state.is_none()
-            };
-            if !waiter(&mut observer.node) {
-                observer.waiters.push(Box::new(waiter));
-            }
+            });
         });
         submitted.map_err(|_| Error::ShutDown)?;
         receiver.await.map_err(|_| Error::ShutDown)?

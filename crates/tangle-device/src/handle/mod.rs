@@ -70,6 +70,11 @@ impl Device {
         self.0.driver.call(operation).await
     }
 
+    /// Runs `observer` on the device's thread now and after each change, until it returns true or the device stops.
+    pub(crate) fn observe_changes(&self, observer: impl FnMut(&mut DeviceNode) -> bool + Send + 'static) {
+        self.0.driver.observe_changes(observer);
+    }
+
     /// Runs `operation` like [`Device::call`], and returns once everything that it wrote is on disk.
     pub async fn call_and_commit<T: Send + 'static>(
         &self,

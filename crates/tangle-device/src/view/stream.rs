@@ -1,40 +1,87 @@
 //! Follows a running device's messages.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tangle_core::TangleId;
 use tokio::sync::watch;
 
-use super::PostEvent;
-use crate::{Device, Error, Result};
+use super::{EventBatch, PostEvent};
+use crate::{Device, DeviceNode, Error, Result};
 
-/// The messages of a [`Device`] in arrival order. It holds only a position, so a slow consumer costs no memory.
+/// The messages of a [`Device`] in arrival order. It holds one batch at most, so a slow consumer costs no more memory.
+///
+/// The device's thread reads a batch right after the commit, so a live message wakes the consumer's thread once, and
+/// the device's thread not again (journal/device-cost.md).
 pub struct PostStream {
     device: Device,
-    changes: watch::Receiver<u64>,
-    feeds: Option<Arc<[TangleId]>>,
+    cursor: Arc<Mutex<Cursor>>,
+    /// Changes when the cursor gets a batch, and closes when the device stops.
+    wake_ups: watch::Receiver<()>,
+}
+
+struct Cursor {
+    feeds: Option<Vec<TangleId>>,
+    /// The last sequence number that a batch has covered.
     sequence: u64,
-    has_more: bool,
+    batch: Option<Result<EventBatch>>,
+    /// Whether the device's thread has skipped a read because `batch` was occupied.
+    is_behind: bool,
+}
+
+impl Cursor {
+    /// Reads the next batch unless one is waiting or nothing has arrived. Returns whether it did.
+    fn read_batch(&mut self, node: &mut DeviceNode) -> bool {
+        let has_arrivals = node.get_store().get_last_sequence() > self.sequence;
+        self.is_behind = has_arrivals;
+        if !has_arrivals || self.batch.is_some() {
+            return false;
+        }
+        let batch = node.list_events(self.sequence, self.feeds.as_deref());
+        if let Ok(batch) = &batch {
+            self.is_behind = batch.has_more;
+            self.sequence = if batch.has_more { batch.sequence } else { node.get_store().get_last_sequence() };
+        }
+        self.batch = Some(batch);
+        true
+    }
+}
+
+fn lock_cursor(cursor: &Mutex<Cursor>) -> MutexGuard<'_, Cursor> {
+    cursor.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl PostStream {
     /// Starts after the event with `after_sequence`, or with 0 at the start of the history. `None` selects all feeds.
     pub fn new(device: Device, after_sequence: u64, feeds: Option<Vec<TangleId>>) -> Self {
-        let changes = device.watch_changes();
-        Self { device, changes, feeds: feeds.map(Arc::from), sequence: after_sequence, has_more: true }
+        let cursor = Arc::new(Mutex::new(Cursor { feeds, sequence: after_sequence, batch: None, is_behind: false }));
+        let (sender, wake_ups) = watch::channel(());
+        let weak_cursor = Arc::downgrade(&cursor);
+        device.observe_changes(move |node| {
+            let Some(cursor) = weak_cursor.upgrade() else { return true };
+            let has_read = lock_cursor(&cursor).read_batch(node);
+            has_read && sender.send(()).is_err()
+        });
+        Self { device, cursor, wake_ups }
     }
 
-    /// Returns the next events. With no backlog it waits for any change of the device, so the list can be empty.
+    /// Returns the next events. With no backlog it waits for a post in any tangle, so the list can be empty.
     /// Dropping the future loses no event.
     pub async fn receive_events(&mut self) -> Result<Vec<PostEvent>> {
-        if !self.has_more {
-            self.changes.changed().await.map_err(|_| Error::ShutDown)?;
-            self.has_more = true;
+        loop {
+            self.wake_ups.mark_unchanged();
+            let is_behind = {
+                let mut cursor = lock_cursor(&self.cursor);
+                if let Some(batch) = cursor.batch.take() {
+                    return Ok(batch?.events);
+                }
+                cursor.is_behind
+            };
+            if is_behind {
+                let cursor = self.cursor.clone();
+                self.device.call(move |node, _| Ok(lock_cursor(&cursor).read_batch(node))).await?;
+            } else {
+                self.wake_ups.changed().await.map_err(|_| Error::ShutDown)?;
+            }
         }
-        self.changes.mark_unchanged();
-        let (sequence, feeds) = (self.sequence, self.feeds.clone());
-        let batch = self.device.call(move |node, _| node.list_events(sequence, feeds.as_deref())).await?;
-        (self.sequence, self.has_more) = (batch.sequence, batch.has_more);
-        Ok(batch.events)
     }
 }
