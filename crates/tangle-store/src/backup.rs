@@ -50,6 +50,14 @@ fn read_snapshots(source: &dyn Disk) -> io::Result<Vec<(FileName, Vec<u8>)>> {
     SNAPSHOT_FILES.into_iter().map(read_snapshot).filter_map(io::Result::transpose).collect()
 }
 
+/// Reads a segment whose padding is being overwritten. One read could see zeros in place of a frame and then the next
+/// frame, which recovery takes for damage. A second read differs from it within those zeros.
+fn read_stable_prefix(source: &dyn Disk, name: FileName) -> io::Result<Vec<u8>> {
+    let (mut first, second) = (source.read_to_end(name, 0)?, source.read_to_end(name, 0)?);
+    first.truncate(first.iter().zip(&second).take_while(|(left, right)| left == right).count());
+    Ok(first)
+}
+
 /// Makes the segments of `destination` equal to those of `source`. Only the last one of a pass can have been growing.
 fn copy_segments(
     source: &dyn Disk,
@@ -62,11 +70,12 @@ fn copy_segments(
     for (name, _) in copied_lengths.extract_if(.., |name, _| Some(*name) == last_copied || !segments.contains(name)) {
         destination.remove_file(name)?;
     }
-    for name in segments {
+    for &name in &segments {
         if copied_lengths.contains_key(&name) {
             continue;
         }
-        match source.read_to_end(name, 0) {
+        let is_last = segments.last() == Some(&name);
+        match if is_last { read_stable_prefix(source, name) } else { source.read_to_end(name, 0) } {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             result => {
                 let contents = result?;

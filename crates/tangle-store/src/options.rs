@@ -16,6 +16,8 @@ pub struct StoreOptions {
     pub tracks_arrivals: bool,
     /// A segment is sealed when it reaches this size.
     pub segment_bytes: u32,
+    /// The zeros that a small commit writes beyond the end of the log, to make the next syncs cheaper.
+    pub preallocated_bytes: u32,
     /// The least growth of the log between two index snapshots.
     pub snapshot_interval_bytes: u64,
 }
@@ -30,6 +32,7 @@ impl StoreOptions {
             verification_concurrency: 8,
             tracks_arrivals: true,
             segment_bytes: 32 << 20,
+            preallocated_bytes: 32 << 10,
             snapshot_interval_bytes: 4 << 20,
         }
     }

@@ -54,6 +54,7 @@ impl Machine {
 
     fn create(network: &mut Network, address: String, mut store_options: StoreOptions, rng: &mut ChaCha8Rng) -> Self {
         // Small limits make a few posts exercise snapshots, compaction, eviction and backpressure.
+        store_options.preallocated_bytes = 4096;
         if rng.random_ratio(1, 3) {
             (store_options.segment_bytes, store_options.snapshot_interval_bytes) = (8192, 4096);
         }

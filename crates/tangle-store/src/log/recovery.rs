@@ -19,6 +19,8 @@ pub(crate) struct Recovery {
     pub report: OpenReport,
     /// The marker of the last segment, if frames may be appended to it.
     pub marker: Option<Marker>,
+    /// The zeros after the last frame, if nothing else follows it.
+    pub padding_bytes: usize,
     pub snapshot_bytes: u64,
     /// Descriptions of everything that was found damaged, including what redundancy made up for.
     pub problems: Vec<String>,
@@ -121,6 +123,10 @@ impl Recovery {
 
         let mut offset = 0;
         while offset < bytes.len() {
+            if is_last && bytes[offset..].iter().all(|byte| *byte == 0) {
+                self.padding_bytes = bytes.len() - offset;
+                break;
+            }
             let end = match check_frame(&bytes[offset..], get_position(offset)) {
                 Some(length) => offset + length,
                 None => {

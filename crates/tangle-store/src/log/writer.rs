@@ -4,7 +4,11 @@ use std::io;
 
 use super::frame::{FrameBuilder, LogPosition, MARKER_BYTES, Marker};
 use super::index::Change;
+use crate::StoreOptions;
 use crate::disk::{Disk, FileName};
+
+/// Padding writes its range twice, which pays only if several frames fit into it.
+const MIN_FRAMES_PER_PADDING: usize = 4;
 
 /// The end of the log. At most one frame past `position` is ever unsynced, and only in the last segment: recovery
 /// relies on this to tell a torn write from damage.
@@ -14,13 +18,17 @@ pub(crate) struct LogWriter {
     /// `None` if the next frame starts a new segment.
     marker: Option<Marker>,
     segment_bytes: u32,
-    /// A failed write may have left bytes past `position`.
+    preallocated_bytes: u32,
+    /// The zeros that follow `position` in its segment. A sealed segment has none.
+    padding_bytes: usize,
+    /// The segment must be truncated, since a failed write may have left bytes past `position`.
     has_dirty_tail: bool,
 }
 
 impl LogWriter {
-    pub fn new(position: LogPosition, marker: Option<Marker>, segment_bytes: u32) -> Self {
-        Self { position, marker, segment_bytes, has_dirty_tail: false }
+    pub fn new(position: LogPosition, marker: Option<Marker>, padding_bytes: usize, options: &StoreOptions) -> Self {
+        let StoreOptions { segment_bytes, preallocated_bytes, .. } = *options;
+        Self { position, marker, segment_bytes, preallocated_bytes, padding_bytes, has_dirty_tail: false }
     }
 
     pub fn get_position(&self) -> LogPosition {
@@ -43,8 +51,7 @@ impl LogWriter {
         let end =
             u32::try_from(self.position.offset as usize + bytes.len()).map_err(|_| io::ErrorKind::FileTooLarge)?;
         let name = FileName::Segment(self.position.segment);
-        if let Err(error) = disk.write_at(name, self.position.offset.into(), &bytes).and_then(|()| disk.sync_file(name))
-        {
+        if let Err(error) = self.write_frame(disk, name, &bytes).and_then(|()| disk.sync_file(name)) {
             // After a failed fsync the page cache may hold data that the disk lacks, which a second fsync would not
             // write. Remove it now, in case the process restarts; if that fails, the next append repeats it.
             self.has_dirty_tail = true;
@@ -55,12 +62,29 @@ impl LogWriter {
         Ok(changes)
     }
 
+    /// Writes zeros after a small frame that extends the file. The next frames overwrite them, so their syncs change
+    /// neither the file's length nor its block map, and need no commit of the file system's journal.
+    fn write_frame(&mut self, disk: &dyn Disk, name: FileName, frame: &[u8]) -> io::Result<()> {
+        let (offset, preallocated_bytes) = (u64::from(self.position.offset), self.preallocated_bytes as usize);
+        disk.write_at(name, offset, frame)?;
+        let is_padded = frame.len() > self.padding_bytes && frame.len() < preallocated_bytes / MIN_FRAMES_PER_PADDING;
+        self.padding_bytes = self.padding_bytes.saturating_sub(frame.len());
+        if is_padded {
+            let end = offset + frame.len() as u64;
+            match disk.write_at(name, end, &vec![0; preallocated_bytes]) {
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => disk.set_length(name, end)?,
+                result => self.padding_bytes = result.map(|()| preallocated_bytes)?,
+            }
+        }
+        Ok(())
+    }
+
     fn remove_dirty_tail(&mut self, disk: &dyn Disk) -> io::Result<()> {
         if self.has_dirty_tail {
             let name = FileName::Segment(self.position.segment);
             disk.set_length(name, self.position.offset.into())?;
             disk.sync_file(name)?;
-            self.has_dirty_tail = false;
+            (self.has_dirty_tail, self.padding_bytes) = (false, 0);
         }
         Ok(())
     }
@@ -68,6 +92,9 @@ impl LogWriter {
     fn start_segment(&mut self, disk: &dyn Disk) -> io::Result<Marker> {
         // Once the next file may exist, no frame may be appended to this one.
         self.marker = None;
+        // Recovery takes zeros in any segment but the last for damage.
+        self.has_dirty_tail = self.padding_bytes > 0;
+        self.remove_dirty_tail(disk)?;
         let (segment, marker) = (self.position.segment + 1, disk.generate_marker());
         disk.replace_file(FileName::Segment(segment), &marker)?;
         disk.sync_directory()?;

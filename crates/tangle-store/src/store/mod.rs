@@ -80,7 +80,7 @@ impl Store {
     pub fn open(disk: Arc<dyn Disk>, options: StoreOptions) -> Result<Self> {
         let mut recovery = Recovery::read_disk(&*disk, options.tracks_arrivals)?;
         recovery.finish_recovery(&*disk)?;
-        let Recovery { index, report, marker, snapshot_bytes, problems } = recovery;
+        let Recovery { index, report, marker, padding_bytes, snapshot_bytes, problems } = recovery;
         for problem in &problems {
             tracing::error!(problem, "found damage in the store");
         }
@@ -90,7 +90,7 @@ impl Store {
         };
         let mut store = Self {
             disk,
-            writer: Some(LogWriter::new(index.end, marker, options.segment_bytes)),
+            writer: Some(LogWriter::new(index.end, marker, padding_bytes, &options)),
             tangles: index.tangles.iter().filter_map(get_state).collect(),
             next_tangle_number: index.next_tangle_number,
             graph_cache: GraphCache::default(),

@@ -138,9 +138,9 @@ fn what_a_restart_finds_in_the_page_cache_is_made_durable() {
     let ahead = Arc::new(disk.copy_contents());
     ingest_posts(&mut open_store(&ahead), feed.id, feed.get_posts(..));
     let segment = FileName::Segment(1);
-    let length = disk.get_length(segment).unwrap();
-    let frame = ahead.read_to_end(segment, length).unwrap();
-    disk.write_at(segment, length, &frame).unwrap();
+    let (old, new) = (disk.read_to_end(segment, 0).unwrap(), ahead.read_to_end(segment, 0).unwrap());
+    let offset = old.iter().zip(&new).take_while(|(left, right)| left == right).count();
+    disk.write_at(segment, offset as u64, &new[offset..]).unwrap();
 
     assert_eq!(open_store(&disk).get_durable_count(&feed.id), 4);
     for seed in 0..10 {

@@ -28,7 +28,7 @@ fn read_with_repair(store: &mut Store, feed: &Feed) -> (Vec<Post>, bool) {
 #[test]
 fn any_damaged_byte_is_harmless_or_reported_and_sync_refills_the_feed() {
     for snapshot_interval_bytes in [u64::MAX, 1] {
-        let options = StoreOptions { snapshot_interval_bytes, ..StoreOptions::for_device() };
+        let options = StoreOptions { snapshot_interval_bytes, preallocated_bytes: 2048, ..StoreOptions::for_device() };
         let (intact_disk, feed) = (create_disk(), Feed::new(1, 5, 30));
         let mut store = Store::open(intact_disk.clone(), options.clone()).unwrap();
         commit_one_by_one(&mut store, &feed);
@@ -61,7 +61,8 @@ fn torn_tail_is_told_apart_from_damage_in_the_middle() {
     commit_one_by_one(&mut open_store(&disk), &feed);
 
     let torn = Arc::new(disk.copy_contents());
-    torn.set_length(SEGMENT, disk.get_length(SEGMENT).unwrap() - 1).unwrap();
+    let last_offset = disk.read_to_end(SEGMENT, 0).unwrap().iter().rposition(|byte| *byte != 0).unwrap();
+    torn.set_length(SEGMENT, last_offset as u64).unwrap();
     let store = open_store(&torn);
     assert!(!store.get_open_report().is_damaged && store.get_open_report().torn_bytes > 0);
     assert_eq!((store.get_durable_count(&feed.id), open_store(&torn).get_open_report().torn_bytes), (5, 0));

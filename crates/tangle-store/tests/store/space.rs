@@ -22,7 +22,12 @@ fn posts_that_arrive_one_at_a_time_take_at_most_200_bytes_beyond_their_bodies() 
 #[test]
 fn space_of_a_dropped_tangle_is_reclaimed() {
     let (disk, kept, dropped) = (create_disk(), Feed::new(1, 40, 10), Feed::new(2, 40, 5000));
-    let options = StoreOptions { segment_bytes: 50_000, snapshot_interval_bytes: 10_000, ..StoreOptions::for_relay() };
+    let options = StoreOptions {
+        segment_bytes: 50_000,
+        preallocated_bytes: 0,
+        snapshot_interval_bytes: 10_000,
+        ..StoreOptions::for_relay()
+    };
     let mut store = Store::open(disk.clone(), options).unwrap();
     for end in SETUP_COUNT..=kept.posts.len() {
         store.insert_verified(kept.id, kept.posts[..end].to_vec(), SOURCE).unwrap();
@@ -40,6 +45,30 @@ fn space_of_a_dropped_tangle_is_reclaimed() {
 }
 
 #[test]
+fn small_commits_overwrite_the_padding_also_after_a_restart() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 5, 10));
+    ingest_posts(&mut open_store(&disk), feed.id, feed.get_posts(..SETUP_COUNT));
+    let used_bytes = disk.get_used_bytes();
+    for end in SETUP_COUNT + 1..=feed.posts.len() {
+        let mut store = open_store(&disk);
+        assert_eq!((store.get_open_report().torn_bytes, store.get_open_report().is_damaged), (0, false));
+        assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(..end)).accepted_count, 1);
+        assert_eq!(disk.get_used_bytes(), used_bytes);
+    }
+    assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
+}
+
+#[test]
+fn commit_succeeds_on_a_disk_without_room_for_padding() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 1, 10));
+    disk.set_capacity(Some(4000));
+    let mut store = open_store(&disk);
+    store.insert_verified(feed.id, feed.posts.clone(), SOURCE).unwrap();
+    store.run_until_idle().unwrap();
+    assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
+}
+
+#[test]
 fn tangle_with_pending_posts_is_not_dropped() {
     let (feed, mut store) = (Feed::new(1, 1, 10), open_store(&create_disk()));
     store.submit(feed.id, feed.get_posts(..), SOURCE).unwrap();
@@ -53,7 +82,7 @@ fn tangle_with_pending_posts_is_not_dropped() {
 #[test]
 fn space_of_overwritten_values_is_reclaimed() {
     let disk = create_disk();
-    let options = StoreOptions { snapshot_interval_bytes: 10_000, ..StoreOptions::for_device() };
+    let options = StoreOptions { snapshot_interval_bytes: 10_000, preallocated_bytes: 0, ..StoreOptions::for_device() };
     let mut store = Store::open(disk.clone(), options).unwrap();
     for number in 0..=255 {
         store.put_value(b"key", vec![number; 1000]);

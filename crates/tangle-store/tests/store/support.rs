@@ -82,7 +82,12 @@ pub fn forge_post(post: &Post) -> Post {
 
 /// Options under which a few kilobytes exercise segments, snapshots and compaction.
 pub fn get_small_options() -> StoreOptions {
-    StoreOptions { segment_bytes: 4096, snapshot_interval_bytes: 2048, ..StoreOptions::for_device() }
+    StoreOptions {
+        segment_bytes: 4096,
+        preallocated_bytes: 2048,
+        snapshot_interval_bytes: 2048,
+        ..StoreOptions::for_device()
+    }
 }
 
 pub fn create_disk() -> Arc<MemoryDisk> {
