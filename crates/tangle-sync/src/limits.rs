@@ -73,3 +73,9 @@ pub const MAX_RECONCILE_OFFERS: u32 = MAX_SIZED_TABLES + 2;
 pub const SCAN_POSTS_PER_SECOND: u32 = 500_000;
 pub const SCAN_BURST_POSTS: u32 = 4_000_000;
 pub const FREE_SCAN_POSTS: u32 = 10_000;
+
+/// The tangles without a new post that devices refill on one stale relay at a time.
+pub const MAX_CONCURRENT_REFILLS: usize = 8;
+
+/// A device that refills a tangle keeps the tangle's other followers waiting for at most this long.
+pub const REFILL_TURN_TIMEOUT: Duration = Duration::from_secs(3);

@@ -10,6 +10,7 @@ mod error;
 mod open;
 mod ranges;
 mod receive;
+mod refill;
 mod send;
 mod state;
 mod types;
@@ -22,6 +23,7 @@ use tangle_core::TangleId;
 use tangle_store::{JobResult, Store};
 
 use self::error::ChannelError;
+use self::refill::Refills;
 use self::state::{Channel, ChannelKey, Connection, Delivery, Subscribers};
 pub use self::types::{
     AcceptOptions, Admission, ConnectionStatistics, EngineEvent, OpenOptions, Readiness, Upload, admit_all,
@@ -58,6 +60,7 @@ pub struct Engine {
     unfinished_connections: BTreeSet<ConnectionId>,
     stall_check_time: Option<Duration>,
     scan_budget: ScanBudget,
+    refills: Refills,
     events: VecDeque<EngineEvent>,
 }
 
@@ -74,6 +77,7 @@ impl Engine {
             unfinished_connections: BTreeSet::new(),
             stall_check_time: None,
             scan_budget: ScanBudget::default(),
+            refills: Refills::default(),
             events: VecDeque::new(),
         }
     }
@@ -101,6 +105,7 @@ impl Engine {
         self.scan_budget.set_time(now.monotonic);
         loop {
             self.handle_store_events(io);
+            self.advance_refills(now, io);
             self.send_ready(io);
             self.send_acknowledgements(io);
             while let Some(job) = self.store.poll_job() {
@@ -118,7 +123,7 @@ impl Engine {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.stall_check_time
+        self.stall_check_time.into_iter().chain(self.refills.get_next_timeout()).min()
     }
 
     /// Reserves a channel that the engine does not run. A gateway uses it for the channels that it proxies.

@@ -89,15 +89,20 @@ impl Engine {
         self.filter_queue(key)
     }
 
-    /// Answers a deferred `Open`, unless the tangle is still syncing.
-    fn answer_open(&mut self, io: &mut dyn Io, key: ChannelKey) -> Result<(), ChannelError> {
+    /// Answers a deferred `Open`, unless the tangle is still syncing or the opener must wait for its turn to refill it.
+    pub(super) fn answer_open(&mut self, io: &mut dyn Io, key: ChannelKey) -> Result<(), ChannelError> {
         let Some(channel) = self.channels.get_mut(&key).filter(|channel| channel.readiness != Readiness::Syncing)
         else {
             return Ok(());
         };
         let Phase::Deferred(open) = &mut channel.phase else { return Ok(()) };
-        let (tangle, hint) = (channel.tangle, std::mem::take(&mut open.hint));
-        let count = self.store.get_durable_count(&tangle);
+        let (tangle, count) = (channel.tangle, self.store.get_durable_count(&channel.tangle));
+        let is_refill =
+            channel.delivery == Delivery::Proxied && channel.readiness == Readiness::Stale && open.count > count;
+        if is_refill && !self.refills.try_start(tangle, key, channel.inbound.received_bytes > 0) {
+            return Ok(());
+        }
+        let hint = std::mem::take(&mut open.hint);
         channel.outbound.cursor = count;
         let offered = Snapshot { count: open.count, salt: open.salt };
         if offered.count <= count && get_short_digest(&mut self.store, &tangle, offered)? == open.digest {

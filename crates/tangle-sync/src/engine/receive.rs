@@ -33,6 +33,8 @@ impl Engine {
             ChannelMessage::Posts { is_last, data } => {
                 self.confirm_checkpoint(key)?;
                 self.handle_chunk(io, key, body.slice_ref(data), is_last, admission)?;
+                // A new post ends the wait for a refill slot.
+                self.answer_open(io, key)?;
             }
             ChannelMessage::BroadcastPosts(data) if self.channels[&key].id.is_opener => {
                 let posts = decode_posts(body.slice_ref(data)).map_err(ChannelError::from_violation)?;

@@ -47,7 +47,7 @@ pub(super) struct Channel {
 pub(super) enum Phase {
     /// The opener awaits the first answer, and sends its unconfirmed posts meanwhile.
     Opening(Box<Snapshot>),
-    /// The acceptor keeps the `Open` until its tangle is no longer [`Readiness::Syncing`].
+    /// The acceptor keeps the `Open` until its tangle is no longer [`Readiness::Syncing`], or until its turn to refill.
     Deferred(Box<DeferredOpen>),
     Reconciling(Box<Reconciliation>),
     Streaming,
@@ -132,8 +132,11 @@ impl Channel {
 
     /// Tells whether both directions have completed their first transfer.
     pub fn is_finished(&self) -> bool {
-        (self.outbound.announced.is_some() || self.outbound.is_refused)
-            && (self.inbound.has_peer_synced || self.inbound.is_refusing)
+        (self.outbound.announced.is_some() || self.outbound.is_refused) && self.has_finished_receiving()
+    }
+
+    pub fn has_finished_receiving(&self) -> bool {
+        self.inbound.has_peer_synced || self.inbound.is_refusing
     }
 
     pub fn is_delivered(&self) -> bool {

@@ -1,8 +1,9 @@
 //! A home's live posts to a gateway.
 
 use tangle_core::{TangleId, decode_posts};
+use tangle_sync::limits::MAX_CONCURRENT_REFILLS;
 use tangle_sync::pair::{CONNECTION, Pair};
-use tangle_sync::{ChannelMessage, CloseReason, Frame};
+use tangle_sync::{ChannelMessage, CloseReason, EngineEvent, Frame, Readiness};
 
 use crate::support::*;
 
@@ -62,4 +63,24 @@ fn revocation_closes_the_channel_before_any_broadcast() {
     pair.run_until_idle();
     assert_eq!(find_close_reason(&pair.opener), Some(CloseReason::Resync));
     assert_eq!(list_broadcasts(&pair), []);
+}
+
+#[test]
+fn one_follower_at_a_time_refills_a_stale_relay() {
+    let (mut pair, mut owner) = (create_pair(), Person::new(1));
+    (pair.acceptor.is_home, pair.acceptor.readiness) = (true, Readiness::Stale);
+    let feeds: Vec<_> = (0..3 * MAX_CONCURRENT_REFILLS).map(|_| owner.create_feed(&mut pair.opener)).collect();
+    for &feed in feeds.iter().cycle().take(5 * feeds.len()) {
+        pair.opener.open_channel(pair.opener.create_open_options(feed));
+    }
+    pair.run_round_trip();
+    pair.run_round_trip();
+    assert_eq!(pair.acceptor.engine.get_store().list_tangles().len(), MAX_CONCURRENT_REFILLS);
+
+    pair.run_until_idle();
+    feeds.iter().for_each(|&feed| assert_converged(&mut pair, feed));
+    let expected_count: u32 = feeds.iter().map(|&feed| get_count(&pair.opener, feed)).sum();
+    assert_eq!(get_received_post_count(&pair.acceptor), u64::from(expected_count));
+    let synced_count = pair.opener.events.iter().filter(|event| matches!(event, EngineEvent::Synced { .. })).count();
+    assert_eq!(synced_count, 5 * feeds.len());
 }
