@@ -23,11 +23,6 @@ impl<T> SegmentedVec<T> {
         self.length
     }
 
-    #[inline]
-    pub fn get(&self, index: u32) -> Option<&T> {
-        self.segments.get(index as usize / SEGMENT_LENGTH)?.get(index as usize % SEGMENT_LENGTH)
-    }
-
     /// Returns the `length` elements from `start`, which one `push_slices` appended.
     pub fn get_slice(&self, start: u32, length: usize) -> &[T] {
         &self.segments[start as usize / SEGMENT_LENGTH][start as usize % SEGMENT_LENGTH..][..length]
@@ -106,7 +101,7 @@ mod tests {
         let (mut elements, mut slices) = (SegmentedVec::default(), SegmentedVec::default());
         let source: Vec<u32> = (0..3 * SEGMENT_LENGTH as u32).collect();
         source.iter().for_each(|&element| elements.push(element));
-        assert!(source.iter().all(|&index| elements[index] == index) && elements.get(elements.len()).is_none());
+        assert!(source.iter().all(|&index| elements[index] == index) && elements.len() as usize == source.len());
 
         let lengths = [0, SEGMENT_LENGTH, 0, 5000, 5000, 5000, 5000, 0, 1];
         let starts = lengths.map(|length| slices.push_slices(&source[..length / 2], &source[length / 2..length]));

@@ -6,13 +6,11 @@
 
 use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
-use std::hint::select_unpredictable;
 
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 
 use crate::index_table::get_allocated_bytes;
-use crate::segmented_vec::SegmentedVec;
 
 /// The most entries of `Nodes::recent`: 64 KiB, which stays in the CPU's cache.
 const MAX_RECENT_COUNT: usize = 8192;
@@ -58,17 +56,6 @@ fn are_equal(left: &Node, right: &Node) -> bool {
     left.iter().zip(right).fold(0, |difference, (left, right)| difference | (left ^ right)) == 0
 }
 
-/// Adds `number` to a range of nonzero numbers, (least - 1, greatest), that starts as (`u32::MAX`, 0).
-/// Which operands of a union differ is unpredictable, so this and its callers avoid branches.
-fn extend_range((least, greatest): (u32, u32), number: u32) -> (u32, u32) {
-    (least.min(number.wrapping_sub(1)), greatest.max(number))
-}
-
-/// Tells whether a range from `extend_range` has at most one value.
-fn is_single_value(least: u32, greatest: u32) -> bool {
-    least.wrapping_add(1) == greatest
-}
-
 fn get_required_height(member: u32) -> u32 {
     (u32::BITS - (member >> 9).leading_zeros()).div_ceil(4)
 }
@@ -82,7 +69,7 @@ pub(crate) struct SetArena {
 #[derive(Clone, Default)]
 struct Nodes {
     /// Node `n` is at index `n - 1`.
-    nodes: SegmentedVec<Node>,
+    nodes: Vec<Node>,
     /// A direct-mapped cache of (hash, node number). A miss only costs a duplicate node.
     recent: Vec<(u32, u32)>,
     step_count: Cell<u64>,
@@ -118,12 +105,16 @@ impl SetArena {
     }
 
     pub fn compute_union(&self, sets: impl IntoIterator<Item = ControlSet>) -> ControlSet {
-        let mut handles: NodeList = sets.into_iter().map(|set| set.0).collect();
-        let (least, greatest) = handles.iter().fold((u32::MAX, 0), |range, &handle| extend_range(range, handle));
-        if is_single_value(least, greatest) {
-            return ControlSet(greatest);
+        let mut handles = NodeList::new();
+        for set in sets {
+            if set != ControlSet::EMPTY && handles.last() != Some(&set.0) {
+                handles.push(set.0);
+            }
         }
-        let height = ControlSet(greatest).height();
+        if handles.len() < 2 {
+            return handles.first().map_or(ControlSet::EMPTY, |&handle| ControlSet(handle));
+        }
+        let height = handles.iter().map(|&handle| ControlSet(handle).height()).fold(0, u32::max);
         let mut nodes = self.nodes.borrow_mut();
         handles.iter_mut().for_each(|handle| *handle = nodes.raise_root(ControlSet(*handle), height));
         ControlSet::new(height, nodes.compute_union(&handles, height))
@@ -158,19 +149,19 @@ impl SetArena {
 
     pub fn estimate_memory_bytes(&self) -> usize {
         let nodes = self.nodes.borrow();
-        nodes.nodes.estimate_memory_bytes() + get_allocated_bytes(&nodes.recent)
+        get_allocated_bytes(&nodes.nodes) + get_allocated_bytes(&nodes.recent)
     }
 }
 
 impl Nodes {
     fn get(&self, node: u32) -> &Node {
         self.step_count.update(|count| count + 1);
-        self.nodes.get(node.wrapping_sub(1)).unwrap_or(&[0; FANOUT])
+        self.nodes.get((node as usize).wrapping_sub(1)).unwrap_or(&[0; FANOUT])
     }
 
     /// Returns the number of a nonzero node.
     fn intern_node(&mut self, node: Node) -> u32 {
-        if self.recent.len() <= (self.nodes.len() as usize).min(MAX_RECENT_COUNT - 1) {
+        if self.recent.len() <= self.nodes.len().min(MAX_RECENT_COUNT - 1) {
             self.recent = vec![(0, 0); (2 * self.recent.len()).max(4)];
         }
         let hash = FixedState::default().hash_one(node);
@@ -181,8 +172,8 @@ impl Nodes {
         }
         self.nodes.push(node);
         assert!(self.nodes.len() < 1 << HEIGHT_SHIFT, "the authorization states of one tangle exceed 32 GiB");
-        self.recent[slot] = (tag, self.nodes.len());
-        self.nodes.len()
+        self.recent[slot] = (tag, self.nodes.len() as u32);
+        self.nodes.len() as u32
     }
 
     /// Returns the root of `set` as a tree of `height`, which is at least its own.
@@ -216,33 +207,31 @@ impl Nodes {
 
     /// Unites all roots in one pass, so that no intermediate union is stored. One must be nonzero.
     fn compute_union(&mut self, roots: &[u32], height: u32) -> u32 {
-        let mut node = [0; FANOUT];
+        let mut node = *self.get(roots[0]);
         if height == 0 {
-            for &root in roots {
+            for &root in &roots[1..] {
                 node.iter_mut().zip(self.get(root)).for_each(|(word, other)| *word |= other);
             }
         } else {
-            let mut least = [u32::MAX; FANOUT];
-            for &root in roots {
-                for (slot, &child) in self.get(root).iter().enumerate() {
-                    (least[slot], node[slot]) = extend_range((least[slot], node[slot]), child);
-                }
+            let mut differences = [0; FANOUT];
+            for &root in &roots[1..] {
+                let other = self.get(root);
+                (0..FANOUT).for_each(|slot| differences[slot] |= node[slot] ^ other[slot]);
             }
-            let add_slot = |mask, slot: usize| mask | u32::from(!is_single_value(least[slot], node[slot])) << slot;
-            let (mut slot_mask, mut children) = ((0..FANOUT).fold(0, add_slot), NodeList::from_slice(roots));
-            while slot_mask != 0 {
-                let slot = slot_mask.trailing_zeros() as usize;
-                slot_mask &= slot_mask - 1;
-                children.iter_mut().zip(roots).for_each(|(child, &root)| *child = self.get(root)[slot]);
-                node[slot] = self.compute_union(&children, height - 1);
+            let mut children = NodeList::new();
+            for slot in (0..FANOUT).filter(|&slot| differences[slot] != 0) {
+                children.clear();
+                for child in roots.iter().map(|&root| self.get(root)[slot]) {
+                    if child != 0 && children.last() != Some(&child) {
+                        children.push(child);
+                    }
+                }
+                node[slot] = if children.len() == 1 { children[0] } else { self.compute_union(&children, height - 1) };
             }
         }
         // Choosing the oldest of equal nodes makes duplicates disappear from later unions.
-        let get_if_equal = |&root: &u32| select_unpredictable(are_equal(self.get(root), &node), root, u32::MAX);
-        match roots.iter().map(get_if_equal).fold(u32::MAX, u32::min) {
-            u32::MAX => self.intern_node(node),
-            root => root,
-        }
+        let equal_roots = roots.iter().copied().filter(|&root| are_equal(self.get(root), &node));
+        equal_roots.min().unwrap_or_else(|| self.intern_node(node))
     }
 
     fn find_common<const IS_LAST: bool>(&self, left: u32, right: u32, height: u32) -> Option<u32> {
