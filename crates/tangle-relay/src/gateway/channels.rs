@@ -153,6 +153,11 @@ impl Gateway {
             context.counters.slow_consumer_count += 1;
             self.close_route(context, route, Some(CloseReason::Resync), true);
         }
+        // A flood to frozen followers can queue several times the limit between two ticks.
+        self.unchecked_bytes += body.len() * result.delivery_count as usize;
+        if self.unchecked_bytes > context.options.limits.max_send_queue_bytes / 4 {
+            self.check_send_queues(context);
+        }
     }
 
     /// Removes a route. The device is told `reason`, if any.

@@ -41,7 +41,9 @@ pub(crate) struct Gateway {
     /// The relays whose link was lost since the last rerouting. A new link has none of the old one's state.
     lost_relays: BTreeSet<RelayId>,
     is_rerouting_due: bool,
+    /// The size of all devices' send queues at the last check, and the bytes fanned out since.
     send_queue_bytes: usize,
+    unchecked_bytes: usize,
     /// Uploads and requests have separate buckets, so that a device past its upload rate still reads.
     identity_rates: RateLimiter<([u8; 32], bool)>,
     address_rates: RateLimiter<(IpAddr, bool)>,
@@ -148,6 +150,12 @@ impl Gateway {
     /// Enforces the timeouts of sessions and the bounds of their send queues.
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.expire_pending_sessions(context);
+        self.check_send_queues(context);
+    }
+
+    /// Disconnects the devices with the largest queues until all together are within the limit.
+    fn check_send_queues(&mut self, context: &mut Context) {
+        self.unchecked_bytes = 0;
         let get_queue = |&connection: &ConnectionId| (context.io.get_queued_bytes(connection), connection);
         let mut queues: Vec<_> = self.sessions.keys().map(get_queue).filter(|(bytes, _)| *bytes > 0).collect();
         self.send_queue_bytes = queues.iter().map(|(bytes, _)| bytes).sum();
