@@ -262,9 +262,25 @@ impl ReferenceModel {
                 .iter()
                 .flatten()
                 .all(|proof| !proof.is_cancelled(grant_past));
+        is_r2 || self.is_late(post, revocation)
+    }
+
+    /// Returns whether `revocation` ends a proof of `post` without having seen it: rules R3 and R4 in a feed.
+    fn is_late(&self, post: &Post, revocation: &Post) -> bool {
+        let revocation_past = &self.valid[&revocation.id()].past;
+        let is_r3 = self.get_role_grant(post).is_some_and(|proof| proof.cancelled_by.contains(&revocation.id()));
         let is_r4 = *revocation.kind() == Kind::KeyNotice
             && revocation.identity() == post.identity()
             && self.get_key_grant(post).is_some_and(|proof| proof.is_cancelled(revocation_past));
-        is_r2 || (is_unseen && (cancels_proof(self.get_role_grant(post)) || is_r4))
+        !revocation_past.contains(&post.id()) && (is_r3 || is_r4)
+    }
+
+    /// Returns whether a peer that has the valid posts `history` labels the content `post`.
+    pub fn is_labelled(&self, post: &Post, history: &History) -> bool {
+        let mut roles = self.list_grants(post.tangle(), Subject::Identity(post.identity()));
+        let can_write = roles.any(|grant| grant.rank >= Role::Writer as u8 && grant.is_live(history))
+            && self.get_key_grant(post).is_some_and(|grant| grant.is_live(history));
+        let is_known = |revocation: &&Post| revocation.tangle() == post.tangle() && history.contains(&revocation.id());
+        !can_write && self.revocations.iter().filter(is_known).any(|revocation| self.is_late(post, revocation))
     }
 }

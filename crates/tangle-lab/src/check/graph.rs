@@ -109,6 +109,26 @@ impl JudgedFeed {
         );
     }
 
+    /// `timeline` has the digest that the feed had during the export of `exported_ids`.
+    fn check_labels(&self, exported_ids: &[String], record: &Record, timeline: &Timeline, report: &mut Report) {
+        let complete = self.select_complete_posts(exported_ids);
+        let feed_ids = self.model.list_in_display_order(self.feed, complete);
+        // An exported identity post that no valid post links has no effect.
+        let history = feed_ids.iter().rev().fold(BTreeSet::new(), |mut history, id| {
+            if history.insert(*id) {
+                history.extend(self.model.get_past(id).into_iter().flatten());
+            }
+            history
+        });
+        let posts = feed_ids.iter().filter_map(|id| self.model.get_valid_post(id));
+        let labelled = posts.filter(|post| *post.kind() == Kind::Content && self.model.is_labelled(post, &history));
+        let expected: Vec<_> = labelled.map(|post| abbreviate_id(post.id())).collect();
+        *report.counts.entry("expected_labels").or_default() += expected.len();
+        report.assert(Promise::Labels, record, timeline.labelled_ids == expected, || {
+            format!("feed {} labels {:?}, and the reference rules {expected:?}", self.feed, timeline.labelled_ids)
+        });
+    }
+
     fn check_state(&self, record: &Record, id: &str, verdict: Verdict, parents: &[String], report: &mut Report) {
         let Some(post) = self.posts.get(id) else { return };
         if verdict == Verdict::Rejected {
@@ -138,6 +158,7 @@ pub fn check_graphs(history: &History, report: &mut Report) -> Result<()> {
         let judged = JudgedFeed::new(feed.parse().with_context(|| format!("malformed feed ID {feed}"))?, posts);
         count_posts(&judged, report);
         let mut exports: HashMap<&str, (&Record, &[String])> = HashMap::new();
+        let mut previous_timelines = HashMap::new();
         for (record, operation) in history.iterate_operations() {
             match operation {
                 Operation::Export { feed: other, ids } if other == feed => {
@@ -145,10 +166,15 @@ pub fn check_graphs(history: &History, report: &mut Report) -> Result<()> {
                 }
                 Operation::Timeline(timeline) if timeline.summary.feed == feed => {
                     judged.check_timeline(record, timeline, report);
-                    if let Some((_, ids)) =
-                        exports.get(&*record.device).filter(|(export, _)| export.end_us <= record.start_us)
-                    {
-                        judged.check_export(ids, record, timeline, report);
+                    let previous = previous_timelines.insert(&record.device, (record, &timeline.summary.digest));
+                    let export = exports.get(&*record.device).filter(|(export, _)| export.end_us <= record.start_us);
+                    let Some((export, ids)) = export else { continue };
+                    judged.check_export(ids, record, timeline, report);
+                    let is_unchanged = previous.is_some_and(|(previous, digest)| {
+                        previous.end_us <= export.start_us && *digest == timeline.summary.digest
+                    });
+                    if is_unchanged && timeline.is_stable {
+                        judged.check_labels(ids, record, timeline, report);
                     }
                 }
                 Operation::PostState { feed: other, id, verdict, parents, .. } if other == feed => {

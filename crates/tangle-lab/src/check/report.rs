@@ -28,6 +28,7 @@ pub enum Promise {
     ExactlyOnce,
     CurrentIsComplete,
     ReadAccess,
+    Labels,
     Events,
     NoCrash,
 }

@@ -294,6 +294,20 @@ fn detects_an_order_that_all_devices_get_wrong() {
 }
 
 #[test]
+fn detects_labels_that_all_devices_get_wrong() {
+    let (builder, [first, concurrent, ..]) = create_revocation_history();
+    let export = builder.records.last().unwrap().operation.clone();
+    let observe_labels = |labelled_ids: &[&str]| {
+        let set_labels = |timeline: &mut Timeline| timeline.labelled_ids = to_strings(labelled_ids);
+        let builder = builder.add_edited_timeline("b", &[&first, &concurrent], set_labels).add("b", export.clone());
+        builder.add_edited_timeline("b", &[&first, &concurrent], set_labels)
+    };
+    observe_labels(&[&concurrent]).assert_violations(&[]);
+    observe_labels(&[]).assert_violations(&[Promise::Labels]);
+    observe_labels(&[&first, &concurrent]).assert_violations(&[Promise::Labels]);
+}
+
+#[test]
 fn reads_a_history_with_a_truncated_line_but_no_malformed_one() {
     let line = serde_json::to_string(&Builder::new().records[0]).unwrap();
     let file = tempfile::NamedTempFile::new().unwrap();
