@@ -75,7 +75,7 @@ fn measure_relay(args: &Args, deliveries_per_s: usize) -> Result<RunReport> {
     let (mut rng, duration) = (ChaCha8Rng::seed_from_u64(args.seed), Duration::from_secs(args.duration_s));
     let first_reader = FEED_COUNT + WRITER_COUNT;
     let writers: Vec<_> = (FEED_COUNT..first_reader).collect();
-    let create_spec = |owner| FeedSpec { owner, writers: writers.clone(), readers: Vec::new(), is_public: true };
+    let create_spec = |owner| FeedSpec { owner, writers: writers.clone(), is_public: true, ..FeedSpec::default() };
     let specs: Vec<_> = (0..FEED_COUNT).map(create_spec).collect();
     let post_count = deliveries_per_s * args.duration_s as usize * FEED_COUNT / args.connection_count;
     let schedule = create_schedule(&mut rng, 0..FEED_COUNT, 0.0, post_count, duration)?;

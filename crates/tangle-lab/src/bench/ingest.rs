@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use tangle_core::{decode_posts, verify_posts};
 
-use crate::load::{FeedSpec, Load, LoadOptions, Population, Progress, SessionSpec, create_schedule};
+use crate::load::{CHUNK_POST_COUNT, FeedSpec, Load, LoadOptions, Population, Progress, SessionSpec, create_schedule};
 use crate::output::Output;
 use crate::process_usage::get_thread_cpu_time;
 use crate::processes::{create_affinity_prefix, create_harness, get_core_count, measure_cpu_time};
@@ -47,6 +47,7 @@ struct WorkloadReport {
     ingest_cpu_s: f64,
     verify_only_cpu_s: f64,
     cpu_us_per_post: f64,
+    posts_per_frame: usize,
     posts_per_s: Vec<Rate>,
 }
 
@@ -64,11 +65,13 @@ pub fn run(args: Args, output: Output) -> Result<()> {
 
 fn measure_workload(args: &Args, feed_count: usize) -> Result<WorkloadReport> {
     let mut rng = ChaCha8Rng::seed_from_u64(args.seed);
+    // An engine sends the backlog of one feed in chunks. Over many feeds, one frame for each post is the worst case.
+    let is_chunked = feed_count == 1;
     // The busiest feed has all keys as writers, and the feed of rank r has 1/r of them, but at least 4.
     let create_spec = |index: usize| {
         let writers = rand::seq::index::sample(&mut rng, KEY_COUNT, (KEY_COUNT / (index + 1)).max(4));
         let writers = writers.into_iter().map(|writer| UPLOADER_COUNT + writer).collect();
-        FeedSpec { owner: index % UPLOADER_COUNT, writers, ..FeedSpec::default() }
+        FeedSpec { owner: index % UPLOADER_COUNT, writers, is_chunked, ..FeedSpec::default() }
     };
     let specs: Vec<_> = (0..feed_count).map(create_spec).collect();
     let mut schedule = create_schedule(&mut rng, 0..feed_count, 1.0, args.post_count, Duration::ZERO)?;
@@ -83,6 +86,7 @@ fn measure_workload(args: &Args, feed_count: usize) -> Result<WorkloadReport> {
         ingest_cpu_s: rates[0].cpu_s,
         verify_only_cpu_s: measure_verification(&population, &mut rng)?.as_secs_f64(),
         cpu_us_per_post: rates[0].cpu_s * 1e6 / args.post_count as f64,
+        posts_per_frame: if is_chunked { CHUNK_POST_COUNT } else { 1 },
         posts_per_s: rates,
     })
 }
@@ -97,11 +101,12 @@ fn measure_rate(population: &Arc<Population>, core_count: usize) -> Result<Rate>
     let load =
         Load::connect(population, &options, SessionSpec::list_uploaders(population, 0..population.feeds.len(), 0))?;
     let start = Instant::now();
-    let (progress, cpu_time) = measure_cpu_time(&network.relays[0].process, || {
+    let (_, cpu_time) = measure_cpu_time(&network.relays[0].process, || {
         load.start_schedule()?;
         load.wait_until("every post has a receipt", Progress::is_complete)
     })?;
-    let posts_per_s = progress.upload_count as f64 / start.elapsed().as_secs_f64();
+    let post_count: u64 = population.feeds.iter().map(|feed| feed.expected.count).sum();
+    let posts_per_s = post_count as f64 / start.elapsed().as_secs_f64();
     Ok(Rate { core_count, posts_per_s, cpu_s: cpu_time.as_secs_f64() })
 }
 

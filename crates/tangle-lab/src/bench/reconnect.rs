@@ -108,7 +108,7 @@ fn create_population(args: &Args) -> Result<(Arc<Population>, Vec<SessionSpec>)>
     let create_spec = |feed: usize| {
         let first_writer = 2 + WRITER_COUNT * (feed % args.feed_count);
         let writers = (first_writer..first_writer + WRITER_COUNT).collect();
-        FeedSpec { owner: usize::from(feed >= args.feed_count), writers, readers: Vec::new(), is_public: true }
+        FeedSpec { owner: usize::from(feed >= args.feed_count), writers, is_public: true, ..FeedSpec::default() }
     };
     let specs: Vec<_> = (0..background_feeds.end).map(create_spec).collect();
 

@@ -8,5 +8,5 @@ mod population;
 mod runner;
 mod session;
 
-pub use population::{BODY_BYTES, FeedSpec, Population, ScheduledPost, create_schedule};
+pub use population::{BODY_BYTES, CHUNK_POST_COUNT, FeedSpec, Population, ScheduledPost, create_schedule};
 pub use runner::{Load, LoadOptions, Progress, SessionSpec};

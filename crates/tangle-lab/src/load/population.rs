@@ -21,6 +21,9 @@ const OFFSET_DIGIT_COUNT: usize = 12;
 /// Grants and setup chunks cover this many members or posts.
 const SETUP_BATCH_COUNT: usize = 200;
 
+/// The posts of the load that fill one of the engine's chunks.
+pub const CHUNK_POST_COUNT: usize = 128;
+
 /// An identity with one device.
 pub struct Person {
     pub key: SecretKey,
@@ -37,6 +40,8 @@ pub struct FeedSpec {
     pub writers: Vec<usize>,
     pub readers: Vec<usize>,
     pub is_public: bool,
+    /// Whether consecutive posts share chunks, as in an engine's backlog. Otherwise each post has its own frame.
+    pub is_chunked: bool,
 }
 
 /// The feed index and the time, from the start of the load, of a post to sign.
@@ -188,11 +193,15 @@ impl<'a> FeedBuilder<'a> {
         let writers = spec.writers.iter().filter(|_| !offsets.is_empty());
         let writers: Vec<_> = writers.map(|&index| (&people[index], people[index].create_graph())).collect();
         let (mut uploads, mut expected) = (Vec::new(), Tally::default());
-        for &offset in offsets {
-            let (author, body) = (writers.choose(&mut self.rng).unwrap_or(&owner), self.create_body(offset));
-            let content = self.create_composer(author).compose_content(&graph, vec![body])?;
-            content.posts.iter().for_each(|post| expected.add_post(&post.id()));
-            uploads.push(self.append_posts(&mut graph, content.posts, offset));
+        for offsets in offsets.chunks(if spec.is_chunked { CHUNK_POST_COUNT } else { 1 }) {
+            let mut appended = Vec::new();
+            for &offset in offsets {
+                let (author, body) = (writers.choose(&mut self.rng).unwrap_or(&owner), self.create_body(offset));
+                let content = self.create_composer(author).compose_content(&graph, vec![body])?;
+                content.posts.iter().for_each(|post| expected.add_post(&post.id()));
+                appended.extend(graph.insert(content.posts).appended);
+            }
+            uploads.push(self.create_upload(&graph, &appended, offsets[offsets.len() - 1]));
         }
         Ok(Feed { id: root.tangle, owner: spec.owner, setup_uploads, setup_checkpoint, uploads, expected })
     }
@@ -204,7 +213,11 @@ impl<'a> FeedBuilder<'a> {
 
     fn append_posts(&self, graph: &mut Graph, posts: Vec<VerifiedPost>, offset: Duration) -> Upload {
         let appended = graph.insert(posts).appended;
-        Upload { feed: self.index, offset, id: graph.get_id(graph.len() - 1), chunk: encode_chunk(&appended) }
+        self.create_upload(graph, &appended, offset)
+    }
+
+    fn create_upload(&self, graph: &Graph, appended: &[VerifiedPost], offset: Duration) -> Upload {
+        Upload { feed: self.index, offset, id: graph.get_id(graph.len() - 1), chunk: encode_chunk(appended) }
     }
 
     /// Returns a text body of [`BODY_BYTES`] that ends with `offset`.
