@@ -87,8 +87,8 @@ impl Home {
 
     pub fn handle_store_event(&mut self, context: &mut Context, replication: &Replication, event: &StoreEvent) {
         match event {
-            StoreEvent::Committed { tangle, .. } => {
-                self.receipts.check_requests(context, tangle);
+            StoreEvent::Committed { tangle, range, .. } => {
+                self.receipts.check_requests(context, tangle, range.clone());
                 self.authenticator.answer_clients(context, replication, tangle);
             }
             StoreEvent::Ingested { submission, source: HOME_SOURCE, .. } => {

@@ -1,9 +1,11 @@
 //! Receipts: signed only for posts in the durable prefix of a log, which includes their causal pasts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use tangle_core::{PostId, Receipt, SecretKey, TangleId};
 use tangle_store::Store;
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
@@ -19,7 +21,7 @@ const MAX_CLIENT_REQUESTS: usize = 4 * MAX_RECEIPT_REQUEST_IDS;
 /// The requests that arrived in one period of half the timeout. They expire together.
 #[derive(Default)]
 struct Generation {
-    requests: HashMap<TangleId, BTreeSet<(PostId, Client)>>,
+    requests: HashMap<(TangleId, PostId), SmallVec<[Client; 1]>>,
     client_counts: HashMap<Client, usize>,
     request_count: usize,
 }
@@ -42,32 +44,32 @@ impl ReceiptIssuer {
                 continue;
             }
             let client_count = generation.client_counts.entry(client).or_default();
-            if *client_count < MAX_CLIENT_REQUESTS
-                && generation.request_count < MAX_PENDING_RECEIPT_REQUESTS / 2
-                && generation.requests.entry(tangle).or_default().insert((post, client))
-            {
+            if *client_count >= MAX_CLIENT_REQUESTS || generation.request_count >= MAX_PENDING_RECEIPT_REQUESTS / 2 {
+                continue;
+            }
+            let clients = generation.requests.entry((tangle, post)).or_default();
+            if let Err(position) = clients.binary_search(&client) {
+                clients.insert(position, client);
                 *client_count += 1;
                 generation.request_count += 1;
             }
         }
     }
 
-    /// Finds the requests that a commit to `tangle` has fulfilled.
-    pub fn check_requests(&mut self, context: &mut Context, tangle: &TangleId) {
+    /// Finds the requests that the commit of the log entries `range` has fulfilled.
+    pub fn check_requests(&mut self, context: &mut Context, tangle: &TangleId, range: Range<u32>) {
         let store = context.engine.get_store_mut();
-        for generation in &mut self.generations {
-            let Some(requests) = generation.requests.get_mut(tangle) else { continue };
-            let durable_count = store.get_durable_count(tangle);
-            let Ok(Some(graph)) = store.get_graph(tangle) else { continue };
-            let is_fulfilled =
-                |(post, _): &(PostId, Client)| graph.get_index(post).is_some_and(|index| index < durable_count);
-            for (post, client) in requests.extract_if(.., is_fulfilled) {
-                self.due_posts.entry(client).or_default().push(post);
-                generation.client_counts.entry(client).and_modify(|count| *count -= 1);
-                generation.request_count -= 1;
-            }
-            if requests.is_empty() {
-                generation.requests.remove(tangle);
+        for generation in self.generations.iter_mut().filter(|generation| generation.request_count > 0) {
+            let Ok(Some(_)) = store.get_graph(tangle) else { return };
+            // A repair may have cut the log back since the commit.
+            let end = range.end.min(store.get_durable_count(tangle));
+            let Some(graph) = store.get_loaded_graph(tangle) else { return };
+            for post in (range.start..end).map(|index| graph.get_id(index)) {
+                for client in generation.requests.remove(&(*tangle, post)).into_iter().flatten() {
+                    self.due_posts.entry(client).or_default().push(post);
+                    generation.client_counts.entry(client).and_modify(|count| *count -= 1);
+                    generation.request_count -= 1;
+                }
             }
         }
     }
