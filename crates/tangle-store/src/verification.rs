@@ -1,7 +1,8 @@
 //! Groups the posts of many submissions into verification batches.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
+use foldhash::HashMap;
 use tangle_core::{Post, PostId, TangleId, VerifiedPost, verify_posts};
 
 use crate::SubmissionId;
@@ -10,7 +11,10 @@ use crate::limits::MAX_BATCH_POSTS;
 /// Below this size a batch loses too much of the speed of batch verification to be worth splitting between workers.
 const MIN_SPLIT_BATCH_POSTS: usize = 128;
 
-#[derive(Clone, Copy)]
+/// The unit in which a submission is spread over verification batches.
+pub(crate) const CHUNK_POSTS: usize = 128;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct ChunkKey {
     pub tangle: TangleId,
     pub submission: SubmissionId,
@@ -38,26 +42,31 @@ pub(crate) enum Priority {
 
 /// Verifies `chunks` as one batch.
 pub(crate) fn verify_chunks(chunks: Vec<Chunk>) -> Vec<VerifiedChunk> {
-    let (valid, _) = verify_posts(chunks.iter().flat_map(|chunk| chunk.posts.iter().cloned()).collect());
+    // Cloning a post would write its reference count, and so take that cache line from the thread that inserts it.
+    let list_names =
+        |chunk: &Chunk| (chunk.key, chunk.posts.iter().map(|post| (post.id(), post.signature())).collect());
+    let names: Vec<(ChunkKey, Vec<_>)> = chunks.iter().map(list_names).collect();
+    let (valid, _) = verify_posts(chunks.into_iter().flat_map(|chunk| chunk.posts).collect());
     // The valid posts are a subsequence of the input, and copies with equal IDs and signatures are equally valid.
     let mut valid = valid.into_iter().peekable();
-    let split_chunk = |Chunk { key, posts }| {
-        let mut chunk = VerifiedChunk { key, valid: Vec::with_capacity(posts.len()), invalid: Vec::new() };
-        for post in posts {
-            match valid.next_if(|valid| valid.id() == post.id() && valid.signature() == post.signature()) {
+    let split_chunk = |(key, names): (ChunkKey, Vec<_>)| {
+        let mut chunk = VerifiedChunk { key, valid: Vec::with_capacity(names.len()), invalid: Vec::new() };
+        for (id, signature) in names {
+            match valid.next_if(|valid| valid.id() == id && valid.signature() == signature) {
                 Some(valid) => chunk.valid.push(valid),
-                None => chunk.invalid.push(post.id()),
+                None => chunk.invalid.push(id),
             }
         }
         chunk
     };
-    chunks.into_iter().map(split_chunk).collect()
+    names.into_iter().map(split_chunk).collect()
 }
 
 /// Chunks of one priority. Tangles take turns.
 #[derive(Default)]
 struct RoundRobinQueue {
-    chunks: BTreeMap<TangleId, VecDeque<Chunk>>,
+    /// Never iterated.
+    chunks: HashMap<TangleId, VecDeque<Chunk>>,
     turns: VecDeque<TangleId>,
     post_count: usize,
     running_batch_count: usize,
@@ -97,6 +106,18 @@ impl VerificationQueue {
             queue.turns.push_back(chunk.key.tangle);
         }
         chunks.push_back(chunk);
+    }
+
+    /// Moves `posts` into the chunk `key` if that still waits and has room.
+    pub fn extend_chunk(&mut self, priority: Priority, key: ChunkKey, posts: &mut Vec<Post>) {
+        let queue = &mut self.queues[priority as usize];
+        let last_chunk = queue.chunks.get_mut(&key.tangle).and_then(VecDeque::back_mut);
+        if let Some(chunk) =
+            last_chunk.filter(|chunk| chunk.key == key && chunk.posts.len() + posts.len() <= CHUNK_POSTS)
+        {
+            queue.post_count += posts.len();
+            chunk.posts.append(posts);
+        }
     }
 
     pub fn start_batch(&mut self) -> Option<(Priority, Vec<Chunk>)> {

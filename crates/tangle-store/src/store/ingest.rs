@@ -8,11 +8,8 @@ use tangle_core::{Graph, Post, PostId, TangleId, Verdict, VerifiedPost};
 use super::Store;
 use crate::limits::{MAX_INSERTION_STEPS, MAX_REPORTED_MISSING, MAX_SMALL_SUBMISSION_POSTS};
 use crate::operation::estimate_post_bytes;
-use crate::verification::{Chunk, ChunkKey, Priority, VerificationQueue, VerifiedChunk};
+use crate::verification::{CHUNK_POSTS, Chunk, ChunkKey, Priority, VerificationQueue, VerifiedChunk};
 use crate::{IngestReport, Result, Source, StoreError, StoreEvent, SubmissionId};
-
-/// The unit in which a submission is spread over verification batches.
-const CHUNK_POSTS: usize = 128;
 
 /// A tangle's pending submissions, which enter its graph in order.
 #[derive(Default)]
@@ -29,6 +26,7 @@ pub(super) struct Submission {
     pub source: Source,
     pub report: IngestReport,
     pub has_held_post: bool,
+    post_count: usize,
     bytes: usize,
     /// The results of the chunks from position `applied_chunk_count` on.
     chunks: VecDeque<Option<VerifiedChunk>>,
@@ -51,16 +49,29 @@ impl Submission {
         true
     }
 
+    /// The size limit ends a submission that a steady stream would otherwise keep open. Deferred posts enter the
+    /// graph last, so no later post may join them.
+    fn can_merge(&self, source: Source, post_count: usize) -> bool {
+        self.source == source
+            && self.post_count + post_count <= CHUNK_POSTS
+            && self.deferred.is_empty()
+            && self.applied_chunk_count == 0
+    }
+
     fn queue_verification(
         &mut self,
         tangle: TangleId,
-        posts: Vec<Post>,
+        mut posts: Vec<Post>,
         priority: Priority,
         queue: &mut VerificationQueue,
     ) {
+        let (submission, position) = (self.id, self.applied_chunk_count + self.chunks.len());
+        if let Some(position) = position.checked_sub(1) {
+            queue.extend_chunk(priority, ChunkKey { tangle, submission, position }, &mut posts);
+        }
         let mut posts = posts.into_iter();
-        while posts.len() > 0 {
-            let key = ChunkKey { tangle, submission: self.id, position: self.applied_chunk_count + self.chunks.len() };
+        for position in position..position + posts.len().div_ceil(CHUNK_POSTS) {
+            let key = ChunkKey { tangle, submission, position };
             queue.push_chunk(priority, Chunk { key, posts: posts.by_ref().take(CHUNK_POSTS).collect() });
             self.chunks.push_back(None);
         }
@@ -75,16 +86,39 @@ impl Store {
 
     /// Starts to ingest unverified posts of `tangle`, and of identity logs that it links, in any order.
     /// Unless this fails, a [`StoreEvent::Ingested`] follows.
-    pub fn submit(&mut self, tangle: TangleId, mut posts: Vec<Post>, source: Source) -> Result<SubmissionId> {
+    pub fn submit(&mut self, tangle: TangleId, posts: Vec<Post>, source: Source) -> Result<SubmissionId> {
+        self.queue_posts(tangle, posts, source, false).map(|(id, _)| id)
+    }
+
+    /// Like [`submit`](Self::submit), but adds `posts` to the tangle's latest pending submission if that is small and
+    /// also from `source`. Returns whether it did; one [`StoreEvent::Ingested`] then covers both. Under load, this
+    /// lets the posts of many frames share their graph lookups, their record and their events.
+    pub fn submit_or_merge(&mut self, tangle: TangleId, posts: Vec<Post>, source: Source) -> Result<bool> {
+        self.queue_posts(tangle, posts, source, true).map(|(_, is_merged)| is_merged)
+    }
+
+    fn queue_posts(
+        &mut self,
+        tangle: TangleId,
+        mut posts: Vec<Post>,
+        source: Source,
+        may_merge: bool,
+    ) -> Result<(SubmissionId, bool)> {
         // Small submissions have headroom of their own, so that backlogs cannot lock live posts out.
         let is_small = posts.len() <= MAX_SMALL_SUBMISSION_POSTS
             && self.tangles.get(&tangle).is_none_or(|state| state.ingest.is_none());
         self.check_capacity(is_small)?;
-        let mut submission = self.start_submission(&tangle, source)?;
-        let id = submission.id;
+        let new_submission = self.start_submission(&tangle, source)?;
         let state = self.tangles.get_mut(&tangle).expect("the graph is loaded");
         let graph = &state.loaded.as_ref().expect("the graph is loaded").graph;
         let queue = state.ingest.get_or_insert_default();
+        let is_merged = may_merge && queue.submissions.back().is_some_and(|last| last.can_merge(source, posts.len()));
+        if !is_merged {
+            queue.submissions.push_back(new_submission);
+        }
+        let submission = queue.submissions.back_mut().expect("the queue has a submission");
+        let (id, previous_bytes) = (submission.id, submission.bytes);
+        submission.post_count += posts.len();
         posts.retain(|post| {
             if submission.count_if_known(graph, post.id()) {
                 return false;
@@ -98,11 +132,13 @@ impl Store {
         });
         let is_live = queue.verifying.len() <= MAX_SMALL_SUBMISSION_POSTS;
         let priority = if is_live { Priority::Live } else { Priority::Backlog };
+        let needs_verification = !posts.is_empty();
         submission.queue_verification(tangle, posts, priority, &mut self.verification);
-        self.submitted_bytes += submission.bytes;
-        queue.submissions.push_back(submission);
-        self.advance_submissions(&tangle);
-        Ok(id)
+        self.submitted_bytes += submission.bytes - previous_bytes;
+        if !needs_verification {
+            self.advance_submissions(&tangle);
+        }
+        Ok((id, is_merged))
     }
 
     /// Inserts posts that need no verification, such as the device's own. They are in the graph when this returns,
@@ -150,6 +186,7 @@ impl Store {
             source,
             report: IngestReport::default(),
             has_held_post: false,
+            post_count: 0,
             bytes: 0,
             chunks: VecDeque::new(),
             applied_chunk_count: 0,

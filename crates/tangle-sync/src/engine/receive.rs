@@ -108,7 +108,15 @@ impl Engine {
         if let Some(connection) = self.connections.get_mut(&id.connection) {
             connection.statistics.posts_received += posts.len() as u64;
         }
-        self.store.submit(*tangle, posts, key.to_source())?;
+        // Posts that follow a `Synced` must not delay it.
+        if let Some(PendingInput::Posts(pending_bytes)) = channel.inbound.pending.back_mut() {
+            if self.store.submit_or_merge(*tangle, posts, key.to_source())? {
+                *pending_bytes += window_bytes;
+                return Ok(());
+            }
+        } else {
+            self.store.submit(*tangle, posts, key.to_source())?;
+        }
         channel.inbound.pending.push_back(PendingInput::Posts(window_bytes));
         Ok(())
     }
