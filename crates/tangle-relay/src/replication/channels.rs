@@ -20,7 +20,9 @@ impl Replication {
         first_unconfirmed_index: Option<u32>,
     ) {
         let state = self.tangles.entry(*tangle).or_default();
-        for relay in context.mesh.list_active(&tangle.0, &mut state.homes) {
+        let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
+        relays.retain(|relay| *relay != RelayId::LOCAL && state.get_channel(*relay).is_none());
+        for relay in relays {
             self.open_channel(context, tangle, relay, first_unconfirmed_index);
         }
     }

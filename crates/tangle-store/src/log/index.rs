@@ -107,8 +107,9 @@ impl Index {
         match kind {
             RecordKind::Entries { tangle, first_index, count } => {
                 // A record below the end of the log was moved by compaction, and is no arrival.
-                if first_index >= self.get_or_insert_tangle(tangle).get_count() {
-                    self.get_or_insert_tangle(tangle).digest = None;
+                let indexed = self.get_or_insert_tangle(tangle);
+                if first_index >= indexed.get_count() {
+                    indexed.digest = None;
                     self.add_arrival(tangle, first_index..first_index + count);
                 }
                 self.insert_extent(tangle, Extent { first_index, count, location });

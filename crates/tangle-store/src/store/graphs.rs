@@ -11,11 +11,14 @@ use crate::{Result, Source, StoreError};
 
 /// The most recently used graphs stay loaded whatever their size, so that a huge one is not reloaded on every use.
 const MIN_LOADED_GRAPHS: usize = 4;
+const READS_PER_MEASUREMENT: u32 = 16;
 
 pub(super) struct LoadedGraph {
     pub graph: Graph,
     pub stored_counts: StoredCounts,
     last_use: u64,
+    /// The reads since `memory_bytes` was measured.
+    read_count: u32,
     memory_bytes: usize,
 }
 
@@ -27,10 +30,20 @@ pub(super) struct GraphCache {
 }
 
 impl GraphCache {
+    /// Records a use of `loaded` that can grow only its query caches. Measuring a graph reads a dozen cache lines.
+    fn record_read(&mut self, loaded: &mut LoadedGraph) {
+        self.use_count += 1;
+        loaded.last_use = self.use_count;
+        loaded.read_count += 1;
+        if loaded.read_count >= READS_PER_MEASUREMENT {
+            self.record_use(loaded);
+        }
+    }
+
     /// Records a use of `loaded` and its present size.
     pub fn record_use(&mut self, loaded: &mut LoadedGraph) {
         self.use_count += 1;
-        loaded.last_use = self.use_count;
+        (loaded.last_use, loaded.read_count) = (self.use_count, 0);
         self.memory_bytes -= loaded.memory_bytes;
         loaded.memory_bytes = loaded.graph.estimate_memory_bytes();
         self.memory_bytes += loaded.memory_bytes;
@@ -92,7 +105,7 @@ impl Store {
     /// Makes the graph of `tangle` loaded; an empty one if the tangle is new.
     pub(super) fn load_graph(&mut self, tangle: &TangleId) -> Result<()> {
         if let Some(loaded) = self.tangles.get_mut(tangle).and_then(|state| state.loaded.as_mut()) {
-            self.graph_cache.record_use(loaded);
+            self.graph_cache.record_read(loaded);
             return Ok(());
         }
         if self.damaged_tangles.contains(tangle) {
@@ -112,7 +125,7 @@ impl Store {
 
     pub(super) fn install_graph(&mut self, tangle: &TangleId, graph: Graph, held: StoredHeld) {
         let stored_counts = StoredCounts { post_count: held.posts.len(), rejection_count: held.rejections.len() };
-        let mut loaded = Box::new(LoadedGraph { graph, stored_counts, last_use: 0, memory_bytes: 0 });
+        let mut loaded = Box::new(LoadedGraph { graph, stored_counts, last_use: 0, read_count: 0, memory_bytes: 0 });
         for (id, rejection) in held.rejections {
             loaded.graph.restore_rejected(id, rejection);
         }
