@@ -59,7 +59,7 @@ fn check_alphabet(text: &str) -> Result<(), ParseError> {
 macro_rules! define_byte_array {
     ($(#[$attribute:meta])* $name:ident, $length:literal) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash)]
         pub struct $name(pub [u8; $length]);
 
         impl $name {
@@ -69,6 +69,22 @@ macro_rules! define_byte_array {
 
             pub const fn as_bytes(&self) -> &[u8; $length] {
                 &self.0
+            }
+        }
+
+        /// The order of the bytes. The leading word almost always decides it, without a call of `memcmp`.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let get_prefix = |value: &Self| value.0.first_chunk().copied().map(u64::from_be_bytes);
+                get_prefix(self).cmp(&get_prefix(other)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
             }
         }
 

@@ -208,9 +208,7 @@ impl Log {
 
     fn hash_heads(&self, heads: Vec<u32>) -> [u8; 32] {
         let mut heads: Vec<[u8; 32]> = heads.into_iter().map(|index| self.get_id(index).0).collect();
-        // The leading word orders IDs like their bytes, and almost always decides without a `memcmp`.
-        let get_prefix = |id: &[u8; 32]| id.first_chunk().copied().map(u64::from_be_bytes);
-        heads.sort_unstable_by(|left, right| get_prefix(left).cmp(&get_prefix(right)).then_with(|| left.cmp(right)));
+        heads.sort_unstable_by_key(|&id| PostId(id));
         blake3::hash(heads.as_flattened()).into()
     }
 
