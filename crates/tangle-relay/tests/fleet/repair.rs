@@ -43,7 +43,7 @@ fn a_substitute_keeps_its_copy_until_all_three_homes_have_it() {
     fleet.wait_until(|fleet| fleet.get_post_count(substitute, &tangle) == 2);
     // The first home returns and is reachable, but cannot store anything.
     fleet.start_relay(first);
-    fleet.disks[first].set_capacity(Some(fleet.disks[first].get_used_bytes()));
+    fleet.disks[first].set_capacity(Some(0));
     fleet.assert_during(2 * MINUTE, |fleet| fleet.get_post_count(substitute, &tangle) == 2);
     fleet.disks[first].set_capacity(None);
     fleet.wait_until(|fleet| fleet.get_post_count(substitute, &tangle) == 0);
