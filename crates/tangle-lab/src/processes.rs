@@ -18,10 +18,15 @@ pub fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
+/// Returns the last `core_count` of the cores that this process may use.
+pub fn list_last_cores(core_count: usize) -> Result<Vec<usize>> {
+    let allowed = rustix::thread::sched_getaffinity(None)?;
+    Ok((0..rustix::thread::CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core)).take(core_count).collect())
+}
+
 /// Returns the command prefix that confines a process to the last `core_count` cores of this one.
 pub fn create_affinity_prefix(core_count: usize) -> Result<Vec<String>> {
-    let allowed = rustix::thread::sched_getaffinity(None)?;
-    let cores = (0..rustix::thread::CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core)).take(core_count);
+    let cores = list_last_cores(core_count)?.into_iter();
     Ok(vec!["taskset".into(), "--cpu-list".into(), cores.map(|core| core.to_string()).collect::<Vec<_>>().join(",")])
 }
 

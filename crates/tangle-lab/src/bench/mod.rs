@@ -9,6 +9,7 @@ pub mod fleet;
 pub mod format;
 pub mod frontier;
 pub mod ingest;
+pub mod large;
 pub mod reconnect;
 pub mod reopen;
 pub mod share;
@@ -38,6 +39,12 @@ pub enum Benchmark {
     Adversarial(adversarial::Args),
     /// A device returns with 40,000 posts for a feed with 2,000 writers and open branches.
     Backlog(backlog::Args),
+    /// A new device takes a feed with a million posts, against its link, its cores and its disk.
+    NewDevice(large::new_device::Args),
+    /// Every command and API call, on a small store and on one with a million posts and 2,000 feeds.
+    Operations(large::operations::Args),
+    /// Disk bytes a post on devices and relays, for single posts and for batches.
+    DiskUse(large::disk_use::Args),
     /// Opens a feed with a million posts after a crash, and reads its pages.
     Reopen(reopen::Args),
     /// Signing, encoding, decoding and verifying posts, with and without forgeries.
@@ -63,6 +70,9 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
         Benchmark::Share(args) => share::run(args, output),
         Benchmark::Adversarial(args) => adversarial::run(args, output),
         Benchmark::Backlog(args) => backlog::run(args, output),
+        Benchmark::NewDevice(args) => large::new_device::run(args, output),
+        Benchmark::Operations(args) => large::operations::run(args, output),
+        Benchmark::DiskUse(args) => large::disk_use::run(args, output),
         Benchmark::Reopen(args) => reopen::run(args, output),
         Benchmark::Format(args) => format::run(args, output),
         Benchmark::Frontier(args) => frontier::run(args, output),

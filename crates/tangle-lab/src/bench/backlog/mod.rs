@@ -2,7 +2,7 @@
 
 mod cpu;
 mod relays;
-mod uploader;
+pub(super) mod uploader;
 mod variant;
 
 use std::time::Duration;
