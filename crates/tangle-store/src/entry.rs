@@ -138,6 +138,15 @@ impl<'a> EntryDecoder<'a> {
     }
 }
 
+impl ContentEntry<'_> {
+    /// Returns this entry's signature and body within its record's `payload`.
+    pub fn split_payload(&self, payload: &Bytes) -> Option<(Signature, Bytes)> {
+        let stored = payload.get(self.payload_offset..)?.get(..SIGNATURE_BYTES + self.fields.body_length as usize)?;
+        let (signature, body) = stored.split_first_chunk::<SIGNATURE_BYTES>()?;
+        Some((Signature(*signature), payload.slice_ref(body)))
+    }
+}
+
 impl Entry<'_> {
     /// Rebuilds the post. Returns `None` if something that it needs is lost, or if it does not hash to its stored ID.
     pub fn build_post(&self, tangle: TangleId, payload: Option<&Bytes>, resolver: &impl IndexResolver) -> Option<Post> {
@@ -165,10 +174,8 @@ impl Entry<'_> {
             role_proof: Some(resolver.resolve_id(entry.fields.role_proof)?),
             kind: if entry.is_merge { Kind::Merge } else { Kind::Content },
         };
-        let payload = payload?;
-        let stored = payload.get(entry.payload_offset..)?.get(..SIGNATURE_BYTES + entry.fields.body_length as usize)?;
-        let (signature, body) = stored.split_first_chunk::<SIGNATURE_BYTES>()?;
-        let post = Post::new(header, payload.slice_ref(body), Signature(*signature)).ok()?;
+        let (signature, body) = entry.split_payload(payload?)?;
+        let post = Post::new(header, body, signature).ok()?;
         (post.id() == entry.fields.id).then_some(post)
     }
 }

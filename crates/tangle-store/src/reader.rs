@@ -52,6 +52,23 @@ impl<'a> TangleReader<'a> {
         Ok(graph)
     }
 
+    /// Calls `visit` with the ID of each entry, from metadata alone. Returns false if a record is damaged.
+    pub fn scan_ids(self, mut visit: impl FnMut(PostId)) -> io::Result<bool> {
+        for result in self.read_extents(&self.indexed.extents, ReadMode::Metadata) {
+            let (extent, Some(record)) = result? else { return Ok(false) };
+            let mut decoder = EntryDecoder::new(&record.metadata);
+            for index in extent.first_index..extent.get_end() {
+                let id = decoder.decode_entry(index).and_then(|entry| match entry {
+                    Entry::Control(encoded) => decode_control_post(encoded).as_ref().map(Post::id),
+                    Entry::Content(entry) => Some(entry.fields.id),
+                });
+                let Some(id) = id else { return Ok(false) };
+                visit(id);
+            }
+        }
+        Ok(true)
+    }
+
     pub fn read_held(self) -> io::Result<StoredHeld> {
         let mut held = StoredHeld::default();
         for record in RecordReader::new(self.disk, self.indexed.held_records.iter().copied(), ReadMode::Whole) {

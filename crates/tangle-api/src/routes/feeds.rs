@@ -46,7 +46,7 @@ pub async fn get_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<Jso
     let feed = caller.resolve_feed(&feed).await?;
     // Programs poll this route, and storing the overview would add a commit to each post.
     let describe = move |node: &mut DeviceNode, _| {
-        node.compute_overview(feed).and_then(|overview| describe_feed(node, feed, overview))
+        node.read_overview(feed).and_then(|overview| describe_feed(node, feed, overview))
     };
     Ok(Json(caller.device.call(describe).await?))
 }

@@ -1,6 +1,7 @@
 //! The valid posts in arrival order: 84 bytes a post, 4 bytes an edge, and a hash index.
 
 use std::cell::Cell;
+use std::ops::Range;
 
 use super::Checkpoint;
 use crate::PostId;
@@ -66,7 +67,8 @@ pub(super) struct Log {
     /// Ascending: every entry without a child, and a bounded number of former heads.
     head_candidates: Vec<u32>,
     head_count: usize,
-    content_count: u32,
+    /// Ascending: the control and `merge` posts.
+    non_content_indexes: Vec<u32>,
     /// The last checkpoints computed for a proper prefix and for the whole log.
     checkpoints: [Cell<Checkpoint>; 2],
 }
@@ -125,7 +127,12 @@ impl Log {
     }
 
     pub fn get_content_count(&self) -> u32 {
-        self.content_count
+        self.len() - self.non_content_indexes.len() as u32
+    }
+
+    pub fn list_non_content_indexes(&self, range: Range<u32>) -> &[u32] {
+        let count_below = |bound| self.non_content_indexes.partition_point(|&index| index < bound);
+        &self.non_content_indexes[count_below(range.start)..count_below(range.end.max(range.start))]
     }
 
     pub fn iterate_heads(&self) -> impl Iterator<Item = u32> {
@@ -162,7 +169,9 @@ impl Log {
         if self.ids.len() as usize - self.table.len() >= INDEXING_GROUP_SIZE {
             self.update_table();
         }
-        self.content_count += u32::from(kind == EntryKind::Content);
+        if kind != EntryKind::Content {
+            self.non_content_indexes.push(index);
+        }
 
         if self.head_candidates.len() > 2 * self.head_count + 2 {
             self.head_candidates.retain(|&index| self.entries[index].first_child == NONE);
@@ -244,6 +253,7 @@ impl Log {
             + self.edges.estimate_memory_bytes()
             + get_allocated_bytes(&self.child_counts)
             + get_allocated_bytes(&self.head_candidates)
+            + get_allocated_bytes(&self.non_content_indexes)
             + self.table.estimate_memory_bytes()
     }
 }

@@ -130,6 +130,16 @@ impl Graph {
         }
     }
 
+    /// Returns the valid, held and rejected posts with an ID in `ids`. It visits every post.
+    pub fn list_known_ids(&self, ids: &std::ops::RangeInclusive<PostId>) -> Vec<PostId> {
+        let get_prefix = |id: &PostId| u64::from_be_bytes(id.0.as_chunks().0[0]);
+        let prefixes = get_prefix(ids.start())..=get_prefix(ids.end());
+        let valid = (0..self.len()).map(|index| self.log.get_id(index)).filter(|id| prefixes.contains(&get_prefix(id)));
+        let held = self.list_held_posts().into_iter().map(|post| post.id());
+        let rejected = self.list_rejected().into_iter().map(|(id, _)| id);
+        valid.copied().chain(held).chain(rejected).filter(|id| ids.contains(id)).collect()
+    }
+
     pub fn get_index(&self, id: &PostId) -> Option<u32> {
         self.log.find_index(id)
     }
@@ -186,6 +196,17 @@ impl Graph {
 
     pub fn get_content_count(&self) -> u32 {
         self.log.get_content_count()
+    }
+
+    /// Returns the control and `merge` posts among the entries `range`, ascending, without visiting the others.
+    pub fn list_non_content_indexes(&self, range: std::ops::Range<u32>) -> &[u32] {
+        self.log.list_non_content_indexes(range)
+    }
+
+    /// Returns the key level and the role that the proofs of a `content` or `merge` post give it.
+    pub fn get_proven_rights(&self, index: u32) -> (crate::KeyLevel, crate::Role) {
+        let Proofs { key_grant, role_grant } = self.log.get_proofs(index);
+        (self.authority.get_grant(key_grant).get_level(), self.authority.get_grant(role_grant).get_role())
     }
 
     pub fn get_head_count(&self) -> usize {

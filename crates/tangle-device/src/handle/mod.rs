@@ -42,7 +42,11 @@ impl Device {
     /// Commits pending writes, stops the device's threads and unlocks the data directory.
     pub async fn shutdown(&self) {
         let device = self.clone();
-        let close = move || device.0.driver.stop().map_or(Ok(()), |node| Ok(node?.into_store().close()?));
+        let close = move || {
+            let Some(mut node) = device.0.driver.stop().transpose()? else { return Ok(()) };
+            log_failure("store the overviews of feeds", node.store_overviews());
+            Ok(node.into_store().close()?)
+        };
         log_failure("shut down cleanly", run_blocking(close).await);
     }
 

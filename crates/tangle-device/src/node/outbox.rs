@@ -193,15 +193,19 @@ impl DeviceNode {
         if indexes.is_empty() {
             return Ok(());
         }
-        self.outbox.locations.reserve(indexes.len());
         let outbox = self.outbox.tangles.entry(tangle).or_default();
         let previous_first_index = outbox.posts.keys().next().copied();
-        for &index in &indexes {
-            let (id, timestamp) = (graph.get_id(index), graph.get_timestamp(index));
+        self.outbox.locations.extend(indexes.iter().map(|&index| (graph.get_id(index), (tangle, index))));
+        let posts = indexes.iter().map(|&index| {
             // An `identity_root` has no time of its own.
-            let timestamp = if index == 0 { graph.get_timestamp(graph.len() - 1) } else { timestamp };
-            outbox.posts.entry(index).or_insert(UnsavedPost { id, timestamp, relay: None });
-            self.outbox.locations.insert(id, (tangle, index));
+            let timestamp = graph.get_timestamp(if index == 0 { graph.len() - 1 } else { index });
+            (index, UnsavedPost { id: graph.get_id(index), timestamp, relay: None })
+        });
+        if outbox.posts.is_empty() {
+            // Building from sorted entries is several times faster than inserting them.
+            outbox.posts = posts.collect();
+        } else {
+            posts.for_each(|(index, post)| _ = outbox.posts.entry(index).or_insert(post));
         }
         self.outbox.request_receipt(tangle);
         if previous_first_index.is_none_or(|previous| indexes[0] < previous) {

@@ -24,8 +24,28 @@ pub struct FeedOverview {
 }
 
 impl DeviceNode {
-    /// Computes the overview of a followed feed from its graph, and writes nothing.
-    pub fn compute_overview(&mut self, feed: TangleId) -> Result<FeedOverview> {
+    /// Returns the overview of a followed feed, and writes nothing.
+    pub fn read_overview(&mut self, feed: TangleId) -> Result<FeedOverview> {
+        self.check_followed(&feed)?;
+        match self.find_stored_overview(&feed) {
+            Some(overview) if self.get_store().get_loaded_graph(&feed).is_none() => Ok(overview),
+            _ => self.compute_overview(feed),
+        }
+    }
+
+    /// Stores the overview of each followed feed whose graph is loaded, so that the next start need not load it.
+    pub fn store_overviews(&mut self) -> Result<()> {
+        let mut feeds = self.list_followed_feeds();
+        feeds.retain(|feed| self.get_store().get_loaded_graph(feed).is_some());
+        feeds.into_iter().try_for_each(|feed| self.get_overview(feed).map(drop))
+    }
+
+    fn find_stored_overview(&self, feed: &TangleId) -> Option<FeedOverview> {
+        let (count, overview) = OVERVIEWS.get(self.get_store(), &feed.0)?;
+        (count == self.get_store().get_durable_count(feed)).then_some(overview)
+    }
+
+    fn compute_overview(&mut self, feed: TangleId) -> Result<FeedOverview> {
         let status = self.get_feed(feed)?;
         Ok(FeedOverview {
             name: status.name,
@@ -42,9 +62,7 @@ impl DeviceNode {
     pub fn get_overview(&mut self, feed: TangleId) -> Result<FeedOverview> {
         self.check_followed(&feed)?;
         let durable_count = self.get_store().get_durable_count(&feed);
-        if let Some((count, overview)) = OVERVIEWS.get(self.get_store(), &feed.0)
-            && count == durable_count
-        {
+        if let Some(overview) = self.find_stored_overview(&feed) {
             return Ok(overview);
         }
         let overview = self.compute_overview(feed)?;

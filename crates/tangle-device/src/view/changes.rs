@@ -2,9 +2,9 @@
 //!
 //! The outcome is a function of a feed's valid posts, so every peer renders a message alike.
 
-use std::collections::BTreeMap;
-
-use tangle_core::{Graph, IdentityId, KeyLevel, Kind, Post, PostId, PublicKey, Role};
+use foldhash::HashMap;
+use smallvec::SmallVec;
+use tangle_core::{Graph, IdentityId, KeyLevel, PostId, PublicKey, Role};
 
 use crate::body::Body;
 
@@ -56,8 +56,6 @@ impl Authority {
 struct Change {
     index: u32,
     kind: ChangeKind,
-    role: Option<Role>,
-    is_app: bool,
 }
 
 /// The combined effect of a message's changes.
@@ -72,20 +70,14 @@ pub(super) enum Outcome {
 
 /// The changes in one feed, by target. A target may arrive after its changes.
 #[derive(Default)]
-pub(super) struct ChangeIndex(BTreeMap<PostId, Vec<Change>>);
+pub(super) struct ChangeIndex(HashMap<PostId, SmallVec<[Change; 2]>>);
 
 impl ChangeIndex {
     /// Records the valid `merge` post at `index`, if its body is a change.
-    pub fn add_post(&mut self, graph: &Graph, index: u32, post: &Post) {
-        let Some((kind, target)) = Body::decode(post.body()).as_ref().and_then(ChangeKind::from_body) else { return };
-        let get_proof_kind = |proof: Option<PostId>| Some(graph.get_control_post(graph.get_index(&proof?)?)?.kind());
-        let role = match get_proof_kind(post.header().role_proof) {
-            Some(Kind::FeedRoot { .. }) => Some(Role::Owner),
-            Some(Kind::Grant { role, .. }) => Some(*role),
-            _ => None,
-        };
-        let is_app = matches!(get_proof_kind(post.header().key_proof), Some(Kind::AddKey { level: KeyLevel::App, .. }));
-        self.0.entry(target).or_default().push(Change { index, kind, role, is_app });
+    pub fn add_post(&mut self, index: u32, body: &[u8]) {
+        if let Some((kind, target)) = Body::decode(body).as_ref().and_then(ChangeKind::from_body) {
+            self.0.entry(target).or_default().push(Change { index, kind });
+        }
     }
 
     /// A deletion is final. Among edits, and among hiding and showing, the last in display order wins.
@@ -113,7 +105,8 @@ impl Change {
     /// of a person's messages by signing on old parents. A removed member's deletion counts while its key is live.
     fn is_effective(&self, graph: &Graph, author: (IdentityId, PublicKey)) -> bool {
         let (identity, key) = graph.get_author(self.index);
-        let authority = Authority { identity, key, is_app: self.is_app, role: self.role };
+        let (level, role) = graph.get_proven_rights(self.index);
+        let authority = Authority { identity, key, is_app: level == KeyLevel::App, role: Some(role) };
         let is_key_live = || graph.list_keys(&identity).iter().any(|info| info.key == key && info.revoked_by.is_none());
         authority.check_change(self.kind, author).is_ok()
             && (!graph.is_late(self.index) || (self.kind == ChangeKind::Delete && is_key_live()))

@@ -1,6 +1,7 @@
 //! Finds posts and people from what a user types.
 
 use std::fmt::Display;
+use std::ops::RangeInclusive;
 
 use tangle_core::{Graph, IdentityId, PostId, TangleId, Verdict};
 
@@ -35,9 +36,11 @@ impl DeviceNode {
             Ok(id) => id,
             Err(_) => {
                 let mut matches = Vec::new();
-                for tangle in &tangles {
-                    if let Some(graph) = self.get_store_mut().get_graph(tangle)? {
-                        matches.extend(list_ids_with_prefix(graph, query));
+                if let Some(ids) = parse_id_prefix(query) {
+                    for tangle in &tangles {
+                        if let Some(graph) = self.get_graph_to_search(tangle, &ids)? {
+                            matches.extend(graph.list_known_ids(&ids));
+                        }
                     }
                 }
                 select_unique_match("post", query, matches)?
@@ -46,13 +49,19 @@ impl DeviceNode {
         // An identity post can be held in one feed and valid in another tangle.
         let mut tangles_with_post = Vec::new();
         for tangle in tangles {
-            match self.get_store_mut().get_graph(&tangle)?.and_then(|graph| graph.get_verdict(&id)) {
+            match self.get_graph_to_search(&tangle, &(id..=id))?.and_then(|graph| graph.get_verdict(&id)) {
                 Some(Verdict::Valid) => return Ok((tangle, id)),
                 Some(_) => tangles_with_post.push((tangle, id)),
                 None => {}
             }
         }
         tangles_with_post.pop().ok_or_else(|| Error::NotFound(format!("this device knows no post {id}")))
+    }
+
+    /// Returns `None`, and loads nothing, for most tangles that have no post with an ID in `ids`.
+    fn get_graph_to_search(&mut self, tangle: &TangleId, ids: &RangeInclusive<PostId>) -> Result<Option<&Graph>> {
+        let store = self.get_store_mut();
+        Ok(if store.may_contain_post(tangle, ids)? { store.get_graph(tangle)? } else { None })
     }
 
     /// Returns the person in `feed` whom `query` names: by display name, with or without its suffix, or by ID prefix.
@@ -62,14 +71,9 @@ impl DeviceNode {
     }
 }
 
-fn list_ids_with_prefix(graph: &Graph, prefix: &str) -> Vec<PostId> {
-    // Comparing the first two bytes avoids formatting every ID of a large feed.
-    let id_length = PostId([0; 32]).to_string().len();
-    let Ok(padded_id) = format!("{prefix:a<id_length$}").parse::<PostId>() else { return Vec::new() };
-    (0..graph.len())
-        .map(|index| graph.get_id(index))
-        .chain(graph.list_held_posts().iter().map(|post| post.id()))
-        .chain(graph.list_rejected().into_iter().map(|(id, _)| id))
-        .filter(|id| id.0[..2] == padded_id.0[..2] && matches_prefix(id, prefix))
-        .collect()
+/// Returns the IDs whose text form starts with `prefix`, or `None` if there is none or `prefix` is too short.
+fn parse_id_prefix(prefix: &str) -> Option<RangeInclusive<PostId>> {
+    let complete = |suffix: PostId| format!("{prefix}{}", suffix.to_string().get(prefix.len()..)?).parse().ok();
+    let ids = complete(PostId([0; 32]))?..=complete(PostId([0xff; 32]))?;
+    matches_prefix(ids.start(), prefix).then_some(ids)
 }

@@ -44,7 +44,7 @@ impl DeviceNode {
         if self.get_store().get_durable_count(&feed) == 0 {
             return Ok(0);
         }
-        self.read_feed(feed, |reader| Ok(reader.index.unread_count))
+        self.read_feed(feed, |reader| Ok(reader.count_unread()))
     }
 
     /// Marks every message of `feed` as read on this device.

@@ -21,7 +21,9 @@ pub(super) struct FeedIndex {
     damage_count: u64,
     pub changes: ChangeIndex,
     pub names: NameDirectory,
-    pub unread_count: u64,
+    /// The unread messages among the first `counted_count` entries. Only `count_unread` extends it.
+    unread_count: u64,
+    counted_count: u32,
 }
 
 /// A tangle with an up-to-date [`FeedIndex`].
@@ -54,10 +56,25 @@ impl<'a> FeedReader<'a> {
 
     pub fn read_posts(&mut self, indexes: &[u32]) -> Result<Vec<Post>> {
         let posts = self.node.get_store_mut().read_posts_at(&self.feed, indexes)?;
+        self.check_complete(posts, indexes)
+    }
+
+    fn check_complete<T>(&self, posts: Vec<T>, indexes: &[u32]) -> Result<Vec<T>> {
         if posts.len() != indexes.len() {
             return Err(Error::Storage(format!("feed {} is being repaired; retry", self.feed)));
         }
         Ok(posts)
+    }
+
+    pub fn count_unread(&mut self) -> u64 {
+        let marker = self.node.get_store().get_value(&build_marker_key(&self.feed));
+        let read_count = marker.and_then(|bytes| bytes.try_into().ok()).map_or(0, u32::from_le_bytes);
+        let (graph, own_identity) = (self.get_graph(), self.node.get_identity());
+        let indexes = read_count.max(self.index.counted_count)..self.get_durable_count();
+        let new_count = indexes.filter(|&index| graph.is_content(index) && graph.get_author(index).0 != own_identity);
+        self.index.unread_count += new_count.count() as u64;
+        self.index.counted_count = self.get_durable_count();
+        self.index.unread_count
     }
 
     pub fn mark_read(&mut self) {
@@ -137,23 +154,18 @@ impl<'a> FeedReader<'a> {
 
         // An error below leaves the index empty, so that the next use does not count an entry twice.
         let mut feed_index = std::mem::take(self.index);
-        let marker = store.get_value(&build_marker_key(&self.feed));
-        let read_count = marker.and_then(|bytes| bytes.try_into().ok()).map_or(0, u32::from_le_bytes);
-        let own_identity = self.node.get_identity();
         let mut merge_indexes = Vec::new();
-        for index in feed_index.scanned_count..durable_count {
-            if graph.is_content(index) {
-                feed_index.unread_count += u64::from(index >= read_count && graph.get_author(index).0 != own_identity);
-            } else if let Some(post) = graph.get_control_post(index) {
-                feed_index.names.add_post(post);
-            } else {
-                merge_indexes.push(index);
+        for &index in graph.list_non_content_indexes(feed_index.scanned_count..durable_count) {
+            match graph.get_control_post(index) {
+                Some(post) => feed_index.names.add_post(post),
+                None => merge_indexes.push(index),
             }
         }
         (feed_index.scanned_count, feed_index.last_id) = (durable_count, get_last_id(durable_count));
         for indexes in merge_indexes.chunks(READ_CHUNK_POST_COUNT) {
-            for (post, &index) in self.read_posts(indexes)?.iter().zip(indexes) {
-                feed_index.changes.add_post(self.get_graph(), index, post);
+            let bodies = self.node.get_store_mut().read_bodies(&self.feed, indexes)?;
+            for (body, &index) in self.check_complete(bodies, indexes)?.iter().zip(indexes) {
+                feed_index.changes.add_post(index, body);
             }
         }
         *self.index = feed_index;

@@ -134,7 +134,7 @@ impl Store {
         self.graph_cache.record_use(&mut loaded);
         self.graph_cache.tangles.insert(*tangle);
         let state = self.tangles.entry(*tangle).or_default();
-        (state.loaded, state.readers) = (Some(loaded), None);
+        (state.loaded, state.readers, state.id_prefixes) = (Some(loaded), None, None);
         self.queue_entries(tangle, appended, |_| Source::NONE);
     }
 

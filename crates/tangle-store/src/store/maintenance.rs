@@ -13,7 +13,7 @@ use crate::log::scrub::{ScrubCursor, ScrubStep};
 
 /// The log grows by at least this many times the snapshot's size between snapshots, which bounds their cost.
 const LOG_BYTES_PER_SNAPSHOT_BYTE: u64 = 8;
-/// A clean shutdown writes a snapshot if more of the log than this, and than the snapshot, would be replayed.
+/// A clean shutdown writes a snapshot if the next start would otherwise read more than this, and than the snapshot.
 const MIN_SHUTDOWN_SNAPSHOT_BYTES: u64 = 128 << 10;
 /// Under continuous writes, maintenance gets one job after this many commits.
 const COMMITS_PER_MAINTENANCE_JOB: u64 = 8;
@@ -141,7 +141,14 @@ impl Store {
         if self.counters.commit_count == 0 || maintenance.bytes_since_snapshot == 0 {
             return;
         }
-        if maintenance.bytes_since_snapshot >= MIN_SHUTDOWN_SNAPSHOT_BYTES.max(maintenance.snapshot_bytes) {
+        // Without a snapshot, the next start loads the graph of each written tangle to compute its checkpoint.
+        let written_tangles = self.index.tangles.values().filter(|indexed| indexed.digest.is_none());
+        let graph_bytes: u64 = written_tangles
+            .flat_map(|indexed| &indexed.extents)
+            .map(|extent| u64::from(extent.location.head_length))
+            .sum();
+        if maintenance.bytes_since_snapshot + graph_bytes >= MIN_SHUTDOWN_SNAPSHOT_BYTES.max(maintenance.snapshot_bytes)
+        {
             maintenance.is_snapshot_requested = true;
         } else {
             self.commits.request_commit();

@@ -7,6 +7,7 @@ mod ingest;
 mod maintenance;
 mod read;
 mod repair;
+mod search;
 mod values;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -73,6 +74,8 @@ struct TangleState {
     checkpoint: Option<Checkpoint>,
     /// Present only from the eviction of the graph until its next load, so it cannot be out of date.
     readers: Option<Box<ReaderSet>>,
+    /// The first 4 bytes of each entry's ID. Like `readers`, it is absent while the graph is loaded.
+    id_prefixes: Option<Box<[u32]>>,
 }
 
 impl Store {

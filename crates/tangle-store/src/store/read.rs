@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 
+use bytes::Bytes;
 use tangle_core::{Graph, Post, TangleId};
 
 use super::Store;
@@ -14,12 +15,44 @@ use crate::{Arrival, Result};
 /// What a post is counted as in `max_bytes` beyond its body: about its size in a stream.
 const POST_STREAM_BYTES: usize = 110;
 
+/// What a read returns for each entry.
+trait EntryValue: Sized {
+    fn build(entry: Entry, index: u32, payload: Option<&Bytes>, graph: &Graph) -> Option<Self>;
+    fn get_body_length(&self) -> usize;
+}
+
+impl EntryValue for Post {
+    fn build(entry: Entry, index: u32, payload: Option<&Bytes>, graph: &Graph) -> Option<Self> {
+        match entry {
+            Entry::Control(_) => graph.get_control_post(index).map(|post| Post::clone(post)),
+            Entry::Content(_) => entry.build_post(graph.tangle(), payload, graph),
+        }
+    }
+
+    fn get_body_length(&self) -> usize {
+        self.body().len()
+    }
+}
+
+impl EntryValue for Bytes {
+    fn build(entry: Entry, index: u32, payload: Option<&Bytes>, graph: &Graph) -> Option<Self> {
+        match entry {
+            Entry::Control(_) => graph.get_control_post(index).map(|post| post.body().clone()),
+            Entry::Content(entry) => Some(entry.split_payload(payload?)?.1),
+        }
+    }
+
+    fn get_body_length(&self) -> usize {
+        self.len()
+    }
+}
+
 impl Store {
     /// Reads the durable entries of `range` in order, stopping after the post that reaches `max_bytes` of stream.
     /// The result is empty only if no entry of `range` is durable. A damaged record is an error and is never returned.
     pub fn read_posts(&mut self, tangle: &TangleId, range: Range<u32>, max_bytes: usize) -> Result<Vec<Post>> {
         let range = range.start..range.end.min(self.get_durable_count(tangle));
-        self.read_ascending(tangle, range, max_bytes)
+        self.read_ascending::<Post>(tangle, range, max_bytes)
     }
 
     /// Reads the entries at `indexes`, in that order, skipping those that are not durable. Each record is read once.
@@ -28,8 +61,14 @@ impl Store {
         let mut sorted: Vec<u32> = indexes.iter().copied().filter(|index| *index < durable_count).collect();
         sorted.sort_unstable();
         sorted.dedup();
-        let posts = self.read_ascending(tangle, sorted.iter().copied(), usize::MAX)?;
+        let posts = self.read_ascending::<Post>(tangle, sorted.iter().copied(), usize::MAX)?;
         Ok(indexes.iter().filter_map(|index| Some(posts[sorted.binary_search(index).ok()?].clone())).collect())
+    }
+
+    /// Reads the bodies of the durable entries at the ascending `indexes`. It checks checksums, and recomputes no ID.
+    pub fn read_bodies(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<Vec<Bytes>> {
+        let durable_count = self.get_durable_count(tangle);
+        self.read_ascending(tangle, indexes.iter().copied().take_while(|index| *index < durable_count), usize::MAX)
     }
 
     /// Returns the arrival sequence number of the last durable entry of any tangle, or 0.
@@ -59,12 +98,12 @@ impl Store {
         arrivals
     }
 
-    fn read_ascending(
+    fn read_ascending<T: EntryValue>(
         &mut self,
         tangle: &TangleId,
         indexes: impl Iterator<Item = u32>,
         max_bytes: usize,
-    ) -> Result<Vec<Post>> {
+    ) -> Result<Vec<T>> {
         let mut indexes = indexes.peekable();
         if indexes.peek().is_none() {
             return Ok(Vec::new());
@@ -78,12 +117,12 @@ impl Store {
 }
 
 /// Returns `None` if a needed record is damaged.
-fn read_indexes(
+fn read_indexes<T: EntryValue>(
     reader: TangleReader,
     graph: &Graph,
     mut indexes: std::iter::Peekable<impl Iterator<Item = u32>>,
     max_bytes: usize,
-) -> io::Result<Option<Vec<Post>>> {
+) -> io::Result<Option<Vec<T>>> {
     // Selects extents first, so that neighbours share a read and none past `max_bytes` is read.
     let (mut extents, mut selected, mut selected_bytes) = (Vec::new(), Vec::new(), 0);
     while let Some(&index) = indexes.peek().filter(|_| selected_bytes <= max_bytes) {
@@ -105,12 +144,8 @@ fn read_indexes(
             if index != selected[posts.len()] {
                 continue;
             }
-            let post = match entry {
-                Entry::Control(_) => graph.get_control_post(index).map(|post| Post::clone(post)),
-                Entry::Content(_) => entry.build_post(reader.id, payload, graph),
-            };
-            let Some(post) = post else { return Ok(None) };
-            byte_count += POST_STREAM_BYTES + post.body().len();
+            let Some(post) = T::build(entry, index, payload, graph) else { return Ok(None) };
+            byte_count += POST_STREAM_BYTES + post.get_body_length();
             posts.push(post);
             if byte_count >= max_bytes || posts.len() == selected.len() {
                 return Ok(Some(posts));
