@@ -26,7 +26,7 @@ impl StoreOptions {
     pub fn for_device() -> Self {
         Self {
             max_graph_memory_bytes: 192 << 20,
-            max_pending_bytes: 16 << 20,
+            max_pending_bytes: 64 << 20,
             max_held_bytes_per_tangle: 128 << 20,
             max_held_bytes: 512 << 20,
             verification_concurrency: 8,
@@ -40,7 +40,6 @@ impl StoreOptions {
     pub fn for_relay() -> Self {
         Self {
             max_graph_memory_bytes: 256 << 20,
-            max_pending_bytes: 64 << 20,
             max_held_bytes: 2 << 30,
             tracks_arrivals: false,
             snapshot_interval_bytes: 16 << 20,

@@ -22,8 +22,15 @@ pub const INITIAL_UPLOAD_WINDOW_BYTES: u64 = 256 << 10;
 /// The sum of the first windows of the channels that are opened together.
 pub const OPEN_WINDOW_BUDGET_BYTES: u64 = 16 << 20;
 
-/// The sum of the later windows of a connection's unfinished channels, and the largest window of one channel.
+/// The sum of the later windows of a connection's unfinished channels, and the largest first window of one channel.
 pub const TRANSFER_WINDOW_BUDGET_BYTES: u64 = 2 << 20;
+
+/// The bounds of that sum on a connection whose window adapts.
+pub const MIN_ADAPTIVE_WINDOW_BYTES: u64 = 512 << 10;
+pub const MAX_ADAPTIVE_WINDOW_BYTES: u64 = 12 << 20;
+
+/// An adaptive window grows while its queueing delay is below this, and shrinks above twice this.
+pub const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(10);
 
 /// The smallest window of one channel.
 pub const MIN_WINDOW_BYTES: u64 = 8 << 10;

@@ -192,7 +192,8 @@ async fn an_overview_loads_no_unchanged_graph_and_follows_changes() {
         let read = move |node: &mut crate::DeviceNode, _| {
             let overview = node.get_overview(feed)?;
             let is_loaded = node.get_store().get_loaded_graph(&feed).is_some();
-            assert_eq!(overview, node.compute_overview(feed)?);
+            node.get_store_mut().get_graph(&feed)?;
+            assert_eq!(overview, node.read_overview(feed)?);
             Ok((overview.role, overview.unread_count, is_loaded))
         };
         device.call_and_commit(read).await.unwrap()
@@ -208,4 +209,30 @@ async fn an_overview_loads_no_unchanged_graph_and_follows_changes() {
     owner.publish_body(Body::from_text("second")).await;
     device.import_posts(feed, owner.read_log().await).await.unwrap();
     assert_eq!(get_overview(&device).await, (Some(Role::Writer), 1, true));
+}
+
+#[tokio::test]
+async fn a_lookup_after_a_restart_loads_only_the_graph_with_the_post() {
+    let owner = Peer::create("Wu Lin", None).await;
+    let (feed, id) = (owner.feed, owner.publish_body(Body::from_text("first")).await);
+    let other_feed = owner.device.create_feed("Garden".to_owned(), false).await.unwrap();
+    // A feed with unsaved posts is loaded at the start, so the lookups run on a device that has signed nothing there.
+    let member = owner.add_member("Zhao Min", Role::Reader).await;
+    let root =
+        owner.device.call(move |node, _| Ok(node.get_store_mut().read_posts(&other_feed, 0..u32::MAX, usize::MAX)?));
+    member.device.import_posts(other_feed, root.await.unwrap()).await.unwrap();
+    member.device.shutdown().await;
+    let device = Device::open(member.device.get_data_directory(), DeviceOptions::offline()).await.unwrap();
+    let look_up = move |node: &mut crate::DeviceNode, _| {
+        let list_loaded = |node: &crate::DeviceNode| {
+            [feed, other_feed].map(|feed| node.get_store().get_loaded_graph(&feed).is_some())
+        };
+        assert!(matches!(node.find_post(&PostId([7; 32]).to_string(), None), Err(crate::Error::NotFound(_))));
+        assert_eq!(list_loaded(node), [false, false]);
+        assert_eq!(node.find_post(&id.to_string()[..6].to_uppercase(), None)?, (feed, id));
+        assert_eq!(list_loaded(node), [true, false]);
+        assert_eq!(node.find_post(&other_feed.to_string()[..51], None)?, (other_feed, other_feed));
+        Ok(())
+    };
+    device.call(look_up).await.unwrap();
 }

@@ -14,6 +14,7 @@ mod refill;
 mod send;
 mod state;
 mod types;
+mod window;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -61,6 +62,8 @@ pub struct Engine {
     stall_check_time: Option<Duration>,
     scan_budget: ScanBudget,
     refills: Refills,
+    /// They get their arrival time in the next flush.
+    window_samples: Vec<window::WindowSample>,
     events: VecDeque<EngineEvent>,
 }
 
@@ -78,6 +81,7 @@ impl Engine {
             stall_check_time: None,
             scan_budget: ScanBudget::default(),
             refills: Refills::default(),
+            window_samples: Vec::new(),
             events: VecDeque::new(),
         }
     }
@@ -103,11 +107,12 @@ impl Engine {
     /// Sends what is due, starts the store's jobs and closes stalled channels.
     pub fn flush(&mut self, now: Time, io: &mut dyn Io) {
         self.scan_budget.set_time(now.monotonic);
+        self.apply_window_samples(now.monotonic);
         loop {
             self.handle_store_events(io);
             self.advance_refills(now, io);
             self.send_ready(io);
-            self.send_acknowledgements(io);
+            self.send_acknowledgements(now, io);
             while let Some(job) = self.store.poll_job() {
                 io.spawn_job(job);
             }

@@ -6,12 +6,13 @@ use tangle_store::IngestReport;
 
 use super::state::{ChannelKey, PendingInput};
 use super::types::{Admission, Upload};
+use super::window::{Probe, WindowSample};
 use super::{ChannelError, Engine, EngineEvent};
 use crate::limits::{
     INITIAL_UPLOAD_WINDOW_BYTES, MAX_FETCH_IDS, MAX_FETCH_QUEUE_RANGES, MIN_WINDOW_BYTES, TRANSFER_WINDOW_BUDGET_BYTES,
 };
 use crate::message::{ChannelId, ChannelMessage, Refusal, SyncStatus, send_channel_message};
-use crate::node::Io;
+use crate::node::{Io, Time};
 
 impl Engine {
     /// Handles the `body` of a [`Frame::Channel`](crate::Frame::Channel) that is not an `Open`. A message for an
@@ -79,10 +80,16 @@ impl Engine {
         if byte_count == 0 || inbound.received_bytes >= inbound.limit_bytes {
             return Err(ChannelError::from_violation("chunk is empty or exceeds the window"));
         }
+        if let Some(Probe { send_time, .. }) =
+            inbound.probe.take_if(|probe| inbound.received_bytes >= probe.previous_limit_bytes)
+        {
+            let uncommitted_bytes = inbound.received_bytes - inbound.committed_bytes;
+            self.window_samples.push(WindowSample { connection: channel.id.connection, send_time, uncommitted_bytes });
+        }
         inbound.received_bytes += byte_count as u64;
         let posts = inbound.decoder.get_or_insert_default().decode(data).map_err(ChannelError::from_violation)?;
         if is_last {
-            inbound.decoder = None;
+            (inbound.decoder, inbound.probe) = (None, None);
         }
         self.submit_posts(io, key, posts, (is_last, byte_count as u32), admission)
     }
@@ -211,7 +218,7 @@ impl Engine {
 
     /// An acceptor acknowledges every commit, since the opener waits for that. An opener only keeps the window open,
     /// so an ordinary reconnect sends no acknowledgement at all.
-    pub(super) fn send_acknowledgements(&mut self, io: &mut dyn Io) {
+    pub(super) fn send_acknowledgements(&mut self, now: Time, io: &mut dyn Io) {
         for key in std::mem::take(&mut self.unacknowledged_channels) {
             let Some(channel) = self.channels.get_mut(&key).filter(|channel| channel.is_streaming()) else { continue };
             let Some(connection) = self.connections.get(&channel.id.connection) else { continue };
@@ -221,7 +228,14 @@ impl Engine {
             if inbound.committed_bytes - inbound.acknowledged_bytes <= threshold {
                 continue;
             }
-            let share_bytes = TRANSFER_WINDOW_BUDGET_BYTES / connection.unfinished_channels.len().max(1) as u64;
+            if connection.window.is_some() && inbound.decoder.is_some() {
+                inbound
+                    .probe
+                    .get_or_insert(Probe { send_time: now.monotonic, previous_limit_bytes: inbound.limit_bytes });
+            }
+            let budget_bytes =
+                connection.window.as_ref().map_or(TRANSFER_WINDOW_BUDGET_BYTES, |window| window.budget_bytes);
+            let share_bytes = budget_bytes / connection.unfinished_channels.len().max(1) as u64;
             let (committed_bytes, window_bytes) = (inbound.committed_bytes, share_bytes.max(MIN_WINDOW_BYTES));
             inbound.acknowledged_bytes = committed_bytes;
             inbound.limit_bytes = inbound.limit_bytes.max(committed_bytes + window_bytes);

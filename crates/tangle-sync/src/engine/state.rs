@@ -8,6 +8,7 @@ use tangle_store::Source;
 
 use super::ranges::RangeQueue;
 use super::types::{ConnectionStatistics, Readiness};
+use super::window::{AdaptiveWindow, Probe};
 use crate::message::{Access, ChannelId, Reader, ShortDigest, SyncStatus};
 use crate::node::{ConnectionId, Salt};
 use crate::reconcile::Reconciler;
@@ -117,6 +118,7 @@ pub(super) struct Inbound {
     pub limit_bytes: u64,
     pub has_peer_synced: bool,
     pub is_refusing: bool,
+    pub probe: Option<Probe>,
 }
 
 pub(super) enum PendingInput {
@@ -171,6 +173,7 @@ pub(super) struct Connection {
     pub unfinished_channels: BTreeSet<ChannelKey>,
     /// Whether an unfinished channel has advanced since the last stall check.
     pub has_progressed: bool,
+    pub window: Option<AdaptiveWindow>,
     pub statistics: ConnectionStatistics,
 }
 

@@ -45,6 +45,7 @@ pub(super) struct Session {
     salt: Salt,
     /// Whether the roster lists `key`. Until then, the peer learns no feed IDs and no posts.
     is_trusted: bool,
+    hello_time: Duration,
     /// From the latest `Welcome`.
     pub key_status: Option<KeyStatus>,
     /// The latest refusal of the connection or of a request.
@@ -175,6 +176,7 @@ impl DeviceNode {
             key: info.peer_key,
             salt: info.salt,
             is_trusted: self.gateway.is_in_roster(&info.peer_key),
+            hello_time: now.monotonic,
             key_status: None,
             refusal: None,
             is_stalled: false,
@@ -256,6 +258,8 @@ impl DeviceNode {
             ControlMessage::Welcome { unix_ms, status } => {
                 if session.key_status.replace(status).is_none() {
                     tracing::info!(address = session.address, ?status, "connected to a relay");
+                    self.engine
+                        .enable_adaptive_window(session.connection, now.monotonic.saturating_sub(session.hello_time));
                 }
                 self.gateway.dialer.last_error = None;
                 self.record_clock(now, unix_ms);
