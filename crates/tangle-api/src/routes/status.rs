@@ -13,6 +13,9 @@ use crate::extract::{JsonBody, Query};
 use crate::limits::DEFAULT_CURRENT_TIMEOUT;
 use crate::types::*;
 
+/// Bounds how long a change of the display name occupies the device's thread at a time.
+const RENAMED_FEEDS_PER_COMMIT: usize = 64;
+
 /// Returns the device's state. An app gets no tickets and no figures about other feeds.
 #[utoipa::path(get, path = "/v1/status", params(StatusQuery), responses((status = 200, body = Status)))]
 pub async fn get_status(caller: Caller, Query(query): Query<StatusQuery>) -> ApiResult<Json<Status>> {
@@ -51,12 +54,22 @@ pub async fn set_network(caller: Caller, JsonBody(request): JsonBody<NetworkRequ
 pub async fn set_profile(caller: Caller, JsonBody(request): JsonBody<NameRequest>) -> ApiResult<Json<IdResponse>> {
     let id = caller.device.set_display_name(request.name).await?;
     // A feed knows only the identity posts that it links, and an empty `merge` links the new name.
-    for feed in caller.device.list_feeds().await?.into_iter().filter(|feed| feed.role.is_some()) {
-        let request = PublishRequest { bodies: vec![Default::default()], is_merge: true, ..PublishRequest::default() };
-        match caller.device.publish(feed.id, request).await {
-            Ok(_) | Err(Error::Forbidden(_)) => {}
-            Err(error) => return Err(error.into()),
-        }
+    for feeds in caller.device.call(|node, _| Ok(node.list_followed_feeds())).await?.chunks(RENAMED_FEEDS_PER_COMMIT) {
+        let feeds = feeds.to_vec();
+        let link_name = move |node: &mut tangle_device::DeviceNode, now| {
+            for feed in feeds {
+                let request =
+                    PublishRequest { bodies: vec![Default::default()], is_merge: true, ..PublishRequest::default() };
+                if node.is_feed_followed(&feed) && node.read_overview(feed)?.role.is_some() {
+                    match node.publish(now, feed, request) {
+                        Ok(_) | Err(Error::Forbidden(_)) => {}
+                        Err(error) => return Err(error),
+                    }
+                }
+            }
+            Ok(())
+        };
+        caller.device.call_and_commit(link_name).await?;
     }
     Ok(Json(id.into()))
 }
