@@ -42,7 +42,7 @@ pub fn encode_ticket(prefix: &str, value: &impl Serialize) -> String {
 }
 
 /// Decodes a ticket of type `prefix`. Ignores case, whitespace, invisible formatting characters,
-/// and surrounding quotes or punctuation.
+/// the `>` of a quoted message, a label such as `Network:`, and surrounding quotes or punctuation.
 pub fn decode_ticket<T: DeserializeOwned>(prefix: &str, text: &str) -> Result<T, TicketError> {
     if text.len() > MAX_TICKET_BYTES {
         return Err(TicketError::TooLong(text.len()));
@@ -69,12 +69,17 @@ pub fn decode_ticket<T: DeserializeOwned>(prefix: &str, text: &str) -> Result<T,
 }
 
 fn normalize_text(text: &str) -> String {
-    let is_invisible = |character: char| {
-        character.is_whitespace() || matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}')
+    let is_ignored = |character: char| {
+        character.is_whitespace()
+            || matches!(character, '>' | '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}')
     };
-    text.trim_matches(|character| is_invisible(character) || "\"'`<>()“”‘’.,;".contains(character))
+    // A label ends before the ticket's `-`, so a colon inside the payload is still reported as a typo.
+    let head = text.split('-').next().unwrap_or_default();
+    let label_length = head.rmatch_indices([':', '：']).next().map_or(0, |(index, colon)| index + colon.len());
+    text[label_length..]
+        .trim_matches(|character| is_ignored(character) || "\"'`<()“”‘’.,;「」《》（）。，；".contains(character))
         .chars()
-        .filter(|&character| !is_invisible(character))
+        .filter(|&character| !is_ignored(character))
         .map(|character| character.to_ascii_lowercase())
         .collect()
 }
@@ -116,6 +121,9 @@ mod tests {
             format!("{start}\r\n   {end}"),
             format!("{start}\u{200b}{end}"),
             format!("“{ticket}”."),
+            format!("> {start}\n> {end}"),
+            format!("Network: {ticket}"),
+            format!("邀请码：「{ticket}」。"),
             ticket.to_uppercase(),
         ] {
             assert_eq!(decode_text(&text).as_deref(), Ok("payload"), "{text:?}");
