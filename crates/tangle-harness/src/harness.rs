@@ -2,6 +2,8 @@
 
 use std::ffi::OsStr;
 use std::fmt::Write;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -37,7 +39,11 @@ impl Harness {
     /// `binary` is the path of `tangle`. The directory is created in `TMPDIR`.
     pub fn new(binary: impl Into<PathBuf>) -> Result<Self> {
         let is_kept = std::env::var_os("TANGLE_HARNESS_KEEP").is_some();
-        let directory = tempfile::Builder::new().prefix("tangle-").disable_cleanup(is_kept).tempdir()?;
+        let directory = tempfile::Builder::new()
+            .prefix("tangle-")
+            .permissions(Permissions::from_mode(0o700))
+            .disable_cleanup(is_kept)
+            .tempdir()?;
         if is_kept {
             eprintln!("keeping {}", directory.path().display());
         }

@@ -92,7 +92,12 @@ impl Harness {
     /// Creates a relay for an existing configuration file, and does not start it.
     pub fn create_relay(&self, address: &str, config_path: &Path) -> Relay {
         let name = config_path.file_stem().unwrap_or_default().to_string_lossy();
-        let data_directory = self.allocate_path(&name);
+        self.create_relay_in(address, config_path, self.allocate_path(&name))
+    }
+
+    /// Like [`Self::create_relay`], with a `data_directory` that may outlive the harness.
+    pub fn create_relay_in(&self, address: &str, config_path: &Path, data_directory: PathBuf) -> Relay {
+        let name = config_path.file_stem().unwrap_or_default().to_string_lossy();
         let invocation = Invocation::new(["relay", "--json"]).with_arguments([
             Path::new("--config"),
             config_path,

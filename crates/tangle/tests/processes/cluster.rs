@@ -6,12 +6,13 @@ use std::path::Path;
 use serde_json::Value;
 use tangle_harness::{Harness, Invocation, Result};
 
-use crate::support::{CONVERGENCE_TIMEOUT, create_harness};
+use crate::support::{CONVERGENCE_TIMEOUT, assert_contains, create_harness};
 
-/// Returns an invocation whose temporary files go to `directory`.
+/// Returns an invocation with no data directory, whose temporary files go to `directory`.
 fn create_invocation(arguments: &[&str], directory: &Path) -> Result<Invocation> {
     std::fs::create_dir(directory)?;
     Ok(Invocation {
+        prefix: ["env", "-u", "TANGLE_DATA_DIR"].map(String::from).into(),
         environment: vec![("TMPDIR".into(), directory.display().to_string())],
         ..Invocation::new(arguments)
     })
@@ -90,4 +91,25 @@ fn relays_do_not_outlive_a_killed_cluster() -> Result<()> {
     assert!(count_descendants(&directory) >= 4);
     cluster.kill();
     wait_for_descendants(&harness, &directory, |count| count == 0)
+}
+
+#[test]
+fn cluster_with_a_data_directory_keeps_its_network_and_posts() -> Result<()> {
+    let harness = create_harness()?;
+    let invocation =
+        Invocation::new(["cluster", "--json", "--data-dir"]).with_arguments([harness.allocate_path("data")]);
+    let mut cluster = harness.spawn_process("cluster", invocation.clone())?;
+    let ticket = cluster.wait_until_ready()?["network"].as_str().unwrap().to_owned();
+    let (mut lost, mut recovered) = (harness.create_device("lost"), harness.create_device("recovered"));
+    lost.init(&["--name", "Wu Lin", "--network", &ticket], "")?;
+    lost.run_json(&["post", "Wu Lin", "Hello"])?;
+    lost.run_json(&["sync"])?;
+    cluster.terminate()?;
+
+    assert_contains(&harness.run_command(invocation.with_arguments(["--relays", "4"]))?.stderr, "has 3 relays");
+    cluster.spawn()?;
+    assert_eq!(cluster.wait_until_ready()?["network"], ticket);
+    recovered.init(&["--recover", "--network", &ticket], lost.account.recovery_phrase.as_ref().unwrap())?;
+    assert_eq!(recovered.run_json(&["log", "Wu Lin"])?["posts"][0]["text"], "Hello");
+    cluster.terminate()
 }
