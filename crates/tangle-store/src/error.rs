@@ -11,8 +11,8 @@ pub type Result<T, E = StoreError> = std::result::Result<T, E>;
 pub enum StoreError {
     #[error("the store in {} is in use by another process; stop that process or use another data directory", directory.display())]
     Locked { directory: PathBuf },
-    #[error("cannot open the store directory {}: {source}", directory.display())]
-    Directory { directory: PathBuf, source: io::Error },
+    #[error("cannot open the store directory {}: {cause}", directory.display())]
+    Directory { directory: PathBuf, cause: io::Error },
     #[error("the store has format version {found}, but this program supports version {supported}; upgrade the program")]
     UnsupportedVersion { found: u32, supported: u32 },
     #[error(

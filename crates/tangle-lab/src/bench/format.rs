@@ -17,6 +17,8 @@ const REPEAT_COUNT: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
     #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u32).range(1..))]
     posts: u32,
     /// The number of signing keys, each with its own branch.
@@ -70,7 +72,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
 }
 
 fn sign_backlog(args: &Args) -> Result<(Vec<Post>, f64)> {
-    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let mut rng = ChaCha8Rng::seed_from_u64(args.seed);
     let tangle = Some(PostId(rng.random()));
     let create_author = |_| {
         let key = SecretKey::generate(&mut rng);

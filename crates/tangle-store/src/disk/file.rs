@@ -27,7 +27,7 @@ impl FileDisk {
     /// Creates `directory` if needed and takes its lock. The kernel releases the lock when the process ends.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
         let directory = directory.as_ref().to_owned();
-        let to_error = |source| StoreError::Directory { directory: directory.clone(), source };
+        let to_error = |cause| StoreError::Directory { directory: directory.clone(), cause };
         create_private_directory(&directory).map_err(to_error)?;
         let lock = get_write_options().create(true).open(directory.join(LOCK_FILE_NAME)).map_err(to_error)?;
         match lock.try_lock() {
@@ -42,7 +42,7 @@ impl FileDisk {
         let directory = directory.as_ref().to_owned();
         match fs::read_dir(&directory) {
             Ok(_) => Ok(Self { directory, lock: None, open_files: Mutex::default() }),
-            Err(source) => Err(StoreError::Directory { directory, source }),
+            Err(cause) => Err(StoreError::Directory { directory, cause }),
         }
     }
 
