@@ -4,6 +4,7 @@ use std::io::{IsTerminal, Read};
 
 use anyhow::Context as _;
 use serde::de::DeserializeOwned;
+use tangle_device::Contact;
 
 use crate::error::{WithHint, create_error};
 use crate::output::print_to_stderr;
@@ -45,4 +46,17 @@ pub fn parse_variant<T: DeserializeOwned>(text: String) -> Result<T, serde_json:
 /// Joins a ticket that the shell split into words because it was pasted with line breaks or spaces.
 pub fn join_ticket(words: &[String]) -> String {
     words.concat()
+}
+
+/// Joins each contact among `words` that the shell split, and leaves the other words as they are.
+pub fn join_contacts(mut words: &[String]) -> Vec<String> {
+    let mut people = Vec::new();
+    while let Some(first) = words.first() {
+        let is_contact = |word_count: &usize| join_ticket(&words[..*word_count]).parse::<Contact>().is_ok();
+        let is_start = first.to_lowercase().starts_with("contact-");
+        let word_count = is_start.then(|| (1..=words.len()).find(is_contact)).flatten().unwrap_or(1);
+        people.push(join_ticket(&words[..word_count]));
+        words = &words[word_count..];
+    }
+    people
 }

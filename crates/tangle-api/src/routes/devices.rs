@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use tangle_device::KeyInfo;
-use tangle_device::view::{matches_prefix, select_unique_match};
+use tangle_device::view::find_key;
 
 use super::members::handle_added_members;
 use crate::caller::Caller;
@@ -63,7 +63,7 @@ pub async fn revoke_device(
     Query(query): Query<KeyRevocationQuery>,
 ) -> ApiResult<Json<KeyRevocationResponse>> {
     let keys = caller.device.list_keys().await?;
-    revoke_key(&caller, select_key("key", &key, keys.iter())?, query.cascade.unwrap_or(false)).await
+    revoke_key(&caller, find_key("key", &key, keys.iter())?, query.cascade.unwrap_or(false)).await
 }
 
 /// Posts the pending key notices without waiting to catch up with a relay.
@@ -106,23 +106,11 @@ pub async fn add_app(
 )]
 pub async fn revoke_app(caller: Caller, Path(key): Path<String>) -> ApiResult<Json<KeyRevocationResponse>> {
     let keys = caller.device.list_keys().await?;
-    revoke_key(&caller, select_key("app", &key, keys.iter().filter(|info| is_app_key(info)))?, false).await
+    revoke_key(&caller, find_key("app", &key, keys.iter().filter(|info| is_app_key(info)))?, false).await
 }
 
 fn is_app_key(info: &KeyInfo) -> bool {
     info.level == tangle_core::KeyLevel::App
-}
-
-/// A name selects only live keys, so that it can be used again after a revocation.
-fn select_key<'a>(
-    noun: &str,
-    query: &str,
-    keys: impl Iterator<Item = &'a KeyInfo>,
-) -> ApiResult<tangle_core::PublicKey> {
-    let query = query.trim();
-    let matches = keys
-        .filter(|info| matches_prefix(&info.key, query) || (!info.is_revoked && info.name.as_deref() == Some(query)));
-    Ok(select_unique_match(noun, query, matches.map(|info| info.key).collect())?)
 }
 
 async fn revoke_key(

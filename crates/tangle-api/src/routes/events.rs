@@ -6,7 +6,7 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, stream};
 use tangle_device::Error;
-use tangle_device::view::{PostEvent, PostStream};
+use tangle_device::view::{EventKind, PostEvent, PostStream};
 
 use crate::caller::Caller;
 use crate::error::{ApiError, ApiResult};
@@ -16,7 +16,8 @@ use crate::server::ApiState;
 use crate::types::*;
 
 /// Streams posts in arrival order. Event `post` carries a shown post, and `post_update` one that was edited, deleted
-/// or hidden. An event's ID resumes the stream after it, also across restarts.
+/// or hidden. `revocation` carries a `revoke` or `key_notice`, which can label earlier posts of its feed. An event's ID
+/// resumes the stream after it, also across restarts.
 #[utoipa::path(
     get,
     path = "/v1/events",
@@ -71,8 +72,12 @@ fn create_post_events(posts: PostStream, caller: Caller) -> impl Stream<Item = R
         }
         Some((stream::iter(events.ok()?), (posts, caller)))
     });
-    batches.flatten().map(|PostEvent { sequence, is_update, post }| {
-        let name = if is_update { "post_update" } else { "post" };
+    batches.flatten().map(|PostEvent { sequence, kind, post }| {
+        let name = match kind {
+            EventKind::Post => "post",
+            EventKind::Update => "post_update",
+            EventKind::Revocation => "revocation",
+        };
         Event::default().id(sequence.to_string()).event(name).json_data(Post::from(post))
     })
 }

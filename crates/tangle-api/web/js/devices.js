@@ -79,8 +79,18 @@ function openRevocationReport(report) {
     messages.revokedDevice,
     html("p", {}, additions.length > 0 ? messages.additions : messages.addedNothing),
     ...additions,
-    report.pending_notice_feeds.length > 0 && html("p", { class: "muted" }, messages.noticesPending),
+    report.pending_notice_feeds.length > 0 && renderPendingNotices(),
   );
+}
+
+function renderPendingNotices() {
+  const postNotices = async () => {
+    await callApi("POST", "/key-notices");
+    row.remove();
+  };
+  const button = renderButton(messages.postNotices, () => runAction(postNotices));
+  const row = html("div", { class: "row entry" }, html("span", { class: "grow" }, messages.noticesPending), button);
+  return row;
 }
 
 /** @type {(label: string, revoke: () => Promise<unknown>) => HTMLElement} */

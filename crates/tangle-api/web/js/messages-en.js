@@ -133,7 +133,8 @@ export const english = {
   revokedDevice: "Device revoked",
   addedNothing: "It had added no device and no member.",
   additions: "It had added the following. Revoke any that you do not recognize.",
-  noticesPending: "Some feeds learn of the revocation when this device is online again.",
+  noticesPending: "The device still works in some feeds until this one reaches a relay.",
+  postNotices: "Do not wait",
   verdicts: {
     valid: "Valid: the author's device and role were in force in everything that this post builds on.",
     held: "Held: an earlier post has not arrived.",

@@ -119,7 +119,8 @@ export const chinese = {
   revokedDevice: "设备已撤销",
   addedNothing: "它没有添加过任何设备或成员。",
   additions: "它添加过以下设备或成员。请撤销你不认识的。",
-  noticesPending: "部分频道将在此设备恢复在线后得知撤销。",
+  noticesPending: "在此设备连上中继之前，被撤销的设备在部分频道中仍然可用。",
+  postNotices: "不再等待",
   verdicts: {
     valid: "有效：在此帖子所依据的全部历史中，作者的设备和角色均有效。",
     held: "暂缓：有更早的帖子尚未到达。",

@@ -68,7 +68,7 @@ fn check_keys(status: &Status, key_file: &Path, pending_notice_count: usize) -> 
         }
         Ok(_) if pending_notice_count > 0 => fail(
             format!("a key revocation has not reached {pending_notice_count} feeds"),
-            "keep this device online until it is current",
+            "keep this device online until it is current; without a relay, run `tangle device notify`",
         ),
         Ok(_) => Ok(format!("this device has a live key of level `{level}`")),
     }
@@ -115,7 +115,7 @@ fn check_clock(status: &Status) -> Finding {
 fn check_relays(status: &Status, relay_error: Option<String>) -> Finding {
     match &status.relay_address {
         _ if status.network.is_none() => {
-            fail("this device has no relay network", "join a feed with an invite: `tangle feed join CODE`")
+            fail("this device has no relay network", "run `tangle feed join INVITE` or `tangle connect TICKET`")
         }
         _ if !status.is_online => {
             fail("this device is set to offline", "run the daemon without `--offline`, or set it online")

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tangle_core::{NetworkTicket, PublicKey, SecretKey};
+use tangle_core::{NetworkTicket, SecretKey};
 use tangle_net::{Transport, get_time};
 use tangle_store::{MemoryDisk, Store, StoreOptions};
 
@@ -93,18 +93,22 @@ impl Device {
     /// Revokes every live key but `kept_keys` with the recovery key, and adds a key for this device. Then waits a
     /// while for the history, the key notices and the receipts.
     ///
-    /// Without `network` it knows no earlier key. The new device then revokes them when a sync brings them.
+    /// Each of `kept_keys` is a key, a prefix of one, or a device's name.
+    ///
+    /// Without `network` it knows no earlier key, so `kept_keys` must be whole keys. The new key then revokes the others
+    /// when a sync brings them, and a stolen `manage` key can revoke it in turn.
     pub async fn recover(
         data_directory: &Path,
         phrase: &RecoveryPhrase,
         network: Option<NetworkTicket>,
-        kept_keys: Vec<PublicKey>,
+        kept_keys: &[String],
         options: DeviceOptions,
     ) -> Result<Self> {
         let (data_directory, phrase, is_online) = (data_directory.to_owned(), phrase.clone(), options.is_online);
         let directory = data_directory.clone();
         let store = run_blocking(move || open_uninitialized_store(&directory)).await?;
         let log = fetch_identity_log(&phrase, network).await?;
+        let kept_keys = kept_keys.iter().map(|query| log.find_key(query)).collect::<Result<Vec<_>>>()?;
         let device = run_blocking(move || {
             let secret_key = SecretKey::from_bytes(rand::random());
             let (transport, node_options) = bind_transport(&secret_key, &DeviceOptions { is_online: true, ..options })?;

@@ -16,7 +16,8 @@ use super::publish::check_name;
 use super::values::Setting;
 use super::{DeviceNode, IMPORT_SOURCE, LinkGrant, NodeOptions, apps, gateway, idempotency, invite, peer};
 use crate::profile::ProfileRecord;
-use crate::{Error, RecoveryPhrase, Result};
+use crate::view::find_key;
+use crate::{Error, KeyInfo, RecoveryPhrase, Result};
 
 /// Its presence marks the store as initialized. It is committed together with the first posts.
 const DEVICE: Setting<DeviceRecord> = Setting::new("device/1");
@@ -32,6 +33,14 @@ pub struct RecoveredLog {
     posts: Vec<VerifiedPost>,
     network: Option<NetworkTicket>,
     roster: Option<SignedRoster>,
+    keys: Vec<KeyInfo>,
+}
+
+impl RecoveredLog {
+    /// Returns the key that `query` names. A whole key need not be in the log.
+    pub(crate) fn find_key(&self, query: &str) -> Result<PublicKey> {
+        query.trim().parse().or_else(|_| find_key("key", query, &self.keys))
+    }
 }
 
 impl DeviceNode {
@@ -106,7 +115,8 @@ impl DeviceNode {
                 self.identity.id
             )));
         }
-        Ok(RecoveredLog { posts: self.identity.log.list_identity_posts(&self.identity.id), network, roster })
+        let posts = self.identity.log.list_identity_posts(&self.identity.id);
+        Ok(RecoveredLog { posts, network, roster, keys: self.list_keys() })
     }
 
     /// Initializes the empty `store`: the recovery key revokes every live key but `kept_keys`, then adds `secret_key`.
@@ -226,18 +236,19 @@ impl DeviceNode {
         )
     }
 
+    /// Creates the feed list, and with `name` the personal feed. A recovery has no `name`: the identity has its own.
     fn create_first_feeds(&mut self, now: Time, recovery_key: &SecretKey, name: Option<&str>) -> Result<()> {
         let feed_list = self.create_feed_list(now)?;
-        let feed_name = name.unwrap_or("Personal");
-        let personal_feed = self.post_feed_root(now, false, crate::body::encode_feed_name(feed_name))?;
+        let personal_feed =
+            name.map(|name| self.post_feed_root(now, false, crate::body::encode_feed_name(name))).transpose()?;
         let record = ProfileRecord {
             feed_list: Some(feed_list.id()),
             feed_list_signature: Some(feed_list.signature()),
-            personal_feed: Some(personal_feed),
+            personal_feed,
             ..ProfileRecord::with_name(name)
         };
         self.post_as_recovery_key(now, recovery_key, Kind::IdentityMerge, record.encode())?;
-        self.follow_feed(now, personal_feed)
+        personal_feed.map_or(Ok(()), |feed| self.follow_feed(now, feed))
     }
 
     fn post_as_recovery_key(&mut self, now: Time, recovery_key: &SecretKey, kind: Kind, body: Bytes) -> Result<()> {

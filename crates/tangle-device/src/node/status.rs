@@ -101,7 +101,10 @@ impl DeviceNode {
         let (cause, message) = if let Some(error) = self.get_store().get_write_error() {
             (StorageFailed, format!("the disk cannot be written ({error}); free some space or repair it"))
         } else if gateway.network.is_none() {
-            (NoNetwork, "this device has no relay network; join a feed with an invite, or sync directly".into())
+            (
+                NoNetwork,
+                "this device has no relay network; join one with an invite or its ticket, or sync directly".into(),
+            )
         } else if !gateway.is_online {
             (Offline, "this device is set to offline; set it online, or sync directly".into())
         } else if let Some(refusal) = refusal {

@@ -1,12 +1,12 @@
 //! Messages in arrival order.
 
-use tangle_core::TangleId;
+use tangle_core::{Kind, TangleId};
 use tangle_store::Arrival;
 
 use super::changes::ChangeKind;
 use super::limits::READ_CHUNK_POST_COUNT;
 use super::reader::FeedReader;
-use super::{EventBatch, PostEvent};
+use super::{EventBatch, EventKind, PostEvent};
 use crate::body::Body;
 use crate::{DeviceNode, Result};
 
@@ -32,32 +32,35 @@ impl DeviceNode {
 
 impl FeedReader<'_> {
     fn append_events(&mut self, arrival: &Arrival, events: &mut Vec<PostEvent>) -> Result<()> {
-        let mut entry_indexes = Vec::new();
-        let mut message_indexes = Vec::new();
-        for index in arrival.range.clone() {
-            if let Some(message_index) = self.find_affected_message(index)? {
-                entry_indexes.push(index);
-                message_indexes.push(message_index);
+        let mut entries = Vec::new();
+        let mut subject_indexes = Vec::new();
+        for (sequence, index) in (arrival.first_sequence..).zip(arrival.range.clone()) {
+            if let Some((kind, subject_index)) = self.classify_entry(index)? {
+                entries.push((sequence, kind));
+                subject_indexes.push(subject_index);
             }
         }
-        let posts = self.render_posts(&message_indexes)?;
-        for ((index, message_index), post) in entry_indexes.into_iter().zip(message_indexes).zip(posts) {
-            let sequence = arrival.first_sequence + u64::from(index - arrival.range.start);
-            events.push(PostEvent { sequence, is_update: index != message_index, post });
-        }
+        let posts = self.render_posts(&subject_indexes)?;
+        events.extend(entries.into_iter().zip(posts).map(|((sequence, kind), post)| PostEvent {
+            sequence,
+            kind,
+            post,
+        }));
         Ok(())
     }
 
-    /// Returns the message that the entry at `index` is, or the earlier one that it asks to change.
-    fn find_affected_message(&mut self, index: u32) -> Result<Option<u32>> {
+    /// Returns the event of the entry at `index`, if it has one, with the index of the post that the event carries.
+    fn classify_entry(&mut self, index: u32) -> Result<Option<(EventKind, u32)>> {
         if self.get_graph().is_content(index) {
-            return Ok(Some(index));
+            return Ok(Some((EventKind::Post, index)));
         }
-        if self.get_graph().is_control(index) {
-            return Ok(None);
+        if let Some(post) = self.get_graph().get_control_post(index) {
+            let is_revocation = matches!(post.kind(), Kind::Revoke { .. } | Kind::KeyNotice);
+            return Ok(is_revocation.then_some((EventKind::Revocation, index)));
         }
         let change = Body::decode(self.read_posts(&[index])?[0].body()).as_ref().and_then(ChangeKind::from_body);
         let target_index = change.and_then(|(_, target)| self.find_durable_index(&target));
-        Ok(target_index.filter(|target_index| *target_index < index && self.get_graph().is_content(*target_index)))
+        let target_index = target_index.filter(|&target| target < index && self.get_graph().is_content(target));
+        Ok(target_index.map(|target| (EventKind::Update, target)))
     }
 }

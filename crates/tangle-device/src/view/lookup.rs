@@ -3,10 +3,10 @@
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
-use tangle_core::{Graph, IdentityId, PostId, TangleId, Verdict};
+use tangle_core::{Graph, IdentityId, PostId, PublicKey, TangleId, Verdict};
 
 use super::limits::MIN_PREFIX_LENGTH;
-use crate::{DeviceNode, Error, Result};
+use crate::{DeviceNode, Error, KeyInfo, Result};
 
 /// Returns whether the text form of `id` starts with `query`, which must not be too short to be deliberate.
 pub fn matches_prefix(id: &impl Display, query: &str) -> bool {
@@ -24,6 +24,15 @@ pub fn select_unique_match<T: Display + Ord>(noun: &str, query: &str, mut matche
         return Err(Error::Conflict(format!("{noun} {query:?} has {match_count} matches; use an ID, such as {ids}")));
     }
     matches.pop().ok_or_else(|| Error::NotFound(format!("this device knows no {noun} {query:?}")))
+}
+
+/// Returns the one of `keys` whose prefix or name is `query`. A name selects only live keys, so that it can be used
+/// again after a revocation.
+pub fn find_key<'a>(noun: &str, query: &str, keys: impl IntoIterator<Item = &'a KeyInfo>) -> Result<PublicKey> {
+    let query = query.trim();
+    let is_match =
+        |info: &&KeyInfo| matches_prefix(&info.key, query) || (!info.is_revoked && info.name.as_deref() == Some(query));
+    select_unique_match(noun, query, keys.into_iter().filter(is_match).map(|info| info.key).collect())
 }
 
 impl DeviceNode {

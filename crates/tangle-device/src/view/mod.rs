@@ -19,7 +19,7 @@ mod write;
 
 use std::collections::BTreeMap;
 
-pub use lookup::{matches_prefix, select_unique_match};
+pub use lookup::{find_key, matches_prefix, select_unique_match};
 pub use stream::PostStream;
 use tangle_core::{IdentityId, TangleId};
 pub use types::*;

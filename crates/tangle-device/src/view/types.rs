@@ -53,13 +53,23 @@ pub struct Page {
     pub sequence: u64,
 }
 
-/// A message that became visible or changed.
+/// What arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EventKind {
+    /// The message itself.
+    Post,
+    /// An edit, deletion or hiding of the message.
+    Update,
+    /// A `revoke` or `key_notice`, which is the event's post. It can label earlier messages and void their changes.
+    Revocation,
+}
+
+/// A message that became visible or changed, or a revocation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PostEvent {
     /// The position in the device's arrival order. It survives restarts.
     pub sequence: u64,
-    /// Whether an edit, deletion or hiding arrived, and not the post itself.
-    pub is_update: bool,
+    pub kind: EventKind,
     /// The post as it is now, so a replayed event never has deleted text.
     pub post: RenderedPost,
 }

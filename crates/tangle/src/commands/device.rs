@@ -8,6 +8,7 @@ use tangle_api::types::{
     TicketRequest,
 };
 use tangle_device::limits::DEVICE_INVITE_LIFETIME;
+use tangle_device::view::matches_prefix;
 
 use super::ticket::print_ticket;
 use crate::context::Context;
@@ -61,6 +62,9 @@ enum Command {
         /// Also revoke the keys and members that the device added, directly or not
         #[arg(long)]
         cascade: bool,
+        /// Let the last `manage` device revoke itself; only the 24 words can then link or revoke a device
+        #[arg(long)]
+        force: bool,
     },
     /// Post the pending notices of revoked keys now, without catching up with a relay first
     ///
@@ -80,12 +84,17 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
                 .await
         }
         Command::List => run_synced(context, list_devices).await,
-        Command::Revoke { key, cascade } => {
-            run_synced(context, async |session| revoke_device(session, &key, cascade).await).await
+        Command::Revoke { key, cascade, force } => {
+            let revoke = async |session: &Session| {
+                if !force {
+                    check_manage_key_remains(session, &key).await?;
+                }
+                revoke_device(session, &key, cascade).await
+            };
+            run_synced(context, revoke).await
         }
         Command::Notify => {
-            let post_notices = async |session: &Session| session.client.call(Method::POST, "/v1/key-notices").await;
-            let notices: IdsResponse = run_synced(context, post_notices).await?;
+            let notices = run_synced(context, post_notices).await?;
             context
                 .output
                 .print_result(&notices, || format!("Posted {}.", format_count(notices.ids.len() as u64, "notice")))
@@ -142,9 +151,32 @@ async fn list_devices(session: &Session) -> anyhow::Result<()> {
     })
 }
 
+async fn check_manage_key_remains(session: &Session, query: &str) -> anyhow::Result<()> {
+    let list: DeviceList = session.client.get("/v1/devices").await?;
+    let managers: Vec<_> =
+        list.devices.iter().filter(|device| device.level == KeyLevel::Manage && !device.is_revoked).collect();
+    let query = query.trim();
+    match managers[..] {
+        [last] if last.is_this_device && (matches_prefix(&last.key, query) || last.name.as_deref() == Some(query)) => {
+            Err(create_error(
+                format!("{query} is this device, and your last one that can link and revoke devices"),
+                "check the key in `tangle device list`. To retire this device, first link another with \
+                 `tangle device invite --manage`, or pass --force",
+            ))
+        }
+        _ => Ok(()),
+    }
+}
+
 async fn revoke_device(session: &Session, key: &str, is_cascading: bool) -> anyhow::Result<()> {
     let path = format!("/v1/devices/{}?cascade={is_cascading}", encode_component(key));
-    let revocation: KeyRevocationResponse = session.client.call(Method::DELETE, &path).await?;
+    let mut revocation: KeyRevocationResponse = session.client.call(Method::DELETE, &path).await?;
+    let status = session.get_status().await?;
+    // A notice waits for a relay. Without a network it would never be posted, and members would keep serving the key.
+    if status.network.is_none() {
+        post_notices(session).await?;
+        revocation.pending_notice_feeds.clear();
+    }
     session.output.print_result(&revocation, || {
         let additions = format_additions(&revocation);
         let report = match (additions.is_empty(), is_cascading) {
@@ -157,10 +189,20 @@ async fn revoke_device(session: &Session, key: &str, is_cascading: bool) -> anyh
         };
         format!("Revoked the device {}.{report}", escape_line(shorten_id(key)))
     })?;
-    if !session.get_status().await?.is_connected {
+    if !revocation.pending_notice_feeds.is_empty() {
+        let feeds = format_count(revocation.pending_notice_feeds.len() as u64, "feed");
+        session.output.print_note(&format!(
+            "The key still works in {feeds} until this device has caught up with the relays. If it cannot, run\n\
+             `tangle device notify`, and sync directly with the members."
+        ));
+    } else if !status.is_connected {
         session.output.print_note("No relay is connected. Others learn of the revocation when this device next syncs.");
     }
     Ok(())
+}
+
+async fn post_notices(session: &Session) -> anyhow::Result<IdsResponse> {
+    session.client.call(Method::POST, "/v1/key-notices").await
 }
 
 fn format_additions(revocation: &KeyRevocationResponse) -> String {

@@ -4,11 +4,12 @@ use std::io::{BufRead, IsTerminal};
 
 use anyhow::Context as _;
 use serde_json::json;
-use tangle_core::{NetworkTicket, PublicKey};
+use tangle_core::NetworkTicket;
 use tangle_device::{Device, DeviceOptions, RecoveryPhrase};
 
 use super::feed::{format_join, join_feed};
 use crate::context::Context;
+use crate::error::create_error;
 use crate::input::{join_ticket, read_stdin};
 use crate::output::format::{format_count, quote_argument, shorten_id};
 use crate::output::{escape_line, print_to_stderr};
@@ -21,10 +22,6 @@ Examples:
   tangle init --name \"Zhao Min\" --join TICKET      the same, with a neighbour's feed invite
   tangle init --link TICKET                        another device, with `tangle device invite` from the first
   tangle init --recover --network TICKET           after losing the devices; asks for the 24 words";
-
-const RECOVERY_WITHOUT_NETWORK_WARNING: &str = "\
-warning: without --network, this device knows none of the earlier keys, and they stay valid for now. It revokes
-them at its first sync with one of your devices or a relay. If a device was stolen, recover with --network instead.";
 
 const PHRASE_WORD_COUNT: usize = 24;
 
@@ -47,9 +44,13 @@ pub struct Args {
     /// Also join the network and the feed of this feed invite
     #[arg(long, value_name = "TICKET", num_args = 1.., conflicts_with_all = ["link", "recover"])]
     join: Vec<String>,
-    /// A key that --recover must not revoke; may be repeated
+    /// A key that --recover must not revoke, by prefix or name from `tangle device list`; may be repeated
     #[arg(long, value_name = "KEY", conflicts_with_all = ["name", "link"])]
-    keep: Vec<PublicKey>,
+    keep: Vec<String>,
+    /// Recover without a network: the new key revokes the earlier ones when a sync brings them. Not after a theft,
+    /// since a stolen `manage` key can revoke this key in turn
+    #[arg(long, conflicts_with_all = ["name", "link", "network"])]
+    defer_revocation: bool,
 }
 
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
@@ -61,10 +62,15 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     }
     let (directory, options) = (context.get_data_directory()?, get_brief_options(context));
     let device = if args.recover {
-        if network.is_none() {
-            context.output.print_note(RECOVERY_WITHOUT_NETWORK_WARNING);
+        let phrase = read_phrase()?;
+        if network.is_none() && !args.defer_revocation {
+            return Err(create_error(
+                "the phrase is valid, but without --network the earlier keys are unknown, so they cannot be revoked",
+                "pass --network with the ticket from a neighbour's `tangle status`. If you have no network and no \
+                 device was stolen, pass --defer-revocation",
+            ));
         }
-        Device::recover(&directory, &read_phrase()?, network, args.keep, options).await?
+        Device::recover(&directory, &phrase, network, &args.keep, options).await?
     } else {
         Device::link(&directory, &join_ticket(&args.link), options).await?
     };

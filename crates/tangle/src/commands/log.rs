@@ -118,8 +118,10 @@ async fn write_history(
 async fn list_notes(session: &Session, feed: &Feed, args: &Args) -> anyhow::Result<Vec<String>> {
     let omitted_count = if args.all { 0 } else { feed.post_count.saturating_sub(args.limit.into()) };
     let is_behind = !feed.is_current && session.get_status().await?.network.is_some();
+    let is_unreadable = feed.role.is_none() && !feed.is_public;
     let notes = [
-        (feed.post_count == 0 && !args.follow, "No posts yet.".to_owned()),
+        (feed.post_count == 0 && !args.follow && !is_unreadable, "No posts yet.".to_owned()),
+        (is_unreadable, "You have no role in this feed, so you get no new posts. An admin can grant one.".to_owned()),
         (omitted_count > 0, format!("{} not shown; --all prints them.", format_count(omitted_count, "earlier post"))),
         (feed.held_count > 0, format!("{} held until their ancestors arrive.", format_count(feed.held_count, "post"))),
         (is_behind, "This feed has not been reconciled with a relay, so newer posts may be missing.".to_owned()),
@@ -136,6 +138,10 @@ async fn print_arrivals(session: &Session, feed: &Feed, mut start: FollowStart) 
             if event.name == "post_update" || !start.printed_ids.remove(&post.id) {
                 crate::output::write_line(&format_entry(&post, session.output)?)?;
             }
+        } else if event.name == "revocation" {
+            session
+                .output
+                .print_note("A key or a member was revoked. `tangle log` labels the posts above that it affects.");
         }
     }
     Err(create_error("the daemon has stopped", "run this command again; it also works without the daemon"))

@@ -65,8 +65,12 @@ fn members_are_managed_by_name() -> Result<()> {
     neighbours.wait_until_converged()?;
     run_text(phone, &["feed", "revoke", feed, "赵敏"])?;
     assert_eq!(phone.api.list_members(feed)?.len(), 1);
+    neighbours.harness.wait_until("the removed member is told", CONVERGENCE_TIMEOUT, || {
+        Ok(neighbour.run_command(&["log", "Garden"])?.stderr.contains("no role"))
+    })?;
 
-    run_text(phone, &["feed", "grant", feed, &run_text(neighbour, &["contact"])?])?;
+    let contact = run_text(neighbour, &["contact"])?;
+    run_text(phone, &["feed", "grant", feed, &contact[..70], &contact[70..140], &contact[140..]])?;
     neighbours.wait_until_converged()?;
     run_text(neighbour, &["feed", "leave", feed])?;
     assert!(!run_text(neighbour, &["feed", "list"])?.contains("Garden"));
@@ -113,7 +117,9 @@ fn lapsed_members_are_restored_with_one_command() -> Result<()> {
 
     assert_eq!(phone.api.list_members(feed)?.len(), 2);
     assert_contains(&run_text(phone, &["feed", "restore", "Garden", "--list"])?, "writer  Li Na");
-    assert_contains(&run_text(phone, &["feed", "restore", "Garden"])?, "writer  Li Na");
+    assert_contains(&run_failing_command(phone, &["feed", "restore", "Garden"]), "writer  Li Na");
+    assert_eq!(phone.api.list_members(feed)?.len(), 2);
+    assert_contains(&run_text(phone, &["feed", "restore", "Garden", "--all"])?, "writer  Li Na");
     harness.wait_until("Li Na can post", CONVERGENCE_TIMEOUT, || newcomer.api.publish(feed, "Hello").map(|_| true))
 }
 
@@ -128,7 +134,11 @@ fn recovery_restores_the_feeds_and_revokes_all_but_the_kept_key() -> Result<()> 
         words.zip(1..).map(|(word, number)| format!("{number}. {}\r\n", word.to_uppercase())).collect();
 
     let mut recovered = harness.create_device("recovered");
-    recovered.init(&["--recover", "--network", &network.ticket, "--keep", &laptop.account.key], &pasted_phrase)?;
+    let mistyped = recovered.init(&["--recover", "--network", &network.ticket, "--keep", "latpop"], &pasted_phrase);
+    assert_contains(&mistyped.unwrap_err().to_string(), "latpop");
+    assert!(!laptop.api.get_status()?.is_revoked);
+    recovered
+        .init(&["--recover", "--network", &network.ticket, "--keep", &laptop.account.key[..10]], &pasted_phrase)?;
     assert_eq!(recovered.account.identity, phone.account.identity);
     assert_contains(&run_text(&recovered, &["log", "Garden"])?, "before the loss");
     let list = recovered.run_json(&["device", "list"])?;

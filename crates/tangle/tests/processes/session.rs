@@ -63,6 +63,30 @@ fn following_without_a_daemon_serves_other_commands() -> Result<()> {
 }
 
 #[test]
+fn following_all_prints_each_post_once_while_posts_arrive() -> Result<()> {
+    let harness = create_harness()?;
+    let device = harness.start_person("Wu Lin", None)?;
+    let feed = device.api.create_feed("Garden", false)?;
+    let mut ids = device.api.publish_batch(&feed, &["history"; 4500])?;
+    let invocation = device.create_invocation(&["log", "Garden", "--all", "--follow", "--json"]);
+    let mut follower = harness.spawn_process("log", invocation)?;
+    // Posts arrive between the pages of the history, and after it.
+    harness.wait_until("the history is printed", CONVERGENCE_TIMEOUT, || {
+        let has_printed_history = follower.read_stdout()?.contains(&ids[4499]);
+        ids.extend(device.api.publish_batch(&feed, &["live"; 5])?);
+        Ok(has_printed_history)
+    })?;
+    harness.wait_until("the last post is printed", CONVERGENCE_TIMEOUT, || {
+        Ok(follower.read_stdout()?.contains(ids.last().unwrap()))
+    })?;
+    follower.terminate()?;
+    let stdout = follower.read_stdout()?;
+    let printed_ids = stdout.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["id"].clone());
+    assert_eq!(printed_ids.collect::<Vec<_>>(), ids);
+    Ok(())
+}
+
+#[test]
 fn stopping_daemon_lets_a_running_command_finish() -> Result<()> {
     let harness = create_harness()?;
     let mut network = harness.create_network(2)?;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tangle_harness::{ApiClient, Result};
 
-use crate::support::{CONVERGENCE_TIMEOUT, Neighbours, assert_contains, collect_ids};
+use crate::support::{CONVERGENCE_TIMEOUT, Neighbours, assert_contains, collect_ids, run_failing_command};
 
 const BATCH_SIZE: usize = 500;
 
@@ -86,18 +86,83 @@ fn five_thousand_posts_race_their_devices_revocation() -> Result<()> {
 }
 
 #[test]
-fn recovery_without_a_network_revokes_the_old_key_at_the_first_sync() -> Result<()> {
+fn recovery_without_a_network_is_refused_unless_revocation_is_deferred() -> Result<()> {
     let harness = crate::support::create_harness()?;
     let phone = harness.start_person("Wu Lin", None)?;
     let feed = phone.api.create_feed("Garden", false)?;
     phone.api.publish(&feed, "Tomatoes are in")?;
     let mut recovered = harness.create_device("new phone");
-    recovered.init(&["--recover"], phone.account.recovery_phrase.as_ref().unwrap())?;
+    let phrase = phone.account.recovery_phrase.as_ref().unwrap();
+    assert_contains(&recovered.init(&["--recover"], phrase).unwrap_err().to_string(), "--defer-revocation");
+    assert!(!recovered.data_directory.exists());
+    recovered.init(&["--recover", "--defer-revocation"], phrase)?;
     recovered.start()?;
     recovered.api.sync_with(&phone.api)?;
     assert_eq!(recovered.api.list_posts(&feed)?.len(), 1);
     assert!(phone.api.get_status()?.is_revoked);
+    let list_feed_ids =
+        |api: &ApiClient| api.list_feeds().map(|feeds| Vec::from_iter(feeds.into_iter().map(|feed| feed.id)));
+    assert_eq!(list_feed_ids(&recovered.api)?, list_feed_ids(&phone.api)?);
     recovered.api.publish(&feed, "I am back").map(drop)
+}
+
+#[test]
+fn revocation_without_a_network_reaches_members_by_direct_sync() -> Result<()> {
+    let harness = crate::support::create_harness()?;
+    let (phone, neighbour) = (harness.start_person("Wu Lin", None)?, harness.start_person("Zhao Min", None)?);
+    let feed = phone.api.create_feed("Garden", false)?;
+    phone.api.add_member(&feed, &neighbour.api, "writer")?;
+    let laptop = harness.link_device("laptop", &phone, "standard")?;
+    phone.run_json(&["device", "revoke", &laptop.account.key])?;
+    phone.api.sync_with(&neighbour.api)?;
+    neighbour.api.publish(&feed, "not for the thief")?;
+    // The neighbour may refuse the whole sync, or only the feed.
+    let _ = laptop.api.sync_with(&neighbour.api);
+    assert_eq!(laptop.api.list_posts(&feed)?.len(), 0);
+    Ok(())
+}
+
+#[test]
+fn revocation_without_a_current_home_reports_pending_notices_and_posts_them_later() -> Result<()> {
+    let mut neighbours = Neighbours::start(3)?;
+    neighbours.wait_until_saved()?;
+    neighbours.network.relays.iter_mut().for_each(|relay| relay.process.kill());
+    let arguments = ["device", "revoke", &neighbours.laptop.account.key];
+    let output = neighbours.phone.run_command(&arguments)?;
+    assert_contains(&output.stderr, "still works in 2 feeds");
+    output.into_stdout()?;
+    assert_contains(&neighbours.phone.run_command(&["doctor"])?.stdout, "tangle device notify");
+    let late_id = neighbours.laptop.api.publish(&neighbours.feed, "stolen")?.id;
+    neighbours.laptop.api.set_online(false)?;
+    neighbours.laptop.api.sync_with(&neighbours.neighbour.api)?;
+    neighbours.neighbour.api.set_online(false)?;
+
+    neighbours.network.start_relays()?;
+    let Neighbours { harness, phone, neighbour, .. } = &neighbours;
+    harness.wait_until("the notices are posted", CONVERGENCE_TIMEOUT, || {
+        Ok(phone.run_json(&arguments)?["pending_notice_feeds"] == serde_json::json!([]))
+    })?;
+    // The neighbour has shown the post without a label, so it needs an event to read the feed again.
+    assert_eq!(neighbour.api.get_post(&late_id)?["concurrent_with_revocation"], false);
+    let stream = neighbour.api.open_events(Some("now"))?;
+    neighbour.api.set_online(true)?;
+    let event = stream.receive_event(CONVERGENCE_TIMEOUT)?.expect("an event");
+    assert_eq!(event.name, "revocation");
+    assert_contains(&event.data, &neighbours.feed);
+    assert_eq!(neighbour.api.get_post(&late_id)?["concurrent_with_revocation"], true);
+    Ok(())
+}
+
+#[test]
+fn last_manage_device_revokes_itself_only_with_force() -> Result<()> {
+    let harness = crate::support::create_harness()?;
+    let phone = harness.start_person("Wu Lin", None)?;
+    let key = &phone.account.key[..10];
+    assert_contains(&run_failing_command(&phone, &["device", "revoke", key]), "--force");
+    assert!(!phone.api.get_status()?.is_revoked);
+    phone.run_json(&["device", "revoke", key, "--force"])?;
+    assert!(phone.api.get_status()?.is_revoked);
+    Ok(())
 }
 
 #[test]

@@ -6,6 +6,8 @@ use tangle_api::types::{
 };
 
 use super::{create_role_parser, get_feed_path};
+use crate::error::create_error;
+use crate::input::join_contacts;
 use crate::output::escape_line;
 use crate::output::format::{format_count, format_table, format_variant, quote_argument, shorten_id};
 use crate::session::Session;
@@ -37,12 +39,15 @@ pub struct RevokeArgs {
 #[derive(clap::Args)]
 pub struct RestoreArgs {
     feed: String,
-    /// Restore only these people [default: all]
+    /// Names or ID prefixes from --list
     #[arg(value_name = "PERSON")]
     people: Vec<String>,
     /// Only list who can be restored. A thief's own additions are listed too, so look first
     #[arg(long, conflicts_with = "people")]
     list: bool,
+    /// Restore everyone whom --list shows
+    #[arg(long, conflicts_with_all = ["people", "list"])]
+    all: bool,
 }
 
 fn format_members(members: &[Member]) -> String {
@@ -70,7 +75,7 @@ async fn list_lapsed_members(session: &Session, feed: &str) -> anyhow::Result<La
 }
 
 pub async fn grant_role(session: &Session, args: GrantArgs) -> anyhow::Result<()> {
-    let request = GrantRequest { identities: args.people, role: args.role };
+    let request = GrantRequest { identities: join_contacts(&args.people), role: args.role };
     let grant: IdResponse = session.client.post(&format!("{}/grants", get_feed_path(&args.feed)), &request).await?;
     session.output.print_result(&grant, || {
         let members = format_count(request.identities.len() as u64, "member");
@@ -107,6 +112,18 @@ pub async fn revoke_members(session: &Session, args: RevokeArgs) -> anyhow::Resu
 pub async fn restore_members(session: &Session, args: RestoreArgs) -> anyhow::Result<()> {
     let (title, members) = if args.list {
         ("Can be restored", list_lapsed_members(session, &args.feed).await?.members)
+    } else if args.people.is_empty() && !args.all {
+        let members = list_lapsed_members(session, &args.feed).await?.members;
+        if !members.is_empty() {
+            return Err(create_error(
+                format!(
+                    "nobody was restored, since a thief may have added some of these:\n{}",
+                    format_members(&members)
+                ),
+                "name the people to restore, or pass --all",
+            ));
+        }
+        ("Restored", members)
     } else {
         let request = RestorationRequest { identities: Some(args.people).filter(|people| !people.is_empty()) };
         let path = format!("{}/restorations", get_feed_path(&args.feed));

@@ -23,7 +23,7 @@ Examples:
   tangle feed join TICKET
   tangle feed grant Garden \"Zhao Min\" --role admin
   tangle feed revoke Garden \"Zhao Min\"
-  tangle feed restore Garden           give members back the roles that lapsed with a revocation
+  tangle feed restore Garden --all     give members back the roles that lapsed with a revocation
 
 FEED is a feed's name or a prefix of its ID.";
 
