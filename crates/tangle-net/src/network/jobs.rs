@@ -20,7 +20,8 @@ impl JobRunner {
     pub fn new(notifier: LoopSender<Notification>) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         Self {
-            compute_pool: ThreadPool::new("tangle-compute", core_count),
+            // The store runs one backlog batch for each core, so a live post never waits for a batch to end.
+            compute_pool: ThreadPool::new("tangle-compute", core_count + 1),
             disk_pool: ThreadPool::new("tangle-disk", 1),
             notifier,
             running_count: 0,
