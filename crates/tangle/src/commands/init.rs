@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::error::create_error;
 use crate::input::{join_ticket, read_stdin};
 use crate::output::format::{format_count, quote_argument, shorten_id};
-use crate::output::{escape_line, print_to_stderr};
+use crate::output::{Progress, escape_line, print_to_stderr};
 use crate::session::{Session, get_brief_options};
 
 const EXAMPLES: &str = "\
@@ -72,9 +72,22 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         }
         Device::recover(&directory, &phrase, network, &args.keep, options).await?
     } else {
-        Device::link(&directory, &join_ticket(&args.link), options).await?
+        let ticket = join_ticket(&args.link);
+        tokio::select! {
+            device = Device::link(&directory, &ticket, options) => device?,
+            () = show_link_progress(context) => unreachable!("the progress loop never ends"),
+        }
     };
     Session::from_device(context, device, None).await?.run(report_new_device).await
+}
+
+/// Linking includes the first seconds of the transfer, during which there is no device to ask for counts.
+async fn show_link_progress(context: &Context) {
+    let (mut progress, started_at) = (Progress::new(context.output), std::time::Instant::now());
+    loop {
+        tokio::time::sleep(super::sync::PROGRESS_POLL_INTERVAL).await;
+        progress.update(|| format!("Linking and fetching the first posts ({} s)", started_at.elapsed().as_secs()));
+    }
 }
 
 async fn create_identity(

@@ -20,7 +20,7 @@ Examples:
 
 /// Requests to join come from other relays than the feeds do, and an empty mailbox sends no answer to wait for.
 const MAILBOX_DELAY: Duration = Duration::from_secs(1);
-const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
+pub const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Exchange posts with the relays, or directly with another device
 ///

@@ -71,6 +71,8 @@ struct Resume {
     kept_count: u64,
     /// The bytes after the restart, divided by the missing posts' share of an uninterrupted transfer.
     byte_ratio: f64,
+    /// The last line that `tangle sync` printed meanwhile. Without a terminal, it prints one every 2 seconds.
+    progress: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -184,10 +186,17 @@ fn measure_resume(fixture: &Fixture, device: &mut Device, post_count: u64, trans
     let kept_count = device.api.get_feed(&fixture.feed)?.post_count;
     ensure!(kept_count >= shown_count, "the device showed {shown_count} posts and kept {kept_count}");
     device.api.set_online(true)?;
-    fixture.wait_until_settled(device)?;
+    let output = device.run_command(&["sync"])?;
+    let progress = output.stderr.lines().last().map(str::to_owned);
+    output.into_stdout()?;
     fixture.check_digest(device)?;
     let expected_bytes = transfer_bytes as f64 * (post_count - kept_count) as f64 / post_count as f64;
-    Ok(Resume { shown_count, kept_count, byte_ratio: device.api.get_status()?.bytes_received as f64 / expected_bytes })
+    Ok(Resume {
+        shown_count,
+        kept_count,
+        byte_ratio: device.api.get_status()?.bytes_received as f64 / expected_bytes,
+        progress,
+    })
 }
 
 fn measure_upload(fixture: &Fixture, device: &Device, post_count: usize) -> Result<UploadReport> {
