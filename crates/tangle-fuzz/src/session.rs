@@ -1,0 +1,162 @@
+//! One session on a virtual network: an owner invites a member to a feed, links a device, and syncs directly.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use tangle_core::{KeyLevel, NetworkTicket, Post, RelayInfo, Roster, SecretKey, SignedRoster, TangleId};
+use tangle_device::body::Body;
+use tangle_device::{DeviceNode, InviteOptions, LinkNode, NodeOptions, PublishRequest, RecoveryPhrase};
+use tangle_relay::{RelayNode, RelayOptions};
+use tangle_store::{MemoryDisk, Store, StoreOptions};
+use tangle_sync::{Node, Time};
+use tangle_virtual::{HostId, Network, NetworkOptions, START_UNIX_MS};
+
+use crate::replay::{Recorder, Recording};
+
+pub const START_TIME: Time = Time { monotonic: Duration::ZERO, unix_ms: START_UNIX_MS };
+pub const RELAY_COUNT: u8 = 2;
+pub const OWNER: u8 = 10;
+pub const MEMBER: u8 = 11;
+const LINKED_DEVICE: u8 = 12;
+const PHASE_DURATION: Duration = Duration::from_secs(2);
+
+pub static SESSION: LazyLock<Session> = LazyLock::new(Session::record);
+pub static ROSTER: LazyLock<SignedRoster> = LazyLock::new(|| {
+    let create_info = |seed| RelayInfo {
+        key: create_key(seed).public_key(),
+        address: format_address(seed),
+        zone: format!("zone{seed}"),
+        is_draining: false,
+    };
+    let roster = Roster { version: 1, relays: (0..RELAY_COUNT).map(create_info).collect() };
+    SignedRoster::sign(roster, &create_key(99)).unwrap()
+});
+
+/// What the owner hands to others.
+pub struct Invites {
+    pub feed: TangleId,
+    pub feed_invite: String,
+    pub device_invite: String,
+    pub peer_ticket: String,
+    pub phrase: RecoveryPhrase,
+}
+
+pub struct Session {
+    pub invites: Invites,
+    pub relay_recordings: Vec<Recording>,
+    /// Of the owner, the member and the linked device.
+    pub device_recordings: Vec<Recording>,
+    /// Of the owner and the member, at the end.
+    pub disks: [Arc<MemoryDisk>; 2],
+}
+
+pub fn create_key(seed: u8) -> SecretKey {
+    SecretKey::from_bytes([seed; 32])
+}
+
+fn format_address(seed: u8) -> String {
+    format!("host{seed}:1")
+}
+
+pub fn create_network_ticket() -> NetworkTicket {
+    NetworkTicket { operator_key: ROSTER.operator_key, addresses: vec![format_address(0)] }
+}
+
+pub fn create_node_options(seed: u8) -> NodeOptions {
+    NodeOptions { rng_seed: [seed; 32], is_online: true, listen_addresses: vec![format_address(seed)] }
+}
+
+pub fn open_store(disk: Arc<MemoryDisk>) -> Store {
+    Store::open(disk, StoreOptions::for_device()).unwrap()
+}
+
+pub fn create_relay(seed: u8) -> RelayNode {
+    let store = Store::open(Arc::new(MemoryDisk::new()), StoreOptions::for_relay()).unwrap();
+    RelayNode::new(create_key(seed), ROSTER.clone(), RelayOptions::default(), store, seed.into()).unwrap()
+}
+
+pub fn create_device(seed: u8, disk: Arc<MemoryDisk>) -> (DeviceNode, RecoveryPhrase) {
+    let (network, options) = (Some(create_network_ticket()), create_node_options(seed));
+    DeviceNode::create(START_TIME, open_store(disk), [seed; 32], "name", network, options).unwrap()
+}
+
+pub fn publish_text(node: &mut DeviceNode, now: Time, feed: TangleId, text: &str, count: usize) {
+    let bodies = vec![Body::from_text(text).encode(); count];
+    node.publish(now, feed, PublishRequest { bodies, ..PublishRequest::default() }).unwrap();
+}
+
+pub fn create_owner(disk: Arc<MemoryDisk>) -> (DeviceNode, Invites) {
+    let (mut node, phrase) = create_device(OWNER, disk);
+    let feed = node.create_feed(START_TIME, "feed", false).unwrap();
+    publish_text(&mut node, START_TIME, feed, "first", 2);
+    let feed_invite = node.invite_to_feed(START_TIME, feed, InviteOptions::default()).unwrap().ticket;
+    let device_invite = node.invite_device(START_TIME, KeyLevel::Standard, Vec::new(), None).unwrap();
+    let peer_ticket = node.get_peer_ticket().unwrap();
+    (node, Invites { feed, feed_invite, device_invite, peer_ticket, phrase })
+}
+
+pub fn create_member(disk: Arc<MemoryDisk>, invites: &Invites) -> DeviceNode {
+    let (mut node, _) = create_device(MEMBER, disk);
+    node.start_join(START_TIME, &invites.feed_invite).unwrap();
+    node.start_sync(&invites.peer_ticket).unwrap();
+    node
+}
+
+pub fn create_link_node(ticket: &str) -> tangle_device::Result<LinkNode> {
+    LinkNode::new(START_TIME, ticket, &create_key(LINKED_DEVICE), [LINKED_DEVICE; 32])
+}
+
+fn start_recorder(
+    network: &mut Network,
+    seed: u8,
+    key: SecretKey,
+    node: impl Node + 'static,
+) -> (HostId, Rc<RefCell<Recording>>) {
+    let (host, recording) = (network.add_host(&format_address(seed)), Rc::<RefCell<Recording>>::default());
+    network.start_node(host, key.public_key(), Recorder::new(node, recording.clone()));
+    (host, recording)
+}
+
+impl Session {
+    fn record() -> Self {
+        let network = &mut Network::new(1, NetworkOptions::default());
+        let disks: [Arc<MemoryDisk>; 2] = Default::default();
+        let (owner, invites) = create_owner(disks[0].clone());
+        let member = create_member(disks[1].clone(), &invites);
+        let link_node = create_link_node(&invites.device_invite).unwrap();
+        let relays: Vec<_> =
+            (0..RELAY_COUNT).map(|seed| start_recorder(network, seed, create_key(seed), create_relay(seed))).collect();
+        let devices = [
+            start_recorder(network, OWNER, DeviceNode::derive_device_key(&[OWNER; 32]), owner),
+            start_recorder(network, MEMBER, DeviceNode::derive_device_key(&[MEMBER; 32]), member),
+            start_recorder(network, LINKED_DEVICE, create_key(LINKED_DEVICE), link_node),
+        ];
+        network.run_for(PHASE_DURATION);
+        for (host, _) in &devices[..2] {
+            network.call_node(*host, |recorder: &mut Recorder<DeviceNode>, now, _| {
+                publish_text(&mut recorder.node, now, invites.feed, "live", 1);
+            });
+        }
+        network.run_for(PHASE_DURATION);
+        let take_recordings =
+            |hosts: &[(HostId, Rc<RefCell<Recording>>)]| hosts.iter().map(|host| host.1.take()).collect();
+        Self {
+            invites,
+            relay_recordings: take_recordings(&relays),
+            device_recordings: take_recordings(&devices),
+            disks,
+        }
+    }
+
+    /// Returns the posts of each tangle of the owner.
+    pub fn list_logs(&self) -> Vec<(TangleId, Vec<Post>)> {
+        let mut store = open_store(Arc::new(self.disks[0].copy_contents()));
+        let tangles: Vec<TangleId> = store.list_tangles().into_iter().collect();
+        tangles
+            .into_iter()
+            .map(|tangle| (tangle, store.read_posts(&tangle, 0..u32::MAX, usize::MAX).unwrap()))
+            .collect()
+    }
+}

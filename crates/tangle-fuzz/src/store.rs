@@ -1,0 +1,46 @@
+//! Store files. The parts of the input are the contents of `FILE_NAMES`; an empty part is a missing file.
+//!
+//! Checksums are not repaired, because these files come from a failing disk and not from a peer.
+
+use std::sync::Arc;
+
+use tangle_core::verify_posts;
+use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreOptions, check_store};
+
+use crate::session::{SESSION, open_store};
+use crate::{join_parts, split_parts};
+
+const FILE_NAMES: [FileName; 4] =
+    [FileName::Format, FileName::Snapshot(0), FileName::Snapshot(1), FileName::Segment(1)];
+
+/// Whatever the store returns must be intact, and a store that opened once must open again.
+pub fn check_files(input: &[u8]) -> bool {
+    let disk = Arc::new(MemoryDisk::new());
+    for (name, contents) in FILE_NAMES.into_iter().zip(split_parts(input)).filter(|(_, part)| !part.is_empty()) {
+        disk.replace_file(name, contents).unwrap();
+    }
+    let check_result = check_store(&*disk);
+    let Ok(mut store) = Store::open(disk.clone(), StoreOptions::for_device()) else { return false };
+    let mut is_intact = check_result.is_ok() && !store.get_open_report().is_damaged;
+    let tangles: Vec<_> = store.list_tangles().into_iter().collect();
+    for tangle in tangles {
+        is_intact &= store.get_graph(&tangle).is_ok();
+        if let Ok(posts) = store.read_posts(&tangle, 0..u32::MAX, usize::MAX) {
+            assert!(verify_posts(posts).1.is_empty(), "the store returned a damaged post");
+        }
+    }
+    store.list_arrivals(0, 100);
+    store.run_until_idle().unwrap();
+    store.close().unwrap();
+    open_store(disk);
+    is_intact
+}
+
+/// Returns a store that is replayed from its log, and the same store with a snapshot.
+pub fn list_seeds() -> Vec<Vec<u8>> {
+    let disk = Arc::new(SESSION.disks[0].copy_contents());
+    let encode_disk = || join_parts(FILE_NAMES.map(|name| disk.read_to_end(name, 0).unwrap_or_default()));
+    let running = encode_disk();
+    open_store(disk.clone()).close().unwrap();
+    vec![running, encode_disk()]
+}

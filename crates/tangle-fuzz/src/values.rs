@@ -1,0 +1,114 @@
+//! Decoders without state of their own: post streams, frames, rosters and bodies.
+
+use bytes::{Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+use tangle_core::{Post, PostDecoder, PostEncoder, PostId, SignedRoster, decode_posts, encode_posts};
+use tangle_device::body::Body;
+use tangle_sync::{ChannelMessage, ConnectionId, Frame};
+
+use crate::session::{ROSTER, SESSION};
+use crate::{join_parts, split_parts};
+
+// The module is private in tangle-net, and this target is no reason to publish it.
+#[path = "../../tangle-net/src/frame.rs"]
+mod transport_frame;
+
+/// Each part is a chunk of one stream. Decoded posts must survive a round trip, with their IDs.
+pub fn check_posts(input: &[u8]) -> bool {
+    let (mut decoder, mut posts) = (PostDecoder::new(), Vec::new());
+    let is_accepted = split_parts(input)
+        .all(|chunk| decoder.decode(Bytes::copy_from_slice(chunk)).map(|decoded| posts.extend(decoded)).is_ok());
+    let decoded = decode_posts(encode_posts(&posts).into()).unwrap();
+    assert_eq!(decoded.len(), posts.len());
+    for (actual, expected) in decoded.iter().zip(&posts) {
+        assert_eq!((actual.id(), actual.header(), actual.body()), (expected.id(), expected.header(), expected.body()));
+        assert_eq!(actual.signature(), expected.signature());
+    }
+    tangle_device::profile::get_display_name(posts.iter());
+    is_accepted
+}
+
+pub fn list_post_seeds() -> Vec<Vec<u8>> {
+    let encode_chunks = |(_, posts): (_, Vec<Post>)| {
+        let mut encoder = PostEncoder::new();
+        join_parts(posts.chunks(3).map(|posts| {
+            let mut chunk = Vec::new();
+            posts.iter().for_each(|post| encoder.encode(post, &mut chunk));
+            chunk
+        }))
+    };
+    SESSION.list_logs().into_iter().map(encode_chunks).collect()
+}
+
+/// Asserts that `message` encodes to bytes that decode and encode to the same bytes.
+fn check_round_trip<'a, T: Serialize + Deserialize<'a>>(message: &T, buffer: &'a mut Vec<u8>) {
+    *buffer = postcard::to_stdvec(message).unwrap();
+    let decoded: T = postcard::from_bytes(buffer).unwrap();
+    assert_eq!(postcard::to_stdvec(&decoded).unwrap(), *buffer);
+}
+
+fn check_frame(frame: &Bytes) -> bool {
+    let mut buffer = Vec::new();
+    match Frame::decode(ConnectionId(0), frame) {
+        Ok(Frame::Control(message)) => check_round_trip(&message, &mut buffer),
+        Ok(Frame::Channel { body, .. } | Frame::Broadcast { body, .. }) => {
+            return ChannelMessage::decode(&body).map(|message| check_round_trip(&message, &mut buffer)).is_ok();
+        }
+        Ok(Frame::Relay(_)) => {}
+        Err(_) => return false,
+    }
+    true
+}
+
+/// The input is the plaintext of a connection.
+pub fn check_frames(input: &[u8]) -> bool {
+    let (mut buffer, mut is_accepted) = (BytesMut::from(input), true);
+    while let Ok(Some(frame)) = transport_frame::decode_frame(&mut buffer) {
+        is_accepted &= check_frame(&frame);
+    }
+    is_accepted && buffer.is_empty()
+}
+
+pub fn list_frame_seeds() -> Vec<Vec<u8>> {
+    let recordings = SESSION.relay_recordings.iter().chain(&SESSION.device_recordings);
+    let frames = recordings.flat_map(|recording| &recording.parts).map(|part| &part[2..]);
+    let encode_frame = |frame| {
+        let mut buffer = BytesMut::new();
+        transport_frame::encode_frame(&[frame], &mut buffer).unwrap();
+        buffer.to_vec()
+    };
+    frames.filter(|frame| !frame.is_empty()).map(encode_frame).collect()
+}
+
+/// Only the roster that the operator signed may verify. Placement must work on any roster within the limits.
+pub fn check_roster(input: &[u8]) -> bool {
+    let Ok(signed) = postcard::from_bytes::<SignedRoster>(input) else { return false };
+    check_round_trip(&signed, &mut Vec::new());
+    let is_verified = signed.verify(&ROSTER.operator_key).is_ok();
+    assert!(!is_verified || signed.roster == ROSTER.roster, "a changed roster verifies");
+    let homes = tangle_relay::list_homes(&signed.roster, &[1; 32]);
+    assert!(homes.iter().all(|key| signed.roster.find_relay(key).is_some()));
+    is_verified
+}
+
+pub fn list_roster_seeds() -> Vec<Vec<u8>> {
+    vec![postcard::to_stdvec(&*ROSTER).unwrap()]
+}
+
+/// A body has exactly one encoding.
+pub fn check_body(input: &[u8]) -> bool {
+    Body::decode(input).inspect(|body| assert_eq!(body.encode(), input)).is_some()
+}
+
+pub fn list_body_seeds() -> Vec<Vec<u8>> {
+    let (target, text) = (PostId([7; 32]), || "吴 text".to_owned());
+    let bodies = [
+        Body::from_text(text()),
+        Body::Text { text: text(), reply_to: Some(target) },
+        Body::Edit { target, text: text() },
+        Body::Deletion { target },
+        Body::Hiding { target, is_hidden: true },
+        Body::FeedName { name: text() },
+    ];
+    bodies.iter().map(|body| body.encode().into()).collect()
+}
