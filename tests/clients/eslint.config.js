@@ -11,5 +11,5 @@ export default [
     languageOptions: { globals: globals.browser },
     rules: { "no-restricted-properties": ["error", ...MARKUP_PROPERTIES.map((property) => ({ property }))] },
   },
-  { files: ["examples/**", "tests/**"], languageOptions: { globals: globals.node } },
+  { files: ["benchmarks/**", "examples/**", "tests/**"], languageOptions: { globals: globals.node } },
 ].map((config) => ({ ...config, ignores: ["**/*.{css,html,svg,ts}"] }));

@@ -22,7 +22,9 @@ function createMessages() {
   const created_at = Math.floor(Date.now() / 1000);
   return Array.from({ length: POST_COUNT / KEY_COUNT }, () => {
     const content = createText();
-    const id = createHash("sha256").update(JSON.stringify([0, pubkey, created_at, 1, [], content])).digest();
+    const id = createHash("sha256")
+      .update(JSON.stringify([0, pubkey, created_at, 1, [], content]))
+      .digest();
     const sig = Buffer.from(signSchnorr(id, secretKey)).toString("hex");
     return JSON.stringify(["EVENT", { id: id.toString("hex"), pubkey, created_at, kind: 1, tags: [], content, sig }]);
   });
