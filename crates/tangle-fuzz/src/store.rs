@@ -41,6 +41,11 @@ pub fn list_seeds() -> Vec<Vec<u8>> {
     let disk = Arc::new(SESSION.disks[0].copy_contents());
     let encode_disk = || join_parts(FILE_NAMES.map(|name| disk.read_to_end(name, 0).unwrap_or_default()));
     let running = encode_disk();
-    open_store(disk.clone()).close().unwrap();
+    let options = StoreOptions { snapshot_interval_bytes: 1, ..StoreOptions::for_device() };
+    let mut store = Store::open(disk.clone(), options).unwrap();
+    store.put_value(b"key", b"value".to_vec());
+    store.run_until_idle().unwrap();
+    store.close().unwrap();
+    assert!(disk.get_length(FileName::Snapshot(0)).is_ok(), "the store wrote no snapshot");
     vec![running, encode_disk()]
 }

@@ -10,6 +10,7 @@ mod cluster;
 mod commands;
 mod device_faults;
 mod fleet;
+mod formats;
 mod local_network;
 mod main_job;
 mod modified_client;
