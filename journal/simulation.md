@@ -43,21 +43,4 @@ other causes were inferred from the log of actions, and those failures have not 
 
 ## Can the checks fail?
 
-`scripts/check-planted-bugs` plants each bug alone in a copy of the tree. All were caught.
-
-| Planted bug | First failing seed | Check |
-| --- | --- | --- |
-| A receipt before the commit | 5 | Saved, but one relay has stored it |
-| A commit without fsync | 0 | A shown post disappeared |
-| Saved after one receipt | 0 | Saved, but one relay has stored it |
-| Two receipts from one relay | 0 | Saved, but one relay has stored it |
-| A receipt without ancestors | 31 | Saved, but one relay has stored it |
-| Judging by current membership | 2 | An own post is not saved 10 s after healing |
-| Ignoring a key's revocation | 27 | A post that the rules reject is stored |
-| Dropping held posts | 1 | A held post has no verdict |
-| Order by arrival | 0 | The display order differs from the reference |
-| A wiped relay that calls itself current | 45 | Current, but lacks posts that all homes had |
-| A copy dropped before handoff | 1 | Dropped when only two others had stored it |
-| No repair from inventories | 5 | A home lacks posts 10 s after healing |
-| Skipping signature verification | 5 | A forged post is stored |
-| Serving a members-only feed to anyone | 13 | A person without a role received a post |
+See [planted-bugs.md](planted-bugs.md).
