@@ -110,14 +110,17 @@ fn recovery_without_a_network_is_refused_unless_revocation_is_deferred() -> Resu
 fn revocation_without_a_network_reaches_members_by_direct_sync() -> Result<()> {
     let harness = crate::support::create_harness()?;
     let (phone, neighbour) = (harness.start_person("Wu Lin", None)?, harness.start_person("Zhao Min", None)?);
+    let carrier = harness.start_person("Li Na", None)?;
     let feed = phone.api.create_feed("Garden", false)?;
+    phone.api.add_member(&feed, &carrier.api, "writer")?;
     phone.api.add_member(&feed, &neighbour.api, "writer")?;
     let laptop = harness.link_device("laptop", &phone, "standard")?;
     phone.run_json(&["device", "revoke", &laptop.account.key])?;
-    phone.api.sync_with(&neighbour.api)?;
+    // The phone's own peer reads the revocation from its `Hello`. Only a key notice carries it further.
+    phone.api.sync_with(&carrier.api)?;
+    carrier.api.sync_with(&neighbour.api)?;
     neighbour.api.publish(&feed, "not for the thief")?;
-    // The neighbour may refuse the whole sync, or only the feed.
-    let _ = laptop.api.sync_with(&neighbour.api);
+    laptop.api.sync_with(&neighbour.api)?;
     assert_eq!(laptop.api.list_posts(&feed)?.len(), 0);
     Ok(())
 }
