@@ -172,7 +172,11 @@ impl Client {
                 self.uploading_sessions.insert(index);
                 return Ok(());
             }
-            ChannelMessage::Close(CloseReason::Refused(_) | CloseReason::TimedOut) | ChannelMessage::Refuse(_) => {
+            // The generator has no graph to reconcile with. After a failover, a new home may not yet have the posts
+            // of its checkpoint, so it closes the channel and opens it again at the next retry.
+            ChannelMessage::Close(CloseReason::Refused(_) | CloseReason::TimedOut)
+            | ChannelMessage::Refuse(_)
+            | ChannelMessage::Reconcile(_) => {
                 self.progress.refusal_count += 1;
                 send_channel_message(io, channel, &ChannelMessage::Close(CloseReason::Finished));
                 session.reset_subscription(subscription_index);
