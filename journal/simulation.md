@@ -23,9 +23,16 @@ Seeds are not listed, because every change to the code changes the traces.
 | --- | --- | --- | --- |
 | A device called an own post saved that no relay had | 112 of the first 300 seeds | An own post that is durable and not in the outbox counts as saved. One that came from a peer, as after restoring a backup, entered the outbox only after its commit. A crash in between made the error permanent. | The store reports appends before their commit starts, so the outbox record is in the same commit. |
 | A person's devices never followed the same feeds again | 1 of 9,000 | The first device linked another and was destroyed before its first sync. The identity log named a feed list whose root nobody had, and follows stayed local for good. | The identity log carries the root's signature, from which any device rebuilds the root. |
+| A relay signed a receipt in a tangle that it knew to be damaged | 1 of 100,000 | Between finding a damaged record and truncating the log, the durable count still covered the lost posts. | No receipt while a repair is pending. With only this change the failing seed passes. |
 
 For the second, letting any key name a replacement list would have let a stolen key redirect a recovery, and sending
 the root with a link would not have helped a recovery.
+
+## The run of 100,000 seeds
+
+Seeds 0 to 99,999 ran on commit 0a8eaa4, at 0.098 CPU-seconds a seed: 5.5 million saved posts, 196,000 crashes, 122,000
+partitions, 84,000 wipes and 19,000 rollbacks. The slowest convergence took 6.75 s. Seed 64943 failed, with the third
+bug above. The whole range was not repeated after that fix.
 
 ## Bugs in the checks
 

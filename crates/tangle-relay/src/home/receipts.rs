@@ -59,6 +59,9 @@ impl ReceiptIssuer {
     /// Finds the requests that the commit of the log entries `range` has fulfilled.
     pub fn check_requests(&mut self, context: &mut Context, tangle: &TangleId, range: Range<u32>) {
         let store = context.engine.get_store_mut();
+        if store.is_damaged(tangle) {
+            return;
+        }
         for generation in self.generations.iter_mut().filter(|generation| generation.request_count > 0) {
             let Ok(Some(_)) = store.get_graph(tangle) else { return };
             // A repair may have cut the log back since the commit.
@@ -94,5 +97,5 @@ impl ReceiptIssuer {
 
 fn is_durable(store: &mut Store, tangle: &TangleId, post: &PostId) -> bool {
     let index = store.get_graph(tangle).ok().flatten().and_then(|graph| graph.get_index(post));
-    index.is_some_and(|index| index < store.get_durable_count(tangle))
+    index.is_some_and(|index| index < store.get_durable_count(tangle)) && !store.is_damaged(tangle)
 }

@@ -16,6 +16,11 @@ use crate::reader::TangleReader;
 use crate::{StoreError, StoreEvent};
 
 impl Store {
+    /// Returns whether damage was found in `tangle` and awaits repair, so that its durable count may shrink.
+    pub fn is_damaged(&self, tangle: &TangleId) -> bool {
+        self.damaged_tangles.contains(tangle)
+    }
+
     /// Schedules a repair, and returns the error for the call that found the damage.
     pub(super) fn report_damage(&mut self, tangle: &TangleId) -> StoreError {
         if self.damaged_tangles.insert(*tangle) {

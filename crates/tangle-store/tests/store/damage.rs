@@ -108,7 +108,7 @@ fn repair_waits_for_the_commit_in_flight_and_resumes_submissions() {
     store.submit(feed.id, feed.get_posts(7..), SOURCE).unwrap();
     disk.corrupt_byte(SEGMENT, find_offset(&disk, &feed.posts[4].id().0)).unwrap();
     assert!(matches!(store.read_posts(&feed.id, 4..5, 1), Err(StoreError::Damaged { .. })));
-    assert_eq!(store.poll_event(), None);
+    assert_eq!((store.poll_event(), store.is_damaged(&feed.id)), (None, true));
 
     store.complete_job(commit.run());
     assert_eq!(list_reports(store.run_until_idle().unwrap()).len(), 2);
