@@ -17,7 +17,7 @@ use crate::types::*;
 )]
 pub async fn explain_post(caller: Caller, Path(id): Path<String>) -> ApiResult<Json<Explanation>> {
     let (tangle, id) = caller.resolve_post(id).await?;
-    let explanation = caller.device.call(move |node, _| node.explain_post(tangle, id)).await?;
+    let explanation = caller.device.read_committed(move |node| node.explain_post(tangle, id)).await?;
     Ok(Json(Explanation {
         id: id.to_string(),
         feed: tangle.to_string(),
@@ -39,6 +39,6 @@ pub async fn explain_post(caller: Caller, Path(id): Path<String>) -> ApiResult<J
 )]
 pub async fn get_neighborhood(caller: Caller, Path(id): Path<String>) -> ApiResult<Json<Neighborhood>> {
     let (tangle, id) = caller.resolve_post(id).await?;
-    let posts = caller.device.call(move |node, _| node.list_neighbors(tangle, id)).await?;
+    let posts = caller.device.read_committed(move |node| node.list_neighbors(tangle, id)).await?;
     Ok(Json(Neighborhood { posts: convert_all(posts) }))
 }

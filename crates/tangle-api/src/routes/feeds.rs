@@ -29,13 +29,13 @@ pub async fn create_feed(
 #[utoipa::path(get, path = "/v1/feeds", responses((status = 200, body = FeedList)))]
 pub async fn list_feeds(caller: Caller) -> ApiResult<Json<FeedList>> {
     let scope = caller.get_scope();
-    let describe_feeds = move |node: &mut DeviceNode, _| {
+    let describe_feeds = move |node: &mut DeviceNode| {
         list_visible_feeds(node, scope.as_deref())
             .into_iter()
             .map(|feed| node.get_overview(feed).and_then(|overview| describe_feed(node, feed, overview)))
             .collect()
     };
-    let mut feeds: Vec<Feed> = caller.device.call(describe_feeds).await?;
+    let mut feeds: Vec<Feed> = caller.device.read_committed(describe_feeds).await?;
     feeds.sort_by_cached_key(|feed| feed.name.to_lowercase());
     Ok(Json(FeedList { feeds }))
 }
@@ -45,10 +45,9 @@ pub async fn list_feeds(caller: Caller) -> ApiResult<Json<FeedList>> {
 pub async fn get_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<Feed>> {
     let feed = caller.resolve_feed(&feed).await?;
     // Programs poll this route, and storing the overview would add a commit to each post.
-    let describe = move |node: &mut DeviceNode, _| {
-        node.read_overview(feed).and_then(|overview| describe_feed(node, feed, overview))
-    };
-    Ok(Json(caller.device.call(describe).await?))
+    let describe =
+        move |node: &mut DeviceNode| node.read_overview(feed).and_then(|overview| describe_feed(node, feed, overview));
+    Ok(Json(caller.device.read_committed(describe).await?))
 }
 
 /// Follows a feed on all of the person's devices. It works offline and before a grant.

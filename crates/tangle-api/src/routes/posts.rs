@@ -75,7 +75,7 @@ pub async fn list_posts(
     let feed = caller.resolve_feed(&feed).await?;
     let cursor = parse_cursor(&query)?;
     let limit = query.limit.unwrap_or(DEFAULT_PAGE_POST_COUNT) as usize;
-    let page = caller.device.call(move |node, _| node.list_posts(feed, cursor, limit)).await?;
+    let page = caller.device.read_committed(move |node| node.list_posts(feed, cursor, limit)).await?;
     let (has_previous, has_next) = match cursor {
         PageCursor::After(start) => (start.is_some(), page.has_more),
         PageCursor::Before(start) => (page.has_more, start.is_some()),
@@ -176,7 +176,7 @@ async fn change_post(caller: &Caller, id: String, change: PostChange) -> ApiResu
 }
 
 async fn read_post(caller: &Caller, tangle: TangleId, id: PostId) -> ApiResult<PostDetail> {
-    Ok(caller.device.call(move |node: &mut DeviceNode, _| node.get_post(tangle, id)).await?.into())
+    Ok(caller.device.read_committed(move |node: &mut DeviceNode| node.get_post(tangle, id)).await?.into())
 }
 
 fn parse_idempotency_key(headers: &HeaderMap) -> ApiResult<Option<String>> {

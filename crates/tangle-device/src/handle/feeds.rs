@@ -20,11 +20,11 @@ impl Device {
     }
 
     pub async fn list_feeds(&self) -> Result<Vec<FeedStatus>> {
-        self.call(|node, _| node.list_feeds()).await
+        self.read_committed(|node| node.list_feeds()).await
     }
 
     pub async fn get_feed(&self, feed: TangleId) -> Result<FeedStatus> {
-        self.call(move |node, _| node.get_feed(feed)).await
+        self.read_committed(move |node| node.get_feed(feed)).await
     }
 
     /// Follows `feed` on all of the person's devices. Works offline and before a grant.
@@ -49,7 +49,7 @@ impl Device {
     }
 
     pub async fn list_members(&self, feed: TangleId) -> Result<Vec<Member>> {
-        self.call(move |node, _| node.list_members(feed)).await
+        self.read_committed(move |node| node.list_members(feed)).await
     }
 
     /// Gives `role` to `identities`, which are identity IDs or contact tickets. A lower role is a demotion. When
@@ -69,7 +69,7 @@ impl Device {
 
     /// Lists the members whose grants lapsed, or whom a since-revoked key or admin removed.
     pub async fn list_lapsed_members(&self, feed: TangleId) -> Result<Vec<Member>> {
-        self.call(move |node, _| node.list_lapsed_members(feed)).await
+        self.read_committed(move |node| node.list_lapsed_members(feed)).await
     }
 
     /// Grants lapsed members their former roles: those in `identities`, or all if it is empty. Returns them.

@@ -10,7 +10,7 @@ use crate::{App, KeyInfo, Result, RevocationReport};
 impl Device {
     /// Lists the person's keys, application keys included, without the recovery key.
     pub async fn list_keys(&self) -> Result<Vec<KeyInfo>> {
-        self.call(|node, _| Ok(node.list_keys())).await
+        self.read_committed(|node| Ok(node.list_keys())).await
     }
 
     /// Returns a single-use ticket for [`Device::link`]. `scope` is for [`KeyLevel::App`] only. This device must run

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use tangle_core::{IdentityId, NetworkTicket, PostId, PublicKey, TangleId};
 use tangle_net::TrafficCounters;
+use tangle_store::BarrierId;
 use tangle_sync::Time;
 use tokio::sync::watch;
 
@@ -92,6 +93,27 @@ impl Device {
             check_writes(node).map(|()| false)
         });
         Ok(result.await?.0)
+    }
+
+    /// Runs the read-only `operation`, and returns once everything that it may have seen is on disk.
+    ///
+    /// Graphs run ahead of the disk, so a role or a label can stem from a post that is not shown yet. A post that has
+    /// just stopped being held is in neither state until its commit, so [`Error::NotFound`] is checked again after it.
+    /// While the disk cannot be written, the call does not wait.
+    pub async fn read_committed<T: Send + 'static>(
+        &self,
+        operation: impl Fn(&mut DeviceNode) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        let read_once = |operation: _| {
+            let read = move |node: &mut DeviceNode, _| Ok(read_with_barrier(node, operation));
+            self.0.driver.call_and_wait(read, |node, (_, barrier)| {
+                Ok(barrier.is_none_or(|barrier| node.is_barrier_reached(barrier)) || check_writes(node).is_err())
+            })
+        };
+        match read_once(operation.clone()).await? {
+            (Err(Error::NotFound(_)), Some(_)) => read_once(operation).await?.0,
+            (result, _) => result,
+        }
     }
 
     /// Returns a receiver that changes after every commit, receipt and change of [`Status`]. It closes at shutdown.
@@ -194,4 +216,8 @@ fn check_writes(node: &DeviceNode) -> Result<()> {
             "cannot write to the store: {error}; the change is kept in memory and is written once the disk works again"
         )))
     })
+}
+
+fn read_with_barrier<T>(node: &mut DeviceNode, read: impl Fn(&mut DeviceNode) -> T) -> (T, Option<BarrierId>) {
+    (read(node), node.get_store().has_uncommitted_writes().then(|| node.request_barrier()))
 }

@@ -183,6 +183,27 @@ async fn a_post_is_not_shown_before_it_is_durable() {
 }
 
 #[tokio::test]
+async fn a_read_returns_only_what_is_durable_and_misses_no_post_that_awaits_its_commit() {
+    let Peer { device, feed, _directory } = &Peer::create("Wu Lin", None).await;
+    let (feed, published) = (*feed, std::sync::Arc::new(std::sync::OnceLock::new()));
+    // The first attempt publishes, so that it certainly runs between the insertion and the commit.
+    let publish_and_read = move |node: &mut crate::DeviceNode| {
+        let request = PublishRequest { bodies: vec![Body::from_text("a").encode()], ..PublishRequest::default() };
+        let id = *published.get_or_init(|| node.publish(tangle_net::get_time(), feed, request).unwrap()[0]);
+        node.get_post(feed, id).map(drop)
+    };
+    assert_eq!(device.read_committed(publish_and_read).await, Ok(()));
+
+    let publish_and_count = move |node: &mut crate::DeviceNode| {
+        let request = PublishRequest { bodies: vec![Body::from_text("b").encode()], ..PublishRequest::default() };
+        node.publish(tangle_net::get_time(), feed, request)?;
+        Ok(node.get_store_mut().get_graph(&feed)?.unwrap().len())
+    };
+    let seen_count = device.read_committed(publish_and_count).await.unwrap();
+    assert_eq!(device.call(move |node, _| Ok(node.get_store().get_durable_count(&feed))).await, Ok(seen_count));
+}
+
+#[tokio::test]
 async fn an_overview_loads_no_unchanged_graph_and_follows_changes() {
     let owner = Peer::create("Wu Lin", None).await;
     owner.publish_body(Body::from_text("first")).await;

@@ -122,6 +122,11 @@ impl Store {
         barrier
     }
 
+    /// Tells whether a barrier would have to wait.
+    pub fn has_uncommitted_writes(&self) -> bool {
+        !self.commits.is_durable(self.commits.last_needed_number)
+    }
+
     /// Makes the store record what `take_appends` returns.
     pub fn track_appends(&mut self) {
         self.commits.appends.get_or_insert_default();
