@@ -175,7 +175,7 @@ impl Node for DeviceNode {
             self.request_receipts(now, io);
             self.update_peers(now, io);
             self.update_mailboxes(now, io);
-            self.add_appends_to_outbox();
+            self.handle_appends();
             self.engine.flush(now, io);
             if !self.handle_engine_events(now, io) {
                 break;

@@ -173,16 +173,10 @@ impl DeviceNode {
         Ok(())
     }
 
-    /// Own posts also come from peers, to a device that was restored from a backup, and may not be saved. This must run
-    /// before their commit starts: an own post that is durable and not in the outbox counts as saved.
-    pub(super) fn add_appends_to_outbox(&mut self) {
-        for (tangle, range) in self.get_store_mut().take_appends() {
-            log_failure("update the outbox", self.add_to_outbox(tangle, range));
-        }
-    }
-
-    /// Adds the own posts among the log entries `range`.
-    fn add_to_outbox(&mut self, tangle: TangleId, range: Range<u32>) -> Result<()> {
+    /// Adds the own posts among the log entries `range`. They also come from peers, to a device that was restored from
+    /// a backup. This must run before their commit starts: an own post that is durable and not in the outbox counts as
+    /// saved.
+    pub(super) fn add_to_outbox(&mut self, tangle: TangleId, range: Range<u32>) -> Result<()> {
         self.get_store_mut().get_graph(&tangle)?;
         let Some(graph) = self.engine.get_store().get_loaded_graph(&tangle) else { return Ok(()) };
         let is_own = |index: &u32| {

@@ -77,7 +77,7 @@ impl DeviceNode {
         if tangle == self.identity.id {
             self.refresh_identity(now)?;
         }
-        self.add_appends_to_outbox();
+        self.handle_appends();
         self.record_change();
         Ok(ids)
     }

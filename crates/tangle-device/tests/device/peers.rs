@@ -187,3 +187,32 @@ fn a_peer_that_lies_about_its_log_and_never_finishes_is_dropped_while_honest_pee
     let error = world.network.get_node::<LyingDevice>(liar).0.take_sync_result(id).unwrap().unwrap_err();
     assert!(error.to_string().contains("the peer refused: the channel made no progress"), "{error}");
 }
+
+// identity log:  root ─ add(stolen) ─ add(kept) ┬ revoke(stolen) ◀── key_notice in the feed
+//                                               └ add(new), signed by the stolen key
+#[test]
+fn a_key_that_a_revoked_key_adds_cannot_read_from_a_peer_that_has_only_the_key_notice() {
+    let mut world = World::start();
+    let [owner, reader, stolen] = [(); 3].map(|()| world.add_person_with(None).0);
+    let feed = world.create_feed(owner);
+    world.add_member(owner, feed, reader, Role::Reader);
+    world.add_member(owner, feed, stolen, Role::Writer);
+    world.sync_directly(stolen, owner).unwrap();
+    let kept = world.link_device_with(stolen, KeyLevel::Manage);
+    world.sync_directly(kept, stolen).unwrap();
+
+    let stolen_key = world.get_node(stolen).get_key();
+    world.call(kept, |node, now| node.revoke_keys(now, &[stolen_key])).unwrap();
+    world.call(kept, |node, now| node.post_key_notices(now)).unwrap();
+    world.sync_directly(kept, owner).unwrap();
+    world.publish(owner, feed, 5).unwrap();
+    world.sync_directly(reader, owner).unwrap();
+    world.restart_device(reader, true);
+
+    let added = world.link_device(stolen);
+    world.sync_directly(added, stolen).unwrap();
+    world.sync_directly(added, reader).unwrap();
+    world.sync_directly(kept, reader).unwrap();
+    let post_counts = [reader, kept, added].map(|host| world.get_node(host).get_feed(feed).unwrap().post_count);
+    assert_eq!(post_counts, [5, 5, 0]);
+}

@@ -96,8 +96,12 @@ impl World {
 
     /// Starts another device of the person of `inviter`, and does not run the network.
     pub fn link_device(&mut self, inviter: HostId) -> HostId {
+        self.link_device_with(inviter, KeyLevel::Standard)
+    }
+
+    pub fn link_device_with(&mut self, inviter: HostId, level: KeyLevel) -> HostId {
         let key = SecretKey::from_bytes(self.draw_seed());
-        let grant = self.call(inviter, |node, now| node.provision_device(now, &key, KeyLevel::Standard)).unwrap();
+        let grant = self.call(inviter, |node, now| node.provision_device(now, &key, level)).unwrap();
         self.add_device(key.clone(), |now, store, options| {
             DeviceNode::create_linked(now, store, key, grant, options).unwrap()
         })
