@@ -36,21 +36,28 @@ pub async fn stream_events(
     };
     // A browser reconnects to the same URL, so the header overrides `after`.
     let last_event_id = headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()));
-    let after_sequence = resolve_cursor(&caller, last_event_id.as_deref().or(query.after.as_deref())).await?;
+    let cursor = last_event_id.as_deref().or(query.after.as_deref()).unwrap_or_default().trim();
+    let after_sequence = resolve_cursor(&caller, cursor).await?;
     let events = match query.changes_only {
         Some(true) if caller.app.is_some() => return Err(ApiError::forbidden("changes_only needs the device's token")),
         Some(true) => create_change_events(&caller).boxed(),
         _ => create_post_events(PostStream::new(caller.device.clone(), after_sequence, feeds), caller).boxed(),
     };
     // The comment makes clients that wait for the first bytes of the body see that the stream is open.
-    let events = stream::iter([Ok(Event::default().comment("open"))]).chain(events);
+    let mut opening = Event::default().comment("open");
+    if cursor == "now" {
+        // An ID without data dispatches no event. A client that reconnects before its first event resumes from it,
+        // where a second `now` would skip the posts in between.
+        opening = opening.id(after_sequence.to_string());
+    }
+    let events = stream::iter([Ok(opening)]).chain(events);
     let events = events.take_until(state.shutdown.cancelled_owned());
     Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
 }
 
-async fn resolve_cursor(caller: &Caller, cursor: Option<&str>) -> ApiResult<u64> {
+async fn resolve_cursor(caller: &Caller, cursor: &str) -> ApiResult<u64> {
     let last_sequence = caller.device.call(|node, _| Ok(node.get_store().get_last_sequence())).await?;
-    let sequence = match cursor.unwrap_or_default().trim() {
+    let sequence = match cursor {
         "" => 0,
         "now" => last_sequence,
         text => text.parse().map_err(|_| ApiError::invalid_input(format!("after is {text:?}, not an event ID")))?,

@@ -1,5 +1,8 @@
 //! The event stream.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+
 use tangle_harness::{Event, EventStream, Result};
 
 use super::start_owner;
@@ -35,5 +38,21 @@ fn a_stream_resumes_after_any_event_across_a_crash() -> Result<()> {
 
     owner.process.terminate()?;
     assert_eq!(live_stream.count(), 0);
+    Ok(())
+}
+
+#[test]
+fn a_stream_from_now_that_breaks_before_its_first_event_resumes_without_a_gap() -> Result<()> {
+    let (_harness, owner, feed) = start_owner()?;
+    owner.api.publish(&feed, "before the stream")?;
+    let mut socket = TcpStream::connect(owner.api.url.trim_start_matches("http://")).unwrap();
+    socket.set_read_timeout(Some(CONVERGENCE_TIMEOUT)).unwrap();
+    write!(socket, "GET /v1/events?after=now HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", owner.api.token).unwrap();
+    let mut lines = BufReader::new(socket).lines().map_while(std::io::Result::ok);
+    let event_id = lines.find_map(|line| line.strip_prefix("id: ").map(str::to_owned)).expect("an `id` line");
+    drop(lines);
+
+    let post = owner.api.publish(&feed, "while disconnected")?;
+    assert_eq!(list_post_ids(&receive_events(&owner.api.open_events(Some(&event_id))?, 1)?)?, [post.id]);
     Ok(())
 }
