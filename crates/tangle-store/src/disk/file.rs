@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -114,6 +114,18 @@ impl Disk for FileDisk {
 
     fn read_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.open_file(name)?.read_exact_at(buffer, offset)
+    }
+
+    /// Tolerates a file that the lock's holder truncates or replaces meanwhile, as it does during an online backup.
+    fn read_to_end(&self, name: FileName, offset: u64) -> io::Result<Vec<u8>> {
+        let mut file = File::open(self.get_path(name))?;
+        if file.metadata()?.len() < offset {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        file.seek(SeekFrom::Start(offset))?;
+        let mut contents = Vec::new();
+        file.read_to_end(&mut contents)?;
+        Ok(contents)
     }
 
     fn create_file(&self, name: FileName) -> io::Result<()> {

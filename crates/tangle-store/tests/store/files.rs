@@ -89,6 +89,24 @@ fn backup_of_a_running_store_has_everything_that_was_durable() {
     });
 }
 
+/// Sealing a segment removes its padding, possibly while a backup reads it.
+#[test]
+fn reading_a_segment_that_shrinks_meanwhile_succeeds() {
+    let (directory, name) = (tempfile::tempdir().unwrap(), FileName::Segment(1));
+    let writer = FileDisk::open(directory.path()).unwrap();
+    writer.replace_file(name, b"frames").unwrap();
+    let reader = FileDisk::open_read_only(directory.path()).unwrap();
+    std::thread::scope(|scope| {
+        let resizing = scope.spawn(|| {
+            [32 << 10, 6].into_iter().cycle().take(20_000).for_each(|length| writer.set_length(name, length).unwrap());
+        });
+        while !resizing.is_finished() {
+            assert!(reader.read_to_end(name, 0).unwrap().starts_with(b"frames"));
+        }
+    });
+    assert_eq!(reader.read_to_end(name, 7).unwrap_err().kind(), std::io::ErrorKind::UnexpectedEof);
+}
+
 /// The fixture has a snapshot, a log after it, held posts, a dropped tangle and values. It is never rewritten.
 #[test]
 fn store_of_format_version_1_is_readable() {
