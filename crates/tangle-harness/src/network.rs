@@ -35,13 +35,6 @@ impl Harness {
         Ok(network)
     }
 
-    /// Like [`Self::start_network`], with a [`Proxy`] at each roster address.
-    pub fn start_proxied_network(&self, relay_count: usize) -> Result<Network> {
-        let mut network = self.create_proxied_network(relay_count)?;
-        network.start_relays()?;
-        Ok(network)
-    }
-
     /// Like [`Self::start_network`], with `round_trip` between devices and relays. Relays reach each other directly.
     pub fn start_delayed_network(&self, relay_count: usize, round_trip: Duration) -> Result<Network> {
         let mut network = self.create_proxied_network(relay_count)?;

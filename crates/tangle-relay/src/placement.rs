@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 use tangle_core::{PublicKey, RelayInfo, Roster};
+use tangle_sync::mix_bits;
 
 use crate::limits::HOME_COUNT;
 
@@ -79,13 +80,6 @@ pub fn list_homes(roster: &Roster, name: &[u8; 32]) -> Vec<PublicKey> {
 /// Keys and IDs are uniformly distributed already, so folding them suffices.
 fn hash_to_u64(bytes: &[u8; 32]) -> u64 {
     bytes.as_chunks::<8>().0.iter().fold(0, |hash, word| mix_bits(hash ^ u64::from_le_bytes(*word)))
-}
-
-/// The SplitMix64 finalizer. It is part of the protocol: all relays must compute the same ranks.
-fn mix_bits(value: u64) -> u64 {
-    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ (value >> 31)
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ pub mod message;
 mod node;
 pub mod pair;
 pub mod reconcile;
+mod split_mix;
 
 pub use engine::{
     AcceptOptions, Admission, ConnectionStatistics, Engine, EngineEvent, OpenOptions, Readiness, Upload, admit_all,
@@ -20,3 +21,4 @@ pub use message::{
     send_relay_message,
 };
 pub use node::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Io, Keepalive, Node, Salt, Time};
+pub use split_mix::mix_bits;

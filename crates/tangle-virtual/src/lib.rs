@@ -226,19 +226,6 @@ impl Network {
         while self.run_step(deadline).is_some() {}
     }
 
-    /// Runs until `condition` holds, testing it every 10 virtual milliseconds. Returns false after `timeout`.
-    #[must_use]
-    pub fn run_until(&mut self, timeout: Duration, mut condition: impl FnMut(&mut Self) -> bool) -> bool {
-        let deadline = self.get_elapsed() + timeout;
-        while !condition(self) {
-            if self.get_elapsed() >= deadline {
-                return false;
-            }
-            self.run_for(Duration::from_millis(10).min(deadline - self.get_elapsed()));
-        }
-        true
-    }
-
     fn flush_node(&mut self, host: HostId) {
         self.hosts[host.0].flush_time = None;
         if self.is_paused(host) {

@@ -142,11 +142,6 @@ impl Device {
         self.wait_while(timeout, |_| true, is_saved).await
     }
 
-    /// Returns whether all own posts became saved within `timeout`. Returns at once if it is offline or has no network.
-    pub async fn wait_until_all_saved(&self, timeout: Duration) -> Result<bool> {
-        self.wait_while(timeout, DeviceNode::uses_relays, |node| node.get_unsaved_count() == 0).await
-    }
-
     /// Returns whether `condition` came to hold before `timeout` passed and before `is_possible` ceased to hold.
     async fn wait_while(
         &self,

@@ -8,7 +8,7 @@ use serde::Serialize;
 use tangle_core::{Header, Kind, Post, PostDecoder, PostEncoder, PostId, SecretKey, sign_post, verify_posts};
 
 use crate::output::Output;
-use crate::process_usage::get_thread_cpu_time;
+use crate::process_usage::{get_thread_cpu_time, measure_thread_cpu};
 
 const BODY_BYTES: usize = 200;
 const POSTS_PER_CHUNK: usize = 200;
@@ -66,7 +66,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     let forged = [1024, 100, 24, 2, 1].map(|interval| (1024, Some(interval)));
     let sample = &posts[..posts.len().min(VERIFIED_POST_COUNT)];
     let verification =
-        honest.into_iter().chain(forged).map(|(size, interval)| measure_verification(sample, size, interval));
+        honest.into_iter().chain(forged).map(|(size, interval)| measure_batch_case(sample, size, interval));
     let verification = verification.collect::<Result<_>>()?;
     output.print_report(&Report { sign_us, encode_us, decode_us, post_overhead_bytes, verification })
 }
@@ -105,7 +105,7 @@ fn sign_backlog(args: &Args) -> Result<(Vec<Post>, f64)> {
     Ok((posts, (get_thread_cpu_time() - start).as_secs_f64() * 1e6 / f64::from(args.posts)))
 }
 
-fn measure_verification(posts: &[Post], batch_size: usize, forgery_interval: Option<usize>) -> Result<Verification> {
+fn measure_batch_case(posts: &[Post], batch_size: usize, forgery_interval: Option<usize>) -> Result<Verification> {
     let (mut posts, mut forged_count) = (posts.to_vec(), 0);
     if let Some(interval) = forgery_interval {
         // The signature of another body is well encoded, so that nothing rejects it early.
@@ -122,11 +122,7 @@ fn measure_verification(posts: &[Post], batch_size: usize, forgery_interval: Opt
 }
 
 fn measure_fastest<T>(post_count: usize, action: impl Fn() -> T) -> (T, f64) {
-    let run_once = |_| {
-        let start = get_thread_cpu_time();
-        (action(), get_thread_cpu_time() - start)
-    };
-    let (result, time) =
-        (0..REPEAT_COUNT).map(run_once).min_by_key(|(_, time)| *time).expect("REPEAT_COUNT is positive");
+    let runs = (0..REPEAT_COUNT).map(|_| measure_thread_cpu(&action));
+    let (time, result) = runs.min_by_key(|(time, _)| *time).expect("REPEAT_COUNT is positive");
     (result, time.as_secs_f64() * 1e6 / post_count as f64)
 }

@@ -8,11 +8,11 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use tangle_core::{decode_posts, verify_posts};
+use tangle_core::decode_posts;
 
+use super::verification::measure_verification;
 use crate::load::{CHUNK_POST_COUNT, FeedSpec, Load, LoadOptions, Population, Progress, SessionSpec, create_schedule};
 use crate::output::Output;
-use crate::process_usage::get_thread_cpu_time;
 use crate::processes::{create_affinity_prefix, create_harness, get_core_count, measure_cpu_time};
 
 const KEY_COUNT: usize = 2000;
@@ -84,7 +84,7 @@ fn measure_workload(args: &Args, feed_count: usize) -> Result<WorkloadReport> {
     ensure!(!rates.is_empty(), "every value of --core-counts exceeds the {} cores", get_core_count());
     Ok(WorkloadReport {
         ingest_cpu_s: rates[0].cpu_s,
-        verify_only_cpu_s: measure_verification(&population, &mut rng)?.as_secs_f64(),
+        verify_only_cpu_s: measure_signatures(&population, &mut rng)?.as_secs_f64(),
         cpu_us_per_post: rates[0].cpu_s * 1e6 / args.post_count as f64,
         posts_per_frame: if is_chunked { CHUNK_POST_COUNT } else { 1 },
         posts_per_s: rates,
@@ -110,16 +110,11 @@ fn measure_rate(population: &Arc<Population>, core_count: usize) -> Result<Rate>
     Ok(Rate { core_count, posts_per_s, cpu_s: cpu_time.as_secs_f64() })
 }
 
-fn measure_verification(population: &Population, rng: &mut ChaCha8Rng) -> Result<Duration> {
+fn measure_signatures(population: &Population, rng: &mut ChaCha8Rng) -> Result<Duration> {
     let mut posts = Vec::new();
     for upload in population.feeds.iter().flat_map(|feed| &feed.uploads) {
         posts.extend(decode_posts(upload.chunk.clone())?);
     }
     posts.shuffle(rng);
-    let batches: Vec<_> = posts.chunks(VERIFY_BATCH_COUNT).map(<[_]>::to_vec).collect();
-    let start = get_thread_cpu_time();
-    let valid_count: usize = batches.into_iter().map(|batch| verify_posts(batch).0.len()).sum();
-    let cpu_time = get_thread_cpu_time() - start;
-    ensure!(valid_count == posts.len(), "only {valid_count} of {} signatures are valid", posts.len());
-    Ok(cpu_time)
+    measure_verification(&posts, VERIFY_BATCH_COUNT)
 }

@@ -16,6 +16,7 @@ pub mod share;
 pub mod store;
 pub mod timeline;
 pub mod transport;
+mod verification;
 
 use crate::output::Output;
 

@@ -16,7 +16,7 @@ use tangle_sync::{
 };
 
 use super::population::{Population, Upload, read_offset};
-use super::runner::{LoadOptions, Progress};
+use super::runner::{LoadOptions, Progress, compute_latency_ms};
 use super::session::Session;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -191,7 +191,7 @@ impl Client {
             subscription.tally.add_post(id);
             if subscription.tally.count > subscription.seen_count {
                 subscription.seen_count += 1;
-                self.progress.delivered.record_latency(now.monotonic, self.start_time, *offset);
+                self.progress.delivered.record(compute_latency_ms(now.monotonic, self.start_time, *offset));
             }
         }
         Ok(())
@@ -203,7 +203,7 @@ impl Client {
             let Some((_, upload, relay_keys)) = unsaved.get_mut(id) else { continue };
             relay_keys.insert(receipt.relay_key);
             if relay_keys.len() >= self.options.addresses.len().min(2) {
-                self.progress.saved.record_latency(now.monotonic, self.start_time, Some(upload.offset));
+                self.progress.saved.record(compute_latency_ms(now.monotonic, self.start_time, Some(upload.offset)));
                 unsaved.remove(id);
             }
         }

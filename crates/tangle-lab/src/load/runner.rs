@@ -6,7 +6,6 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use hdrhistogram::Histogram;
 use tangle_core::SecretKey;
 use tangle_harness::{Network, Relay};
 use tangle_net::{RunningNode, Transport, TransportOptions, get_time, raise_open_file_limit};
@@ -14,7 +13,7 @@ use tangle_net::{RunningNode, Transport, TransportOptions, get_time, raise_open_
 use super::client::Client;
 use super::population::{Population, Upload};
 use super::session::Session;
-use crate::statistics::LatencySummary;
+use crate::histogram::Histogram;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -61,30 +60,12 @@ impl SessionSpec {
     }
 }
 
-/// Latencies in microseconds, from the scheduled time.
-#[derive(Clone)]
-pub struct Latencies(Histogram<u64>);
+/// Latencies from the scheduled time.
+pub type Latencies = Histogram<64>;
 
-impl Default for Latencies {
-    fn default() -> Self {
-        Self(Histogram::new(2).expect("2 significant digits are valid"))
-    }
-}
-
-impl Latencies {
-    pub(super) fn record_latency(&mut self, now: Duration, start_time: Option<Duration>, offset: Option<Duration>) {
-        let latency = now.saturating_sub(start_time.unwrap_or(now) + offset.unwrap_or_default());
-        self.0.record(latency.as_micros() as u64).expect("the histogram resizes itself");
-    }
-
-    pub fn get_count(&self) -> u64 {
-        self.0.len()
-    }
-
-    pub fn summarize(&self) -> LatencySummary {
-        let get_ms = |percent| self.0.value_at_percentile(percent) as f64 / 1000.0;
-        LatencySummary { count: self.0.len(), p50_ms: get_ms(50.0), p99_ms: get_ms(99.0), max_ms: get_ms(100.0) }
-    }
+/// Returns the milliseconds from an operation's scheduled time, `offset` after `start_time`, to `now`.
+pub(super) fn compute_latency_ms(now: Duration, start_time: Option<Duration>, offset: Option<Duration>) -> f64 {
+    now.saturating_sub(start_time.unwrap_or(now) + offset.unwrap_or_default()).as_secs_f64() * 1000.0
 }
 
 #[derive(Clone, Default)]
@@ -109,8 +90,8 @@ impl Progress {
 
     fn add(&mut self, other: Self) -> Result<()> {
         self.upload_count += other.upload_count;
-        self.saved.0.add(other.saved.0)?;
-        self.delivered.0.add(other.delivered.0)?;
+        self.saved.merge(&other.saved);
+        self.delivered.merge(&other.delivered);
         self.stale_count += other.stale_count;
         self.incomplete_count += other.incomplete_count;
         self.disconnect_count += other.disconnect_count;

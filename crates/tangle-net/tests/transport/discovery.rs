@@ -1,18 +1,14 @@
 //! Runs in a private network namespace, so that nothing is announced on the machine's real interfaces.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::process::Command;
 use std::time::Duration;
 
 use socket2::{Domain, Socket, Type};
+use tangle_harness::rerun_test_in_namespace;
 use tangle_net::TransportOptions;
 use tangle_sync::Event;
 
 use crate::support::{Peer, create_options};
-
-const NAMESPACE_VARIABLE: &str = "TANGLE_TEST_IN_NAMESPACE";
-const NAMESPACE_SETUP: &str = "ip link set lo up && ip link add lan0 type veth peer name lan1 \
-    && ip address add 192.0.2.1/24 dev lan0 && ip link set lan0 up && ip link set lan1 up";
 
 fn start_discovering_peer(listen_address: &str) -> Peer {
     let listen_address = Some(listen_address.to_owned());
@@ -41,20 +37,8 @@ fn read_captured_bytes(socket: &UdpSocket) -> Vec<u8> {
 
 #[test]
 fn devices_find_each_other_and_announce_no_key() {
-    if std::env::var_os(NAMESPACE_VARIABLE).is_none() {
-        let create_command = |script: &str| {
-            let mut command = Command::new("unshare");
-            command.args(["--map-root-user", "--net", "sh", "-c", script]);
-            command
-        };
-        if !create_command(NAMESPACE_SETUP).status().is_ok_and(|status| status.success()) {
-            return eprintln!("skipped: this test needs `unshare`, `ip` and unprivileged network namespaces");
-        }
-        let script = format!("{NAMESPACE_SETUP} && exec \"$0\" devices_find_each_other_and_announce_no_key");
-        let mut command = create_command(&script);
-        let output = command.arg(std::env::current_exe().unwrap()).env(NAMESPACE_VARIABLE, "1").output().unwrap();
-        let stdout = String::from_utf8_lossy(&output.stdout);
-        return assert!(output.status.success() && stdout.contains("1 passed"), "{stdout}");
+    if rerun_test_in_namespace("discovery::devices_find_each_other_and_announce_no_key") {
+        return;
     }
     let capture_socket = open_capture_socket();
     let loopback_peer = start_discovering_peer("127.0.0.1:0");

@@ -1,7 +1,7 @@
 //! Estimates how many chains differ between two vectors, from a count sketch of 256 bytes.
 
 use super::chains::Chain;
-use super::mix_bits;
+use super::hash_word;
 
 /// The estimate's relative standard deviation is `sqrt(2 / COUNTER_COUNT)`, or 9%.
 pub(super) const COUNTER_COUNT: usize = 256;
@@ -12,7 +12,7 @@ pub(super) fn build_estimator(chains: &[Chain]) -> [u8; COUNTER_COUNT] {
     let mut counters = [0u8; COUNTER_COUNT];
     for chain in chains {
         for (length, weight) in [(chain.length, 1), (0, -1)] {
-            let bits = mix_bits(chain.hash ^ u64::from(length));
+            let bits = hash_word(chain.hash ^ u64::from(length));
             let counter = &mut counters[bits as usize % COUNTER_COUNT];
             *counter = counter.wrapping_add_signed(if bits >> 63 == 0 { weight } else { -weight });
         }

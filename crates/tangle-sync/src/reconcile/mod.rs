@@ -60,11 +60,8 @@ pub enum ReconcileError {
 }
 
 /// The SplitMix64 output function. Its inputs derive from keyed hashes, so it needs no key of its own.
-fn mix_bits(value: u64) -> u64 {
-    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
-    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ value >> 31
+fn hash_word(value: u64) -> u64 {
+    crate::mix_bits(value.wrapping_add(0x9e37_79b9_7f4a_7c15))
 }
 
 /// Returns the number of bits needed to write `value`.

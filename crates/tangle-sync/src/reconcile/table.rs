@@ -6,7 +6,7 @@
 
 use foldhash::HashMap;
 
-use super::{ReconcileError, mix_bits};
+use super::{ReconcileError, hash_word};
 
 /// Each entry goes into one cell of each of this many equal partitions.
 pub(super) const PARTITION_COUNT: usize = 4;
@@ -26,7 +26,7 @@ impl Layout {
     }
 
     fn encode_entry(self, tag: u64, weight: i64) -> u128 {
-        let checksum = u128::from(mix_bits(!tag));
+        let checksum = u128::from(hash_word(!tag));
         let codeword = (checksum << self.tag_bits | u128::from(tag)) << self.weight_bits | 1;
         codeword.wrapping_mul(weight as u128)
     }
@@ -115,8 +115,8 @@ impl Table {
 
     fn list_cell_indexes(&self, tag: u64) -> [usize; PARTITION_COUNT] {
         let size = self.cells.len() / PARTITION_COUNT;
-        let first = mix_bits(tag);
-        let second = mix_bits(first);
+        let first = hash_word(tag);
+        let second = hash_word(first);
         let words = [first & 0xffff_ffff, first >> 32, second & 0xffff_ffff, second >> 32];
         std::array::from_fn(|partition| partition * size + ((words[partition] * size as u64) >> 32) as usize)
     }
@@ -131,7 +131,7 @@ mod tests {
         for weight_bits in 2..=32 {
             for tag_bits in [20, 33, 64] {
                 let (layout, limit) = (Layout { weight_bits, tag_bits }, 1i64 << (weight_bits - 1));
-                let tags = (0..).map(|index| mix_bits(index) >> (64 - tag_bits));
+                let tags = (0..).map(|index| hash_word(index) >> (64 - tag_bits));
                 let expected: HashMap<u64, i64> = tags.zip([1, -1, limit - 1, -limit, limit / 2]).collect();
                 let mut table = Table::new(layout, 64);
                 expected.iter().for_each(|(&tag, &weight)| table.add_entry(tag, weight));

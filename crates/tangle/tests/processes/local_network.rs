@@ -1,30 +1,8 @@
 //! Discovery by mDNS. It runs in a private network namespace, so that nothing is announced on real interfaces.
 
-use std::process::Command;
-
-use tangle_harness::{Device, Harness, Result};
+use tangle_harness::{Device, Harness, Result, rerun_test_in_namespace};
 
 use crate::support::{CONVERGENCE_TIMEOUT, create_harness};
-
-const TEST_NAME: &str = "local_network::discovered_devices_stay_live_without_a_relay";
-const NAMESPACE_VARIABLE: &str = "TANGLE_TEST_IN_NAMESPACE";
-const NAMESPACE_SETUP: &str = "ip link set lo up && ip link add lan0 type veth peer name lan1 \
-    && ip address add 192.0.2.1/24 dev lan0 && ip link set lan0 up && ip link set lan1 up";
-
-fn run_in_namespace() {
-    let create_command = |script: &str| {
-        let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--net", "sh", "-c", script]);
-        command
-    };
-    if !create_command(NAMESPACE_SETUP).status().is_ok_and(|status| status.success()) {
-        return eprintln!("skipped: this test needs `unshare`, `ip` and unprivileged network namespaces");
-    }
-    let mut command = create_command(&format!("{NAMESPACE_SETUP} && exec \"$0\" --exact {TEST_NAME}"));
-    let output = command.arg(std::env::current_exe().unwrap()).env(NAMESPACE_VARIABLE, "1").output().unwrap();
-    let stdout = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success() && stdout.contains("1 passed"), "{stdout}");
-}
 
 fn start_discovering(device: &mut Device) -> Result<()> {
     let mut invocation =
@@ -46,8 +24,7 @@ fn start_person(harness: &Harness, name: &str) -> Result<Device> {
 
 #[test]
 fn discovered_devices_stay_live_without_a_relay() -> Result<()> {
-    if std::env::var_os(NAMESPACE_VARIABLE).is_none() {
-        run_in_namespace();
+    if rerun_test_in_namespace("local_network::discovered_devices_stay_live_without_a_relay") {
         return Ok(());
     }
     let harness = create_harness()?;

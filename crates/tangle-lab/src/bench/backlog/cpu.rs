@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use serde::Serialize;
-use tangle_core::{Graph, Kind, Post, VerifiedPost, verify_posts};
+use tangle_core::{Graph, Kind, Post, VerifiedPost};
 
+use crate::bench::verification::measure_verification;
 use crate::history::{FeedGenerator, trust_drafts};
 use crate::process_usage::measure_thread_cpu;
 use crate::statistics::LatencySummary;
@@ -13,12 +14,8 @@ use crate::statistics::LatencySummary;
 /// The number of posts in one verification batch and in one insertion.
 const BATCH_SIZE: usize = 1024;
 
-pub fn measure_verification(posts: &[VerifiedPost]) -> anyhow::Result<Duration> {
-    let batches: Vec<Vec<Post>> =
-        posts.chunks(BATCH_SIZE).map(|batch| batch.iter().cloned().map(Post::from).collect()).collect();
-    let (cpu_time, results) = measure_thread_cpu(|| batches.into_iter().map(verify_posts).collect::<Vec<_>>());
-    ensure!(results.iter().all(|(_, invalid)| invalid.is_empty()), "a generated signature is invalid");
-    Ok(cpu_time)
+pub fn measure_signatures(posts: &[VerifiedPost]) -> anyhow::Result<Duration> {
+    measure_verification(&posts.iter().cloned().map(Post::from).collect::<Vec<_>>(), BATCH_SIZE)
 }
 
 /// Times all of `Graph::insert` on a copy of `graph`: deduplicating, holding, judging and indexing.

@@ -12,7 +12,7 @@ use clap::ValueEnum;
 use serde::Serialize;
 use tangle_core::{Graph, VerifiedPost};
 
-use self::cpu::{ControlCost, measure_authorization, measure_control_posts, measure_verification};
+use self::cpu::{ControlCost, measure_authorization, measure_control_posts, measure_signatures};
 use self::relays::{Convergence, measure_convergence};
 use self::variant::Variant;
 use crate::history::{Draft, FeedGenerator, FeedShape, sign_drafts, trust_drafts};
@@ -141,7 +141,7 @@ fn measure_cost(
     let (backlog, long_backlog) = (create_backlog(history), create_backlog(long_history));
     let mut samples: [Vec<Duration>; 3] = Default::default();
     for _ in 0..RUN_COUNT {
-        samples[0].push(measure_verification(&backlog)?);
+        samples[0].push(measure_signatures(&backlog)?);
         samples[1].push(measure_authorization(&history.graph, &backlog)?);
         samples[2].push(measure_authorization(&long_history.graph, &long_backlog)?);
     }

@@ -11,7 +11,7 @@ use tangle_sync::pair::{CONNECTION, End, Pair};
 use tangle_sync::{ChannelMessage, EngineEvent, Frame, OpenOptions, Salt};
 
 use super::cases::{Case, Peers};
-use crate::process_usage::get_thread_cpu_time;
+use crate::process_usage::measure_thread_cpu;
 
 const INSERT_BATCH_SIZE: usize = 8192;
 
@@ -63,7 +63,7 @@ pub fn sync_stores(
         has_hint: case.peers == Peers::ReorderedWithHint,
         ..opener.create_open_options(feed)
     };
-    measure_cpu_time(&mut measurement.cpu_times[0].reconciliation, || opener.open_channel(options));
+    add_cpu_time(&mut measurement.cpu_times[0].reconciliation, || opener.open_channel(options));
     let mut response = Vec::new();
     loop {
         let request = run_flight(&mut opener, response, &mut measurement.cpu_times[0]);
@@ -91,25 +91,24 @@ fn run_flight(end: &mut End, frames: Vec<Bytes>, cpu_time: &mut CpuTime) -> Vec<
             FrameClass::Reconciliation => &mut cpu_time.reconciliation,
             FrameClass::Posts | FrameClass::Other => &mut cpu_time.engine,
         };
-        measure_cpu_time(total, || end.receive_frame(frame));
+        add_cpu_time(total, || end.receive_frame(frame));
     }
     loop {
-        measure_cpu_time(&mut cpu_time.engine, || end.engine.flush(end.now, &mut end.io));
+        add_cpu_time(&mut cpu_time.engine, || end.engine.flush(end.now, &mut end.io));
         end.events.extend(std::iter::from_fn(|| end.engine.poll_event()));
         if end.io.jobs.is_empty() {
             return std::mem::take(&mut end.io.frames);
         }
         for job in std::mem::take(&mut end.io.jobs) {
-            let result = measure_cpu_time(&mut cpu_time.jobs, || Job::run(job));
-            measure_cpu_time(&mut cpu_time.engine, || end.engine.complete_job(&mut end.io, result));
+            let result = add_cpu_time(&mut cpu_time.jobs, || Job::run(job));
+            add_cpu_time(&mut cpu_time.engine, || end.engine.complete_job(&mut end.io, result));
         }
     }
 }
 
-fn measure_cpu_time<T>(total: &mut Duration, action: impl FnOnce() -> T) -> T {
-    let start = get_thread_cpu_time();
-    let result = action();
-    *total += get_thread_cpu_time() - start;
+fn add_cpu_time<T>(total: &mut Duration, action: impl FnOnce() -> T) -> T {
+    let (cpu_time, result) = measure_thread_cpu(action);
+    *total += cpu_time;
     result
 }
 

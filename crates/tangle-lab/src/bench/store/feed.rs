@@ -11,7 +11,7 @@ use tangle_core::{
 pub const BODY_BYTES: usize = 200;
 const PARENT_COUNT: usize = 3;
 
-pub struct FeedGenerator {
+pub struct SingleOwnerFeed {
     pub id: TangleId,
     /// The identity log and the feed's root.
     pub setup_posts: Vec<VerifiedPost>,
@@ -21,7 +21,7 @@ pub struct FeedGenerator {
     rng: ChaCha8Rng,
 }
 
-impl FeedGenerator {
+impl SingleOwnerFeed {
     pub fn new(seed: u64, key_count: usize) -> anyhow::Result<Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let recovery_key = SecretKey::generate(&mut rng);

@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
-use tangle_core::{PageFilter, Post, TangleId, verify_posts};
+use tangle_core::{PageFilter, Post, TangleId};
 use tangle_store::limits::MAX_BATCH_POSTS;
 use tangle_store::{FileDisk, MemoryDisk, Source, Store, StoreOptions};
 
-use self::feed::{BODY_BYTES, FeedGenerator};
+use self::feed::{BODY_BYTES, SingleOwnerFeed};
+use super::verification::measure_verification;
 use crate::output::Output;
 use crate::process_usage::{get_thread_cpu_time, read_process_usage};
 
@@ -79,8 +80,8 @@ fn divide_micros(duration: Duration, count: usize) -> f64 {
 }
 
 /// Opens a store and commits the setup posts of a new feed.
-fn create_feed(args: &Args, directory: &Path, options: StoreOptions) -> anyhow::Result<(Store, FeedGenerator)> {
-    let (mut store, feed) = (open_store(directory, options)?, FeedGenerator::new(args.seed, KEY_COUNT)?);
+fn create_feed(args: &Args, directory: &Path, options: StoreOptions) -> anyhow::Result<(Store, SingleOwnerFeed)> {
+    let (mut store, feed) = (open_store(directory, options)?, SingleOwnerFeed::new(args.seed, KEY_COUNT)?);
     store.insert_verified(feed.id, feed.setup_posts.clone(), SOURCE)?;
     store.run_until_idle()?;
     Ok((store, feed))
@@ -102,11 +103,7 @@ fn measure_ingest(args: &Args, directory: &Path, report: &mut Report) -> anyhow:
     for first in (0..args.ingest_count).step_by(2 * MAX_BATCH_POSTS) {
         let posts = feed.generate_posts((2 * MAX_BATCH_POSTS).min(args.ingest_count - first), true)?;
         let posts: Vec<Post> = posts.into_iter().map(Post::from).collect();
-        let start = get_thread_cpu_time();
-        for batch in posts.chunks(MAX_BATCH_POSTS) {
-            ensure!(verify_posts(batch.to_vec()).1.is_empty(), "a generated post is invalid");
-        }
-        verify_time += get_thread_cpu_time() - start;
+        verify_time += measure_verification(&posts, MAX_BATCH_POSTS)?;
 
         let submissions: Vec<_> = posts.chunks(SUBMISSION_POSTS).map(<[Post]>::to_vec).collect();
         drop(posts);
@@ -178,7 +175,7 @@ fn measure_many_tangles(args: &Args, directory: &Path, report: &mut Report) -> a
     let options = StoreOptions { max_graph_memory_bytes: 16 << 20, ..StoreOptions::for_relay() };
     let mut store = open_store(directory, options.clone())?;
     for number in 0..args.tangle_count {
-        let mut feed = FeedGenerator::new(args.seed << 32 | number as u64, 1)?;
+        let mut feed = SingleOwnerFeed::new(args.seed << 32 | number as u64, 1)?;
         store.insert_verified(feed.id, [feed.setup_posts.clone(), feed.generate_posts(10, false)?].concat(), SOURCE)?;
         if number % 100 == 0 {
             store.run_until_idle()?;
