@@ -45,7 +45,7 @@ impl DeviceNode {
         (count == self.get_store().get_durable_count(feed)).then_some(overview)
     }
 
-    fn compute_overview(&mut self, feed: TangleId) -> Result<FeedOverview> {
+    pub(crate) fn compute_overview(&mut self, feed: TangleId) -> Result<FeedOverview> {
         let status = self.get_feed(feed)?;
         Ok(FeedOverview {
             name: status.name,
