@@ -97,14 +97,14 @@ impl End {
     }
 
     pub fn open_channel(&mut self, options: OpenOptions) -> ChannelId {
-        self.measure(|end| end.engine.open_channel(&mut end.io, CONNECTION, options))
+        self.measure_busy_time(|end| end.engine.open_channel(&mut end.io, CONNECTION, options))
     }
 
     /// Handles one frame. A broadcast is only recorded.
     pub fn receive_frame(&mut self, frame: Bytes) {
         self.received.push(frame.clone());
         let Ok(Frame::Channel { channel, body }) = Frame::decode(CONNECTION, &frame) else { return };
-        self.measure(|end| match ChannelMessage::decode(&body) {
+        self.measure_busy_time(|end| match ChannelMessage::decode(&body) {
             Ok(ChannelMessage::Open(open)) => {
                 let (reader, salt, readiness) = (end.peer.clone(), end.salt, end.readiness);
                 let options = AcceptOptions { tangle: open.tangle, reader, salt, is_proxied: end.is_home, readiness };
@@ -118,18 +118,18 @@ impl End {
     /// Flushes the engine and runs its jobs until none is left.
     pub fn run_until_idle(&mut self) {
         loop {
-            self.measure(|end| end.engine.flush(end.now, &mut end.io));
+            self.measure_busy_time(|end| end.engine.flush(end.now, &mut end.io));
             self.events.extend(std::iter::from_fn(|| self.engine.poll_event()));
             if self.io.jobs.is_empty() {
                 return;
             }
             for result in std::mem::take(&mut self.io.jobs).into_iter().map(Job::run) {
-                self.measure(|end| end.engine.complete_job(&mut end.io, result));
+                self.measure_busy_time(|end| end.engine.complete_job(&mut end.io, result));
             }
         }
     }
 
-    fn measure<T>(&mut self, action: impl FnOnce(&mut Self) -> T) -> T {
+    fn measure_busy_time<T>(&mut self, action: impl FnOnce(&mut Self) -> T) -> T {
         let start = Instant::now();
         let result = action(self);
         self.busy_time += start.elapsed();

@@ -33,11 +33,11 @@ impl ControlSet {
         Self(height << HEIGHT_SHIFT | node)
     }
 
-    fn height(self) -> u32 {
+    fn get_height(self) -> u32 {
         self.0 >> HEIGHT_SHIFT
     }
 
-    fn node(self) -> u32 {
+    fn get_node(self) -> u32 {
         self.0 & ((1 << HEIGHT_SHIFT) - 1)
     }
 }
@@ -87,18 +87,19 @@ impl SetArena {
     }
 
     pub fn contains(&self, set: ControlSet, member: u32) -> bool {
-        if get_required_height(member) > set.height() {
+        if get_required_height(member) > set.get_height() {
             return false;
         }
         let nodes = self.nodes.borrow();
-        let word = (0..=set.height()).rev().fold(set.node(), |node, height| nodes.get(node)[get_slot(member, height)]);
+        let word =
+            (0..=set.get_height()).rev().fold(set.get_node(), |node, height| nodes.get(node)[get_slot(member, height)]);
         word >> (member % 32) & 1 == 1
     }
 
     /// Returns `set` with `members`, which must be ascending.
     pub fn insert_members(&self, set: ControlSet, members: &[u32]) -> ControlSet {
         let Some(&last) = members.last() else { return set };
-        let height = set.height().max(get_required_height(last));
+        let height = set.get_height().max(get_required_height(last));
         let mut nodes = self.nodes.borrow_mut();
         let root = nodes.raise_root(set, height);
         ControlSet::new(height, nodes.insert_members(root, height, members))
@@ -114,7 +115,7 @@ impl SetArena {
         if handles.len() < 2 {
             return handles.first().map_or(ControlSet::EMPTY, |&handle| ControlSet(handle));
         }
-        let height = handles.iter().map(|&handle| ControlSet(handle).height()).fold(0, u32::max);
+        let height = handles.iter().map(|&handle| ControlSet(handle).get_height()).fold(0, u32::max);
         let mut nodes = self.nodes.borrow_mut();
         handles.iter_mut().for_each(|handle| *handle = nodes.raise_root(ControlSet(*handle), height));
         ControlSet::new(height, nodes.compute_union(&handles, height))
@@ -134,13 +135,13 @@ impl SetArena {
         if left == ControlSet::EMPTY {
             return None;
         }
-        let (nodes, height) = (self.nodes.borrow(), left.height().min(right.height()));
+        let (nodes, height) = (self.nodes.borrow(), left.get_height().min(right.get_height()));
         nodes.find_common::<IS_LAST>(nodes.lower_root(left, height), nodes.lower_root(right, height), height)
     }
 
     /// Returns the members of `set` that are at least `minimum` and not in `excluded`, ascending.
     pub fn list_members(&self, set: ControlSet, excluded: ControlSet, minimum: u32) -> Vec<u32> {
-        let (mut nodes, height) = (self.nodes.borrow_mut(), set.height().max(excluded.height()));
+        let (mut nodes, height) = (self.nodes.borrow_mut(), set.get_height().max(excluded.get_height()));
         let roots = (nodes.raise_root(set, height), nodes.raise_root(excluded, height));
         let mut members = Vec::new();
         nodes.collect_members(roots, height, 0, minimum.into(), &mut members);
@@ -181,7 +182,7 @@ impl Nodes {
         if set == ControlSet::EMPTY {
             return 0;
         }
-        (set.height()..height).fold(set.node(), |child, _| {
+        (set.get_height()..height).fold(set.get_node(), |child, _| {
             let mut node = [0; FANOUT];
             node[0] = child;
             self.intern_node(node)
@@ -190,7 +191,7 @@ impl Nodes {
 
     /// Returns the root of the part of `set` that a tree of `height` can hold.
     fn lower_root(&self, set: ControlSet, height: u32) -> u32 {
-        (height..set.height()).fold(set.node(), |node, _| self.get(node)[0])
+        (height..set.get_height()).fold(set.get_node(), |node, _| self.get(node)[0])
     }
 
     fn insert_members(&mut self, root: u32, height: u32, members: &[u32]) -> u32 {

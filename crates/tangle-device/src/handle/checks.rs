@@ -51,7 +51,7 @@ impl Device {
     }
 }
 
-fn fail(detail: impl Into<String>, fix: impl Into<String>) -> Finding {
+fn create_failure(detail: impl Into<String>, fix: impl Into<String>) -> Finding {
     Err((detail.into(), fix.into()))
 }
 
@@ -59,14 +59,17 @@ fn check_keys(status: &Status, key_file: &Path, pending_notice_count: usize) -> 
     let (path, relink) = (key_file.display(), "link or recover this device in a new data directory");
     let Some(level) = status.level else {
         let cause = if status.is_revoked { "has been revoked" } else { "is not in the identity log" };
-        return fail(format!("this device's key {cause}"), relink);
+        return create_failure(format!("this device's key {cause}"), relink);
     };
     match key_file.metadata().map(|metadata| metadata.permissions().mode() & 0o777) {
-        Err(error) => fail(format!("cannot read {path}: {error}"), format!("restore it from a backup, or {relink}")),
-        Ok(mode) if mode & 0o077 != 0 => {
-            fail(format!("{path} has mode {mode:o}, so others can access it"), format!("run `chmod 600 {path}`"))
+        Err(error) => {
+            create_failure(format!("cannot read {path}: {error}"), format!("restore it from a backup, or {relink}"))
         }
-        Ok(_) if pending_notice_count > 0 => fail(
+        Ok(mode) if mode & 0o077 != 0 => create_failure(
+            format!("{path} has mode {mode:o}, so others can access it"),
+            format!("run `chmod 600 {path}`"),
+        ),
+        Ok(_) if pending_notice_count > 0 => create_failure(
             format!("a key revocation has not reached {pending_notice_count} feeds"),
             "keep this device online until it is current; without a relay, run `tangle device notify`",
         ),
@@ -77,19 +80,22 @@ fn check_keys(status: &Status, key_file: &Path, pending_notice_count: usize) -> 
 fn check_disk(directory: &Path, write_error: Option<String>, is_damaged: bool) -> Finding {
     let (path, free_space) = (directory.display(), "free some disk space; writing resumes automatically");
     if let Some(error) = write_error {
-        return fail(format!("the last commit failed: {error}"), free_space);
+        return create_failure(format!("the last commit failed: {error}"), free_space);
     }
     if is_damaged {
-        return fail(
+        return create_failure(
             "damaged records were found, and their posts are fetched again",
             "check the disk, and keep this device online",
         );
     }
     match rustix::fs::statvfs(directory).map(|statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize)) {
-        Err(error) => {
-            fail(format!("cannot inspect {path}: {error}"), "check that the data directory exists and is accessible")
+        Err(error) => create_failure(
+            format!("cannot inspect {path}: {error}"),
+            "check that the data directory exists and is accessible",
+        ),
+        Ok(bytes) if bytes < MIN_FREE_BYTES => {
+            create_failure(format!("{path} has only {} MiB free", bytes >> 20), free_space)
         }
-        Ok(bytes) if bytes < MIN_FREE_BYTES => fail(format!("{path} has only {} MiB free", bytes >> 20), free_space),
         Ok(bytes) => Ok(format!("{path} has {} MiB free", bytes >> 20)),
     }
 }
@@ -106,25 +112,27 @@ fn check_clock(status: &Status) -> Finding {
     );
     match offset < MIN_CORRECTED_CLOCK_OFFSET {
         true => Ok(detail),
-        false => {
-            fail(detail, "turn on automatic time synchronization; until then, timestamps are corrected by this offset")
-        }
+        false => create_failure(
+            detail,
+            "turn on automatic time synchronization; until then, timestamps are corrected by this offset",
+        ),
     }
 }
 
 fn check_relays(status: &Status, relay_error: Option<String>) -> Finding {
     match &status.relay_address {
-        _ if status.network.is_none() => {
-            fail("this device has no relay network", "run `tangle feed join INVITE` or `tangle connect TICKET`")
-        }
+        _ if status.network.is_none() => create_failure(
+            "this device has no relay network",
+            "run `tangle feed join INVITE` or `tangle connect TICKET`",
+        ),
         _ if !status.is_online => {
-            fail("this device is set to offline", "run the daemon without `--offline`, or set it online")
+            create_failure("this device is set to offline", "run the daemon without `--offline`, or set it online")
         }
-        None => fail(
+        None => create_failure(
             format!("no relay is reachable: {}", relay_error.as_deref().unwrap_or("none has answered yet")),
             "check the connection, or ask the operator whether the relays run",
         ),
-        Some(address) if !status.is_current => fail(
+        Some(address) if !status.is_current => create_failure(
             format!(
                 "connected to {address}, with {} of {} feeds current",
                 status.current_feed_count, status.feed_count
@@ -143,5 +151,5 @@ fn check_outbox(status: &Status) -> Finding {
         .delivery_problem
         .as_ref()
         .map_or("keep this device online until they are sent", |problem| &problem.message);
-    fail(format!("{} posts are not yet on two relays", status.unsaved_count), fix)
+    create_failure(format!("{} posts are not yet on two relays", status.unsaved_count), fix)
 }

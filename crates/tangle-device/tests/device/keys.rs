@@ -24,7 +24,7 @@ fn revoke_device(world: &mut World, host: HostId, revoked: HostId) {
 #[test]
 fn each_feed_gets_one_notice_after_catching_up_even_if_unfollowed_or_joined_later() {
     let mut world = World::start();
-    let (phone, neighbour) = (world.add_person(), world.add_person());
+    let (phone, other_person) = (world.add_person(), world.add_person());
     let [laptop, tablet] = [(); 2].map(|()| world.link_device(phone));
     let [followed, unfollowed] = [(); 2].map(|()| world.create_feed(phone));
     world.call(phone, |node, now| node.unfollow_feed(now, unfollowed)).unwrap();
@@ -38,10 +38,10 @@ fn each_feed_gets_one_notice_after_catching_up_even_if_unfollowed_or_joined_late
     world.restart_device(phone, true);
     world.network.run_for(TIMEOUT);
     assert!(matches!(world.publish(laptop, followed, 1), Err(Error::Forbidden(_))));
-    let later = world.create_feed(neighbour);
+    let later = world.create_feed(other_person);
     world.call(phone, |node, now| node.follow_feed(now, later)).unwrap();
     world.network.run_for(TIMEOUT);
-    world.call(neighbour, |node, now| node.grant_role(now, later, vec![old_contact], Role::Writer)).unwrap();
+    world.call(other_person, |node, now| node.grant_role(now, later, vec![old_contact], Role::Writer)).unwrap();
     world.network.run_for(TIMEOUT);
     world.restart_device(phone, true);
     world.network.run_for(TIMEOUT);

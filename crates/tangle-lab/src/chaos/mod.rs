@@ -84,7 +84,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
 
     let harness = create_harness()?;
     let result = Run::start(&harness, &args, outer_namespace, &history_path)
-        .and_then(|run| run.execute(&args))
+        .and_then(|run| run.run_rounds(&args))
         .and_then(|()| check_history(&History::read_files(&[&history_path])?)?.print_and_conclude(output));
     if result.is_err() {
         copy_logs(harness.get_directory(), &directory.join("logs"))?;
@@ -143,7 +143,7 @@ impl Run {
         Ok(Self { harness, history_path, state, injector, workers, followers: Vec::new(), snapshot_count: 0, rng })
     }
 
-    fn execute(mut self, args: &Args) -> Result<()> {
+    fn run_rounds(mut self, args: &Args) -> Result<()> {
         for round in 1..=args.rounds {
             self.inject_faults(args)?;
             self.set_phase(Phase::Poll);

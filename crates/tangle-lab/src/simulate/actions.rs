@@ -49,7 +49,7 @@ impl World {
     }
 
     /// Creates people with devices, and a feed that most of them may write.
-    pub fn populate(&mut self) -> Result<()> {
+    pub fn create_population(&mut self) -> Result<()> {
         for person in 0..self.rng.random_range(2..=3) {
             let (host, seed) = (self.add_device_machine(person), self.rng.random());
             let (now, options, store) =

@@ -102,7 +102,7 @@ impl World {
             world.machines[host.0].configured_roster = Some(world.roster.clone());
             world.start_machine(host)?;
         }
-        world.populate()?;
+        world.create_population()?;
         Ok(world)
     }
 

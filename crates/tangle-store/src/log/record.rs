@@ -140,7 +140,7 @@ pub(crate) enum ReadMode {
     Whole,
 }
 
-/// Yields the record at each location, or `None` for a damaged one. Neighbouring records share a read call.
+/// Yields the record at each location, or `None` for a damaged one. Adjacent records share a read call.
 pub(crate) struct RecordReader<'a, I> {
     disk: &'a dyn Disk,
     locations: I,

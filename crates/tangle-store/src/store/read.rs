@@ -123,7 +123,7 @@ fn read_indexes<T: EntryValue>(
     mut indexes: std::iter::Peekable<impl Iterator<Item = u32>>,
     max_bytes: usize,
 ) -> io::Result<Option<Vec<T>>> {
-    // Selects extents first, so that neighbours share a read and none past `max_bytes` is read.
+    // Selects extents first, so that adjacent ones share a read and none past `max_bytes` is read.
     let (mut extents, mut selected, mut selected_bytes) = (Vec::new(), Vec::new(), 0);
     while let Some(&index) = indexes.peek().filter(|_| selected_bytes <= max_bytes) {
         let Some(&extent) = reader.indexed.extents[reader.indexed.find_extents(index..index + 1)].first() else {

@@ -66,7 +66,9 @@ impl Reconciler {
             hint => Some(decode_sketch(set, &chains, &decode_message(hint)?, Some(opener.count))?),
         };
         let step = match decoding {
-            Some(Decoding::Decoded(difference)) => reconciler.conclude(set, difference, opener.digest, budget)?,
+            Some(Decoding::Decoded(difference)) => {
+                reconciler.finish_reconciliation(set, difference, opener.digest, budget)?
+            }
             _ => reconciler.send_probe(set, &chains),
         };
         Ok((reconciler, step))
@@ -129,7 +131,7 @@ impl Reconciler {
         }
         let chains = list_chains(set, self.granularity, &self.salt);
         match decode_sketch(set, &chains, &offer.sketch, is_behind.then_some(offer.count))? {
-            Decoding::Decoded(difference) => self.conclude(set, difference, offer.digest, budget),
+            Decoding::Decoded(difference) => self.finish_reconciliation(set, difference, offer.digest, budget),
             Decoding::Overloaded(cell_count) => Ok(self.send_sized_offer(set, &chains, offer, cell_count)),
             Decoding::Inconsistent => self.restart_by_post(set, budget),
         }
@@ -137,7 +139,7 @@ impl Reconciler {
 
     /// Reports a decoded difference. If the peer has no posts of its own, its set must be the intersection, which this
     /// end checks. Otherwise only the peer can check the result.
-    fn conclude(
+    fn finish_reconciliation(
         &mut self,
         set: LogPrefix,
         Difference { surplus, requested }: Difference,

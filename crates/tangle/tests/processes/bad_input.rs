@@ -3,29 +3,29 @@
 use serde_json::Value;
 use tangle_harness::Result;
 
-use crate::support::{CONVERGENCE_TIMEOUT, Neighbours, assert_contains, create_harness, run_failing_command};
+use crate::support::{CONVERGENCE_TIMEOUT, FeedFixture, assert_contains, create_harness, run_failing_command};
 
 const MAX_TEXT_BYTES: usize = 64 * 1024;
 
 #[test]
 fn unauthorized_write_names_the_right_and_changes_nothing() -> Result<()> {
-    let neighbours = Neighbours::start(3)?;
-    let Neighbours { phone, laptop, neighbour, feed, .. } = &neighbours;
-    phone.api.grant_role(feed, &[&neighbour.account.identity], "reader")?;
-    neighbours.wait_until_converged()?;
+    let fixture = FeedFixture::start(3)?;
+    let FeedFixture { phone, laptop, member_phone, feed, .. } = &fixture;
+    phone.api.grant_role(feed, &[&member_phone.account.identity], "reader")?;
+    fixture.wait_until_converged()?;
     let digest = phone.api.get_feed(feed)?.digest;
 
-    assert_eq!(neighbour.api.publish(feed, "text").unwrap_err().get_status(), Some(403));
+    assert_eq!(member_phone.api.publish(feed, "text").unwrap_err().get_status(), Some(403));
     assert_eq!(
-        neighbour.api.grant_role(feed, &[&neighbour.account.identity], "admin").unwrap_err().get_status(),
+        member_phone.api.grant_role(feed, &[&member_phone.account.identity], "admin").unwrap_err().get_status(),
         Some(403)
     );
     assert_eq!(laptop.api.revoke_device(&phone.account.key).unwrap_err().get_status(), Some(403));
-    assert_contains(&run_failing_command(neighbour, &["post", "Garden", "text"]), "writer");
-    assert_contains(&run_failing_command(neighbour, &["feed", "invite", "Garden"]), "admin");
+    assert_contains(&run_failing_command(member_phone, &["post", "Garden", "text"]), "writer");
+    assert_contains(&run_failing_command(member_phone, &["feed", "invite", "Garden"]), "admin");
     assert_contains(&run_failing_command(laptop, &["device", "revoke", &phone.account.key]), "manage");
 
-    for device in neighbours.list_devices() {
+    for device in fixture.list_devices() {
         assert_eq!(device.api.get_feed(feed)?.digest, digest);
         assert!(device.api.list_devices()?.iter().all(|key| !key.is_revoked));
     }
@@ -34,8 +34,8 @@ fn unauthorized_write_names_the_right_and_changes_nothing() -> Result<()> {
 
 #[test]
 fn text_comes_back_byte_for_byte() -> Result<()> {
-    let neighbours = Neighbours::start(3)?;
-    let Neighbours { harness, phone, feed, .. } = &neighbours;
+    let fixture = FeedFixture::start(3)?;
+    let FeedFixture { harness, phone, feed, .. } = &fixture;
     let longest_text = "汉".repeat(MAX_TEXT_BYTES / 3) + "!";
     let escaped_text = "\u{1}".repeat(MAX_TEXT_BYTES);
     let texts = [
@@ -53,9 +53,9 @@ fn text_comes_back_byte_for_byte() -> Result<()> {
         harness.run_command(phone.create_invocation(&["post", "Garden"]).with_stdin(text))?.into_stdout()?;
     }
     let expected: Vec<_> = texts.iter().flat_map(|text| [*text; 2]).collect();
-    let timeline = neighbours.wait_until_converged()?;
+    let timeline = fixture.wait_until_converged()?;
     assert!(timeline.iter().map(|post| post.text.as_deref().unwrap()).eq(expected.iter().copied()));
-    let log = neighbours.neighbour.run_json(&["log", "Garden"])?;
+    let log = fixture.member_phone.run_json(&["log", "Garden"])?;
     assert!(log["posts"].as_array().unwrap().iter().map(|post| post["text"].as_str().unwrap()).eq(expected));
     Ok(())
 }

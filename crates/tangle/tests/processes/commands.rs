@@ -3,7 +3,7 @@
 use serde_json::Value;
 use tangle_harness::{ApiClient, Device, Invocation, Result};
 
-use crate::support::{CONVERGENCE_TIMEOUT, Neighbours, assert_contains, create_harness, run_failing_command};
+use crate::support::{CONVERGENCE_TIMEOUT, FeedFixture, assert_contains, create_harness, run_failing_command};
 
 fn run_text(device: &Device, arguments: &[&str]) -> Result<String> {
     device.run_command(arguments)?.into_stdout()
@@ -32,15 +32,15 @@ fn every_command_has_examples_documentation_and_completions() -> Result<()> {
 
 #[test]
 fn edits_deletions_and_hiding_reach_other_people() -> Result<()> {
-    let neighbours = Neighbours::start(3)?;
-    let Neighbours { phone, laptop, neighbour, feed, .. } = &neighbours;
-    let ids = neighbour.api.publish_batch(feed, &["first draft", "regrettable", "advertisement"])?;
-    neighbours.wait_until_converged()?;
-    run_text(neighbour, &["edit", &ids[0][..8], "final text"])?;
-    run_text(neighbour, &["delete", &ids[1][..8]])?;
+    let fixture = FeedFixture::start(3)?;
+    let FeedFixture { phone, laptop, member_phone, feed, .. } = &fixture;
+    let ids = member_phone.api.publish_batch(feed, &["first draft", "regrettable", "advertisement"])?;
+    fixture.wait_until_converged()?;
+    run_text(member_phone, &["edit", &ids[0][..8], "final text"])?;
+    run_text(member_phone, &["delete", &ids[1][..8]])?;
     run_failing_command(phone, &["edit", &ids[0], "not hers"]);
     run_text(phone, &["hide", &ids[2][..8]])?;
-    neighbours.wait_until_converged()?;
+    fixture.wait_until_converged()?;
     let log = run_text(laptop, &["log", "Garden"])?;
     let bodies: Vec<_> = log.lines().filter_map(|line| line.strip_prefix("    ")).collect();
     assert_eq!(bodies, ["final text", "(deleted by its author)", "(hidden by an admin)"]);
@@ -51,30 +51,30 @@ fn edits_deletions_and_hiding_reach_other_people() -> Result<()> {
 
 #[test]
 fn members_are_managed_by_name() -> Result<()> {
-    let neighbours = Neighbours::start(3)?;
-    let Neighbours { phone, neighbour, feed, .. } = &neighbours;
+    let fixture = FeedFixture::start(3)?;
+    let FeedFixture { phone, member_phone, feed, .. } = &fixture;
     run_text(phone, &["feed", "grant", "Garden", "Zhao Min", "--role", "Admin"])?;
-    neighbours.wait_until_converged()?;
-    assert_contains(&run_text(neighbour, &["feed", "members", "Garden"])?, "admin  Zhao Min");
-    assert_contains(&run_text(neighbour, &["feed", "show", &feed[..6]])?, feed);
+    fixture.wait_until_converged()?;
+    assert_contains(&run_text(member_phone, &["feed", "members", "Garden"])?, "admin  Zhao Min");
+    assert_contains(&run_text(member_phone, &["feed", "show", &feed[..6]])?, feed);
 
-    run_text(neighbour, &["feed", "create", "花园 / A&B?"])?;
-    run_text(neighbour, &["post", "花园 / A&B?", "any name works in a path"])?;
+    run_text(member_phone, &["feed", "create", "花园 / A&B?"])?;
+    run_text(member_phone, &["post", "花园 / A&B?", "any name works in a path"])?;
 
-    run_text(neighbour, &["name", "赵敏"])?;
-    neighbours.wait_until_converged()?;
+    run_text(member_phone, &["name", "赵敏"])?;
+    fixture.wait_until_converged()?;
     run_text(phone, &["feed", "revoke", feed, "赵敏"])?;
     assert_eq!(phone.api.list_members(feed)?.len(), 1);
-    neighbours.harness.wait_until("the removed member is told", CONVERGENCE_TIMEOUT, || {
-        Ok(neighbour.run_command(&["log", "Garden"])?.stderr.contains("no role"))
+    fixture.harness.wait_until("the removed member is told", CONVERGENCE_TIMEOUT, || {
+        Ok(member_phone.run_command(&["log", "Garden"])?.stderr.contains("no role"))
     })?;
 
-    let contact = run_text(neighbour, &["contact"])?;
+    let contact = run_text(member_phone, &["contact"])?;
     run_text(phone, &["feed", "grant", feed, &contact[..70], &contact[70..140], &contact[140..]])?;
-    neighbours.wait_until_converged()?;
-    run_text(neighbour, &["feed", "leave", feed])?;
-    assert!(!run_text(neighbour, &["feed", "list"])?.contains("Garden"));
-    neighbours
+    fixture.wait_until_converged()?;
+    run_text(member_phone, &["feed", "leave", feed])?;
+    assert!(!run_text(member_phone, &["feed", "list"])?.contains("Garden"));
+    fixture
         .harness
         .wait_until("the member has left", CONVERGENCE_TIMEOUT, || Ok(phone.api.list_members(feed)?.len() == 1))
 }
@@ -104,16 +104,16 @@ fn used_and_withdrawn_invites_say_so() -> Result<()> {
 /// ```
 #[test]
 fn lapsed_members_are_restored_with_one_command() -> Result<()> {
-    let neighbours = Neighbours::start(3)?;
-    let Neighbours { harness, network, phone, laptop, neighbour, feed } = &neighbours;
+    let fixture = FeedFixture::start(3)?;
+    let FeedFixture { harness, network, phone, laptop, member_phone, feed } = &fixture;
     let newcomer = harness.start_person("Li Na", Some(network))?;
     laptop.api.set_online(false)?;
     laptop.api.add_member(feed, &newcomer.api, "writer")?;
-    neighbour.api.set_online(false)?;
-    neighbour.api.sync_with(&laptop.api)?;
+    member_phone.api.set_online(false)?;
+    member_phone.api.sync_with(&laptop.api)?;
     run_text(phone, &["device", "revoke", &laptop.account.key[..8]])?;
-    neighbour.api.set_online(true)?;
-    harness.wait_until_converged(feed, &[phone, neighbour], CONVERGENCE_TIMEOUT)?;
+    member_phone.api.set_online(true)?;
+    harness.wait_until_converged(feed, &[phone, member_phone], CONVERGENCE_TIMEOUT)?;
 
     assert_eq!(phone.api.list_members(feed)?.len(), 2);
     assert_contains(&run_text(phone, &["feed", "restore", "Garden", "--list"])?, "writer  Li Na");
@@ -125,7 +125,7 @@ fn lapsed_members_are_restored_with_one_command() -> Result<()> {
 
 #[test]
 fn recovery_restores_the_feeds_and_revokes_all_but_the_kept_key() -> Result<()> {
-    let Neighbours { harness, network, mut phone, laptop, feed, .. } = Neighbours::start(3)?;
+    let FeedFixture { harness, network, mut phone, laptop, feed, .. } = FeedFixture::start(3)?;
     phone.api.publish_saved(&feed, "before the loss")?;
     harness.wait_until_saved(&phone, CONVERGENCE_TIMEOUT)?;
     phone.wipe()?;

@@ -11,7 +11,7 @@ use tangle_net::{Transport, TransportOptions};
 use tangle_store::{MemoryDisk, Store, StoreOptions};
 use tangle_sync::limits::PROTOCOL_VERSION;
 
-use crate::support::{CONVERGENCE_TIMEOUT, Neighbours, assert_contains, create_harness, run_failing_command};
+use crate::support::{CONVERGENCE_TIMEOUT, FeedFixture, assert_contains, create_harness, run_failing_command};
 
 fn copy_directory(source: &Path, destination: &Path) {
     assert!(Command::new("cp").arg("-a").args([source, destination]).status().unwrap().success());
@@ -29,9 +29,9 @@ fn restore_backup(device: &mut Device, backup: &Path) -> Result<()> {
 /// ```
 #[test]
 fn a_device_restored_from_a_backup_forks_its_history_and_sync_goes_on() -> Result<()> {
-    let mut neighbours = Neighbours::start(3)?;
-    let (feed, backup) = (neighbours.feed.clone(), neighbours.harness.allocate_path("backup"));
-    let laptop = &mut neighbours.laptop;
+    let mut fixture = FeedFixture::start(3)?;
+    let (feed, backup) = (fixture.feed.clone(), fixture.harness.allocate_path("backup"));
+    let laptop = &mut fixture.laptop;
     laptop.api.publish_saved(&feed, "before")?;
     laptop.process.terminate()?;
     copy_directory(&laptop.data_directory, &backup);
@@ -40,12 +40,12 @@ fn a_device_restored_from_a_backup_forks_its_history_and_sync_goes_on() -> Resul
     restore_backup(laptop, &backup)?;
     laptop.api.publish(&feed, "restored")?;
     laptop.api.set_online(true)?;
-    neighbours.wait_until_saved()?;
-    assert_eq!(neighbours.wait_until_converged()?.len(), 3);
-    neighbours.laptop.api.publish_saved(&feed, "merged")?;
-    assert_eq!(neighbours.wait_until_converged()?.len(), 4);
-    assert_eq!(neighbours.neighbour.api.get_feed(&feed)?.head_count, 1);
-    neighbours.wait_until_saved()
+    fixture.wait_until_saved()?;
+    assert_eq!(fixture.wait_until_converged()?.len(), 3);
+    fixture.laptop.api.publish_saved(&feed, "merged")?;
+    assert_eq!(fixture.wait_until_converged()?.len(), 4);
+    assert_eq!(fixture.member_phone.api.get_feed(&feed)?.head_count, 1);
+    fixture.wait_until_saved()
 }
 
 #[test]
@@ -112,8 +112,8 @@ fn a_frozen_peer_fails_its_sync_in_bounded_time_and_blocks_no_other() -> Result<
 
 #[test]
 fn a_reader_carries_a_post_to_the_relays_and_its_author_sees_it_saved() -> Result<()> {
-    let neighbours = Neighbours::start(3)?;
-    let Neighbours { harness, network, phone, neighbour: author, feed, .. } = &neighbours;
+    let fixture = FeedFixture::start(3)?;
+    let FeedFixture { harness, network, phone, member_phone: author, feed, .. } = &fixture;
     let carrier = harness.start_person("Carrier", Some(network))?;
     phone.api.add_member(feed, &carrier.api, "reader")?;
     harness.wait_until_converged(feed, &[phone, author, &carrier], CONVERGENCE_TIMEOUT)?;

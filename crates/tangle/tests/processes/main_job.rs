@@ -8,15 +8,15 @@ use rand::{Rng, SeedableRng};
 use serde_json::json;
 use tangle_harness::{ApiClient, Post, Result};
 
-use crate::support::{CONVERGENCE_TIMEOUT, Neighbours, collect_ids, create_harness};
+use crate::support::{CONVERGENCE_TIMEOUT, FeedFixture, collect_ids, create_harness};
 
 fn check_timelines_converge(relay_count: usize) -> Result<()> {
-    let neighbours = Neighbours::start(relay_count)?;
-    let Neighbours { harness, phone, neighbour, feed, .. } = &neighbours;
-    let devices = neighbours.list_devices();
+    let fixture = FeedFixture::start(relay_count)?;
+    let FeedFixture { harness, phone, member_phone, feed, .. } = &fixture;
+    let devices = fixture.list_devices();
     let mut expected_ids = BTreeSet::new();
 
-    let events = neighbour.api.open_events(None)?;
+    let events = member_phone.api.open_events(None)?;
     for device in devices {
         let post = device.api.publish_saved(feed, &format!("live from {}", device.name))?;
         let shown = loop {
@@ -37,16 +37,16 @@ fn check_timelines_converge(relay_count: usize) -> Result<()> {
         expected_ids.extend(device.api.publish_batch(feed, &texts)?);
         assert!(device.api.get_status()?.unsaved_count >= 400);
     }
-    assert!(neighbour.api.get_feed(feed)?.post_count <= 403, "an offline device receives nothing");
+    assert!(member_phone.api.get_feed(feed)?.post_count <= 403, "an offline device receives nothing");
     for device in devices {
         device.api.set_online(true)?;
     }
-    let timeline = neighbours.wait_until_converged()?;
+    let timeline = fixture.wait_until_converged()?;
     assert_eq!((collect_ids(&timeline), timeline.len()), (expected_ids, 1203));
 
-    let tablet = harness.link_device("tablet", neighbour, "standard")?;
+    let tablet = harness.link_device("tablet", member_phone, "standard")?;
     assert_eq!(harness.wait_until_converged(feed, &[phone, &tablet], CONVERGENCE_TIMEOUT)?.len(), 1203);
-    neighbours.wait_until_saved()
+    fixture.wait_until_saved()
 }
 
 #[test]
@@ -152,31 +152,31 @@ fn sigkill_at_random_moments_loses_no_accepted_post() -> Result<()> {
     let seed = std::env::var("TANGLE_TEST_SEED").map_or_else(|_| rand::random(), |seed| seed.parse().unwrap());
     println!("TANGLE_TEST_SEED={seed}");
     let mut rng = StdRng::seed_from_u64(seed);
-    let mut neighbours = Neighbours::start(3)?;
+    let mut fixture = FeedFixture::start(3)?;
     let mut accepted_ids = BTreeSet::new();
     for round in 0..ROUND_COUNT {
         let deadline = std::time::Instant::now() + ROUND_DURATION;
         let spawn_writer = |api: ApiClient| {
-            let feed = neighbours.feed.clone();
+            let feed = fixture.feed.clone();
             std::thread::spawn(move || publish_until(&api, &feed, deadline))
         };
-        let writers = neighbours.list_devices().map(|device| spawn_writer(device.api.clone()));
+        let writers = fixture.list_devices().map(|device| spawn_writer(device.api.clone()));
         std::thread::sleep(ROUND_DURATION.mul_f64(rng.random()));
         // Each start begins with SIGKILL.
         match round % 6 {
-            0 => neighbours.phone.start()?,
-            2 => neighbours.laptop.start()?,
-            4 => neighbours.neighbour.start()?,
-            victim => neighbours.network.relays[victim / 2].start()?,
+            0 => fixture.phone.start()?,
+            2 => fixture.laptop.start()?,
+            4 => fixture.member_phone.start()?,
+            victim => fixture.network.relays[victim / 2].start()?,
         };
         for writer in writers {
             accepted_ids.extend(collect_ids(&writer.join().unwrap()));
         }
     }
-    let shown_ids = collect_ids(&neighbours.wait_until_converged()?);
+    let shown_ids = collect_ids(&fixture.wait_until_converged()?);
     assert!(accepted_ids.len() >= ROUND_COUNT);
     assert_eq!(accepted_ids.difference(&shown_ids).count(), 0, "accepted posts are lost");
     // Each killed daemon may have stored one post whose response it never sent.
     assert!(shown_ids.len() <= accepted_ids.len() + ROUND_COUNT / 2);
-    neighbours.wait_until_saved()
+    fixture.wait_until_saved()
 }

@@ -7,7 +7,7 @@ use std::process::Stdio;
 use serde_json::Value;
 use tangle_harness::Result;
 
-use crate::support::{CONVERGENCE_TIMEOUT, Neighbours, assert_contains, create_harness, run_failing_command};
+use crate::support::{CONVERGENCE_TIMEOUT, FeedFixture, assert_contains, create_harness, run_failing_command};
 
 #[test]
 fn concurrent_commands_take_turns_despite_a_stale_api_file() -> Result<()> {
@@ -147,9 +147,9 @@ fn log_in_a_pager_does_not_lock_out_other_commands() -> Result<()> {
 #[test]
 fn sync_without_a_daemon_carries_imported_posts_to_the_relays() -> Result<()> {
     const POST_COUNT: usize = 5000;
-    let mut neighbours = Neighbours::start(3)?;
-    neighbours.neighbour.process.terminate()?;
-    let Neighbours { harness, phone, laptop, neighbour: carrier, feed, .. } = &neighbours;
+    let mut fixture = FeedFixture::start(3)?;
+    fixture.member_phone.process.terminate()?;
+    let FeedFixture { harness, phone, laptop, member_phone: carrier, feed, .. } = &fixture;
     laptop.api.set_online(false)?;
     laptop.api.publish_batch(feed, &vec!["x".repeat(1000); POST_COUNT])?;
     let path = harness.allocate_path("export");

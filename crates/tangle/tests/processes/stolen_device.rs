@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tangle_harness::{ApiClient, Result};
 
-use crate::support::{CONVERGENCE_TIMEOUT, Neighbours, assert_contains, collect_ids, run_failing_command};
+use crate::support::{CONVERGENCE_TIMEOUT, FeedFixture, assert_contains, collect_ids, run_failing_command};
 
 const BATCH_SIZE: usize = 500;
 
@@ -28,26 +28,26 @@ fn watch_timeline(api: &ApiClient, feed: &str, is_done: &AtomicBool) -> Result<(
 /// 1,000 posts ─┬─ 2,000 posts ── 2,000 posts     laptop
 ///              └─ key_notice ── 1 post           phone
 /// ```
-/// The neighbour gets the first 2,000 late posts directly and before the notice, the phone gets them through the relays
+/// The member's phone gets the first 2,000 late posts directly and before the notice, the phone gets them through the relays
 /// after it, and the last 2,000 come from the laptop's own relay connection.
 #[test]
 fn five_thousand_posts_race_their_devices_revocation() -> Result<()> {
-    let neighbours = Neighbours::start(3)?;
-    let Neighbours { harness, phone, laptop, neighbour, feed, .. } = &neighbours;
-    let observers = [phone, neighbour];
+    let fixture = FeedFixture::start(3)?;
+    let FeedFixture { harness, phone, laptop, member_phone, feed, .. } = &fixture;
+    let observers = [phone, member_phone];
     let streams = observers.iter().map(|device| device.api.open_events(None)).collect::<Result<Vec<_>>>()?;
     let publish = |batch_count| laptop.api.publish_batch(feed, &vec!["stolen"; batch_count * BATCH_SIZE]);
     let race = || -> Result<_> {
         let early_ids = publish(2)?;
-        harness.wait_until_converged(feed, &[phone, laptop, neighbour], CONVERGENCE_TIMEOUT)?;
+        harness.wait_until_converged(feed, &[phone, laptop, member_phone], CONVERGENCE_TIMEOUT)?;
         laptop.api.set_online(false)?;
-        neighbour.api.set_online(false)?;
+        member_phone.api.set_online(false)?;
         let mut late_ids = publish(4)?;
         phone.api.revoke_device(&laptop.account.key)?;
         phone.api.publish_saved(feed, "my laptop was stolen")?;
-        laptop.api.sync_with(&neighbour.api)?;
+        laptop.api.sync_with(&member_phone.api)?;
         late_ids.extend(publish(4)?);
-        neighbour.api.set_online(true)?;
+        member_phone.api.set_online(true)?;
         laptop.api.set_online(true)?;
         harness.wait_until("the late posts arrive", CONVERGENCE_TIMEOUT, || {
             Ok(phone.api.get_feed(feed)?.post_count == 5001)
@@ -109,50 +109,50 @@ fn recovery_without_a_network_is_refused_unless_revocation_is_deferred() -> Resu
 #[test]
 fn revocation_without_a_network_reaches_members_by_direct_sync() -> Result<()> {
     let harness = crate::support::create_harness()?;
-    let (phone, neighbour) = (harness.start_person("Wu Lin", None)?, harness.start_person("Zhao Min", None)?);
+    let (phone, member_phone) = (harness.start_person("Wu Lin", None)?, harness.start_person("Zhao Min", None)?);
     let carrier = harness.start_person("Li Na", None)?;
     let feed = phone.api.create_feed("Garden", false)?;
     phone.api.add_member(&feed, &carrier.api, "writer")?;
-    phone.api.add_member(&feed, &neighbour.api, "writer")?;
+    phone.api.add_member(&feed, &member_phone.api, "writer")?;
     let laptop = harness.link_device("laptop", &phone, "standard")?;
     phone.run_json(&["device", "revoke", &laptop.account.key])?;
     // The phone's own peer reads the revocation from its `Hello`. Only a key notice carries it further.
     phone.api.sync_with(&carrier.api)?;
-    carrier.api.sync_with(&neighbour.api)?;
-    neighbour.api.publish(&feed, "not for the thief")?;
-    laptop.api.sync_with(&neighbour.api)?;
+    carrier.api.sync_with(&member_phone.api)?;
+    member_phone.api.publish(&feed, "not for the thief")?;
+    laptop.api.sync_with(&member_phone.api)?;
     assert_eq!(laptop.api.list_posts(&feed)?.len(), 0);
     Ok(())
 }
 
 #[test]
 fn revocation_without_a_current_home_reports_pending_notices_and_posts_them_later() -> Result<()> {
-    let mut neighbours = Neighbours::start(3)?;
-    neighbours.wait_until_saved()?;
-    neighbours.network.relays.iter_mut().for_each(|relay| relay.process.kill());
-    let arguments = ["device", "revoke", &neighbours.laptop.account.key];
-    let output = neighbours.phone.run_command(&arguments)?;
+    let mut fixture = FeedFixture::start(3)?;
+    fixture.wait_until_saved()?;
+    fixture.network.relays.iter_mut().for_each(|relay| relay.process.kill());
+    let arguments = ["device", "revoke", &fixture.laptop.account.key];
+    let output = fixture.phone.run_command(&arguments)?;
     assert_contains(&output.stderr, "still works in 2 feeds");
     output.into_stdout()?;
-    assert_contains(&neighbours.phone.run_command(&["doctor"])?.stdout, "tangle device notify");
-    let late_id = neighbours.laptop.api.publish(&neighbours.feed, "stolen")?.id;
-    neighbours.laptop.api.set_online(false)?;
-    neighbours.laptop.api.sync_with(&neighbours.neighbour.api)?;
-    neighbours.neighbour.api.set_online(false)?;
+    assert_contains(&fixture.phone.run_command(&["doctor"])?.stdout, "tangle device notify");
+    let late_id = fixture.laptop.api.publish(&fixture.feed, "stolen")?.id;
+    fixture.laptop.api.set_online(false)?;
+    fixture.laptop.api.sync_with(&fixture.member_phone.api)?;
+    fixture.member_phone.api.set_online(false)?;
 
-    neighbours.network.start_relays()?;
-    let Neighbours { harness, phone, neighbour, .. } = &neighbours;
+    fixture.network.start_relays()?;
+    let FeedFixture { harness, phone, member_phone, .. } = &fixture;
     harness.wait_until("the notices are posted", CONVERGENCE_TIMEOUT, || {
         Ok(phone.run_json(&arguments)?["pending_notice_feeds"] == serde_json::json!([]))
     })?;
-    // The neighbour has shown the post without a label, so it needs an event to read the feed again.
-    assert_eq!(neighbour.api.get_post(&late_id)?["concurrent_with_revocation"], false);
-    let stream = neighbour.api.open_events(Some("now"))?;
-    neighbour.api.set_online(true)?;
+    // The member_phone has shown the post without a label, so it needs an event to read the feed again.
+    assert_eq!(member_phone.api.get_post(&late_id)?["concurrent_with_revocation"], false);
+    let stream = member_phone.api.open_events(Some("now"))?;
+    member_phone.api.set_online(true)?;
     let event = stream.receive_event(CONVERGENCE_TIMEOUT)?.expect("an event");
     assert_eq!(event.name, "revocation");
-    assert_contains(&event.data, &neighbours.feed);
-    assert_eq!(neighbour.api.get_post(&late_id)?["concurrent_with_revocation"], true);
+    assert_contains(&event.data, &fixture.feed);
+    assert_eq!(member_phone.api.get_post(&late_id)?["concurrent_with_revocation"], true);
     Ok(())
 }
 
@@ -170,14 +170,14 @@ fn last_manage_device_revokes_itself_only_with_force() -> Result<()> {
 
 #[test]
 fn a_demoted_writer_still_reads_and_a_member_who_leaves_is_gone() -> Result<()> {
-    let neighbours = Neighbours::start(3)?;
-    let Neighbours { harness, phone, neighbour, feed, .. } = &neighbours;
-    phone.api.grant_role(feed, &[&neighbour.account.identity], "reader")?;
+    let fixture = FeedFixture::start(3)?;
+    let FeedFixture { harness, phone, member_phone, feed, .. } = &fixture;
+    phone.api.grant_role(feed, &[&member_phone.account.identity], "reader")?;
     phone.api.publish(feed, "after the demotion")?;
-    assert_eq!(neighbours.wait_until_converged()?.len(), 1);
-    assert_contains(&neighbour.api.publish(feed, "refused").unwrap_err().to_string(), "writer");
-    neighbour.run_json(&["feed", "leave", "Garden"])?;
+    assert_eq!(fixture.wait_until_converged()?.len(), 1);
+    assert_contains(&member_phone.api.publish(feed, "refused").unwrap_err().to_string(), "writer");
+    member_phone.run_json(&["feed", "leave", "Garden"])?;
     harness.wait_until("the member is gone", CONVERGENCE_TIMEOUT, || Ok(phone.api.list_members(feed)?.len() == 1))?;
-    assert!(neighbour.api.list_feeds()?.iter().all(|entry| entry.id != *feed));
+    assert!(member_phone.api.list_feeds()?.iter().all(|entry| entry.id != *feed));
     Ok(())
 }

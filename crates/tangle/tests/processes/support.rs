@@ -13,32 +13,32 @@ pub fn create_harness() -> Result<Harness> {
 }
 
 /// Wu Lin's phone and laptop and Zhao Min's phone, all writers in one feed and connected to one network.
-pub struct Neighbours {
+pub struct FeedFixture {
     pub harness: Harness,
     pub network: Network,
     pub phone: Device,
     pub laptop: Device,
-    pub neighbour: Device,
+    pub member_phone: Device,
     /// The ID of the feed "Garden", which Wu Lin owns.
     pub feed: String,
 }
 
-impl Neighbours {
+impl FeedFixture {
     pub fn start(relay_count: usize) -> Result<Self> {
         let harness = create_harness()?;
         let network = harness.start_network(relay_count)?;
         let phone = harness.start_person("Wu Lin", Some(&network))?;
         let laptop = harness.link_device("laptop", &phone, "standard")?;
-        let neighbour = harness.start_person("Zhao Min", Some(&network))?;
+        let member_phone = harness.start_person("Zhao Min", Some(&network))?;
         let feed = phone.api.create_feed("Garden", false)?;
-        phone.api.add_member(&feed, &neighbour.api, "writer")?;
-        let neighbours = Self { harness, network, phone, laptop, neighbour, feed };
-        neighbours.wait_until_converged()?;
-        Ok(neighbours)
+        phone.api.add_member(&feed, &member_phone.api, "writer")?;
+        let fixture = Self { harness, network, phone, laptop, member_phone, feed };
+        fixture.wait_until_converged()?;
+        Ok(fixture)
     }
 
     pub fn list_devices(&self) -> [&Device; 3] {
-        [&self.phone, &self.laptop, &self.neighbour]
+        [&self.phone, &self.laptop, &self.member_phone]
     }
 
     pub fn wait_until_saved(&self) -> Result<()> {

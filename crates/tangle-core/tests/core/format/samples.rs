@@ -36,8 +36,8 @@ pub fn create_content_header(key: PublicKey) -> Header {
 /// Returns a history with a post of every kind. The keys have the seeds 1 (recovery), 2 (manage),
 /// 3 (app) and 4 (the recovery key of a second identity).
 pub fn create_history() -> Vec<Post> {
-    let [recovery, device, app, neighbour] = [1, 2, 3, 4].map(create_key);
-    let mut posts: Vec<Post> = [&recovery, &neighbour].map(|key| create_identity_root(key).into()).into();
+    let [recovery, device, app, other_person] = [1, 2, 3, 4].map(create_key);
+    let mut posts: Vec<Post> = [&recovery, &other_person].map(|key| create_identity_root(key).into()).into();
     let (identity, member) = (posts[0].id(), posts[1].id());
     let mut append = |mut header: Header, body: &'static str, key: &SecretKey| {
         header.timestamp = TIMESTAMP + 1000 * posts.len() as u64;

@@ -40,7 +40,7 @@ struct Story {
     network: Network,
     phone: Device,
     laptop: Device,
-    neighbour: Device,
+    member_phone: Device,
     feed: String,
     /// The IDs of all posts that a device accepted.
     post_ids: Vec<String>,
@@ -49,7 +49,7 @@ struct Story {
 pub fn run_story(harness: Harness, output: Output) -> anyhow::Result<Report> {
     let narrator = Narrator { output, report: Report::default(), step_count: 0, step_started_at: Instant::now() };
     let mut story = Story::start(harness, narrator)?;
-    story.grant_neighbour()?;
+    story.grant_member()?;
     story.post_offline()?;
     story.kill_relay()?;
     story.revoke_laptop()?;
@@ -130,20 +130,20 @@ impl Story {
             .wait_until(&harness, "the laptop has her feeds and their history", || shows_post(&laptop, &feed, &id))?;
 
         narrator.begin_step("She lets her neighbour Zhao Min write in the feed")?;
-        let neighbour = start_person(&harness, "Zhao Min", "Zhao Min's phone", &network)?;
-        Ok(Self { narrator, harness, network, phone, laptop, neighbour, feed, post_ids: vec![id] })
+        let member_phone = start_person(&harness, "Zhao Min", "Zhao Min's phone", &network)?;
+        Ok(Self { narrator, harness, network, phone, laptop, member_phone, feed, post_ids: vec![id] })
     }
 
-    fn grant_neighbour(&mut self) -> anyhow::Result<()> {
-        let Self { narrator, harness, phone, laptop, neighbour, feed, post_ids, .. } = self;
-        neighbour.api.follow_feed(feed)?;
-        let refusal = neighbour.api.publish(feed, "Can I post yet?").err().and_then(|error| error.get_status());
+    fn grant_member(&mut self) -> anyhow::Result<()> {
+        let Self { narrator, harness, phone, laptop, member_phone, feed, post_ids, .. } = self;
+        member_phone.api.follow_feed(feed)?;
+        let refusal = member_phone.api.publish(feed, "Can I post yet?").err().and_then(|error| error.get_status());
         narrator.check("before the grant, Zhao Min cannot post", matches!(refusal, Some(403 | 404)))?;
-        phone.api.add_member(feed, &neighbour.api, "writer")?;
+        phone.api.add_member(feed, &member_phone.api, "writer")?;
         narrator.wait_until(harness, "after it, he is a writer", || {
-            Ok(neighbour.api.get_feed(feed)?.role.as_deref() == Some("writer"))
+            Ok(member_phone.api.get_feed(feed)?.role.as_deref() == Some("writer"))
         })?;
-        let id = narrator.publish(neighbour, feed, "I will bring tomato seedlings 🍅")?;
+        let id = narrator.publish(member_phone, feed, "I will bring tomato seedlings 🍅")?;
         narrator.wait_until(harness, "both of Wu Lin's devices show his post", || {
             Ok(shows_post(phone, feed, &id)? && shows_post(laptop, feed, &id)?)
         })?;
@@ -152,26 +152,26 @@ impl Story {
     }
 
     fn post_offline(&mut self) -> anyhow::Result<()> {
-        let Self { narrator, laptop, neighbour, feed, post_ids, .. } = self;
+        let Self { narrator, laptop, member_phone, feed, post_ids, .. } = self;
         narrator.begin_step("The laptop and Zhao Min lose their connections, and both keep posting")?;
         laptop.api.set_online(false)?;
-        neighbour.api.set_online(false)?;
+        member_phone.api.set_online(false)?;
         let laptop_post = narrator.publish(laptop, feed, "Draft plan: beans along the south fence")?;
-        let neighbour_post = narrator.publish(neighbour, feed, "The shed key is with me")?;
-        let is_any_saved = laptop.api.is_saved(&laptop_post)? || neighbour.api.is_saved(&neighbour_post)?;
+        let member_post = narrator.publish(member_phone, feed, "The shed key is with me")?;
+        let is_any_saved = laptop.api.is_saved(&laptop_post)? || member_phone.api.is_saved(&member_post)?;
         narrator.check("each post is on its device only, and is not called saved", !is_any_saved)?;
-        post_ids.extend([laptop_post, neighbour_post]);
+        post_ids.extend([laptop_post, member_post]);
         Ok(())
     }
 
     fn kill_relay(&mut self) -> anyhow::Result<()> {
-        let Self { narrator, harness, network, phone, laptop, neighbour, feed, post_ids } = self;
+        let Self { narrator, harness, network, phone, laptop, member_phone, feed, post_ids } = self;
         narrator.begin_step("A relay is killed with SIGKILL, and the two devices come back")?;
         network.relays[0].process.kill();
         post_ids.push(narrator.publish(phone, feed, "Who has the shed key?")?);
         laptop.api.set_online(true)?;
-        neighbour.api.set_online(true)?;
-        let devices = [&*phone, laptop, neighbour];
+        member_phone.api.set_online(true)?;
+        let devices = [&*phone, laptop, member_phone];
         narrator.wait_until(harness, "the other two relays save every post", || {
             devices
                 .iter()
@@ -182,7 +182,7 @@ impl Story {
     }
 
     fn revoke_laptop(&mut self) -> anyhow::Result<()> {
-        let Self { narrator, harness, phone, laptop, neighbour, feed, post_ids, .. } = self;
+        let Self { narrator, harness, phone, laptop, member_phone, feed, post_ids, .. } = self;
         narrator.begin_step("The laptop is stolen, and Wu Lin revokes it from her phone")?;
         phone.api.revoke_device(&laptop.account.key)?;
         narrator
@@ -190,18 +190,18 @@ impl Story {
         let refusal = laptop.api.publish(feed, "Send money").err().and_then(|error| error.get_status());
         narrator.check("it can no longer post", refusal == Some(403))?;
         let id = narrator.publish(phone, feed, "My laptop was stolen. I have revoked it.")?;
-        narrator.wait_until(harness, "Zhao Min gets her next post", || shows_post(neighbour, feed, &id))?;
+        narrator.wait_until(harness, "Zhao Min gets her next post", || shows_post(member_phone, feed, &id))?;
         narrator.check("the laptop does not", !shows_post(laptop, feed, &id)?)?;
         post_ids.push(id);
         Ok(())
     }
 
     fn compare_timelines(&mut self) -> anyhow::Result<()> {
-        let Self { narrator, harness, network, phone, neighbour, feed, post_ids, .. } = self;
+        let Self { narrator, harness, network, phone, member_phone, feed, post_ids, .. } = self;
         narrator.begin_step("The relay restarts, and Wu Lin links a new laptop")?;
         network.relays[0].start()?;
         let new_laptop = harness.link_device("Wu Lin's new laptop", phone, "standard")?;
-        let timeline = harness.wait_until_converged(feed, &[phone, neighbour, &new_laptop], TIMEOUT)?;
+        let timeline = harness.wait_until_converged(feed, &[phone, member_phone, &new_laptop], TIMEOUT)?;
         let digest = phone.api.get_feed(feed)?.digest;
         narrator.record_check(&format!("all timelines are equal, with the digest {}", shorten_id(&digest)))?;
         let is_complete = timeline.len() == post_ids.len() && timeline.iter().all(|post| post_ids.contains(&post.id));

@@ -19,13 +19,13 @@ fn write_fixture() -> Result<()> {
     let mut network = harness.start_network(1)?;
     let mut phone = harness.start_person("Wu Lin", Some(&network))?;
     let laptop = harness.link_device("laptop", &phone, "standard")?;
-    let neighbour = harness.start_person("Zhao Min", Some(&network))?;
+    let member_phone = harness.start_person("Zhao Min", Some(&network))?;
     let feed = phone.api.create_feed("Garden", false)?;
-    phone.api.add_member(&feed, &neighbour.api, "writer")?;
+    phone.api.add_member(&feed, &member_phone.api, "writer")?;
     let first_post = phone.api.publish(&feed, "你好, 👩‍👩‍👧\r\n")?;
-    let devices = [&phone, &laptop, &neighbour];
+    let devices = [&phone, &laptop, &member_phone];
     harness.wait_until_converged(&feed, &devices, CONVERGENCE_TIMEOUT)?;
-    neighbour.run_json(&["post", &feed, "reply", "--reply-to", &first_post.id])?;
+    member_phone.run_json(&["post", &feed, "reply", "--reply-to", &first_post.id])?;
     laptop.run_json(&["edit", &laptop.api.publish(&feed, "draft")?.id, "edited"])?;
     phone.run_json(&["delete", &phone.api.publish(&feed, "deleted")?.id])?;
     harness.wait_until_converged(&feed, &devices, CONVERGENCE_TIMEOUT)?;
@@ -33,7 +33,7 @@ fn write_fixture() -> Result<()> {
     phone.run_json(&["app", "add", "bot", "--feed", &feed])?;
     // The invite expires, so the tests check only that its record decodes.
     phone.run_json(&["feed", "invite", &feed])?;
-    harness.wait_until_converged(&feed, &[&phone, &neighbour], CONVERGENCE_TIMEOUT)?;
+    harness.wait_until_converged(&feed, &[&phone, &member_phone], CONVERGENCE_TIMEOUT)?;
 
     // The last post is published offline, so that it has no receipt.
     phone.process.terminate()?;

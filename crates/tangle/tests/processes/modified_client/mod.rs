@@ -12,10 +12,10 @@ use tangle_sync::limits::MAX_FRAME_BYTES;
 use tangle_sync::{ControlMessage, Frame};
 
 use self::connection::{Connection, Credentials, Endpoint};
-use crate::support::{CONVERGENCE_TIMEOUT, Neighbours, collect_ids};
+use crate::support::{CONVERGENCE_TIMEOUT, FeedFixture, collect_ids};
 
-fn list_relay_endpoints(neighbours: &Neighbours) -> Vec<Endpoint> {
-    neighbours.network.relays.iter().map(|relay| Endpoint { address: relay.address.clone(), token: None }).collect()
+fn list_relay_endpoints(fixture: &FeedFixture) -> Vec<Endpoint> {
+    fixture.network.relays.iter().map(|relay| Endpoint { address: relay.address.clone(), token: None }).collect()
 }
 
 fn get_device_endpoint(device: &Device) -> Result<Endpoint> {
@@ -79,27 +79,27 @@ fn collect_receipts(connection: &Connection, feed: TangleId, others: &[PostId], 
 /// The laptop's key signs both. `late` travels with `forbidden`, which shows that each peer processed the upload.
 #[test]
 fn post_after_own_revocation_is_rejected_by_every_peer() -> Result<()> {
-    let neighbours = Neighbours::start(3)?;
-    let Neighbours { harness, phone, laptop, neighbour, feed, .. } = &neighbours;
-    let (relays, feed_id) = (list_relay_endpoints(&neighbours), feed.parse().unwrap());
+    let fixture = FeedFixture::start(3)?;
+    let FeedFixture { harness, phone, laptop, member_phone, feed, .. } = &fixture;
+    let (relays, feed_id) = (list_relay_endpoints(&fixture), feed.parse().unwrap());
     let before = laptop.api.publish_saved(feed, "before")?;
-    neighbours.wait_until_converged()?;
-    neighbours.wait_until_saved()?;
-    let (thief, member) = (copy_credentials(laptop, &relays[0])?, copy_credentials(neighbour, &relays[0])?);
+    fixture.wait_until_converged()?;
+    fixture.wait_until_saved()?;
+    let (thief, member) = (copy_credentials(laptop, &relays[0])?, copy_credentials(member_phone, &relays[0])?);
     phone.api.revoke_device(&laptop.account.key)?;
     let after = phone.api.publish_saved(feed, "after")?;
-    harness.wait_until_converged(feed, &[phone, neighbour], CONVERGENCE_TIMEOUT)?;
+    harness.wait_until_converged(feed, &[phone, member_phone], CONVERGENCE_TIMEOUT)?;
 
     let posts = Connection::open(&get_device_endpoint(phone)?, &member).download(feed_id);
     let template = find_post(&posts, &before.id);
     let forbidden = sign_child(template, find_post(&posts, &after.id).id(), &thief);
     let late = sign_child(template, template.id(), &thief);
     let data = encode_posts(&[forbidden.clone(), late.clone()]);
-    let (phone_endpoint, neighbour_endpoint) = (get_device_endpoint(phone)?, get_device_endpoint(neighbour)?);
+    let (phone_endpoint, member_phone_endpoint) = (get_device_endpoint(phone)?, get_device_endpoint(member_phone)?);
     let owner = copy_credentials(phone, &relays[0])?;
     let relay_uploads = relays.iter().map(|relay| (relay, &member));
     for (endpoint, member) in
-        [(&phone_endpoint, &member), (&neighbour_endpoint, &owner)].into_iter().chain(relay_uploads)
+        [(&phone_endpoint, &member), (&member_phone_endpoint, &owner)].into_iter().chain(relay_uploads)
     {
         // A peer may turn the revoked key away at once. From a member it must take the posts and judge them.
         Connection::open(endpoint, &thief).upload(feed_id, data.clone());
@@ -109,12 +109,12 @@ fn post_after_own_revocation_is_rejected_by_every_peer() -> Result<()> {
     let receipted_ids = collect_receipts(&Connection::open(&relays[0], &member), feed_id, &[forbidden.id()], late.id());
     assert_eq!(receipted_ids, BTreeSet::from([late.id()]));
     let tablet = harness.link_device("tablet", phone, "standard")?;
-    let timeline = harness.wait_until_converged(feed, &[phone, neighbour, &tablet], CONVERGENCE_TIMEOUT)?;
+    let timeline = harness.wait_until_converged(feed, &[phone, member_phone, &tablet], CONVERGENCE_TIMEOUT)?;
     assert_eq!(collect_ids(&timeline), BTreeSet::from([before.id, after.id, late.id().to_string()]));
     let labelled: Vec<_> =
         timeline.iter().filter(|post| post.concurrent_with_revocation).map(|post| &post.id).collect();
     assert_eq!(labelled, [&late.id().to_string()]);
-    for device in [phone, neighbour] {
+    for device in [phone, member_phone] {
         assert_eq!(device.run_json(&["explain", &forbidden.id().to_string()])?["verdict"], "rejected");
     }
     Ok(())
@@ -122,13 +122,13 @@ fn post_after_own_revocation_is_rejected_by_every_peer() -> Result<()> {
 
 #[test]
 fn damaged_posts_and_frames_never_block_the_good_copy() -> Result<()> {
-    let mut neighbours = Neighbours::start(3)?;
-    let Neighbours { phone, neighbour, feed, .. } = &neighbours;
-    let (mut endpoints, feed_id) = (list_relay_endpoints(&neighbours), feed.parse().unwrap());
-    let first = neighbour.api.publish_saved(feed, "text")?;
-    neighbours.wait_until_converged()?;
-    neighbours.wait_until_saved()?;
-    let member = copy_credentials(neighbour, &endpoints[0])?;
+    let mut fixture = FeedFixture::start(3)?;
+    let FeedFixture { phone, member_phone, feed, .. } = &fixture;
+    let (mut endpoints, feed_id) = (list_relay_endpoints(&fixture), feed.parse().unwrap());
+    let first = member_phone.api.publish_saved(feed, "text")?;
+    fixture.wait_until_converged()?;
+    fixture.wait_until_saved()?;
+    let member = copy_credentials(member_phone, &endpoints[0])?;
     endpoints.push(get_device_endpoint(phone)?);
     let posts = Connection::open(&endpoints[3], &member).download(feed_id);
     let template = find_post(&posts, &first.id);
@@ -154,16 +154,16 @@ fn damaged_posts_and_frames_never_block_the_good_copy() -> Result<()> {
         }
         let _ = std::net::TcpStream::connect(&endpoint.address)?.write_all(&vec![0xff; 1 << 22]);
     }
-    assert_eq!(neighbours.wait_until_converged()?.len(), 1);
+    assert_eq!(fixture.wait_until_converged()?.len(), 1);
 
     let mut connection = Connection::open(&endpoints[0], &member);
     assert!(connection.upload(feed_id, good_data));
     collect_receipts(&connection, feed_id, &[], good.id());
-    neighbours
+    fixture
         .harness
         .wait_until("the good copy is shown", CONVERGENCE_TIMEOUT, || Ok(phone.api.get_feed(feed)?.post_count == 2))?;
-    assert_eq!(neighbours.wait_until_converged()?[1].id, good.id().to_string());
-    assert!(neighbours.network.relays.iter_mut().all(|relay| relay.process.is_running()));
+    assert_eq!(fixture.wait_until_converged()?[1].id, good.id().to_string());
+    assert!(fixture.network.relays.iter_mut().all(|relay| relay.process.is_running()));
     Ok(())
 }
 
@@ -172,7 +172,7 @@ fn damaged_posts_and_frames_never_block_the_good_copy() -> Result<()> {
 /// ```
 #[test]
 fn post_is_held_across_a_restart_until_its_grant_and_key_arrive() -> Result<()> {
-    let Neighbours { harness, network, phone, neighbour: mut observer, feed, .. } = Neighbours::start(3)?;
+    let FeedFixture { harness, network, phone, member_phone: mut observer, feed, .. } = FeedFixture::start(3)?;
     observer.api.set_online(false)?;
     let newcomer = harness.start_person("Li Na", Some(&network))?;
     phone.api.add_member(&feed, &newcomer.api, "writer")?;
