@@ -22,7 +22,9 @@ pub fn check_convergence(history: &History, report: &mut Report) {
             check_feed(history, &interval, feed, &readers, &summaries, report);
             let mut latest = HashMap::new();
             for (record, summary) in summaries {
-                if latest.insert(&record.device, summary).is_some_and(|previous| previous != summary) {
+                // A poll is recorded only if it differs from the previous one, which may precede the interval.
+                let is_poll = matches!(record.operation, Operation::Summary(_));
+                if latest.insert(&record.device, summary).map_or(is_poll, |previous| previous != summary) {
                     last_change_us = last_change_us.max(record.end_us);
                 }
             }
