@@ -37,7 +37,9 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    let filter = EnvFilter::try_from_env("TANGLE_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
+    // Simulated nodes warn of every injected fault, thousands of times a run.
+    let default_level = if matches!(arguments.command, Command::Simulate(_)) { "off" } else { "warn" };
+    let filter = EnvFilter::try_from_env("TANGLE_LOG").unwrap_or_else(|_| EnvFilter::new(default_level));
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
     let output = Output::new(arguments.json);
     match arguments.command {

@@ -53,7 +53,7 @@ pub fn measure_link(byte_count: u64, round_trip: Duration) -> Result<f64> {
     Ok(start.elapsed().as_secs_f64())
 }
 
-pub fn measure_verification(posts: &[VerifiedPost], core_count: usize) -> Result<f64> {
+pub fn measure_parallel_verification(posts: &[VerifiedPost], core_count: usize) -> Result<f64> {
     let batches: Vec<_> = posts.chunks(MAX_BATCH_POSTS).collect();
     let (next_batch, valid_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
     let mut cores = rustix::thread::CpuSet::new();

@@ -8,7 +8,7 @@ use tangle_core::VerifiedPost;
 use tangle_harness::{Device, Status};
 
 use super::fixture::{Fixture, StoreShape, TIMEOUT, create_texts};
-use super::floors::{Floors, measure_append, measure_link, measure_verification};
+use super::floors::{Floors, measure_append, measure_link, measure_parallel_verification};
 use super::live::measure_live_latency;
 use crate::output::Output;
 use crate::processes::{create_affinity_prefix, get_core_count, read_usage};
@@ -160,7 +160,7 @@ fn measure_download(
 
     let floors = Floors {
         link_s: measure_link(bytes_received, Duration::from_millis(round_trip_ms))?,
-        verify_s: measure_verification(posts, core_count)?,
+        verify_s: measure_parallel_verification(posts, core_count)?,
         append_s: measure_append(bytes_received, fixture.harness.get_directory())?,
     };
     Ok(Download {
