@@ -197,3 +197,29 @@ fn arrival_sequence_survives_restarts_and_compaction() {
     assert_eq!(store.list_arrivals(2, 10), expected);
     assert_eq!((store.get_last_sequence(), store.list_arrivals(68, 10)), (68, vec![]));
 }
+
+#[test]
+fn pending_submissions_of_one_source_merge_up_to_a_limit() {
+    let (feed, mut store) = (Feed::new(1, 200, 10), open_store(&create_disk()));
+    let mut merged_count = 0;
+    for index in 0..feed.posts.len() {
+        let source = if index == 10 { Source(77) } else { SOURCE };
+        let mut posts = feed.get_posts(index..=index);
+        if index == 5 {
+            posts.push(forge_post(&feed.posts[199]));
+        }
+        merged_count += usize::from(store.submit_or_merge(feed.id, posts, source).unwrap());
+        // Leaves the first posts with a worker while later ones join their submission.
+        if index == 2 {
+            let job = store.poll_job().unwrap();
+            assert!(store.submit_or_merge(feed.id, feed.get_posts(3..4), SOURCE).unwrap());
+            store.complete_job(job.run());
+        }
+    }
+    let reports = list_reports(store.run_until_idle().unwrap());
+    assert_eq!(reports.len(), feed.posts.len() - merged_count);
+    assert!((4..10).contains(&reports.len()) && reports.iter().all(|report| report.accepted_count <= 128));
+    assert_eq!(reports.iter().map(|report| report.invalid_count).sum::<u32>(), 1);
+    assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
+    assert_eq!(store.get_statistics().pending_bytes, 0);
+}
