@@ -2,7 +2,9 @@
 
 use clap::{Parser, Subcommand};
 use tangle_lab::output::Output;
-use tracing_subscriber::EnvFilter;
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 #[derive(Parser)]
 #[command(name = "tangle-lab", version, about)]
@@ -38,9 +40,14 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     // Simulated nodes warn of every injected fault, thousands of times a run.
-    let default_level = if matches!(arguments.command, Command::Simulate(_)) { "off" } else { "warn" };
-    let filter = EnvFilter::try_from_env("TANGLE_LOG").unwrap_or_else(|_| EnvFilter::new(default_level));
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    let default_level =
+        if matches!(arguments.command, Command::Simulate(_)) { LevelFilter::OFF } else { LevelFilter::WARN };
+    let filter = std::env::var("TANGLE_LOG").ok().and_then(|text| text.parse().ok());
+    let filter = filter.unwrap_or_else(|| Targets::new().with_default(default_level));
+    tracing_subscriber::registry()
+        .with(filter)
+        .with(tracing_subscriber::fmt::layer().with_writer(std::io::stderr))
+        .init();
     let output = Output::new(arguments.json);
     match arguments.command {
         Command::Bench(benchmark) => tangle_lab::bench::run(benchmark, output),

@@ -3,7 +3,8 @@
 use std::io::IsTerminal;
 
 use tracing::level_filters::LevelFilter;
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 use crate::output::Palette;
 
@@ -16,13 +17,18 @@ pub enum LogFormat {
 /// Starts the log. A service logs from `info` up; other commands report through their result alone.
 pub fn init_logging(format: LogFormat, is_service: bool) {
     let default_level = if is_service { LevelFilter::INFO } else { LevelFilter::OFF };
-    let filter =
-        EnvFilter::builder().with_default_directive(default_level.into()).with_env_var("TANGLE_LOG").from_env_lossy();
+    let text = std::env::var("TANGLE_LOG").ok().filter(|text| !text.trim().is_empty());
+    let parse_filter = |text: String| {
+        text.trim().parse::<Targets>().inspect_err(|error| eprintln!("ignoring TANGLE_LOG={text:?}: {error}")).ok()
+    };
+    let filter = text.and_then(parse_filter).unwrap_or_else(|| Targets::new().with_default(default_level));
     // A service outlives the reader of its stderr, so a failed write is not an error.
-    let builder =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
+    let registry = tracing_subscriber::registry().with(filter);
+    let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
     match format {
-        LogFormat::Text => builder.with_ansi(Palette::new(std::io::stderr().is_terminal()).has_color()).init(),
-        LogFormat::Json => builder.json().init(),
+        LogFormat::Text => {
+            registry.with(layer.with_ansi(Palette::new(std::io::stderr().is_terminal()).has_color())).init()
+        }
+        LogFormat::Json => registry.with(layer.json()).init(),
     }
 }
