@@ -20,14 +20,9 @@ pub fn check_convergence(history: &History, report: &mut Report) {
                 .filter_map(|record| Some((*record, get_summary(record).filter(|summary| summary.feed == feed)?)));
             let summaries: Vec<_> = summaries.collect();
             check_feed(history, &interval, feed, &readers, &summaries, report);
-            let mut latest = HashMap::new();
-            for (record, summary) in summaries {
-                // A poll is recorded only if it differs from the previous one, which may precede the interval.
-                let is_poll = matches!(record.operation, Operation::Summary(_));
-                if latest.insert(&record.device, summary).map_or(is_poll, |previous| previous != summary) {
-                    last_change_us = last_change_us.max(record.end_us);
-                }
-            }
+            // A poll is recorded only if it differs from the previous one.
+            let polls = summaries.iter().filter(|(record, _)| matches!(record.operation, Operation::Summary(_)));
+            last_change_us = polls.map(|(record, _)| record.end_us).fold(last_change_us, u64::max);
         }
         report.convergence_ms.push((last_change_us - start_us) / 1000);
         report.load_averages.push(interval.load_average);
