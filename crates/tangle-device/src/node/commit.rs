@@ -1,10 +1,10 @@
 //! Acting on the store's events, and the barriers and imports that callers wait for.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tangle_core::{Kind, Post, TangleId};
+use tangle_core::{Post, TangleId};
 use tangle_store::{BarrierId, IngestReport, Source, StoreEvent, SubmissionId};
 use tangle_sync::{Io, Time};
 
@@ -68,25 +68,10 @@ impl DeviceNode {
         {
             for (tangle, range) in appends {
                 log_failure("update the outbox", self.add_to_outbox(tangle, range.clone()));
-                log_failure("copy key revocations", self.copy_linked_revocations(tangle, range));
+                let result = self.get_store_mut().copy_linked_revocations(tangle, range, IMPORT_SOURCE);
+                log_failure("copy key revocations", result.map_err(Error::from));
             }
         }
-    }
-
-    /// Copies the `revoke_key` posts among a feed's entries `range`, with their pasts, to their identity logs, by which
-    /// direct peers are authenticated. The feed alone cannot refuse a key that a revoked key adds later.
-    fn copy_linked_revocations(&mut self, feed: TangleId, range: Range<u32>) -> Result<()> {
-        let store = self.get_store_mut();
-        let Some(graph) = store.get_graph(&feed)?.filter(|graph| graph.is_feed()) else { return Ok(()) };
-        let control_posts = (range.start..range.end.min(graph.len())).filter_map(|index| graph.get_control_post(index));
-        let revocations = control_posts.filter(|post| matches!(post.kind(), Kind::RevokeKey { .. }));
-        let identities: BTreeSet<_> = revocations.map(|post| post.tangle()).collect();
-        let logs: Vec<_> =
-            identities.into_iter().map(|identity| (identity, graph.list_identity_posts(&identity))).collect();
-        for (identity, posts) in logs {
-            store.insert_verified(identity, posts, IMPORT_SOURCE)?;
-        }
-        Ok(())
     }
 
     /// Commits on the calling thread. Only for a node that no driver runs yet.

@@ -216,3 +216,32 @@ fn a_key_that_a_revoked_key_adds_cannot_read_from_a_peer_that_has_only_the_key_n
     let post_counts = [reader, kept, added].map(|host| world.get_node(host).get_feed(feed).unwrap().post_count);
     assert_eq!(post_counts, [5, 5, 0]);
 }
+
+// The same history, but the revoking device never connects: a member carries its key notice to the relays.
+#[test]
+fn a_key_that_a_revoked_key_adds_cannot_read_from_relays_that_got_only_the_key_notice() {
+    let mut world = World::start();
+    let [owner, stolen] = [(); 2].map(|()| world.add_person());
+    let feed = world.create_feed(owner);
+    world.add_member(owner, feed, stolen, Role::Writer);
+    let kept = world.link_device_with(stolen, KeyLevel::Manage);
+    for host in [owner, stolen, kept] {
+        world.wait_until_settled(host);
+    }
+    world.set_online(kept, false);
+
+    let stolen_key = world.get_node(stolen).get_key();
+    world.call(kept, |node, now| node.revoke_keys(now, &[stolen_key])).unwrap();
+    world.call(kept, |node, now| node.post_key_notices(now)).unwrap();
+    world.set_online(stolen, false);
+    world.sync_directly(kept, owner).unwrap();
+    world.publish(owner, feed, 5).unwrap();
+    world.wait_until_settled(owner);
+
+    let added = world.link_device(stolen);
+    world.set_online(added, false);
+    world.sync_directly(added, stolen).unwrap();
+    world.set_online(added, true);
+    world.wait_until(added, |node| node.get_feed(feed).unwrap().post_count > 0 || node.is_current());
+    assert_eq!(world.get_node(added).get_feed(feed).unwrap().post_count, 0);
+}

@@ -90,6 +90,11 @@ impl Home {
             StoreEvent::Committed { tangle, range, .. } => {
                 self.receipts.check_requests(context, tangle, range.clone());
                 self.authenticator.answer_clients(context, replication, tangle);
+                // Replication takes such a copy to the identity's homes, which the revoking device may never reach.
+                let store = context.engine.get_store_mut();
+                if let Err(error) = store.copy_linked_revocations(*tangle, range.clone(), HOME_SOURCE) {
+                    tracing::warn!(%tangle, %error, "cannot copy key revocations to their identity logs");
+                }
             }
             StoreEvent::Ingested { submission, source: HOME_SOURCE, .. } => {
                 self.authenticator.finish_merge(context, replication, *submission);

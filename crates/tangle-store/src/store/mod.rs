@@ -7,6 +7,7 @@ mod ingest;
 mod maintenance;
 mod read;
 mod repair;
+mod revocations;
 mod search;
 mod values;
 
