@@ -19,32 +19,60 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl World {
     pub fn check_convergence(&mut self) -> Result<()> {
-        let start = self.network.get_elapsed();
-        let fleet_posts = loop {
-            self.run_for(POLL_INTERVAL)?;
-            let (fleet_posts, elapsed) = (self.list_fleet_posts(), self.network.get_elapsed() - start);
-            match self.check_homes(&fleet_posts).and_then(|()| self.check_devices(&fleet_posts)) {
-                Ok(()) => {
-                    self.outcome.max_convergence_time = self.outcome.max_convergence_time.max(elapsed);
-                    break fleet_posts;
-                }
-                Err(error) if elapsed >= CONVERGENCE_TIMEOUT => {
-                    return Err(error.context("promise 5, 10 s after healing"));
-                }
-                Err(_) => {}
-            }
-        };
-        tracing::info!("{:.3?} converged", self.network.get_elapsed());
-
+        let mut fleet_posts = self.wait_for_convergence()?;
         let hosts = self.list_hosts(Machine::is_running);
+        if self.detect_latent_damage(&hosts)? {
+            fleet_posts = self.wait_for_convergence().context("after the detection of injected damage")?;
+        }
         hosts.iter().try_for_each(|host| self.observe_machine(*host, true))?;
         for (tangle, id) in &self.ledger.saved_posts {
             let is_stored = hosts.iter().any(|host| self.ledger.get_ids(*host, tangle).contains(id));
             ensure!(is_stored, "promise 1: saved post {id} of tangle {tangle} is lost");
         }
         self.check_graphs(&hosts)?;
+        if !self.list_dishonest_relays().is_empty() {
+            self.exposed_posts.extend(self.ledger.model.iterate_valid_posts().map(|post| post.id()));
+        }
         self.round = super::world::Round { settled_posts: fleet_posts, ..Default::default() };
         Ok(())
+    }
+
+    /// Loads each graph of the machines with injected damage, and returns whether a store must repair one.
+    /// A store finds a damaged record of held posts only when it loads the graph.
+    fn detect_latent_damage(&mut self, hosts: &[HostId]) -> Result<bool> {
+        let mut needs_repair = false;
+        for &host in hosts.iter().filter(|host| self.machines[host.0].is_damaged) {
+            for (tangle, _) in self.ledger.list_logs(host) {
+                match self.machines[host.0].get_store(&mut self.network).get_graph(tangle).map(drop) {
+                    Err(StoreError::Damaged { .. }) => {
+                        self.network.request_flush(host);
+                        needs_repair = true;
+                    }
+                    result => result?,
+                }
+            }
+        }
+        Ok(needs_repair)
+    }
+
+    /// Runs until all peers have converged, and returns the relays' posts by tangle.
+    fn wait_for_convergence(&mut self) -> Result<BTreeMap<TangleId, History>> {
+        let start = self.network.get_elapsed();
+        loop {
+            self.run_for(POLL_INTERVAL)?;
+            let (fleet_posts, elapsed) = (self.list_fleet_posts(), self.network.get_elapsed() - start);
+            match self.check_homes(&fleet_posts).and_then(|()| self.check_devices(&fleet_posts)) {
+                Ok(()) => {
+                    self.outcome.max_convergence_time = self.outcome.max_convergence_time.max(elapsed);
+                    tracing::info!("{:.3?} converged", self.network.get_elapsed());
+                    return Ok(fleet_posts);
+                }
+                Err(error) if elapsed >= CONVERGENCE_TIMEOUT => {
+                    return Err(error.context("promise 5, 10 s after healing"));
+                }
+                Err(_) => {}
+            }
+        }
     }
 
     /// Returns whether the device on `host` may read `tangle`, judging its key by `key_history` and its role by
@@ -151,11 +179,7 @@ impl World {
             let machine = &self.machines[host.0];
             let store = machine.get_store(&mut self.network);
             for (tangle, log) in self.ledger.list_logs(host) {
-                let graph = match store.get_graph(tangle) {
-                    // Injected damage to a record of held posts is found only when the graph is loaded again.
-                    Err(StoreError::Damaged { .. }) if machine.is_damaged => continue,
-                    result => result?.context("an observed tangle is missing")?,
-                };
+                let graph = store.get_graph(tangle)?.context("an observed tangle is missing")?;
                 self.ledger.check_display_order(host, graph).with_context(|| machine.address.clone())?;
                 let digest = store.get_durable_checkpoint(tangle)?.digest;
                 let is_consistent = *digests.entry(&log.ids).or_insert(digest) == digest

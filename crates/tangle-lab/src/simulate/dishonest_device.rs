@@ -142,6 +142,9 @@ impl World {
 
     /// Returns whether the store accepted the submission.
     fn submit_posts(&mut self, host: HostId, tangle: TangleId, posts: Vec<Post>) -> bool {
+        if self.machines[host.0].leaked_feeds.contains(&tangle) {
+            self.exposed_posts.extend(posts.iter().map(Post::id));
+        }
         self.network.request_flush(host);
         self.machines[host.0].get_store(&mut self.network).submit(tangle, posts, SOURCE).is_ok()
     }

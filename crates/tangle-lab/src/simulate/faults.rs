@@ -171,7 +171,7 @@ impl World {
     fn roll_back_disk(&mut self) -> Result<()> {
         let Some(host) = self.choose_loss("rollback", |machine, _| machine.backup.is_some()) else { return Ok(()) };
         let machine = &mut self.machines[host.0];
-        self.round.has_misleading_relay |= machine.is_relay();
+        self.round.has_stale_relay_disk |= machine.is_relay();
         let (backup, was_damaged) = (machine.backup.take().unwrap_or_default(), machine.is_damaged);
         self.replace_disk(host, backup);
         self.machines[host.0].is_damaged = was_damaged;
@@ -187,7 +187,7 @@ impl World {
         segments.retain(|name| matches!(name, FileName::Segment(_)));
         let Some(&segment) = segments.choose(&mut self.rng) else { return Ok(()) };
         machine.disk.corrupt_byte(segment, self.rng.random_range(0..machine.disk.get_length(segment)?))?;
-        (machine.is_damaged, self.round.has_misleading_relay) = (true, true);
+        (machine.is_damaged, self.round.has_stale_relay_disk) = (true, true);
         self.network.request_flush(host);
         self.observe_machine(host, true)
     }
@@ -294,7 +294,6 @@ impl World {
 
     fn make_relay_dishonest(&mut self) -> Result<()> {
         let Some(host) = self.choose_loss("dishonest_relay", Machine::is_awake_relay) else { return Ok(()) };
-        self.round.has_misleading_relay = true;
         self.round.dishonest_hosts.push(host);
         self.network.start_tampering(host);
         Ok(())
@@ -303,6 +302,7 @@ impl World {
     fn make_device_dishonest(&mut self) -> Result<()> {
         let Some(host) = self.choose_host(Machine::is_awake_device) else { return Ok(()) };
         self.record_action("dishonest_device", host, ());
+        self.machines[host.0].is_dishonest_device = true;
         self.round.dishonest_hosts.push(host);
         self.network.start_tampering(host);
         Ok(())

@@ -15,13 +15,15 @@ const HOME_COUNT: usize = 3;
 
 /// What may make a durable post disappear from a machine.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Retention {
+pub enum Retention<'a> {
     /// A device: nothing.
     Forever,
     /// A relay: a handoff to three other relays, of which the dishonest ones may confirm what they lack.
-    UntilHandoff { dishonest_count: usize },
-    /// Anything, because its disk is damaged or it is dishonest.
-    None,
+    UntilHandoff { dishonest_relays: &'a [HostId] },
+    /// A dishonest relay, which may corrupt its own handoff: anything, but its store must stay readable.
+    Dishonest,
+    /// A relay with injected damage: anything.
+    Damaged,
 }
 
 #[derive(Default)]
@@ -67,7 +69,7 @@ impl Ledger {
         }
         for (tangle, log) in &mut logs {
             let count = store.get_durable_count(tangle) as usize;
-            let may_be_extension = !is_full && retention != Retention::None;
+            let may_be_extension = !is_full && !matches!(retention, Retention::Dishonest | Retention::Damaged);
             if may_be_extension && count == log.entries.len() {
                 continue;
             }
@@ -116,11 +118,17 @@ impl Ledger {
     }
 
     fn check_removal(&self, host: HostId, tangle: TangleId, id: PostId, retention: Retention) -> Result<()> {
-        let other_count =
-            self.relay_holders.get(&(tangle, id)).into_iter().flatten().filter(|holder| **holder != host).count();
+        let holders = self.relay_holders.get(&(tangle, id)).into_iter().flatten();
+        let other_holders: BTreeSet<_> = holders.filter(|holder| **holder != host).collect();
+        let other_count = other_holders.len();
+        let count_false_confirmations = |relays: &[HostId]| {
+            relays.iter().filter(|relay| !other_holders.contains(relay)).collect::<BTreeSet<_>>().len()
+        };
         match retention {
             Retention::Forever => bail!("promise 4: shown post {id} of tangle {tangle} disappeared"),
-            Retention::UntilHandoff { dishonest_count } if other_count + dishonest_count < HOME_COUNT => {
+            Retention::UntilHandoff { dishonest_relays }
+                if other_count + count_false_confirmations(dishonest_relays) < HOME_COUNT =>
+            {
                 bail!(
                     "promise 1: post {id} of tangle {tangle} was dropped when only {other_count} other relays had stored it"
                 )
@@ -162,7 +170,7 @@ fn read_log(
     let mut read_posts = || store.read_posts(tangle, first_index as u32..u32::MAX, usize::MAX);
     // An injected I/O failure affects one call.
     match read_posts().or_else(|_| read_posts()) {
-        Err(StoreError::Damaged { .. }) if retention == Retention::None => Ok(None),
+        Err(StoreError::Damaged { .. }) if retention == Retention::Damaged => Ok(None),
         result => Ok(Some(result?)),
     }
 }

@@ -30,6 +30,8 @@ pub struct Machine {
     pub store_options: StoreOptions,
     /// Whether a damaged record may still remove posts.
     pub is_damaged: bool,
+    /// Whether the running device tampers with its own frames.
+    pub is_dishonest_device: bool,
     /// The node's counters of commits and other changes when it was last observed.
     pub observed_counts: (u64, u64),
     /// Durable posts of the device's own key that it has not yet called saved.
@@ -75,6 +77,7 @@ impl Machine {
             backup: None,
             store_options,
             is_damaged: false,
+            is_dishonest_device: false,
             observed_counts: (0, 0),
             unsaved_posts: Vec::new(),
             expected_verdicts: Vec::new(),
@@ -163,6 +166,7 @@ impl World {
             return;
         }
         let machine = &mut self.machines[host.0];
+        machine.is_dishonest_device = false;
         machine.expected_verdicts.retain(|expected| expected.is_durable);
         for job in self.network.stop_node(host, stop).into_iter().filter(|job| job.lane() == Lane::Disk) {
             machine.disk.set_failing_calls(machine.disk.get_call_count() + self.rng.random_range(0..6)..u64::MAX);

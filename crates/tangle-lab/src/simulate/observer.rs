@@ -37,14 +37,18 @@ impl World {
         result.with_context(|| self.machines[host.0].address.clone())
     }
 
+    pub fn list_dishonest_relays(&self) -> Vec<HostId> {
+        self.round.dishonest_hosts.iter().copied().filter(|host| self.machines[host.0].is_relay()).collect()
+    }
+
     fn observe_posts(&mut self, host: HostId, is_full: bool) -> Result<()> {
-        let dishonest_count = self.round.dishonest_hosts.iter().filter(|host| self.machines[host.0].is_relay()).count();
+        let dishonest_relays = self.list_dishonest_relays();
         let machine = &mut self.machines[host.0];
-        let is_dishonest_relay = machine.is_relay() && self.round.dishonest_hosts.contains(&host);
-        let retention = match (machine.is_damaged || is_dishonest_relay, machine.is_relay()) {
-            (true, _) => Retention::None,
-            (false, true) => Retention::UntilHandoff { dishonest_count },
-            (false, false) => Retention::Forever,
+        let retention = match machine.is_relay() {
+            false => Retention::Forever,
+            true if machine.is_damaged => Retention::Damaged,
+            true if dishonest_relays.contains(&host) => Retention::Dishonest,
+            true => Retention::UntilHandoff { dishonest_relays: &dishonest_relays },
         };
         let store = machine.get_store(&mut self.network);
         let entries = self.ledger.observe_store(host, store, machine.is_relay(), retention, is_full)?;
@@ -59,11 +63,12 @@ impl World {
             }
             let may_read =
                 !self.feeds.contains(&(tangle, false)) || self.ledger.model.was_ever_granted(tangle, identity);
-            if !may_read && dishonest_count > 0 {
+            if !may_read && !dishonest_relays.is_empty() {
                 machine.leaked_feeds.insert(tangle);
+                self.exposed_posts.insert(post.id());
             }
             ensure!(
-                may_read || machine.leaked_feeds.contains(&tangle),
+                may_read || (machine.leaked_feeds.contains(&tangle) && self.exposed_posts.contains(&post.id())),
                 "a person who never had a role received post {} of a members-only feed",
                 post.id()
             );
@@ -80,7 +85,9 @@ impl World {
 
     /// A device that calls a feed current must have what all of its homes had before this round's faults.
     fn check_current_claims(&mut self, host: HostId) -> Result<()> {
-        if self.round.has_misleading_relay || self.round.dishonest_hosts.contains(&host) {
+        // The rule needs two homes that kept their disks, so one stale disk misleads only with a second loss.
+        let has_stale_quorum = self.round.has_stale_relay_disk && self.round.loss_count > 1;
+        if has_stale_quorum || !self.list_dishonest_relays().is_empty() || self.machines[host.0].is_dishonest_device {
             return Ok(());
         }
         for (feed, settled) in &self.round.settled_posts {

@@ -34,8 +34,8 @@ pub struct Round {
     /// Disks that were wiped, rolled back or damaged, and relays that turned dishonest.
     pub loss_count: usize,
     pub dishonest_hosts: Vec<HostId>,
-    /// Whether a relay can be wrong about being current through no fault of the protocol.
-    pub has_misleading_relay: bool,
+    /// Whether a relay's disk was rolled back or damaged, which the relay may be unable to detect.
+    pub has_stale_relay_disk: bool,
     /// The posts that every home had when the round began.
     pub settled_posts: BTreeMap<TangleId, History>,
 }
@@ -54,6 +54,8 @@ pub struct World {
     pub ledger: Ledger,
     pub round: Round,
     pub withheld_posts: Vec<WithheldPost>,
+    /// The posts that a dishonest relay could leak, or that the simulator submitted to a device with a leaked feed.
+    pub exposed_posts: History,
     /// Whether a relay's wall clock has jumped, which may end a drain window.
     pub has_relay_clock_jumped: bool,
     pub outcome: Outcome,
@@ -95,6 +97,7 @@ impl World {
             ledger: Ledger::default(),
             round: Round::default(),
             withheld_posts: Vec::new(),
+            exposed_posts: History::new(),
             has_relay_clock_jumped: false,
             outcome: Outcome::default(),
         };
