@@ -11,6 +11,9 @@ use crate::limits::{
 };
 use crate::node::ConnectionId;
 
+/// A queue delays every sample, and jitter only some.
+const MIN_DELAYED_SAMPLES: u32 = 3;
+
 /// An `Ack` whose effect has not arrived: the peer cannot start a chunk at `previous_limit_bytes` or later without it.
 #[derive(Clone, Copy)]
 pub(super) struct Probe {
@@ -31,11 +34,18 @@ pub(super) struct AdaptiveWindow {
     min_round_trip: Duration,
     /// Earlier probes do not reflect the present budget.
     adjustment_time: Duration,
+    /// The consecutive samples with too much queueing delay.
+    delayed_count: u32,
 }
 
 impl AdaptiveWindow {
     fn new(min_round_trip: Duration) -> Self {
-        Self { budget_bytes: TRANSFER_WINDOW_BUDGET_BYTES, min_round_trip, adjustment_time: Duration::ZERO }
+        Self {
+            budget_bytes: TRANSFER_WINDOW_BUDGET_BYTES,
+            min_round_trip,
+            adjustment_time: Duration::ZERO,
+            delayed_count: 0,
+        }
     }
 
     fn apply_sample(&mut self, now: Duration, sample: &WindowSample) {
@@ -47,7 +57,8 @@ impl AdaptiveWindow {
         let (queue_delay, budget_bytes) = (round_trip - self.min_round_trip, self.budget_bytes);
         // If most of the window waits in the store, a larger one only takes more memory.
         let is_store_busy = sample.uncommitted_bytes > budget_bytes * 3 / 4;
-        if queue_delay > 2 * TARGET_QUEUE_DELAY {
+        self.delayed_count = if queue_delay > 2 * TARGET_QUEUE_DELAY { self.delayed_count + 1 } else { 0 };
+        if self.delayed_count >= MIN_DELAYED_SAMPLES {
             self.budget_bytes = (budget_bytes * 3 / 4).max(MIN_ADAPTIVE_WINDOW_BYTES);
         } else if queue_delay < TARGET_QUEUE_DELAY && !is_store_busy {
             self.budget_bytes = (budget_bytes * 3 / 2).min(MAX_ADAPTIVE_WINDOW_BYTES);
@@ -94,6 +105,17 @@ mod tests {
         assert_eq!(compute_final_budget(1e6, 0), MIN_ADAPTIVE_WINDOW_BYTES);
         assert!((4_000_000..=6_000_000).contains(&compute_final_budget(100e6, 0)));
         assert_eq!(compute_final_budget(1e9, 0), MAX_ADAPTIVE_WINDOW_BYTES);
+    }
+
+    #[test]
+    fn jitter_does_not_shrink_the_budget() {
+        let (mut window, mut now) = (AdaptiveWindow::new(ROUND_TRIP), Duration::ZERO);
+        for delay_ms in [50, 50, 15].repeat(10) {
+            let sample = WindowSample { connection: ConnectionId(1), send_time: now, uncommitted_bytes: 0 };
+            now += ROUND_TRIP + Duration::from_millis(delay_ms);
+            window.apply_sample(now, &sample);
+        }
+        assert_eq!(window.budget_bytes, TRANSFER_WINDOW_BUDGET_BYTES);
     }
 
     #[test]
