@@ -1,0 +1,58 @@
+# Large stores: a new device, and what grew with the store
+
+All times are from a 32-core VM that other jobs kept at a load of 70 to 450. Bytes, memory and differences of several
+times are reliable; other times are not. None of this has been measured on an idle machine.
+
+## Operations
+
+`tangle-lab bench operations` times 37 API calls and 37 commands, with and without a daemon, on a small store and on one
+with a million posts and 2,000 feeds. Medians of three on the large store; the first run had the higher load.
+
+| Cause | Change | Operation | Before | After |
+| --- | --- | --- | --- | --- |
+| A new name took one commit for each feed | 64 feeds a commit | `PUT /v1/profile` | 14.4 s | 0.85 s |
+| A clean shutdown wrote no snapshot after a small write, so the next start loaded the large graph for its checkpoint | The size of those graphs counts towards the snapshot | `post` to a small feed, no daemon | 1.5 s | 0.23 s |
+| One feed's figures always came from its graph, and only a list stored them | Stored at shutdown, and used for one feed too | `feed show`, no daemon | 1.9 s | 0.25 s |
+| The same | The same | Slowest `feed list`, no daemon | 4.6 s | 0.29 s |
+| An unknown ID or a prefix loaded every graph | Read the metadata, and keep 4 bytes of each ID | `explain` of an unknown post, no daemon | 1.7 s | 0.54 s |
+| The first page visited every entry and rehashed every edit | The graph lists its non-content entries; edits are read as bodies; unread posts are counted on demand | `bench timeline`, first page | 68 ms | 14 ms |
+| The outbox inserted a million posts into two B-trees | One is a hash map, and the other is built from sorted entries | `bench timeline`, open | 4.0 s | 1.8 s |
+
+The two `timeline` rows are single runs side by side. `status` without a daemon, which no change targets, went from
+630 to 155 ms, so load alone can explain a factor of 2 to 4 in the other rows.
+
+Still growing: a command without a daemon that reads or writes the large feed loads its graph (0.85 s of CPU, mostly
+cache misses in the ID table and the per-key chains), and a prefix search visits every ID (26 ms). ID prefixes in the
+snapshot would avoid the metadata read, but add 4 MB to every start; that was not built.
+
+## The download window
+
+A fixed 2 MiB window cannot exceed 52 MB/s at a 40 ms round trip. When the device is the bottleneck, it also waits in
+the gateway's queue ahead of live posts. The window now follows the queueing delay, between 512 KiB and 12 MiB. A window
+computed from the commit rate was rejected on paper: a slow disk looks like a queue, and collapses it.
+
+`bench new-device --core-counts 4 --round-trips-ms 40,40,40 --post-count 500000`, the three variants side by side:
+
+| Variant | Transfer, s | Live p50, ms | Live p99, ms |
+| --- | --- | --- | --- |
+| Fixed 2 MiB, in an older build | 14, 15, 18 | 204, 247, 277 | 562, 535, 750 |
+| Adaptive, with one more verification thread for live posts | 35, 25, 12 | 119, 91, 70 | 404, 544, 185 |
+| The same, shrinking only from the third delayed sample | 29, 31, 10 | 152, 99, 94 | 481, 691, 250 |
+
+The expected gain was throughput. The measured one is half the live latency, at up to twice the transfer time: a device
+that is short of CPU reads late, so the window shrinks. It stays because live posts matter more. Its growth on a fast,
+idle machine has only a unit test. The third-sample filter shows no gain here and is kept for links with jitter. The
+extra thread was not measured alone.
+
+The transfer misses 1.5x its floor at every core count. A million posts take 25 to 32 s of CPU, of which verification
+alone is 14 to 19 s. A third of the profile is the event loop: ID lookups, decoding and hashing. That one thread bounds
+the rate from about 3 cores on, and moving decoding to the workers is the next step.
+
+A wrong first benchmark: `init --link` fetches for 5 seconds even with `--offline`, so part of the transfer came before
+the timer. The devices are now linked before the person follows the feed.
+
+## Disk use
+
+`bench disk-use`, bytes a post beyond the body: 111 to 115 in batches, and 142 for single posts on relays and followers.
+The author of single posts peaks at 1,143 over 6,000 posts, because each post rewrites its outbox record three times,
+with two receipts each time. That is garbage, which compaction removes only from 4 MiB on. It is not fixed.
