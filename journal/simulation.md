@@ -48,6 +48,28 @@ other causes were inferred from the log of actions, and those failures have not 
 | The checker's own read failed with `Damaged` | Injected damage was first found when the checker loaded an evicted graph, and the store rightly refused the read. | That graph is skipped on a machine with injected damage. |
 | "Current, but lacks posts" on a dishonest device | The device had corrupted its own messages. | Not checked on that device in that round. |
 
+## Review of those changes
+
+A second reading against the promises found each old check wrong, and no product fault behind any. Four of the
+replacements excused more than their cause, and 63d1a79 narrows them. Seeds 0 to 399 passed on it, which is too few to
+be sure of reaching the rare cases. The run of 100,000 seeds above used the wider exemptions.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The feed list converges | Right. `is_current` does not cover a post in flight. | Unchanged |
+| The whole prefix is compared | Right. The checker's copy was stale, and a removal is still checked. | Unchanged |
+| False handoff confirmation | Too loose. A dishonest relay that also had the post counted twice, so one honest copy passed. Its `Damaged` reads were ignored too. | Three distinct relays; its store must be readable. |
+| Leak by a dishonest relay | Too loose. One leak excused that feed on that device for the rest of the seed. | Only posts that exist by the end of that round, or that the simulator itself submits there. |
+| Refused read of damage | Too loose. Nothing checked the repair. | The peers must converge again, and then the graph is checked. |
+| Currentness on a dishonest device | Too loose. Tampering ends with the process, but the exemption lasted through healing. | Only until the device stops. |
+
+Currentness was also unchecked after any rollback or damage of a relay. The rule needs two homes that kept their disks,
+so one stale disk cannot mislead, and the exemption now needs a second loss. One exemption is still wide: a relay with
+injected damage may lose any of its copies until its disk is replaced, although it must fetch its share again.
+
+In the history of `check`, `chaos` and the tests, one limit was relaxed: 00fba8b raised the memory of a tiny graph from
+6,000 to 7,000 bytes when arrays became segmented. That is a cost of the change, and no promise depends on it.
+
 ## Can the checks fail?
 
 See [planted-bugs.md](planted-bugs.md).
