@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mdns_sd::{IfKind, Receiver, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
@@ -16,7 +17,7 @@ const GOODBYE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Announces and browses until it is dropped.
 pub(crate) struct Discovery {
-    daemon: ServiceDaemon,
+    daemon: Arc<ServiceDaemon>,
     service_name: String,
 }
 
@@ -46,7 +47,8 @@ impl Discovery {
         // 128 random bits do not collide, and probing would delay the first announcement by 750 ms.
         service.set_requires_probe(false);
 
-        let discovery = Self { daemon: ServiceDaemon::new()?, service_name: service.get_fullname().to_owned() };
+        let discovery =
+            Self { daemon: Arc::new(ServiceDaemon::new()?), service_name: service.get_fullname().to_owned() };
         discovery.daemon.disable_interface(IfKind::All)?;
         discovery.daemon.enable_interface(match ip {
             _ if !ip.is_unspecified() => IfKind::Addr(ip),
@@ -55,10 +57,14 @@ impl Discovery {
         })?;
         discovery.daemon.disable_interface(vec![IfKind::LoopbackV4, IfKind::LoopbackV6])?;
         discovery.daemon.register(service)?;
-        let events = discovery.daemon.browse(SERVICE_TYPE)?;
+        let daemon = Arc::downgrade(&discovery.daemon);
+        let subscribe = move || {
+            let events = daemon.upgrade()?.browse(SERVICE_TYPE);
+            events.inspect_err(|error| tracing::warn!(%error, "LAN discovery cannot browse")).ok()
+        };
         let own_name = discovery.service_name.clone();
         let thread = std::thread::Builder::new().name("tangle-discovery".into());
-        thread.spawn(move || report_services(&events, &own_name, &notifier))?;
+        thread.spawn(move || browse_services(subscribe, DISCOVERY_REPEAT_INTERVAL, &own_name, &notifier))?;
         Ok(discovery)
     }
 }
@@ -71,6 +77,21 @@ impl Drop for Discovery {
         }
         let _ = self.daemon.shutdown();
     }
+}
+
+/// Reports services until `subscribe` returns `None`. mdns-sd closes a subscription whose 1,000-event channel is full,
+/// so a burst of announcements ends one. A new subscription follows after `retry_delay`.
+fn browse_services(
+    subscribe: impl FnMut() -> Option<Receiver<ServiceEvent>>,
+    retry_delay: Duration,
+    own_name: &str,
+    notifier: &LoopSender<Notification>,
+) -> Result<(), NodeStopped> {
+    for events in std::iter::from_fn(subscribe) {
+        report_services(&events, own_name, notifier)?;
+        std::thread::sleep(retry_delay);
+    }
+    Ok(())
 }
 
 /// Reports each address when it is announced and periodically afterwards, so that a lost connection is restored.
@@ -115,4 +136,30 @@ fn select_addresses(service: &ResolvedService) -> Vec<SocketAddr> {
     });
     ips.sort_unstable();
     ips.into_iter().take(MAX_ADDRESSES_PER_SERVICE).map(|ip| SocketAddr::new(ip, service.get_port())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn browsing_resumes_after_a_closed_subscription() {
+        let poll = mio::Poll::new().unwrap();
+        let waker = mio::Waker::new(poll.registry(), mio::Token(0)).unwrap();
+        let (notifier, notifications) = LoopSender::create_channel(Arc::new(waker));
+        let (_, closed_events) = flume::unbounded();
+        let (sender, open_events) = flume::unbounded();
+        let address: SocketAddr = "192.0.2.1:7000".parse().unwrap();
+        let service =
+            ServiceInfo::new(SERVICE_TYPE, "peer", "peer.local.", address.ip(), address.port(), None).unwrap();
+        sender.send(ServiceEvent::ServiceResolved(Box::new(service.as_resolved_service()))).unwrap();
+
+        let mut subscriptions = [closed_events, open_events].into_iter();
+        let thread =
+            std::thread::spawn(move || browse_services(|| subscriptions.next(), Duration::ZERO, "", &notifier));
+        let notification = notifications.recv_timeout(Duration::from_secs(30));
+        assert!(matches!(notification, Ok(Notification::Discovered(reported)) if reported == address));
+        drop(sender);
+        assert_eq!(thread.join().unwrap(), Ok(()));
+    }
 }
