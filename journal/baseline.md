@@ -15,3 +15,27 @@ Default workload: 5 relays, 100 devices, 750 feeds, 100 posts/s (3,765 deliverie
 Without flags, the relays used 15.0 CPU-seconds and at most 28 MB each. The devices used 95.8 CPU-seconds, which is
 0.85 ms a delivery, and 22 MB each. With 20 devices to a relay, a relay's cost is that of storing, signing and waking
 up, not of fan-out.
+
+## Against `b1a9777`
+
+`tangle-lab bench city --json --round-trip-ms 40 --duration-s 15`, three alternating runs on a quiet 32-vCPU AMD EPYC
+VM. Median (range). All six runs were correct, with 56,107 deliveries each. With 71 reconnects, their p99 is the maximum.
+
+| | `812863b` | `b1a9777` |
+| --- | --- | --- |
+| Reconnect to current, p50, ms | 177 (177–179) | 179 (177–179) |
+| p99 | 200 (190–220) | 214 (214–221) |
+| Publish to saved, p50, ms | 48.2 (47.7–48.2) | 50.3 (49.8–50.9) |
+| p99 | 58.6 (57.3–59.2) | 61.8 (59.8–63.9) |
+| Maximum | 62 (62–79) | 76 (65–80) |
+| Publish to shown, p50, ms | 52.0 (51.4–52.0) | 52.0 (50.9–52.0) |
+| p99 | 62.5 (61.8–64.6) | 61.8 (61.8–64.6) |
+| Maximum | 71 (71–80) | 77 (71–80) |
+| Deliveries per relay CPU-s | 11,362 (11,158–11,622) | 11,048 (10,792–11,671) |
+| Device CPU per delivery, ms | 0.69 (0.67–0.69) | 0.63 (0.62–0.65) |
+| Mean peak RSS of a device, MB | 20.9 | 25.3 (25.2–25.3) |
+
+The only gain outside the baseline's range is 8% of a device's CPU. Saving is 2 to 3 ms slower, and a loaded device
+uses 4 MB more. We did not bisect either. Nothing else moved: at this size the latencies are mostly round trips, and the
+work since the baseline went into faults, backlogs, large stores and saturated relays, which this workload lacks.
+The comparison precedes the smaller binary of `9fca7dd`.

@@ -1,0 +1,40 @@
+# The city on separate machines
+
+One machine cannot show a partition, or a fleet whose relays each have their own core. We ran `bench city host` on
+one-core microVMs: a relay or 50 device processes on each, and 40 ms between devices and relays. Each row is one run.
+Every run delivered every post exactly once, with equal digests.
+
+| Machines | Relays | Build | Faults | Result |
+| --- | --- | --- | --- | --- |
+| 20 | 4 | Before `fab182b` | None | p99 of 328 ms to reconnect, 183 ms to saved, 217 ms to shown |
+| 100 | 20 | `fab182b` | Kill, freeze and wipe one relay each; cut off a fifth for 12 s | The freeze cost 3.1 s. Recovery took about 18 s after healing |
+| 100 | 20 | `9569cb3` | The same cut; a 40,000-post backlog | 9 to 11 s after healing. The backlog's 2 million deliveries took 16 s |
+| 200 | 40 | `3900fbb` | Kill 2, freeze 2, wipe 1; the backlog | The freeze cost about 3 s, and the backlog 10.6 s |
+| 200 | 40 | `f6e1234` | Cut off a fifth for 12 s | About 13 s after healing |
+
+A request for 1,000 machines was refused for lack of capacity, so 200 relays never ran on separate machines.
+
+## The partition storm
+
+Killed, frozen and wiped relays cost seconds, but the first partition broke the 10 s promise. Behind the cut, relays
+became substitute homes for feeds that they had never stored. Every follower saw an empty home and uploaded the feed's
+whole history. The relays' total CPU rose from 2.5 to 9 cores, and the substitutes stayed overloaded long after healing.
+
+`9569cb3` lets one follower at a time refill a stale relay. Recovery fell from about 18 s to about 10 s. That is one run
+each, and the second cut came at 16 s instead of 98 s, when the histories were shorter, so the change may deserve only
+part of the gain. The total CPU still peaked at 9.6 cores. On 200 machines, with the cut at 59 s, recovery took about
+13 s, so the promise is still missed there. The remaining time has not been profiled.
+
+Recovery is read from the timeline, as the latest completion of the reconnects scheduled around the cut.
+
+## Latency without faults
+
+The fleet misses the p99 targets for saved and shown by 2 to 3 times, while 100 devices on one quiet machine meet them.
+The relays used about 0.14 of a core each. The device machines used about a quarter of theirs, but a post to a large
+thread wakes many of their 50 processes at once. We suspect that queueing, and did not confirm it with fewer devices to a core.
+
+## Stolen laptops
+
+Beside the first 200-machine run, a script on the HTTP API let two stolen laptops each race 5,000 posts against their
+revocation. The timelines were equal after 1.1 and 1.3 s, the first 1,000 posts were all labelled, and the next post got
+403. That script is not part of `bench city`.
