@@ -57,6 +57,10 @@ impl Replication {
     /// Answers another relay's `Open`.
     pub fn accept_channel(&mut self, context: &mut Context, relay: RelayId, channel: ChannelId, open: &Open) {
         let Some(&link) = context.mesh.get_link(relay).filter(|_| relay != RelayId::LOCAL) else { return };
+        // The engine ignores a number that is in use, and would never report the end of such a channel.
+        if context.engine.get_tangle(channel).is_some() {
+            return;
+        }
         let tangle = open.tangle;
         let state = self.tangles.entry(tangle).or_default();
         state.demand_time = context.now.monotonic;
