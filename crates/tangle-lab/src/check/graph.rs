@@ -135,6 +135,10 @@ impl JudgedFeed {
             report.assert(Promise::ValidPostsAreShown, record, !self.content_parents.contains_key(id), || {
                 format!("post {id} of feed {} is rejected, but valid by the reference rules", self.feed)
             });
+        } else if verdict == Verdict::Unknown {
+            report.assert(Promise::HeldPostsAreKept, record, !self.content_parents.contains_key(id), || {
+                format!("post {id} is valid by the reference rules, and unknown to the device that took it")
+            });
         } else if verdict == Verdict::Valid {
             let is_equal = post.header().parents.iter().map(abbreviate_id).eq(parents.iter().cloned());
             report.assert(Promise::ShownPostsAreValid, record, is_equal, || {

@@ -70,7 +70,7 @@ pub enum Operation {
     RevocationSeen,
     /// The fields of a shown post, written once for each distinct value.
     PostContent(PostContent),
-    /// `GET /v1/posts/{id}`.
+    /// `GET /v1/posts/{id}`, for a post that the device has published or imported.
     PostState {
         feed: String,
         id: String,

@@ -288,6 +288,14 @@ fn detects_hidden_valid_posts() {
 }
 
 #[test]
+fn detects_a_valid_post_that_was_dropped_instead_of_held() {
+    let (builder, [_, concurrent, unauthorized, _]) = create_revocation_history();
+    builder.add_state("b", &concurrent, Verdict::Held).assert_violations(&[]);
+    builder.add_state("b", &unauthorized, Verdict::Unknown).assert_violations(&[]);
+    builder.add_state("b", &concurrent, Verdict::Unknown).assert_violations(&[Promise::HeldPostsAreKept]);
+}
+
+#[test]
 fn detects_an_order_that_all_devices_get_wrong() {
     let (builder, [first, concurrent, ..]) = create_revocation_history();
     builder.add_timeline("a", &[&concurrent, &first]).assert_violations(&[Promise::ReferenceOrder]);
