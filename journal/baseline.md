@@ -39,3 +39,10 @@ The only gain outside the baseline's range is 8% of a device's CPU. Saving is 2 
 uses 4 MB more. We did not bisect either. Nothing else moved: at this size the latencies are mostly round trips, and the
 work since the baseline went into faults, backlogs, large stores and saturated relays, which this workload lacks.
 The comparison precedes the smaller binary of `9fca7dd`.
+
+## Open: fan-out under overload
+
+At builds from `fab182b` to `9569cb3`, on an 8-core microVM, `bench fanout` gave 917,000 and 1,792,000 deliveries per
+CPU-second at offered rates of 1 and 2 million a second. At `cfa40eb`, on the 32-vCPU VM, the first gives 422,000
+(366,000–451,000), and at `bb9f537` and `bee7c80` the second did not finish: connections drop and return repeatedly. The machines
+differ, and we have not bisected, so this may or may not be a regression.
