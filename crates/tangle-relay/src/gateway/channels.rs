@@ -156,7 +156,8 @@ impl Gateway {
         // A flood to frozen followers can queue several times the limit between two ticks.
         self.unchecked_bytes += body.len() * result.delivery_count as usize;
         if self.unchecked_bytes > context.options.limits.max_send_queue_bytes / 4 {
-            self.check_send_queues(context);
+            // Between two writes every reading device has a small queue, which is no sign of a slow consumer.
+            self.check_send_queues(context, tangle_sync::limits::SEND_QUEUE_BYTES);
         }
     }
 

@@ -150,14 +150,14 @@ impl Gateway {
     /// Enforces the timeouts of sessions and the bounds of their send queues.
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.expire_pending_sessions(context);
-        self.check_send_queues(context);
+        self.check_send_queues(context, 1);
     }
 
-    /// Disconnects the devices with the largest queues until all together are within the limit.
-    fn check_send_queues(&mut self, context: &mut Context) {
+    /// Disconnects the devices with the largest queues until those of `min_bytes` or more are within the limit together.
+    fn check_send_queues(&mut self, context: &mut Context, min_bytes: usize) {
         self.unchecked_bytes = 0;
         let get_queue = |&connection: &ConnectionId| (context.io.get_queued_bytes(connection), connection);
-        let mut queues: Vec<_> = self.sessions.keys().map(get_queue).filter(|(bytes, _)| *bytes > 0).collect();
+        let mut queues: Vec<_> = self.sessions.keys().map(get_queue).filter(|(bytes, _)| *bytes >= min_bytes).collect();
         self.send_queue_bytes = queues.iter().map(|(bytes, _)| bytes).sum();
         queues.sort_unstable();
         while let Some((bytes, connection)) = queues.pop()
