@@ -129,6 +129,14 @@ mod tests {
         }
     }
 
+    /// 12338 reuses a channel number on a link, and 107351 opens a channel while the reader's grant awaits its commit.
+    #[test]
+    fn seeds_that_found_rare_bugs_keep_the_promises() {
+        for seed in [12_338, 107_351] {
+            simulate_seed(seed).unwrap();
+        }
+    }
+
     #[test]
     fn one_seed_gives_one_trace() {
         let outcomes: Vec<_> = (100..110).map(|seed| simulate_seed(seed).unwrap()).collect();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tangle_core::{Checkpoint, Graph, Principal, ReadAccess, TangleId};
+use tangle_core::{Checkpoint, Graph, IdentityId, Kind, Principal, ReadAccess, TangleId};
 
 use super::Store;
 use super::held::StoredCounts;
@@ -75,6 +75,14 @@ impl Store {
         }
         // An unknown tangle has nothing to leak.
         Ok(self.get_graph(tangle)?.map_or(ReadAccess::Full, |graph| graph.get_read_access(principal)))
+    }
+
+    /// Tells whether a grant to `identity` is in the graph and not yet on disk.
+    pub fn has_uncommitted_grant(&self, tangle: &TangleId, identity: &IdentityId) -> bool {
+        let Some(graph) = self.get_loaded_graph(tangle) else { return false };
+        let indexes = graph.list_non_content_indexes(self.get_durable_count(tangle).min(graph.len())..graph.len());
+        let mut posts = indexes.iter().filter_map(|&index| graph.get_control_post(index));
+        posts.any(|post| matches!(post.kind(), Kind::Grant { identities, .. } if identities.contains(identity)))
     }
 
     /// Returns the length of the durable prefix of the tangle's log.

@@ -15,7 +15,12 @@ impl Engine {
     pub(super) fn update_access(&mut self, io: &mut dyn Io, key: ChannelKey) -> Result<(), ChannelError> {
         let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
         let access = get_read_access(&mut self.store, &channel.tangle, &channel.reader)?;
-        if access == channel.access {
+        // A crash would undo such a grant, but not what it had let the peer read. Its commit repeats this check.
+        let is_pending = access != channel.access
+            && channel.access != ReadAccess::Full
+            && matches!(&channel.reader, Reader::Key(key) if self.store.has_uncommitted_grant(&channel.tangle, &key.identity));
+        let was_pending = std::mem::replace(&mut channel.is_access_pending, is_pending);
+        if is_pending || (access == channel.access && !was_pending) {
             return Ok(());
         }
         if channel.delivery == Delivery::Broadcast {

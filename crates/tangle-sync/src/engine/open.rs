@@ -203,6 +203,7 @@ fn create_channel(id: ChannelId, tangle: TangleId, reader: Reader, readiness: Re
         tangle,
         reader,
         access: ReadAccess::None,
+        is_access_pending: false,
         readiness,
         phase: Phase::Streaming,
         tentative_reconciliation: None,

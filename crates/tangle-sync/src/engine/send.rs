@@ -167,7 +167,7 @@ fn estimate_size(post: &Post) -> usize {
 
 /// Sends `Synced` if it is due, and tells whether it was.
 fn announce_status(io: &mut dyn Io, channel: &mut Channel) -> bool {
-    let (status, is_streaming) = (channel.get_status(), channel.is_streaming());
+    let (status, is_streaming) = (channel.get_status(), channel.is_streaming() && !channel.is_access_pending);
     let outbound = &mut channel.outbound;
     let is_behind = outbound.queue.get_front().is_some_and(|range| range.start < outbound.synced_index);
     if !is_streaming || is_behind || outbound.is_refused || outbound.announced == Some(status) {

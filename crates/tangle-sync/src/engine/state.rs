@@ -35,6 +35,8 @@ pub(super) struct Channel {
     pub tangle: TangleId,
     pub reader: Reader,
     pub access: ReadAccess,
+    /// Whether `access` rises with a grant that is not on disk yet. Until then nothing is announced.
+    pub is_access_pending: bool,
     pub readiness: Readiness,
     pub phase: Phase,
     /// An acceptor's reconciliation whose result the opener has yet to check. It resumes if the check fails.
