@@ -38,3 +38,15 @@ thread wakes many of their 50 processes at once. We suspect that queueing, and d
 Beside the first 200-machine run, a script on the HTTP API let two stolen laptops each race 5,000 posts against their
 revocation. The timelines were equal after 1.1 and 1.3 s, the first 1,000 posts were all labelled, and the next post got
 403. That script is not part of `bench city`.
+
+## Slow consumers and saturation
+
+To bound memory under a flood, the gateway summed all send queues each time that it had broadcast a quarter of their
+limit, and disconnected the largest. At saturation every reading device has a small queue until the next round of
+writes, and 10,000 of those pass 128 MiB. The gateway then disconnected healthy devices, whose reconnects added to the
+load: `bench fanout` at 2 million deliveries a second never finished, once after 608,000 disconnects, and at 1 million
+it reached 422,000 per CPU-second with a p99 of 8.5 s (median of three, quiet machine).
+
+Between ticks the sum now covers only queues of 128 KiB or more. One run each on the shared machine then finished with no
+channel closed: 1,546,000 deliveries per CPU-second at 2 million offered, and 1,444,000 at 3 million. The flood with
+frozen followers was not measured again.

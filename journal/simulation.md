@@ -17,22 +17,34 @@ that crosses a rollback, a handoff during a roster change. We needed 100,000 run
 
 ## Bugs in the product
 
-Seeds are not listed, because every change to the code changes the traces.
-
 | Bug | Frequency | Cause | Fix |
 | --- | --- | --- | --- |
 | A device called an own post saved that no relay had | 112 of the first 300 seeds | An own post that is durable and not in the outbox counts as saved. One that came from a peer, as after restoring a backup, entered the outbox only after its commit. A crash in between made the error permanent. | The store reports appends before their commit starts, so the outbox record is in the same commit. |
 | A person's devices never followed the same feeds again | 1 of 9,000 | The first device linked another and was destroyed before its first sync. The identity log named a feed list whose root nobody had, and follows stayed local for good. | The identity log carries the root's signature, from which any device rebuilds the root. |
 | A relay signed a receipt in a tangle that it knew to be damaged | 1 of 100,000 | Between finding a damaged record and truncating the log, the durable count still covered the lost posts. | No receipt while a repair is pending. With only this change the failing seed passes. |
+| A home never fetched a tangle from one relay again | 1 of 100,000 | A dishonest relay opened a channel with a number in use. The engine ignored it, but replication recorded it, and that record outlived the link. | Replication ignores it too. |
+| A device got a members-only feed before its grant existed on disk | 1 of 200,000 | The read check uses the graph, which runs ahead of the disk. A channel that opened between the grant's insertion and its commit got the feed, although a crash could undo the grant. | Access rises only with the commit, and `Synced` waits for it. |
 
 For the second, letting any key name a replacement list would have let a stolen key redirect a recovery, and sending
 the root with a link would not have helped a recovery.
 
-## The run of 100,000 seeds
+## The large runs
 
-Seeds 0 to 99,999 ran on commit 0a8eaa4, at 0.098 CPU-seconds a seed: 5.5 million saved posts, 196,000 crashes, 122,000
-partitions, 84,000 wipes and 19,000 rollbacks. The slowest convergence took 6.75 s. Seed 64943 failed, with the third
-bug above. The whole range was not repeated after that fix.
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| 0a8eaa4 | 0 to 99,999 | 64943: the third bug above |
+| bee7c80, with narrower exemptions | 0 to 99,999 | 12338: the fourth |
+| 5706804 | 0 to 199,999 | 107351: the fifth; 127207, 148807 and 150102: open |
+
+A clean first 100,000 said less than it seemed to: the next 100,000 had four failures. What the traces show of the open ones:
+
+- **127207.** After a relay is added, a device loses 5 s on a gateway that does not answer. The next relay serves one of
+  its tangles as stale. It syncs with one other relay, which is stale too, and the tangle never becomes current in time.
+- **150102.** A home whose disk was full, and which was cut off one way, lacks one post 10 s after healing. It opens no
+  channel for that tangle. Another relay was wiped and then dishonest in that round.
+- **148807.** The round is judged converged while a live post is still on its way to a device, and the next round counts
+  that post as settled. This may be a fault of the check, which is unchanged. The seed passes at fdbc5d3, probably only
+  because its trace changed.
 
 ## Bugs in the checks
 
@@ -52,7 +64,7 @@ other causes were inferred from the log of actions, and those failures have not 
 
 A second reading against the promises found each old check wrong, and no product fault behind any. Four of the
 replacements excused more than their cause, and 63d1a79 narrows them. Seeds 0 to 399 passed on it, which is too few to
-be sure of reaching the rare cases. The run of 100,000 seeds above used the wider exemptions.
+be sure of reaching the rare cases. The first large run used the wider exemptions.
 
 | Change | Verdict | Now |
 | --- | --- | --- |
