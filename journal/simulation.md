@@ -35,6 +35,7 @@ the root with a link would not have helped a recovery.
 | 0a8eaa4 | 0 to 99,999 | 64943: the third bug above |
 | bee7c80, with narrower exemptions | 0 to 99,999 | 12338: the fourth |
 | 5706804 | 0 to 199,999 | 107351: the fifth; 127207, 148807 and 150102: open |
+| fdbc5d3 | 0 to 99,999 | 20268: open, with the symptom and timing of 148807 |
 
 A clean first 100,000 said less than it seemed to: the next 100,000 had four failures. What the traces show of the open ones:
 
