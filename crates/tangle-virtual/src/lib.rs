@@ -6,6 +6,7 @@
 
 mod options;
 mod schedule;
+mod trace;
 mod transport;
 
 use std::any::Any;
@@ -194,7 +195,10 @@ impl Network {
         if let Event::Frame { frame, .. } = &event {
             self.trace.update(frame);
         }
-        self.enter_node(host, |node, now, io| node.handle_event(now, event, io));
+        self.enter_node(host, |node, now, io| {
+            tracing::trace!("{}", trace::describe_event(&event));
+            node.handle_event(now, event, io);
+        });
         let flush_time = self.get_elapsed() + self.transport.draw_flush_delay();
         self.schedule_flush(host, flush_time);
     }

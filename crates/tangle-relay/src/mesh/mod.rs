@@ -59,7 +59,7 @@ struct Peer {
 }
 
 /// The homes of a name, cached for one roster version.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct CachedHomes {
     roster_version: Option<u64>,
     homes: RelaySet,

@@ -26,6 +26,7 @@ impl Replication {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, relay: RelayId, message: RepairMessage) {
+        tracing::trace!(relay = %context.mesh.get_key(relay), ?message, "received a repair message");
         let peer = &mut self.peers[relay.to_index()];
         match message {
             RepairMessage::InventoryRequest { number, roster_version } => {

@@ -132,6 +132,7 @@ impl Replication {
     pub fn handle_store_event(&mut self, context: &mut Context, event: &StoreEvent) {
         match event {
             StoreEvent::Committed { tangle, range, source, .. } => {
+                tracing::trace!(%tangle, ?range, "committed posts");
                 if *source == HOME_SOURCE {
                     self.open_active_channels(context, tangle, Some(range.start));
                 }

@@ -13,7 +13,7 @@ use crate::limits::{
 use crate::placement::{RelayId, RelaySet};
 
 /// What a tangle needs channels for.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Need {
     /// A device waits, or is served by a relay that is not a home: channels to all active relays stay open.
     Serving,
@@ -32,6 +32,7 @@ impl Replication {
         self.resolve_offers(context, tangle);
         self.raise_readiness(context, tangle);
         let need = self.find_need(context, tangle);
+        tracing::trace!(%tangle, ?need, state = ?self.tangles[tangle], epoch = ?self.epoch, "reviewing a tangle");
         let has_slot = self.update_transfer_slot(context, tangle, need);
         let state = self.tangles.entry(*tangle).or_default();
         // One source at a time: after the first has been fetched, the other offers usually match.

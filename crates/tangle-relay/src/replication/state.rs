@@ -11,7 +11,7 @@ use crate::message::Offer;
 use crate::placement::{RelayId, RelaySet};
 
 /// A period without a start, pause, isolation or roster change. Knowledge of being current is valid within one.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Epoch {
     /// Starts at 1.
     pub number: u64,
@@ -47,6 +47,7 @@ pub(super) struct PeerState {
 }
 
 /// The relation of one tangle to one other relay, while there is a channel or an open offer.
+#[derive(Debug)]
 pub(super) struct Replica {
     pub relay: RelayId,
     pub channel: Option<ChannelId>,
@@ -56,6 +57,7 @@ pub(super) struct Replica {
     pub offer: Option<(Offer, bool)>,
 }
 
+#[derive(Debug)]
 pub(super) struct TangleState {
     pub homes: CachedHomes,
     /// Whether the log has durable posts. It spares scans a lookup in the store.
