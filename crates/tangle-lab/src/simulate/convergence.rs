@@ -70,7 +70,7 @@ impl World {
                 Err(error) if elapsed >= CONVERGENCE_TIMEOUT => {
                     return Err(error.context("promise 5, 10 s after healing"));
                 }
-                Err(_) => {}
+                Err(error) => tracing::debug!("{:.3?} not converged: {error:#}", self.network.get_elapsed()),
             }
         }
     }
@@ -135,12 +135,15 @@ impl World {
     ) -> Result<()> {
         let node = self.network.get_node::<DeviceNode>(host);
         let (identity, feeds, feed_list) = (node.get_identity(), node.list_followed_feeds(), node.get_feed_list_id());
+        // A device also syncs feeds that it does not follow, such as one that needs a key notice.
+        let current_tangles: Vec<_> = fleet_posts.keys().filter(|tangle| node.is_tangle_current(tangle)).collect();
         // A revocation that only this device has must reach the relays too, so its own posts count for its access.
         let own_logs = self.ledger.list_logs(host).filter(|(tangle, _)| **tangle == identity);
         let key_history = own_logs.flat_map(|(_, log)| &log.ids).chain(fleet_history).copied().collect();
         let is_key_live = self.can_read(host, identity, &key_history, fleet_history);
         let mut unreadable_tangles = BTreeSet::new();
-        for tangle in feeds.iter().chain(&feed_list).chain([&identity]) {
+        for tangle in feeds.iter().chain(&feed_list).chain([&identity]).chain(current_tangles).collect::<BTreeSet<_>>()
+        {
             let (ids, empty) = (self.ledger.get_ids(host, tangle), History::new());
             let expected = fleet_posts.get(tangle).unwrap_or(&empty);
             if !self.can_read(host, *tangle, &key_history, &ids.union(expected).copied().collect()) {
