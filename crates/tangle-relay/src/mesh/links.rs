@@ -105,7 +105,10 @@ impl Mesh {
     ) -> bool {
         let is_local_key_lower = self.get_key(RelayId::LOCAL) < self.get_key(relay);
         let peer = &mut self.peers[relay.to_index()];
-        peer.attempt.take_if(|attempt| *attempt == connection);
+        // A frame may be in hand when its attempt is closed, and no event would ever end a link on that connection.
+        if peer.attempt.take_if(|attempt| *attempt == connection).is_none() && info.is_outbound {
+            return false;
+        }
         // When both ends have dialled, both keep the connection of the lower key, and the higher key closes its own.
         let is_own_in_use = (peer.attempt.is_some() && peer.has_sent_hello)
             || peer.link.is_some_and(|link| link.is_outbound && link.incarnation == incarnation);
@@ -128,7 +131,10 @@ impl Mesh {
         }
         self.connections.insert(connection, relay);
         io.set_keepalive(connection, Keepalive { interval: options.link_timeout / 4, timeout: options.link_timeout });
-        if !info.is_outbound {
+        if info.is_outbound {
+            // Changes go only to links, so the health in this end's `LinkHello` may be outdated.
+            send_relay_message(io, connection, &RelayMessage::Health(self.get_health(RelayId::LOCAL)));
+        } else {
             self.send_hello(io, connection);
         }
         self.next_timeout = Some(Duration::ZERO);

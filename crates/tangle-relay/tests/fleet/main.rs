@@ -2,4 +2,5 @@
 
 mod currentness;
 mod fleet;
+mod links;
 mod repair;

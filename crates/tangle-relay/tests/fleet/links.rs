@@ -1,0 +1,56 @@
+//! Events in the middle of a link's handshake. Each test repeats with its event after every step of that handshake.
+
+use std::time::Duration;
+
+use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet, create_posts, get_tangle};
+
+/// More steps than a relay needs to establish its links to two others.
+const HANDSHAKE_STEP_COUNT: usize = 60;
+
+/// Restarts one of three relays, in every position of the key order, and calls `check` after each number of steps.
+fn check_during_handshakes(prepare: impl Fn(&mut Fleet, usize), check: impl Fn(&mut Fleet, usize)) {
+    for (index, step_count) in (0..3).flat_map(|index| (0..HANDSHAKE_STEP_COUNT).map(move |count| (index, count))) {
+        let mut fleet = Fleet::start(3);
+        fleet.kill_relay(index);
+        fleet.insert_posts((index + 1) % 3, create_posts(0, &[1]));
+        fleet.network.run_for(Duration::from_secs(5));
+        fleet.start_relay(index);
+        prepare(&mut fleet, index);
+        for _ in 0..step_count {
+            fleet.network.run_step(fleet.network.get_elapsed() + CONVERGENCE_TIMEOUT);
+        }
+        check(&mut fleet, index);
+    }
+}
+
+/// A pause ends all attempts. The first event after it may be the answer on one of them, which is then closed.
+#[test]
+fn a_relay_that_is_paused_during_a_handshake_links_again() {
+    check_during_handshakes(
+        |_, _| {},
+        |fleet, index| {
+            fleet.network.set_paused(fleet.hosts[index], true);
+            fleet.network.run_for(Duration::from_secs(5));
+            fleet.network.set_paused(fleet.hosts[index], false);
+            fleet.network.run_for(CONVERGENCE_TIMEOUT);
+            assert!((0..3).all(|index| fleet.get_status(index).linked_relay_count == 3));
+        },
+    );
+}
+
+/// The `LinkHello` says that the relay cannot write, and that ends before the answer establishes the link.
+#[test]
+fn a_relay_whose_disk_recovers_during_a_handshake_gets_its_posts() {
+    check_during_handshakes(
+        |fleet, index| {
+            fleet.disks[index].set_failing_calls(0..u64::MAX);
+            fleet.get_node(index).get_store_mut().put_value(b"test", vec![1]);
+        },
+        |fleet, index| {
+            fleet.disks[index].set_failing_calls(0..0);
+            fleet.get_node(index).get_store_mut().retry_writes();
+            fleet.network.request_flush(fleet.hosts[index]);
+            fleet.wait_until(|fleet| fleet.get_post_count(index, &get_tangle(0)) == 2);
+        },
+    );
+}
