@@ -52,3 +52,14 @@ Six sync calls on the write and recovery paths, and the truncation after a faile
 in turn. Six of the seven removals failed a test. The directory sync after a snapshot went unnoticed, because the
 in-memory disk undid directory changes only as a suffix, as ext4 does. It now keeps or undoes each change
 independently, and that removal fails too.
+
+## Damage to the last commit
+
+A damaged last frame cannot be told from a torn write, and recovery removed it silently. A relay then lacked posts that it
+had given receipts for, and still counted as one that had kept its disk. No discard is provably safe with one sync a
+commit: a marker written after the sync can be lost with the power, and syncing it would double the cost of a commit. So
+every discarded tail is reported. That costs one reconciliation after a crash that hit a write.
+
+Truncating at open would lose the report at a second crash, before the relay has recorded it. The first byte of the tail
+therefore stays until the next frame overwrites it, and that frame holds the relay's record. Writing a snapshot first would
+also work, but needs free space at open.

@@ -16,7 +16,7 @@ pub struct CheckReport {
     /// Log entries that hash to their IDs and have valid signatures.
     pub post_count: u64,
     pub value_count: usize,
-    /// Bytes of an interrupted commit at the end of the log. They are no damage, and opening removes them.
+    /// Bytes of an interrupted commit at the end of the log. The next commit removes them.
     pub torn_bytes: u64,
     pub damaged_tangles: Vec<TangleId>,
     /// One description for each fault. Empty if the store is intact.

@@ -77,10 +77,19 @@ pub struct OpenReport {
     pub was_empty: bool,
     /// Data that had been durable was unreadable, so any tangle may lack posts and any value may be stale.
     pub is_damaged: bool,
-    /// Bytes of an interrupted commit that were removed from the end of the log.
+    /// Bytes at the end of the log that are no valid frame: an interrupted commit, or a durable one that was damaged
+    /// later. Each open reports some of them until the next commit is durable.
     pub torn_bytes: u64,
     /// Bytes of the log that were replayed after the snapshot.
     pub replayed_bytes: u64,
+}
+
+impl OpenReport {
+    /// Returns whether the store may lack something that it once reported as durable. An owner that must remember
+    /// this puts a value before the first `poll_job`.
+    pub fn may_have_lost_data(&self) -> bool {
+        self.is_damaged || self.torn_bytes > 0
+    }
 }
 
 /// Gauges, and counters since the store was opened.

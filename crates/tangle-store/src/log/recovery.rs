@@ -77,17 +77,13 @@ impl Recovery {
         Ok(recovery)
     }
 
-    /// Removes a torn tail and makes durable what an interrupted process left in the page cache.
-    pub fn finish_recovery(&mut self, disk: &dyn Disk) -> io::Result<()> {
+    /// Makes durable what an interrupted process left in the page cache. The next commit removes a torn tail.
+    pub fn finish_recovery(&self, disk: &dyn Disk) -> io::Result<()> {
         if self.report.was_empty {
             return write_format_file(disk);
         }
         if self.marker.is_some() {
-            let name = FileName::Segment(self.index.end.segment);
-            if self.report.torn_bytes > 0 {
-                disk.set_length(name, self.index.end.offset.into())?;
-            }
-            disk.sync_file(name)?;
+            disk.sync_file(FileName::Segment(self.index.end.segment))?;
         }
         disk.sync_directory()
     }

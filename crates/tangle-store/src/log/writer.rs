@@ -4,11 +4,15 @@ use std::io;
 
 use super::frame::{FrameBuilder, LogPosition, MARKER_BYTES, Marker};
 use super::index::Change;
+use super::recovery::Recovery;
 use crate::StoreOptions;
 use crate::disk::{Disk, FileName};
 
 /// Padding writes its range twice, which pays only if several frames fit into it.
 const MIN_FRAMES_PER_PADDING: usize = 4;
+
+/// What stays of a discarded tail until a frame overwrites it, so that a crash before that frame cannot hide the loss.
+const TAIL_STUB: &[u8] = &[0xff];
 
 /// The end of the log. At most one frame past `position` is ever unsynced, and only in the last segment: recovery
 /// relies on this to tell a torn write from damage.
@@ -23,12 +27,22 @@ pub(crate) struct LogWriter {
     padding_bytes: usize,
     /// The segment must be truncated, since a failed write may have left bytes past `position`.
     has_dirty_tail: bool,
+    /// Recovery discarded the bytes past `position`, and no frame is durable since.
+    keeps_tail_stub: bool,
 }
 
 impl LogWriter {
-    pub fn new(position: LogPosition, marker: Option<Marker>, padding_bytes: usize, options: &StoreOptions) -> Self {
-        let StoreOptions { segment_bytes, preallocated_bytes, .. } = *options;
-        Self { position, marker, segment_bytes, preallocated_bytes, padding_bytes, has_dirty_tail: false }
+    pub fn new(recovery: &Recovery, options: &StoreOptions) -> Self {
+        let is_torn = recovery.report.torn_bytes > 0;
+        Self {
+            position: recovery.index.end,
+            marker: recovery.marker,
+            segment_bytes: options.segment_bytes,
+            preallocated_bytes: options.preallocated_bytes,
+            padding_bytes: recovery.padding_bytes,
+            has_dirty_tail: is_torn,
+            keeps_tail_stub: is_torn,
+        }
     }
 
     pub fn get_position(&self) -> LogPosition {
@@ -44,7 +58,7 @@ impl LogWriter {
     pub fn append_frame(&mut self, disk: &dyn Disk, frame: FrameBuilder) -> io::Result<Vec<Change>> {
         self.remove_dirty_tail(disk)?;
         let marker = match self.marker {
-            Some(marker) if self.position.offset < self.segment_bytes => marker,
+            Some(marker) if self.position.offset < self.segment_bytes || self.keeps_tail_stub => marker,
             _ => self.start_segment(disk)?,
         };
         let (bytes, changes) = frame.finish(marker, self.position);
@@ -58,7 +72,7 @@ impl LogWriter {
             let _ = self.remove_dirty_tail(disk);
             return Err(error);
         }
-        self.position.offset = end;
+        (self.position.offset, self.keeps_tail_stub) = (end, false);
         Ok(changes)
     }
 
@@ -81,8 +95,13 @@ impl LogWriter {
 
     fn remove_dirty_tail(&mut self, disk: &dyn Disk) -> io::Result<()> {
         if self.has_dirty_tail {
-            let name = FileName::Segment(self.position.segment);
-            disk.set_length(name, self.position.offset.into())?;
+            let (name, offset) = (FileName::Segment(self.position.segment), u64::from(self.position.offset));
+            if self.keeps_tail_stub {
+                disk.set_length(name, offset + TAIL_STUB.len() as u64)?;
+                disk.write_at(name, offset, TAIL_STUB)?;
+            } else {
+                disk.set_length(name, offset)?;
+            }
             disk.sync_file(name)?;
             (self.has_dirty_tail, self.padding_bytes) = (false, 0);
         }
@@ -93,7 +112,7 @@ impl LogWriter {
         // Once the next file may exist, no frame may be appended to this one.
         self.marker = None;
         // Recovery takes zeros in any segment but the last for damage.
-        self.has_dirty_tail = self.padding_bytes > 0;
+        self.has_dirty_tail = self.padding_bytes > 0 || std::mem::take(&mut self.keeps_tail_stub);
         self.remove_dirty_tail(disk)?;
         let (segment, marker) = (self.position.segment + 1, disk.generate_marker());
         disk.replace_file(FileName::Segment(segment), &marker)?;

@@ -82,9 +82,10 @@ struct TangleState {
 impl Store {
     /// Opens the store on `disk`, creating it if the disk is empty and recovering it after a crash.
     pub fn open(disk: Arc<dyn Disk>, options: StoreOptions) -> Result<Self> {
-        let mut recovery = Recovery::read_disk(&*disk, options.tracks_arrivals)?;
+        let recovery = Recovery::read_disk(&*disk, options.tracks_arrivals)?;
         recovery.finish_recovery(&*disk)?;
-        let Recovery { index, report, marker, padding_bytes, snapshot_bytes, problems } = recovery;
+        let writer = LogWriter::new(&recovery, &options);
+        let Recovery { index, report, snapshot_bytes, problems, .. } = recovery;
         for problem in &problems {
             tracing::error!(problem, "found damage in the store");
         }
@@ -94,7 +95,7 @@ impl Store {
         };
         let mut store = Self {
             disk,
-            writer: Some(LogWriter::new(index.end, marker, padding_bytes, &options)),
+            writer: Some(writer),
             tangles: index.tangles.iter().filter_map(get_state).collect(),
             next_tangle_number: index.next_tangle_number,
             graph_cache: GraphCache::default(),

@@ -65,7 +65,7 @@ fn torn_tail_is_told_apart_from_damage_in_the_middle() {
     torn.set_length(SEGMENT, last_offset as u64).unwrap();
     let store = open_store(&torn);
     assert!(!store.get_open_report().is_damaged && store.get_open_report().torn_bytes > 0);
-    assert_eq!((store.get_durable_count(&feed.id), open_store(&torn).get_open_report().torn_bytes), (5, 0));
+    assert_eq!(store.get_durable_count(&feed.id), 5);
 
     disk.corrupt_byte(SEGMENT, find_offset(&disk, &feed.posts[4].id().0)).unwrap();
     let mut store = open_store(&disk);
@@ -74,6 +74,32 @@ fn torn_tail_is_told_apart_from_damage_in_the_middle() {
         (store.get_durable_count(&feed.id), store.poll_event()),
         (4, Some(StoreEvent::Damaged { tangle: feed.id }))
     );
+}
+
+#[test]
+fn damage_to_the_last_commit_is_reported_until_the_next_commit_is_durable() {
+    // The first size seals the segment with its last frame.
+    for segment_bytes in [2000, 1 << 20] {
+        let options = StoreOptions { segment_bytes, ..StoreOptions::for_device() };
+        let (damaged_disk, feed) = (create_disk(), Feed::new(1, 1, 2000));
+        commit_one_by_one(&mut Store::open(damaged_disk.clone(), options.clone()).unwrap(), &feed);
+        damaged_disk.corrupt_byte(SEGMENT, find_offset(&damaged_disk, &feed.posts[3].signature().0)).unwrap();
+        for (failing_call, failing_count) in (0..8).flat_map(|call| [(call, 1), (call, 1000)]) {
+            let disk = Arc::new(damaged_disk.copy_contents());
+            let mut store = Store::open(disk.clone(), options.clone()).unwrap();
+            assert!(store.get_durable_count(&feed.id) == 3 && store.get_open_report().may_have_lost_data());
+            let first_call = disk.get_call_count() + failing_call;
+            disk.set_failing_calls(first_call..first_call + failing_count);
+            store.put_value(b"has_lost_data", Vec::new());
+            let is_committed = store.run_until_idle().is_ok();
+            disk.set_failing_calls(0..0);
+
+            let store = open_store(&disk);
+            let is_reported = store.get_open_report().may_have_lost_data();
+            assert!(is_reported || store.get_value(b"has_lost_data").is_some(), "call {failing_call}");
+            assert!(!(is_committed && is_reported), "call {failing_call}");
+        }
+    }
 }
 
 #[test]
