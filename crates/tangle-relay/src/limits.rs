@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tangle_sync::Rate;
 use tangle_sync::limits::{MAX_FRAME_BYTES, SEND_QUEUE_BYTES};
 
 /// The `[limits]` table of the configuration file. `docs/operations.md` describes each field.
@@ -133,9 +134,17 @@ pub const HANDOFF_DELAY: Duration = Duration::from_secs(2);
 pub const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 /// The most tangles that are repaired or handed off in the background at one time.
 pub const MAX_BACKGROUND_TRANSFERS: usize = 64;
+/// A handoff starts only while fewer transfers than this run.
+pub const MAX_CONCURRENT_HANDOFFS: usize = 32;
+/// The posts that a relay offers to substitutes for full copies. It takes about a quarter of a core to receive them.
+pub const BACKGROUND_RATE: Rate = Rate::per_second(8000, 16_000);
+/// What each copy or handoff costs against that rate, beyond its posts.
+pub const TRANSFER_COST_POSTS: u64 = 20;
+/// An isolated relay copies this many times more slowly, since the other homes probably run behind the partition.
+pub const ISOLATED_COST_FACTOR: u64 = 10;
 /// The most tangles that a scan visits, and the most that are offered, between two polls of the sockets.
 pub const BATCH_TANGLES: usize = 1024;
-/// The least time between the starts of two scans of all tangles.
-pub const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
+/// The least time between the starts of two scans, for each tangle. It bounds their share of a core.
+pub const SCAN_INTERVAL_PER_TANGLE: Duration = Duration::from_micros(5);
 /// The send queue size of a link from which offers wait. It exceeds the size at which posts wait.
 pub const OFFER_QUEUE_BYTES: usize = 4 * SEND_QUEUE_BYTES;

@@ -11,6 +11,7 @@ mod node;
 pub mod pair;
 pub mod reconcile;
 mod split_mix;
+mod token_bucket;
 
 pub use engine::{
     AcceptOptions, Admission, ConnectionStatistics, Engine, EngineEvent, OpenOptions, Readiness, Upload, admit_all,
@@ -22,3 +23,4 @@ pub use message::{
 };
 pub use node::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Io, Keepalive, Node, Salt, Time};
 pub use split_mix::mix_bits;
+pub use token_bucket::{Rate, TokenBucket};

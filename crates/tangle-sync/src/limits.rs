@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::node::Keepalive;
+use crate::token_bucket::Rate;
 
 /// The version of the wire protocol, which the transport's handshake compares.
 pub const PROTOCOL_VERSION: u32 = 1;
@@ -81,8 +82,9 @@ pub const SCAN_POSTS_PER_SECOND: u32 = 500_000;
 pub const SCAN_BURST_POSTS: u32 = 4_000_000;
 pub const FREE_SCAN_POSTS: u32 = 10_000;
 
-/// The tangles without a new post that devices refill on one stale relay at a time.
+/// The tangles without a new post that devices refill on one stale relay at a time, and in a second.
 pub const MAX_CONCURRENT_REFILLS: usize = 8;
+pub const REFILL_RATE: Rate = Rate::per_second(20, 100);
 
 /// A device that refills a tangle keeps the tangle's other followers waiting for at most this long.
 pub const REFILL_TURN_TIMEOUT: Duration = Duration::from_secs(3);

@@ -5,49 +5,27 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use tangle_sync::{Rate, TokenBucket};
 
-/// `byte_count` bytes for each `period`, of which `burst_bytes` may be used ahead.
-#[derive(Clone, Copy)]
-pub(super) struct Rate {
-    pub byte_count: u64,
-    pub period: Duration,
-    pub burst_bytes: u64,
-}
-
-impl Rate {
-    fn get_refill_time(&self, byte_count: u64) -> Duration {
-        let nanoseconds = self.period.as_nanos() * u128::from(byte_count) / u128::from(self.byte_count.max(1));
-        Duration::from_nanos(nanoseconds.try_into().unwrap_or(u64::MAX))
-    }
-}
-
-/// One bucket for each key, each stored as the time at which it is full again.
+/// One bucket for each key.
 pub(super) struct RateLimiter<Key> {
-    full_times: HashMap<Key, Duration>,
+    buckets: HashMap<Key, TokenBucket>,
 }
 
 impl<Key> Default for RateLimiter<Key> {
     fn default() -> Self {
-        Self { full_times: HashMap::default() }
+        Self { buckets: HashMap::default() }
     }
 }
 
 impl<Key: Hash + Eq> RateLimiter<Key> {
-    /// Takes `byte_count` from the bucket, or returns the time to wait. A bucket that is not empty may go into debt,
-    /// so a message larger than the burst still passes.
+    /// Takes `byte_count` from the bucket of `key`, or returns the time to wait.
     pub fn take_bytes(&mut self, key: Key, byte_count: u64, rate: Rate, now: Duration) -> Result<(), Duration> {
-        let full_time = self.full_times.entry(key).or_default();
-        let deficit = full_time.saturating_sub(now);
-        let capacity = rate.get_refill_time(rate.burst_bytes);
-        if deficit > capacity {
-            return Err(deficit - capacity);
-        }
-        *full_time = now + deficit + rate.get_refill_time(byte_count);
-        Ok(())
+        self.buckets.entry(key).or_default().take_tokens(byte_count, rate, now)
     }
 
     pub fn remove_full_buckets(&mut self, now: Duration) {
-        self.full_times.retain(|_, full_time| *full_time > now);
+        self.buckets.retain(|_, bucket| !bucket.is_full(now));
     }
 }
 
@@ -64,15 +42,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_empty_bucket_names_the_time_until_it_admits_again() {
-        let rate = Rate { byte_count: 100, period: Duration::from_secs(1), burst_bytes: 1000 };
+    fn each_key_has_its_own_bucket_until_that_is_full() {
+        let rate = Rate::per_second(100, 1000);
         let (mut limiter, now) = (RateLimiter::default(), Duration::from_secs(50));
         assert_eq!(limiter.take_bytes(1, 1300, rate, now), Ok(()));
         assert_eq!(limiter.take_bytes(1, 1, rate, now), Err(Duration::from_secs(3)));
         assert_eq!(limiter.take_bytes(2, 1, rate, now), Ok(()));
         assert_eq!(limiter.take_bytes(1, 1, rate, now + Duration::from_secs(3)), Ok(()));
         limiter.remove_full_buckets(now + Duration::from_secs(5));
-        assert_eq!(limiter.full_times.len(), 1);
+        assert_eq!(limiter.buckets.len(), 1);
     }
 
     #[test]

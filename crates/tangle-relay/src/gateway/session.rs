@@ -8,11 +8,10 @@ use bytes::Bytes;
 use tangle_core::{IdentityId, PostId, PublicKey};
 use tangle_sync::limits::GATEWAY_KEEPALIVE;
 use tangle_sync::{
-    CloseReason, ConnectionId, ConnectionInfo, ControlMessage, Frame, KeyStatus, MailboxId, Reader, Refusal, Salt,
-    send_control_message,
+    CloseReason, ConnectionId, ConnectionInfo, ControlMessage, Frame, KeyStatus, MailboxId, Rate, Reader, Refusal,
+    Salt, send_control_message,
 };
 
-use super::rate_limit::Rate;
 use super::routes::RouteId;
 use super::speculation::Speculation;
 use super::{Gateway, get_limited_address};
@@ -243,7 +242,7 @@ impl Gateway {
     ) -> Result<(), Refusal> {
         let Some(session) = self.sessions.get(&connection) else { return Ok(()) };
         let (limits, now) = (&context.options.limits, context.now.monotonic);
-        let create_rate = |byte_count, period, burst_bytes| Rate { byte_count, period, burst_bytes };
+        let create_rate = |token_count, period, burst_count| Rate { token_count, period, burst_count };
         // A revoked or unknown key has a bucket of its own, so that it cannot use up the identity's.
         let account = match &session.reader {
             Some(Reader::Key(principal)) => principal.identity.0,
@@ -251,17 +250,17 @@ impl Gateway {
         };
         let rate = create_rate(limits.identity_upload_bytes_per_second, SECOND, limits.identity_upload_burst_bytes);
         if let Err(delay) = self.identity_rates.take_bytes((account, is_stored), byte_count, rate, now) {
-            let reason = format!("the identity exceeds the upload rate of {} bytes per second", rate.byte_count);
+            let reason = format!("the identity exceeds the upload rate of {} bytes per second", rate.token_count);
             return Err(context.create_refusal(reason, delay.max(OVERLOAD_RETRY_DELAY)));
         }
         let rate = create_rate(limits.address_upload_bytes_per_second, SECOND, limits.address_upload_burst_bytes);
         if let Err(delay) = self.address_rates.take_bytes((session.address, is_stored), byte_count, rate, now) {
-            let reason = format!("the address exceeds the upload rate of {} bytes per second", rate.byte_count);
+            let reason = format!("the address exceeds the upload rate of {} bytes per second", rate.token_count);
             return Err(context.create_refusal(reason, delay.max(OVERLOAD_RETRY_DELAY)));
         }
         let rate = create_rate(limits.address_storage_bytes_per_day, DAY, limits.address_storage_bytes_per_day);
         if is_stored && let Err(delay) = self.address_storage.take_bytes(session.address, byte_count, rate, now) {
-            let reason = format!("the address exceeds the storage limit of {} bytes per day", rate.byte_count);
+            let reason = format!("the address exceeds the storage limit of {} bytes per day", rate.token_count);
             return Err(context.create_refusal(reason, delay.max(OVERLOAD_RETRY_DELAY)));
         }
         Ok(())

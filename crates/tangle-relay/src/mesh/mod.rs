@@ -279,9 +279,14 @@ impl Mesh {
         candidates.into_iter().min_by_key(get_penalty).unwrap_or(RelayId::LOCAL)
     }
 
-    /// Tells whether a gateway must stop using `server` for `name`. It keeps one that is merely no longer the best.
+    /// Tells whether a gateway must stop using `server` for `name`. It keeps one that is merely no longer the best, and
+    /// keeps a working substitute until a home returns: the rank of substitutes changes with each link that heals.
     pub fn is_server_obsolete(&self, server: RelayId, name: &[u8; 32], cache: &mut CachedHomes) -> bool {
-        !self.list_active(name, cache).contains(&server) && self.choose_server(name, cache) != server
+        let homes = self.get_homes(name, cache);
+        if self.is_available(server) && self.is_in_service(server) {
+            return !homes.contains(&server) && homes.iter().any(|&home| self.is_available(home));
+        }
+        self.choose_server(name, cache) != server
     }
 
     fn select_relays(

@@ -27,6 +27,20 @@ impl Replication {
         }
     }
 
+    /// Opens the channels by which a served tangle can become current. A substitute cannot make an isolated home
+    /// current, and the channel would copy the whole tangle to it ahead of the rate limit.
+    pub(super) fn open_serving_channels(&mut self, context: &mut Context, tangle: &TangleId) {
+        let state = self.tangles.entry(*tangle).or_default();
+        let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
+        let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
+        if self.is_isolated && !state.is_damaged && homes.contains(&RelayId::LOCAL) {
+            relays.retain(|relay| homes.contains(relay));
+        }
+        for relay in relays {
+            self.open_channel(context, tangle, relay, None);
+        }
+    }
+
     /// Opens a channel to `relay` unless there is one, or one has failed a moment ago.
     pub(super) fn open_channel(
         &mut self,

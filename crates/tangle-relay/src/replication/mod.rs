@@ -7,6 +7,7 @@
 mod channels;
 mod currentness;
 mod inventory;
+mod pacing;
 mod review;
 mod scan;
 mod state;
@@ -18,6 +19,7 @@ use tangle_core::{IdentityId, PublicKey, TangleId};
 use tangle_store::{Store, StoreEvent};
 use tangle_sync::{CloseReason, Readiness};
 
+use self::pacing::Pacer;
 use self::scan::Scan;
 use self::state::{Epoch, PeerState, TangleState};
 use crate::context::Context;
@@ -45,10 +47,13 @@ pub(crate) struct Replication {
     offer_recipients: BTreeSet<RelayId>,
     confirmation_recipients: BTreeSet<RelayId>,
     due_reviews: BTreeSet<TangleId>,
+    /// The reviews that a scan asked for and no device waits for.
+    background_reviews: BTreeSet<TangleId>,
     review_timers: BTreeSet<(Duration, TangleId)>,
-    /// The tangles whose repair or handoff runs, and those that wait for a free slot.
+    /// The tangles whose repair or handoff runs, and the repairs that wait for a free slot.
     transfer_count: usize,
     transfer_queue: VecDeque<TangleId>,
+    pacer: Pacer,
     /// Watched identity logs that have left [`Readiness::Syncing`].
     caught_up_identities: Vec<IdentityId>,
     anti_entropy_time: Duration,
@@ -83,9 +88,11 @@ impl Replication {
             offer_recipients: BTreeSet::new(),
             confirmation_recipients: BTreeSet::new(),
             due_reviews: BTreeSet::new(),
+            background_reviews: BTreeSet::new(),
             review_timers: BTreeSet::new(),
             transfer_count: 0,
             transfer_queue: VecDeque::new(),
+            pacer: Pacer::default(),
             caught_up_identities: Vec::new(),
             anti_entropy_time: Duration::ZERO,
         }
@@ -179,6 +186,7 @@ impl Replication {
             self.scan.request_anti_entropy();
         }
         self.advance_scan(context);
+        self.start_paced_transfers(context);
         self.send_offers(context);
         let mut budget = BATCH_TANGLES;
         while budget > 0
@@ -190,11 +198,12 @@ impl Replication {
     }
 
     fn pop_review(&mut self) -> Option<TangleId> {
-        self.due_reviews.pop_first().or_else(|| {
+        let tangle = self.due_reviews.pop_first().or_else(|| {
             let tangle = self.transfer_queue.pop_front_if(|_| self.transfer_count < MAX_BACKGROUND_TRANSFERS)?;
             self.tangles.entry(tangle).and_modify(|state| state.is_queued = false);
             Some(tangle)
-        })
+        });
+        tangle.or_else(|| self.background_reviews.pop_first())
     }
 
     pub fn flush(&mut self, context: &mut Context) {
@@ -208,10 +217,11 @@ impl Replication {
     /// Returns when the background work must run next; [`Duration::ZERO`] if at once.
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let has_free_transfer = !self.transfer_queue.is_empty() && self.transfer_count < MAX_BACKGROUND_TRANSFERS;
-        if !self.due_reviews.is_empty() || has_free_transfer {
+        if !self.due_reviews.is_empty() || !self.background_reviews.is_empty() || has_free_transfer {
             return Some(Duration::ZERO);
         }
         let offer_times = self.offer_recipients.iter().map(|relay| self.peers[relay.to_index()].offer_time);
-        offer_times.chain(self.review_timers.first().map(|(time, _)| *time)).chain(self.scan.get_next_timeout()).min()
+        let review_time = self.review_timers.first().map(|(time, _)| *time);
+        offer_times.chain(review_time).chain(self.scan.get_next_timeout()).chain(self.get_paced_transfer_time()).min()
     }
 }

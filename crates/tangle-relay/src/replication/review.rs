@@ -41,7 +41,7 @@ impl Replication {
         match (need, source) {
             (Need::Serving, Some(relay)) => self.open_channel(context, tangle, relay, None),
             (Need::Serving, None) if state.peers.iter().all(|peer| peer.offer.is_none()) => {
-                self.open_active_channels(context, tangle, None);
+                self.open_serving_channels(context, tangle);
             }
             (Need::Repair, Some(relay)) if has_slot => self.open_channel(context, tangle, relay, None),
             (Need::Handoff, _) if has_slot => self.hand_off(context, tangle),
@@ -109,10 +109,12 @@ impl Replication {
         let state = self.tangles.entry(*tangle).or_default();
         if !matches!(need, Need::Repair | Need::Handoff) {
             self.transfer_count -= usize::from(std::mem::take(&mut state.is_transferring));
+        } else if !state.is_transferring && need == Need::Handoff {
+            self.pacer.handoffs.insert(*tangle);
         } else if !state.is_transferring && self.transfer_count < MAX_BACKGROUND_TRANSFERS {
             state.is_transferring = true;
             self.transfer_count += 1;
-            context.counters.repair_count += u64::from(need == Need::Repair);
+            context.counters.repair_count += 1;
         } else if !state.is_transferring && !std::mem::replace(&mut state.is_queued, true) {
             self.transfer_queue.push_back(*tangle);
         }

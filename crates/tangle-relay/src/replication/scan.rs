@@ -11,7 +11,7 @@ use tangle_sync::Readiness;
 use super::Replication;
 use super::state::PeerState;
 use crate::context::Context;
-use crate::limits::{BATCH_TANGLES, MIN_SCAN_INTERVAL};
+use crate::limits::{BATCH_TANGLES, SCAN_INTERVAL_PER_TANGLE};
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, RelaySet};
 use crate::status::RelayStatus;
@@ -65,8 +65,10 @@ impl Replication {
             (running.cursor, visited_count) = (Bound::Excluded(*tangle), visited_count + 1);
             let targets = mesh.list_targets(&tangle.0, &mut state.homes);
             let homes = RelaySet::from_slice(mesh.get_homes(&tangle.0, &mut state.homes));
-            if !homes.contains(&RelayId::LOCAL) || state.readiness != Readiness::Current || !state.peers.is_empty() {
+            if state.readiness != Readiness::Current {
                 self.due_reviews.insert(*tangle);
+            } else if !homes.contains(&RelayId::LOCAL) || !state.peers.is_empty() {
+                self.background_reviews.insert(*tangle);
             }
             state.unconfirmed.retain(|relay| targets.contains(relay));
             for &relay in targets.iter().filter(|&&relay| relay != RelayId::LOCAL) {
@@ -80,7 +82,9 @@ impl Replication {
                 if (is_inventory || is_new) && !state.unconfirmed.contains(&relay) {
                     state.unconfirmed.push(relay);
                 }
-                if is_inventory {
+                if !homes.contains(&relay) && (is_inventory || is_new) {
+                    self.pacer.copies.push_back((relay, *tangle));
+                } else if is_inventory {
                     self.peers[relay.to_index()].inventory.push_back(*tangle);
                 } else if mesh.is_available(relay) {
                     offers.push((relay, *tangle));
@@ -115,8 +119,7 @@ impl Replication {
                 inventories.insert(relay, number);
             }
         }
-        // Small stores are scanned without delay.
-        let interval = if self.tangles.len() > BATCH_TANGLES { MIN_SCAN_INTERVAL } else { Duration::ZERO };
+        let interval = SCAN_INTERVAL_PER_TANGLE * self.tangles.len() as u32;
         let running =
             RunningScan { cursor: Bound::Unbounded, inventories, is_anti_entropy: self.scan.is_anti_entropy_due };
         self.scan =

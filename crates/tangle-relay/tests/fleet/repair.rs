@@ -108,3 +108,28 @@ fn a_relay_heals_in_time_while_more_relays_are_silent_than_it_dials_at_once() {
     fleet.network.heal_links();
     fleet.wait_until(|fleet| fleet.get_status(0).linked_relay_count == 30);
 }
+
+#[test]
+fn a_short_partition_copies_few_idle_tangles_and_delays_no_new_post() {
+    const TANGLE_COUNT: usize = 3000;
+    let mut fleet = Fleet::start(10);
+    for index in 0..TANGLE_COUNT {
+        let home = fleet.rank_relays(&get_tangle(index))[0];
+        fleet.insert_posts(home, create_posts(index, &[1]));
+    }
+    fleet.network.run_for(MINUTE);
+    fleet.partition_relays(&[0, 1, 2]);
+    fleet.network.run_for(Duration::from_secs(5));
+    // Unlimited, each relay of the minority would take about 1,200 copies.
+    let copy_count = fleet.get_status(0).substitute_count;
+    assert!((1..400).contains(&copy_count), "{copy_count}");
+    let tangle = get_tangle(0);
+    fleet.insert_posts(0, create_posts(0, &[2]));
+    fleet.network.run_for(Duration::from_secs(1));
+    assert!((0..3).all(|index| fleet.get_post_count(index, &tangle) >= 2));
+    fleet.network.heal_links();
+    let homes = fleet.rank_relays(&tangle);
+    fleet.wait_until(|fleet| homes[..3].iter().all(|&home| fleet.get_post_count(home, &tangle) == 3));
+    fleet.network.run_for(MINUTE);
+    assert_eq!((0..10).map(|index| fleet.get_status(index).tangle_count).sum::<u64>(), 3 * TANGLE_COUNT as u64);
+}

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use super::ReconcileError;
 use crate::limits::{FREE_SCAN_POSTS, SCAN_BURST_POSTS, SCAN_POSTS_PER_SECOND};
+use crate::token_bucket::{Rate, TokenBucket};
 
-/// A leaky bucket of posts, shared by all of a node's channels. A peer can cause a restart with one short message, and
+/// A token bucket of posts, shared by all of a node's channels. A peer can cause a restart with one short message, and
 /// can open any number of channels.
 #[derive(Default)]
 pub struct ScanBudget {
     now: Duration,
-    /// The time by which the scans so far are paid for.
-    empty_time: Duration,
+    bucket: TokenBucket,
 }
 
 impl ScanBudget {
@@ -19,18 +19,15 @@ impl ScanBudget {
         self.now = now;
     }
 
-    /// Admits one comparison of `post_count` posts, however large, unless the bucket is full.
+    /// Admits one comparison of `post_count` posts, however large, unless the bucket is empty.
     pub(super) fn charge_scan(&mut self, post_count: u32) -> Result<(), ReconcileError> {
         if post_count <= FREE_SCAN_POSTS {
             return Ok(());
         }
-        let get_cost = |post_count: u32| Duration::from_secs(post_count.into()) / SCAN_POSTS_PER_SECOND;
-        let debt = self.empty_time.saturating_sub(self.now);
-        if debt >= get_cost(SCAN_BURST_POSTS) {
-            return Err(ReconcileError::Overloaded { retry_after: debt - get_cost(SCAN_BURST_POSTS / 2) });
-        }
-        self.empty_time = self.now + debt + get_cost(post_count);
-        Ok(())
+        let rate = Rate::per_second(SCAN_POSTS_PER_SECOND.into(), SCAN_BURST_POSTS.into());
+        self.bucket.take_tokens(post_count.into(), rate, self.now).map_err(|delay| ReconcileError::Overloaded {
+            retry_after: delay + rate.get_refill_time(rate.burst_count / 2),
+        })
     }
 }
 
@@ -39,7 +36,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn full_bucket_refuses_only_large_scans_until_the_retry_time() {
+    fn empty_bucket_refuses_only_large_scans_until_the_retry_time() {
         let mut budget = ScanBudget::default();
         assert_eq!(budget.charge_scan(2 * SCAN_BURST_POSTS), Ok(()));
         assert_eq!(budget.charge_scan(FREE_SCAN_POSTS), Ok(()));
