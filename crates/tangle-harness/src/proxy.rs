@@ -1,4 +1,4 @@
-//! A TCP proxy that delays or silently cuts traffic, without privileges.
+//! A TCP proxy that delays, throttles or silently cuts traffic, without privileges.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
@@ -23,6 +23,7 @@ pub enum Direction {
 #[derive(Clone, Copy, Default)]
 struct Conditions {
     one_way_delay: Duration,
+    bits_per_second: Option<u64>,
     /// Indexed by [`Direction`].
     is_cut: [bool; 2],
 }
@@ -49,6 +50,11 @@ impl Proxy {
     /// Delays data by half of `round_trip` each way. A new connection first waits one round trip, as TCP does.
     pub fn set_round_trip(&self, round_trip: Duration) {
         self.conditions.send_modify(|conditions| conditions.one_way_delay = round_trip / 2);
+    }
+
+    /// Limits each direction of each connection to this rate. The excess waits in a queue of up to 64 MB.
+    pub fn set_rate(&self, bits_per_second: Option<u64>) {
+        self.conditions.send_modify(|conditions| conditions.bits_per_second = bits_per_second);
     }
 
     /// Stops delivering data and closes in `direction`, on old and new connections. Like TCP behind a packet filter,
@@ -126,10 +132,13 @@ async fn forward_stream(
         }
     };
     let write_chunks = async move {
+        let mut link_idle_time = Instant::now();
         while let Some((read_at, chunk)) = receiver.recv().await {
-            let delay = conditions.borrow().one_way_delay;
-            if !delay.is_zero() {
-                tokio::time::sleep_until(read_at + delay).await;
+            let Conditions { one_way_delay, bits_per_second, .. } = *conditions.borrow();
+            let transfer_s = bits_per_second.map_or(0.0, |rate| 8.0 * chunk.len() as f64 / rate as f64);
+            link_idle_time = link_idle_time.max(read_at) + Duration::from_secs_f64(transfer_s);
+            if link_idle_time + one_way_delay > Instant::now() {
+                tokio::time::sleep_until(link_idle_time + one_way_delay).await;
             }
             wait_until_open(&mut conditions, direction).await;
             if chunk.is_empty() || writer.write_all(&chunk).await.is_err() {
@@ -174,6 +183,16 @@ mod tests {
         assert_eq!(read_byte(&mut server, Duration::from_millis(100)), None);
         proxy.heal();
         assert_eq!(read_byte(&mut server, Duration::from_secs(10)), Some(1));
+    }
+
+    #[test]
+    fn limits_the_rate() {
+        let (proxy, mut client, mut server) = connect_through_proxy();
+        proxy.set_rate(Some(800_000));
+        let (start, mut buffer) = (Instant::now(), [0; 10_000]);
+        client.write_all(&buffer).unwrap();
+        server.read_exact(&mut buffer).unwrap();
+        assert!(start.elapsed() >= Duration::from_millis(100));
     }
 
     #[test]

@@ -30,6 +30,9 @@ pub struct Args {
     core_counts: Vec<u32>,
     #[arg(long, value_delimiter = ',', default_value = "0,40")]
     round_trips_ms: Vec<u64>,
+    /// The rate of each link between a device and a relay, behind a queue of 64 MB. [default: unlimited]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..1_000_000))]
+    megabits_per_s: Option<u64>,
     /// The posts that the device publishes offline and then uploads.
     #[arg(long, default_value_t = 200_000)]
     upload_count: usize,
@@ -93,13 +96,16 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     fixture.device.api.add_member(&fixture.small_feeds[0], &fixture.neighbor.api, "writer")?;
     fixture.wait_until_settled(&fixture.device)?;
 
+    let bits_per_second = args.megabits_per_s.map(|rate| rate * 1_000_000);
+    fixture.network.relays.iter().flat_map(|relay| &relay.proxy).for_each(|proxy| proxy.set_rate(bits_per_second));
+
     let mut downloads = Vec::new();
     for &core_count in &args.core_counts {
         for &round_trip_ms in &args.round_trips_ms {
             fixture.set_round_trip(Duration::from_millis(round_trip_ms));
             let core_count = get_core_count().min(core_count as usize);
             let device = start_new_device(&mut fixture, core_count)?;
-            downloads.push(measure_download(&fixture, device, &posts, core_count, round_trip_ms)?);
+            downloads.push(measure_download(&fixture, device, &posts, core_count, round_trip_ms, bits_per_second)?);
         }
     }
     let mut device = start_new_device(&mut fixture, downloads[0].core_count)?;
@@ -142,6 +148,7 @@ fn measure_download(
     posts: &[VerifiedPost],
     core_count: usize,
     round_trip_ms: u64,
+    bits_per_second: Option<u64>,
 ) -> Result<Download> {
     let feed_count = get_count(&fixture.device.api.get_status()?, "feed_count");
     let start = Instant::now();
@@ -159,7 +166,10 @@ fn measure_download(
     device.wipe()?;
 
     let floors = Floors {
-        link_s: measure_link(bytes_received, Duration::from_millis(round_trip_ms))?,
+        link_s: match bits_per_second {
+            Some(rate) => 8.0 * bytes_received as f64 / rate as f64,
+            None => measure_link(bytes_received, Duration::from_millis(round_trip_ms))?,
+        },
         verify_s: measure_parallel_verification(posts, core_count)?,
         append_s: measure_append(bytes_received, fixture.harness.get_directory())?,
     };
