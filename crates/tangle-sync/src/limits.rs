@@ -1,12 +1,13 @@
 //! The bounds of the sync protocol.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::node::Keepalive;
 use crate::token_bucket::Rate;
 
 /// The version of the wire protocol, which the transport's handshake compares.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// The largest frame. It exceeds [`STREAM_CHUNK_BYTES`] plus the largest post.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;
@@ -23,15 +24,26 @@ pub const INITIAL_UPLOAD_WINDOW_BYTES: u64 = 256 << 10;
 /// The sum of the first windows of the channels that are opened together.
 pub const OPEN_WINDOW_BUDGET_BYTES: u64 = 16 << 20;
 
-/// The sum of the later windows of a connection's unfinished channels, and the largest first window of one channel.
+/// The largest first window that this end grants. It is sent at once, so live posts may wait behind all of it.
+pub const MAX_FIRST_WINDOW_BYTES: u64 = 512 << 10;
+
+/// The sum of the later windows of a connection's streams, and the largest first window that this end uses.
 pub const TRANSFER_WINDOW_BUDGET_BYTES: u64 = 2 << 20;
 
-/// The bounds of that sum on a connection whose window adapts.
-pub const MIN_ADAPTIVE_WINDOW_BYTES: u64 = 512 << 10;
-pub const MAX_ADAPTIVE_WINDOW_BYTES: u64 = 12 << 20;
+/// That sum on a device's connection to its gateway.
+pub const MAX_WINDOW_BUDGET_BYTES: u64 = 12 << 20;
 
-/// An adaptive window grows while its queueing delay is below this, and shrinks above twice this.
-pub const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(10);
+/// The bytes of a connection's streams that may await verification or commit without reducing the bytes in flight.
+pub const MAX_UNCOMMITTED_BYTES: u64 = 3 << 20;
+
+/// The queueing delay that a network window aims at, or an eighth of the round trip if that is longer.
+pub const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(4);
+
+/// A network window starts at the product of the round trip and the first rate, in bytes a second, and never falls
+/// below that of the second, at which 25 MB take 5 s. Both products are bounded by [`NETWORK_WINDOW_FLOOR_BYTES`].
+pub const INITIAL_WINDOW_RATE: u64 = 12_500_000;
+pub const MIN_WINDOW_RATE: u64 = 5_000_000;
+pub const NETWORK_WINDOW_FLOOR_BYTES: RangeInclusive<u64> = 64 << 10..=512 << 10;
 
 /// The smallest window of one channel.
 pub const MIN_WINDOW_BYTES: u64 = 8 << 10;

@@ -2,6 +2,7 @@
 
 mod support;
 
+mod backlog;
 mod connection;
 mod invites;
 mod keys;

@@ -1,11 +1,12 @@
 //! The sync state machine: channels that keep one tangle equal on two peers.
 //!
-//! A channel finds its difference (`open`), streams it (`send`, `receive`) and then forwards each commit (`commit`,
+//! A channel finds its difference (`open`), streams it (`send`, `receive`, `credit`) and then forwards each commit (`commit`,
 //! `broadcast`), as far as the peer may read (`access`).
 
 mod access;
 mod broadcast;
 mod commit;
+mod credit;
 mod error;
 mod open;
 mod ranges;
@@ -62,8 +63,6 @@ pub struct Engine {
     stall_check_time: Option<Duration>,
     scan_budget: ScanBudget,
     refills: Refills,
-    /// They get their arrival time in the next flush.
-    window_samples: Vec<window::WindowSample>,
     events: VecDeque<EngineEvent>,
 }
 
@@ -81,7 +80,6 @@ impl Engine {
             stall_check_time: None,
             scan_budget: ScanBudget::default(),
             refills: Refills::default(),
-            window_samples: Vec::new(),
             events: VecDeque::new(),
         }
     }
@@ -107,7 +105,6 @@ impl Engine {
     /// Sends what is due, starts the store's jobs and closes stalled channels.
     pub fn flush(&mut self, now: Time, io: &mut dyn Io) {
         self.scan_budget.set_time(now.monotonic);
-        self.apply_window_samples(now.monotonic);
         loop {
             self.handle_store_events(io);
             self.advance_refills(now, io);
@@ -215,10 +212,11 @@ impl Engine {
     }
 
     fn remove_channel(&mut self, key: ChannelKey) -> Option<Box<Channel>> {
-        let channel = self.channels.remove(&key)?;
+        let mut channel = self.channels.remove(&key)?;
         if let Some(connection) = self.connections.get_mut(&channel.id.connection) {
             connection.channels.remove(&(channel.id.is_opener, channel.id.number));
             connection.unfinished_channels.remove(&key);
+            credit::end_stream(&mut channel, connection);
         }
         let subscribers = self.subscribers.get_mut(&channel.tangle)?;
         if channel.delivery == Delivery::Broadcast {

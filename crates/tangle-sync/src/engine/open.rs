@@ -7,7 +7,8 @@ use super::state::{Channel, ChannelKey, DeferredOpen, Delivery, Inbound, Outboun
 use super::types::{AcceptOptions, OpenOptions, Readiness};
 use super::{ChannelError, Engine};
 use crate::limits::{
-    INITIAL_UPLOAD_WINDOW_BYTES, MIN_WINDOW_BYTES, OPEN_WINDOW_BUDGET_BYTES, TRANSFER_WINDOW_BUDGET_BYTES,
+    INITIAL_UPLOAD_WINDOW_BYTES, MAX_FIRST_WINDOW_BYTES, MIN_WINDOW_BYTES, OPEN_WINDOW_BUDGET_BYTES,
+    TRANSFER_WINDOW_BUDGET_BYTES,
 };
 use crate::message::{
     ChannelId, ChannelMessage, Open, Reader, ShortDigest, blind_tangle_id, send_channel_message, shorten_digest,
@@ -71,7 +72,7 @@ impl Engine {
             false => Vec::new(),
         };
         let window_bytes = OPEN_WINDOW_BUDGET_BYTES / options.batch_size.max(1) as u64;
-        let window_log2 = window_bytes.clamp(MIN_WINDOW_BYTES, TRANSFER_WINDOW_BUDGET_BYTES).ilog2() as u8;
+        let window_log2 = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_FIRST_WINDOW_BYTES).ilog2() as u8;
         let will_send_synced = options.always_sends_synced || count < durable_count;
         let name = if options.is_blinded { blind_tangle_id(tangle, salt) } else { *tangle };
         let open = Open { tangle: name, count, digest, window_log2, will_send_synced, hint: &hint };
@@ -182,7 +183,7 @@ impl Engine {
         let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
         channel.phase = Phase::Streaming;
         channel.outbound.synced_index = channel.outbound.cursor;
-        if channel.inbound.committed_bytes > 0 {
+        if channel.inbound.received_bytes > 0 {
             self.unacknowledged_channels.insert(key);
         }
         if channel.id.is_opener

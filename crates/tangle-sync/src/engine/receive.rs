@@ -1,18 +1,16 @@
-//! Receiving a channel's messages, passing its posts to the store and acknowledging them.
+//! Receiving a channel's messages, and passing its posts to the store.
 
 use bytes::Bytes;
 use tangle_core::{Post, PostId, ReadAccess, decode_posts};
 use tangle_store::IngestReport;
 
+use super::credit::end_stream;
 use super::state::{ChannelKey, PendingInput};
 use super::types::{Admission, Upload};
-use super::window::{Probe, WindowSample};
 use super::{ChannelError, Engine, EngineEvent};
-use crate::limits::{
-    INITIAL_UPLOAD_WINDOW_BYTES, MAX_FETCH_IDS, MAX_FETCH_QUEUE_RANGES, MIN_WINDOW_BYTES, TRANSFER_WINDOW_BUDGET_BYTES,
-};
+use crate::limits::{MAX_FETCH_IDS, MAX_FETCH_QUEUE_RANGES};
 use crate::message::{ChannelId, ChannelMessage, Refusal, SyncStatus, send_channel_message};
-use crate::node::{Io, Time};
+use crate::node::Io;
 
 impl Engine {
     /// Handles the `body` of a [`Frame::Channel`](crate::Frame::Channel) that is not an `Open`. A message for an
@@ -73,23 +71,17 @@ impl Engine {
         is_last: bool,
         admission: &mut Admission,
     ) -> Result<(), ChannelError> {
-        let Some(channel) = self.channels.get_mut(&key).filter(|channel| !channel.inbound.is_refusing) else {
+        if self.channels.get(&key).is_none_or(|channel| channel.inbound.is_refusing) {
             return Ok(());
-        };
-        let (inbound, byte_count) = (&mut channel.inbound, data.len());
-        if byte_count == 0 || inbound.received_bytes >= inbound.limit_bytes {
+        }
+        let byte_count = data.len();
+        if !self.record_chunk(key, byte_count, is_last) {
             return Err(ChannelError::from_violation("chunk is empty or exceeds the window"));
         }
-        if let Some(Probe { send_time, .. }) =
-            inbound.probe.take_if(|probe| inbound.received_bytes >= probe.previous_limit_bytes)
-        {
-            let uncommitted_bytes = inbound.received_bytes - inbound.committed_bytes;
-            self.window_samples.push(WindowSample { connection: channel.id.connection, send_time, uncommitted_bytes });
-        }
-        inbound.received_bytes += byte_count as u64;
+        let Some(inbound) = self.channels.get_mut(&key).map(|channel| &mut channel.inbound) else { return Ok(()) };
         let posts = inbound.decoder.get_or_insert_default().decode(data).map_err(ChannelError::from_violation)?;
         if is_last {
-            (inbound.decoder, inbound.probe) = (None, None);
+            inbound.decoder = None;
         }
         self.submit_posts(io, key, posts, (is_last, byte_count as u32), admission)
     }
@@ -108,6 +100,9 @@ impl Engine {
         if let Err(refusal) = admission(&mut self.store, &mut upload) {
             channel.inbound.is_refusing = true;
             channel.inbound.decoder = None;
+            if let Some(connection) = self.connections.get_mut(&id.connection) {
+                end_stream(channel, connection);
+            }
             send_channel_message(io, id, &ChannelMessage::Refuse(refusal));
             self.record_progress(key);
             return Ok(());
@@ -214,33 +209,6 @@ impl Engine {
         channel.outbound.encoder = None;
         self.events.push_back(EngineEvent::Refused { channel: channel.id, tangle: channel.tangle, refusal });
         self.record_progress(key);
-    }
-
-    /// An acceptor acknowledges every commit, since the opener waits for that. An opener only keeps the window open,
-    /// so an ordinary reconnect sends no acknowledgement at all.
-    pub(super) fn send_acknowledgements(&mut self, now: Time, io: &mut dyn Io) {
-        for key in std::mem::take(&mut self.unacknowledged_channels) {
-            let Some(channel) = self.channels.get_mut(&key).filter(|channel| channel.is_streaming()) else { continue };
-            let Some(connection) = self.connections.get(&channel.id.connection) else { continue };
-            let inbound = &mut channel.inbound;
-            let half_window_bytes = (inbound.limit_bytes.saturating_sub(inbound.acknowledged_bytes)) / 2;
-            let threshold = if channel.id.is_opener { half_window_bytes.min(INITIAL_UPLOAD_WINDOW_BYTES) } else { 0 };
-            if inbound.committed_bytes - inbound.acknowledged_bytes <= threshold {
-                continue;
-            }
-            if connection.window.is_some() && inbound.decoder.is_some() {
-                inbound
-                    .probe
-                    .get_or_insert(Probe { send_time: now.monotonic, previous_limit_bytes: inbound.limit_bytes });
-            }
-            let budget_bytes =
-                connection.window.as_ref().map_or(TRANSFER_WINDOW_BUDGET_BYTES, |window| window.budget_bytes);
-            let share_bytes = budget_bytes / connection.unfinished_channels.len().max(1) as u64;
-            let (committed_bytes, window_bytes) = (inbound.committed_bytes, share_bytes.max(MIN_WINDOW_BYTES));
-            inbound.acknowledged_bytes = committed_bytes;
-            inbound.limit_bytes = inbound.limit_bytes.max(committed_bytes + window_bytes);
-            send_channel_message(io, channel.id, &ChannelMessage::Ack { committed_bytes, window_bytes });
-        }
     }
 }
 

@@ -83,16 +83,18 @@ impl Engine {
     pub(super) fn handle_ack(&mut self, key: ChannelKey, committed_bytes: u64, window_bytes: u64) {
         let Some(channel) = self.channels.get_mut(&key) else { return };
         let outbound = &mut channel.outbound;
-        if committed_bytes <= outbound.acknowledged_bytes || committed_bytes > outbound.sent_bytes {
+        if committed_bytes < outbound.acknowledged_bytes || committed_bytes > outbound.sent_bytes {
             return;
         }
-        outbound.acknowledged_bytes = committed_bytes;
+        let has_committed = std::mem::replace(&mut outbound.acknowledged_bytes, committed_bytes) < committed_bytes;
         outbound.limit_bytes = outbound.limit_bytes.max(committed_bytes.saturating_add(window_bytes));
         if !outbound.queue.is_empty() {
             self.schedule_channel(key);
         }
-        self.record_progress(key);
-        self.report_delivery(key);
+        if has_committed {
+            self.record_progress(key);
+            self.report_delivery(key);
+        }
     }
 
     pub(super) fn report_delivery(&mut self, key: ChannelKey) {
@@ -114,7 +116,11 @@ fn can_send_posts(channel: &Channel) -> bool {
 /// Sends one chunk, and returns its post count.
 fn send_chunk(io: &mut dyn Io, store: &mut Store, channel: &mut Channel) -> Result<usize, ChannelError> {
     let outbound = &mut channel.outbound;
-    let max_bytes = (outbound.limit_bytes - outbound.sent_bytes).min(STREAM_CHUNK_BYTES as u64) as usize;
+    // Sizes are overestimated, and a chunk that falls short of the limit would be followed by a tiny one.
+    let max_bytes = match usize::try_from(outbound.limit_bytes - outbound.sent_bytes) {
+        Ok(credit_bytes) if credit_bytes < STREAM_CHUNK_BYTES * 3 / 2 => credit_bytes + credit_bytes / 8,
+        _ => STREAM_CHUNK_BYTES,
+    };
     let posts = take_posts(store, &channel.tangle, &mut outbound.queue, max_bytes)?;
     let encoder = outbound.encoder.get_or_insert_default();
     let mut data = Vec::with_capacity(posts.iter().map(estimate_size).sum::<usize>() + 512);

@@ -6,9 +6,10 @@ use std::ops::Range;
 use tangle_core::{PostDecoder, PostEncoder, ReadAccess, TangleId};
 use tangle_store::Source;
 
+use super::credit::StreamCredit;
 use super::ranges::RangeQueue;
 use super::types::{ConnectionStatistics, Readiness};
-use super::window::{AdaptiveWindow, Probe};
+use super::window::NetworkWindow;
 use crate::message::{Access, ChannelId, Reader, ShortDigest, SyncStatus};
 use crate::node::{ConnectionId, Salt};
 use crate::reconcile::Reconciler;
@@ -120,7 +121,7 @@ pub(super) struct Inbound {
     pub limit_bytes: u64,
     pub has_peer_synced: bool,
     pub is_refusing: bool,
-    pub probe: Option<Probe>,
+    pub credit: Option<Box<StreamCredit>>,
 }
 
 pub(super) enum PendingInput {
@@ -175,7 +176,8 @@ pub(super) struct Connection {
     pub unfinished_channels: BTreeSet<ChannelKey>,
     /// Whether an unfinished channel has advanced since the last stall check.
     pub has_progressed: bool,
-    pub window: Option<AdaptiveWindow>,
+    pub window: NetworkWindow,
+    pub has_large_window: bool,
     pub statistics: ConnectionStatistics,
 }
 

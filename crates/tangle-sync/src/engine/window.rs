@@ -1,85 +1,152 @@
-//! Sizes a connection's download window from the queueing delay that it causes.
+//! Sizes the bytes in flight towards this end from the queueing delay that they cause.
 //!
-//! A fixed window is too small for a fast link with a long round trip. On a slow link or device it waits in the
-//! gateway's send queue, ahead of live posts.
+//! Whatever exceeds the path's bandwidth-delay product waits in a queue that live posts share: in the gateway, in a
+//! router or in this end's socket. The window therefore aims at that product plus a few milliseconds.
 
 use std::time::Duration;
 
-use super::Engine;
 use crate::limits::{
-    MAX_ADAPTIVE_WINDOW_BYTES, MIN_ADAPTIVE_WINDOW_BYTES, TARGET_QUEUE_DELAY, TRANSFER_WINDOW_BUDGET_BYTES,
+    INITIAL_WINDOW_RATE, MAX_WINDOW_BUDGET_BYTES, MIN_WINDOW_RATE, NETWORK_WINDOW_FLOOR_BYTES, TARGET_QUEUE_DELAY,
 };
-use crate::node::ConnectionId;
 
 /// A queue delays every sample, and jitter only some.
 const MIN_DELAYED_SAMPLES: u32 = 3;
 
-/// An `Ack` whose effect has not arrived: the peer cannot start a chunk at `previous_limit_bytes` or later without it.
+/// One in this many rounds with a queue is followed by a drain, which costs about 3% of the link's rate.
+const DRAIN_INTERVAL_ROUNDS: u32 = 6;
+const DRAIN_FACTOR: f64 = 0.75;
+
+/// A round with a smaller window. It shows whether the delay is this window's own queue, and the round trip without it.
 #[derive(Clone, Copy)]
-pub(super) struct Probe {
-    pub send_time: Duration,
-    pub previous_limit_bytes: u64,
+struct Drain {
+    previous_size_bytes: u64,
+    previous_round_trip: Duration,
+    previous_base_round_trip: Duration,
 }
 
-/// A probe that a chunk has answered.
-pub(super) struct WindowSample {
-    pub connection: ConnectionId,
-    pub send_time: Duration,
-    /// The channel's bytes that had been received and not committed.
-    pub uncommitted_bytes: u64,
-}
-
-pub(super) struct AdaptiveWindow {
-    pub budget_bytes: u64,
+/// The samples since the last adjustment.
+#[derive(Clone, Copy)]
+struct Round {
+    first_sample_time: Duration,
     min_round_trip: Duration,
-    /// Earlier probes do not reflect the present budget.
-    adjustment_time: Duration,
-    /// The consecutive samples with too much queueing delay.
-    delayed_count: u32,
+    sample_count: u32,
 }
 
-impl AdaptiveWindow {
-    fn new(min_round_trip: Duration) -> Self {
+/// A delay-based controller in the manner of FAST TCP, run by the receiver.
+pub(super) struct NetworkWindow {
+    pub size_bytes: u64,
+    /// The streams that share the window.
+    pub stream_count: u64,
+    /// Whether the store has held back a grant in this round, so that a low delay does not justify growth.
+    pub is_store_limited: bool,
+    /// The shortest round trip ever.
+    min_round_trip: Duration,
+    /// The round trip without this window's own queue. It exceeds `min_round_trip` while other traffic adds delay.
+    base_round_trip: Duration,
+    /// The queueing delay that the next growth may add. It doubles for as long as no queue forms.
+    allowance: Duration,
+    /// The `Ack`s up to this time do not reflect the present size.
+    adjustment_time: Option<Duration>,
+    round: Option<Round>,
+    queued_round_count: u32,
+    drain: Option<Drain>,
+}
+
+impl Default for NetworkWindow {
+    fn default() -> Self {
         Self {
-            budget_bytes: TRANSFER_WINDOW_BUDGET_BYTES,
-            min_round_trip,
-            adjustment_time: Duration::ZERO,
-            delayed_count: 0,
+            size_bytes: *NETWORK_WINDOW_FLOOR_BYTES.start(),
+            stream_count: 0,
+            is_store_limited: false,
+            min_round_trip: Duration::MAX,
+            base_round_trip: Duration::MAX,
+            allowance: Duration::MAX,
+            adjustment_time: None,
+            round: None,
+            queued_round_count: 0,
+            drain: None,
         }
     }
+}
 
-    fn apply_sample(&mut self, now: Duration, sample: &WindowSample) {
-        let round_trip = now.saturating_sub(sample.send_time);
+impl NetworkWindow {
+    /// Takes the time from an `Ack` to the first chunk that needed it.
+    pub fn apply_sample(&mut self, ack_time: Duration, now: Duration) {
+        let round_trip = now.saturating_sub(ack_time).max(Duration::from_micros(1));
+        let is_first_sample = self.min_round_trip == Duration::MAX;
         self.min_round_trip = self.min_round_trip.min(round_trip);
-        if sample.send_time < self.adjustment_time {
+        self.base_round_trip = self.base_round_trip.min(round_trip);
+        if is_first_sample {
+            return self.set_size(now, self.compute_bounded_product(INITIAL_WINDOW_RATE));
+        }
+        if Some(ack_time) <= self.adjustment_time {
             return;
         }
-        let (queue_delay, budget_bytes) = (round_trip - self.min_round_trip, self.budget_bytes);
-        // If most of the window waits in the store, a larger one only takes more memory.
-        let is_store_busy = sample.uncommitted_bytes > budget_bytes * 3 / 4;
-        self.delayed_count = if queue_delay > 2 * TARGET_QUEUE_DELAY { self.delayed_count + 1 } else { 0 };
-        if self.delayed_count >= MIN_DELAYED_SAMPLES {
-            self.budget_bytes = (budget_bytes * 3 / 4).max(MIN_ADAPTIVE_WINDOW_BYTES);
-        } else if queue_delay < TARGET_QUEUE_DELAY && !is_store_busy {
-            self.budget_bytes = (budget_bytes * 3 / 2).min(MAX_ADAPTIVE_WINDOW_BYTES);
+        let round =
+            self.round.get_or_insert(Round { first_sample_time: now, min_round_trip: round_trip, sample_count: 0 });
+        round.min_round_trip = round.min_round_trip.min(round_trip);
+        round.sample_count += 1;
+        let Round { first_sample_time, min_round_trip: round_trip, sample_count } = *round;
+
+        let target = TARGET_QUEUE_DELAY.max(self.base_round_trip / 8);
+        if self.drain.is_none() && round_trip - self.base_round_trip < target / 2 {
+            let allowance = self.allowance.min(self.base_round_trip).max(target);
+            self.allowance = 2 * allowance;
+            self.set_size(now, self.scale_size(self.size_bytes, round_trip, allowance));
+        } else if sample_count >= MIN_DELAYED_SAMPLES && now >= first_sample_time + self.base_round_trip {
+            self.allowance = target;
+            self.finish_round(now, round_trip, target);
         }
-        self.adjustment_time = now;
-    }
-}
-
-impl Engine {
-    /// Lets the windows that this end grants on `connection` adapt, given one measurement of its idle `round_trip`.
-    /// The store must admit about five times [`MAX_ADAPTIVE_WINDOW_BYTES`] of pending posts.
-    pub fn enable_adaptive_window(&mut self, connection: ConnectionId, round_trip: Duration) {
-        self.connections.entry(connection).or_default().window = Some(AdaptiveWindow::new(round_trip));
     }
 
-    pub(super) fn apply_window_samples(&mut self, now: Duration) {
-        for sample in self.window_samples.drain(..) {
-            if let Some(window) = self.connections.get_mut(&sample.connection).and_then(|state| state.window.as_mut()) {
-                window.apply_sample(now, &sample);
+    /// Ends a round that had a queue or was a drain.
+    fn finish_round(&mut self, now: Duration, round_trip: Duration, target: Duration) {
+        let needs_drain = match self.drain.take() {
+            None => {
+                self.queued_round_count += 1;
+                self.queued_round_count % DRAIN_INTERVAL_ROUNDS == 1
             }
+            // The base included a queue, and may still do so.
+            Some(drain) if round_trip + target < drain.previous_base_round_trip => true,
+            Some(drain) => {
+                if round_trip + target / 2 > drain.previous_round_trip {
+                    // The delay is the path's or other traffic's, so a smaller window would only lose its share.
+                    self.base_round_trip = round_trip;
+                }
+                return self
+                    .set_size(now, self.scale_size(drain.previous_size_bytes, drain.previous_round_trip, target));
+            }
+        };
+        if needs_drain {
+            self.drain = Some(Drain {
+                previous_size_bytes: self.size_bytes,
+                previous_round_trip: round_trip,
+                previous_base_round_trip: self.base_round_trip,
+            });
+            self.set_size(
+                now,
+                (self.scale_size(self.size_bytes, round_trip, Duration::ZERO) as f64 * DRAIN_FACTOR) as u64,
+            );
+        } else {
+            self.set_size(now, self.scale_size(self.size_bytes, round_trip, target));
         }
+    }
+
+    /// Returns the size that queues for `queue_delay`. By Little's law, the rate is `size_bytes` in `round_trip`.
+    fn scale_size(&self, size_bytes: u64, round_trip: Duration, queue_delay: Duration) -> u64 {
+        let max_factor = if self.is_store_limited { 1.0 } else { 2.0 };
+        let factor = (self.base_round_trip + queue_delay).div_duration_f64(round_trip).clamp(0.5, max_factor);
+        (size_bytes as f64 * factor) as u64
+    }
+
+    fn set_size(&mut self, now: Duration, size_bytes: u64) {
+        self.size_bytes = size_bytes.clamp(self.compute_bounded_product(MIN_WINDOW_RATE), MAX_WINDOW_BUDGET_BYTES);
+        (self.adjustment_time, self.round, self.is_store_limited) = (Some(now), None, false);
+    }
+
+    fn compute_bounded_product(&self, bytes_per_second: u64) -> u64 {
+        let product = (self.min_round_trip.as_secs_f64() * bytes_per_second as f64) as u64;
+        product.clamp(*NETWORK_WINDOW_FLOOR_BYTES.start(), *NETWORK_WINDOW_FLOOR_BYTES.end())
     }
 }
 
@@ -89,37 +156,76 @@ mod tests {
 
     const ROUND_TRIP: Duration = Duration::from_millis(40);
 
-    /// Returns the budget after 30 round trips on a link whose queue holds what exceeds its bandwidth-delay product.
-    fn compute_final_budget(bytes_per_second: f64, uncommitted_bytes: u64) -> u64 {
-        let (mut window, mut now) = (AdaptiveWindow::new(ROUND_TRIP), Duration::ZERO);
-        for _ in 0..30 {
-            let sample = WindowSample { connection: ConnectionId(1), send_time: now, uncommitted_bytes };
-            now += ROUND_TRIP.max(Duration::from_secs_f64(window.budget_bytes as f64 / bytes_per_second));
-            window.apply_sample(now, &sample);
+    /// A link whose queue holds what exceeds its bandwidth-delay product.
+    #[derive(Default)]
+    struct Link {
+        window: NetworkWindow,
+        now: Duration,
+    }
+
+    impl Link {
+        /// Takes 200 samples for each of `extra_delays_ms`. Returns the longest queueing delay and the mean share of the
+        /// link in the second half.
+        fn run(&mut self, bytes_per_second: f64, extra_delays_ms: &[u64]) -> (Duration, f64) {
+            let take_sample = |delay_ms: u64| {
+                let (ack_time, path_delay) = (self.now, ROUND_TRIP + Duration::from_millis(delay_ms));
+                let transfer_time = Duration::from_secs_f64(self.window.size_bytes as f64 / bytes_per_second);
+                self.now += path_delay.max(transfer_time);
+                self.window.apply_sample(ack_time, self.now);
+                (transfer_time.saturating_sub(path_delay), transfer_time.div_duration_f64(path_delay).min(1.0))
+            };
+            let samples: Vec<_> = extra_delays_ms.repeat(200).into_iter().map(take_sample).collect();
+            let (queue_delays, shares): (Vec<_>, Vec<_>) = samples[samples.len() / 2..].iter().copied().unzip();
+            (queue_delays.into_iter().max().unwrap(), shares.iter().sum::<f64>() / shares.len() as f64)
         }
-        window.budget_bytes
     }
 
     #[test]
-    fn budget_follows_the_bandwidth_delay_product_within_its_bounds() {
-        assert_eq!(compute_final_budget(1e6, 0), MIN_ADAPTIVE_WINDOW_BYTES);
-        assert!((4_000_000..=6_000_000).contains(&compute_final_budget(100e6, 0)));
-        assert_eq!(compute_final_budget(1e9, 0), MAX_ADAPTIVE_WINDOW_BYTES);
-    }
-
-    #[test]
-    fn jitter_does_not_shrink_the_budget() {
-        let (mut window, mut now) = (AdaptiveWindow::new(ROUND_TRIP), Duration::ZERO);
-        for delay_ms in [50, 50, 15].repeat(10) {
-            let sample = WindowSample { connection: ConnectionId(1), send_time: now, uncommitted_bytes: 0 };
-            now += ROUND_TRIP + Duration::from_millis(delay_ms);
-            window.apply_sample(now, &sample);
+    fn window_fills_the_link_and_queues_a_few_milliseconds_as_the_rate_changes() {
+        let mut link = Link::default();
+        for rate in [12.5e6, 200e6, 8e6, 50e6] {
+            let (queue_delay, share) = link.run(rate, &[0]);
+            assert!(queue_delay <= 2 * TARGET_QUEUE_DELAY && share > 0.95, "{rate}: {queue_delay:?}, {share}");
         }
-        assert_eq!(window.budget_bytes, TRANSFER_WINDOW_BUDGET_BYTES);
     }
 
     #[test]
-    fn budget_does_not_grow_while_the_store_holds_most_of_it() {
-        assert_eq!(compute_final_budget(1e9, TRANSFER_WINDOW_BUDGET_BYTES), TRANSFER_WINDOW_BUDGET_BYTES);
+    fn window_recovers_from_a_first_sample_that_is_too_long_or_too_short() {
+        for first_round_trip in [ROUND_TRIP * 4, ROUND_TRIP / 4] {
+            let mut link = Link { now: first_round_trip, ..Link::default() };
+            link.window.apply_sample(Duration::ZERO, first_round_trip);
+            let (queue_delay, share) = link.run(8e6, &[0]);
+            assert!(queue_delay <= 2 * TARGET_QUEUE_DELAY && share > 0.95, "{queue_delay:?}, {share}");
+        }
+    }
+
+    #[test]
+    fn window_stays_near_its_floor_on_a_slow_link() {
+        let mut link = Link::default();
+        link.window.apply_sample(Duration::ZERO, ROUND_TRIP);
+        link.run(1e6, &[0; 10]);
+        assert!(link.window.size_bytes < 300_000, "{}", link.window.size_bytes);
+    }
+
+    #[test]
+    fn jitter_and_the_queue_of_other_traffic_do_not_starve_the_window() {
+        for extra_delays_ms in [&[50, 50, 0][..], &[100]] {
+            let mut link = Link::default();
+            link.run(12.5e6, &[0]);
+            let (_, share) = link.run(12.5e6, extra_delays_ms);
+            assert!(share > 0.6, "{extra_delays_ms:?}: {share}");
+        }
+    }
+
+    #[test]
+    fn window_does_not_grow_while_the_store_limits_the_rate() {
+        let mut window = NetworkWindow::default();
+        window.apply_sample(Duration::ZERO, ROUND_TRIP);
+        let initial_bytes = window.size_bytes;
+        for round in 1..10 {
+            window.is_store_limited = true;
+            window.apply_sample(2 * round * ROUND_TRIP, (2 * round + 1) * ROUND_TRIP);
+        }
+        assert_eq!(window.size_bytes, initial_bytes);
     }
 }

@@ -259,7 +259,7 @@ impl DeviceNode {
                 if session.key_status.replace(status).is_none() {
                     tracing::info!(address = session.address, ?status, "connected to a relay");
                     self.engine
-                        .enable_adaptive_window(session.connection, now.monotonic.saturating_sub(session.hello_time));
+                        .enable_large_window(session.connection, now.monotonic.saturating_sub(session.hello_time));
                 }
                 self.gateway.dialer.last_error = None;
                 self.record_clock(now, unix_ms);

@@ -1,0 +1,136 @@
+//! The receiver's half of flow control: when to send an `Ack`, and what it grants.
+//!
+//! Two bounds apply to a long stream. The network window bounds the bytes in flight, so that they do not queue ahead of
+//! live posts. The connection's budget bounds those and the uncommitted bytes together, and so the memory.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Engine;
+use super::state::{Channel, ChannelKey, Connection, Delivery, Inbound};
+use super::window::NetworkWindow;
+use crate::limits::{
+    INITIAL_UPLOAD_WINDOW_BYTES, MAX_UNCOMMITTED_BYTES, MAX_WINDOW_BUDGET_BYTES, MIN_WINDOW_BYTES, STREAM_CHUNK_BYTES,
+    TRANSFER_WINDOW_BUDGET_BYTES,
+};
+use crate::message::{ChannelMessage, send_channel_message};
+use crate::node::{ConnectionId, Io, Time};
+
+/// The `Ack`s of a stream that are timed at once: the largest budget in chunks.
+const MAX_PROBES: usize = MAX_WINDOW_BUDGET_BYTES as usize / STREAM_CHUNK_BYTES;
+
+/// An `Ack` whose effect has not arrived: the peer cannot start a chunk at `previous_limit_bytes` or later without it.
+struct Probe {
+    send_time: Duration,
+    previous_limit_bytes: u64,
+}
+
+/// The flow control of a stream from its first chunk until its last.
+#[derive(Default)]
+pub(super) struct StreamCredit {
+    probes: VecDeque<Probe>,
+    last_chunk_offset: u64,
+    /// Only for a proxied channel, whose path is not that of the other channels on its link.
+    window: Option<NetworkWindow>,
+}
+
+impl Engine {
+    /// Raises the budget of `connection` to [`MAX_WINDOW_BUDGET_BYTES`], and gives its network window one measurement
+    /// of the idle `round_trip`. The store must admit about five times that budget of pending posts.
+    pub fn enable_large_window(&mut self, connection: ConnectionId, round_trip: Duration) {
+        let state = self.connections.entry(connection).or_default();
+        state.has_large_window = true;
+        state.window.apply_sample(Duration::ZERO, round_trip);
+    }
+
+    /// Counts a chunk against the channel's limit. Returns false if it is empty or exceeds the limit.
+    pub(super) fn record_chunk(&mut self, key: ChannelKey, byte_count: usize, is_last: bool) -> bool {
+        let Some(channel) = self.channels.get_mut(&key) else { return false };
+        let offset = channel.inbound.received_bytes;
+        if byte_count == 0 || offset >= channel.inbound.limit_bytes {
+            return false;
+        }
+        channel.inbound.received_bytes += byte_count as u64;
+        let Some(connection) = self.connections.get_mut(&channel.id.connection) else { return false };
+        if is_last {
+            end_stream(channel, connection);
+            return true;
+        }
+        let credit = channel.inbound.credit.get_or_insert_with(|| {
+            let window = (channel.delivery != Delivery::Direct).then(NetworkWindow::default);
+            connection.window.stream_count += 1;
+            Box::new(StreamCredit { window, ..StreamCredit::default() })
+        });
+        credit.last_chunk_offset = offset;
+        self.unacknowledged_channels.insert(key);
+        true
+    }
+
+    /// An acceptor acknowledges every commit, since the opener waits for that. An opener only keeps the window open,
+    /// so an ordinary reconnect sends no acknowledgement at all.
+    pub(super) fn send_acknowledgements(&mut self, now: Time, io: &mut dyn Io) {
+        for key in std::mem::take(&mut self.unacknowledged_channels) {
+            let Some(channel) = self.channels.get_mut(&key).filter(|channel| channel.is_streaming()) else { continue };
+            let Some(connection) = self.connections.get_mut(&channel.id.connection) else { continue };
+            let inbound = &mut channel.inbound;
+            let is_commit_due = !channel.id.is_opener && inbound.committed_bytes > inbound.acknowledged_bytes;
+            let raised_limit = match inbound.credit {
+                Some(_) => raise_stream_limit(now.monotonic, inbound, connection),
+                None => raise_idle_limit(inbound, connection, is_commit_due),
+            };
+            if raised_limit.is_none() && !is_commit_due {
+                continue;
+            }
+            inbound.acknowledged_bytes = inbound.committed_bytes;
+            inbound.limit_bytes = inbound.limit_bytes.max(raised_limit.unwrap_or(0));
+            let (committed_bytes, window_bytes) =
+                (inbound.committed_bytes, inbound.limit_bytes.saturating_sub(inbound.committed_bytes));
+            send_channel_message(io, channel.id, &ChannelMessage::Ack { committed_bytes, window_bytes });
+        }
+    }
+}
+
+/// Releases the stream's share of its connection's windows.
+pub(super) fn end_stream(channel: &mut Channel, connection: &mut Connection) {
+    if channel.inbound.credit.take().is_some() {
+        connection.window.stream_count -= 1;
+    }
+}
+
+/// Returns the limit with which the peer starts its next stream, once half of the present window is used.
+fn raise_idle_limit(inbound: &Inbound, connection: &Connection, is_commit_due: bool) -> Option<u64> {
+    let half_window_bytes = inbound.limit_bytes.saturating_sub(inbound.acknowledged_bytes) / 2;
+    let is_due = is_commit_due || inbound.committed_bytes - inbound.acknowledged_bytes > half_window_bytes;
+    let share_bytes = TRANSFER_WINDOW_BUDGET_BYTES / connection.unfinished_channels.len().max(1) as u64;
+    is_due.then(|| inbound.committed_bytes + share_bytes.clamp(MIN_WINDOW_BYTES, INITIAL_UPLOAD_WINDOW_BYTES))
+}
+
+/// Passes the stream's timing to its window, and returns a new limit if the increase is worth an `Ack`.
+fn raise_stream_limit(now: Duration, inbound: &mut Inbound, connection: &mut Connection) -> Option<u64> {
+    let credit = inbound.credit.as_mut()?;
+    let stream_count = connection.window.stream_count;
+    let (window, window_stream_count) = match &mut credit.window {
+        Some(window) => (window, 1),
+        None => (&mut connection.window, stream_count),
+    };
+    let answered_count = credit.probes.partition_point(|probe| probe.previous_limit_bytes <= credit.last_chunk_offset);
+    if let Some(probe) = credit.probes.drain(..answered_count).next_back() {
+        window.apply_sample(probe.send_time, now);
+    }
+    let budget_bytes = if connection.has_large_window { MAX_WINDOW_BUDGET_BYTES } else { TRANSFER_WINDOW_BUDGET_BYTES };
+    let network_bytes = (window.size_bytes / window_stream_count).max(MIN_WINDOW_BYTES);
+    let memory_bytes =
+        (budget_bytes / stream_count).clamp(MIN_WINDOW_BYTES, network_bytes + MAX_UNCOMMITTED_BYTES / stream_count);
+    let (network_limit, memory_limit) =
+        (inbound.received_bytes + network_bytes, inbound.committed_bytes + memory_bytes);
+    window.is_store_limited |= memory_limit < network_limit;
+    let limit = network_limit.min(memory_limit);
+    let min_increase = (network_bytes.min(memory_bytes) / 4).min(STREAM_CHUNK_BYTES as u64);
+    if limit < inbound.limit_bytes + min_increase {
+        return None;
+    }
+    if credit.probes.len() < MAX_PROBES {
+        credit.probes.push_back(Probe { send_time: now, previous_limit_bytes: inbound.limit_bytes });
+    }
+    Some(limit)
+}
