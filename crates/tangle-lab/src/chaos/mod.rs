@@ -85,7 +85,11 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     let harness = create_harness()?;
     let result = Run::start(&harness, &args, outer_namespace, &history_path)
         .and_then(|run| run.run_rounds(&args))
-        .and_then(|()| check_history(&History::read_files(&[&history_path])?)?.print_and_conclude(output));
+        .and_then(|()| {
+            let mut report = Report::default();
+            check_history(&History::read_files(&[&history_path])?, &mut report)?;
+            report.print_and_conclude(&[Promise::SavedPostsSurvive], output)
+        });
     if result.is_err() {
         copy_logs(harness.get_directory(), &directory.join("logs"))?;
     }
@@ -242,15 +246,15 @@ impl Run {
         let mut devices = self.injector.list_connected_device_names();
         devices.extend(self.followers.iter().map(|follower| follower.name.clone()));
         std::thread::sleep(CONVERGENCE_LIMIT);
-        let operation = Operation::Healed { devices, load_average: read_load_average()? };
+        let operation = Operation::Healed { devices, load_average: read_load_average()?, has_writes: false };
         self.read_snapshot()?;
 
-        let mut history = History::read_files(&[&self.history_path])?;
-        history.records.retain(|record| !matches!(record.operation, Operation::Healed { .. }));
+        let mut records = History::read_files(&[&self.history_path])?.records;
+        records.retain(|record| !matches!(record.operation, Operation::Healed { .. }));
         let (end_us, device) = (get_unix_time_us(), String::new());
-        history.records.push(Record { start_us, end_us, device, operation: operation.clone() });
+        records.push(Record { start_us, end_us, device, operation: operation.clone() });
         let mut report = Report::default();
-        check_convergence(&history, &mut report);
+        check_convergence(&History::new(records), &mut report);
         if report.is_violated(Promise::Convergence) {
             std::thread::sleep(EXTRA_OBSERVATION_TIME);
             self.read_snapshot()?;

@@ -11,11 +11,12 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
+use tangle_core::SecretKey;
 use tangle_harness::ApiClient;
 
 use super::setup::{FeedPlan, Population};
 use crate::check::record::Operation;
-use crate::recording::{Recorder, RecordingClient, get_unix_time_us};
+use crate::recording::{Forgery, Recorder, RecordingClient, get_unix_time_us};
 
 const MEAN_STEP_INTERVAL_MS: u64 = 200;
 const PUBLISH_PROBABILITY: f64 = 0.15;
@@ -197,8 +198,13 @@ impl Worker {
         } else if self.rng.random_bool(TIMELINE_PROBABILITY) {
             self.client.read_timeline(&feed.id, false)
         } else if may_use_peer && self.rng.random_bool(IMPORT_PROBABILITY) {
-            let (mut peer, is_forged) = (self.choose_peer(feed)?, self.rng.random_bool(0.25));
-            self.client.import_newest_post(&mut peer, &feed.id, is_forged, &mut self.rng)
+            let forgery = match self.rng.random_range(0..8) {
+                0 | 1 => Some(Forgery::Child(Box::new(SecretKey::from_bytes(self.rng.random())))),
+                2 => Some(Forgery::ChangedBody),
+                _ => None,
+            };
+            let mut peer = self.choose_peer(feed)?;
+            self.client.import_newest_post(&mut peer, &feed.id, forgery)
         } else if may_use_peer && self.rng.random_bool(DIRECT_SYNC_PROBABILITY) {
             let body = json!({ "peer": self.choose_peer(feed)?.call(ApiClient::get_status)?.peer_ticket });
             Ok(self.client.call(|api| api.call::<Value>("POST", "/v1/sync", body).map(drop))?)

@@ -7,22 +7,50 @@ use super::record::{CONVERGENCE_LIMIT_US, Operation, Record, Summary};
 use super::{Promise, Report};
 
 pub fn check_convergence(history: &History, report: &mut Report) {
+    let (accounts, permanent_roles) = (history.collect_accounts(), history.collect_permanent_roles());
     for interval in history.iterate_healed_intervals() {
         let (start_us, end_us) = (interval.record.start_us, interval.record.end_us);
-        let records = history.records.iter().filter(|record| record.end_us >= start_us && record.end_us <= end_us);
-        let records: Vec<_> = records.collect();
+        let devices = interval.devices.iter().filter_map(|device| accounts.get_key_value(device.as_str()));
+        let live_devices = devices.filter(|(_, account)| !history.is_key_revocation_requested(account.key, end_us));
+        let live_devices: BTreeMap<_, _> = live_devices.map(|(device, account)| (*device, account)).collect();
         let mut last_change_us = start_us;
         for (feed, (is_public, _)) in history.collect_feeds() {
-            let readers = list_readers(history, &interval, &records, feed, is_public);
+            let records = history.iterate_feed_operations(feed).map(|(record, _)| record);
+            let records: Vec<_> = records.filter(|record| (start_us..=end_us).contains(&record.end_us)).collect();
+            // Membership is another device's list, so that a device cannot exempt itself by not receiving its grant.
+            let members = records.iter().rev().find_map(|record| match &record.operation {
+                Operation::Members { identities, .. } => Some(identities),
+                _ => None,
+            });
+            let is_reader = |account: &Account| {
+                account.feeds.iter().any(|followed| followed == feed)
+                    && (is_public
+                        || permanent_roles.contains(&(feed, account.identity))
+                        || members.is_none_or(|members| members.iter().any(|member| member == account.identity)))
+            };
+            let readers = live_devices.iter().filter(|(_, account)| is_reader(account)).map(|(device, _)| *device);
+            let readers: BTreeSet<_> = readers.collect();
             let summaries = records
                 .iter()
-                .filter(|record| readers.contains(&*record.device))
-                .filter_map(|record| Some((*record, get_summary(record).filter(|summary| summary.feed == feed)?)));
+                .filter_map(|record| Some((*record, get_summary(record)?)))
+                .filter(|(record, _)| readers.contains(&*record.device));
             let summaries: Vec<_> = summaries.collect();
             check_feed(history, &interval, feed, &readers, &summaries, report);
             // A poll is recorded only if it differs from the previous one.
             let polls = summaries.iter().filter(|(record, _)| matches!(record.operation, Operation::Summary(_)));
             last_change_us = polls.map(|(record, _)| record.end_us).fold(last_change_us, u64::max);
+        }
+        for record in history.records.iter().filter(|record| interval.is_after_limit(record) && !interval.has_writes) {
+            if let Operation::Outbox { unsaved_count } = record.operation
+                && live_devices.contains_key(&*record.device)
+            {
+                report.assert(Promise::OwnPostsGetSaved, record, unsaved_count == 0, || {
+                    format!(
+                        "{unsaved_count} posts are unsaved {} ms after healing",
+                        (record.start_us - start_us) / 1000
+                    )
+                });
+            }
         }
         report.convergence_ms.push((last_change_us - start_us) / 1000);
         report.load_averages.push(interval.load_average);
@@ -37,28 +65,6 @@ fn get_summary(record: &Record) -> Option<&Summary> {
     }
 }
 
-/// Returns the connected devices that must have all of `feed`. Membership is the latest list from the feed's creator,
-/// so that a device cannot exempt itself by not receiving its grant.
-fn list_readers<'a>(
-    history: &History,
-    interval: &HealedInterval<'a>,
-    records: &[&Record],
-    feed: &str,
-    is_public: bool,
-) -> BTreeSet<&'a str> {
-    let members = records.iter().rev().find_map(|record| match &record.operation {
-        Operation::Members { feed: listed_feed, identities } if listed_feed == feed => Some(identities),
-        _ => None,
-    });
-    let is_reader = |account: &Account| {
-        account.feeds.iter().any(|followed| followed == feed)
-            && (is_public || members.is_none_or(|members| members.iter().any(|member| member == account.identity)))
-            && !history.is_key_revocation_requested(account.key, interval.record.end_us)
-    };
-    let accounts = history.collect_accounts();
-    interval.devices.iter().map(String::as_str).filter(|device| accounts.get(device).is_some_and(is_reader)).collect()
-}
-
 fn check_feed(
     history: &History,
     interval: &HealedInterval,
@@ -69,17 +75,17 @@ fn check_feed(
 ) {
     let start_us = interval.record.start_us;
     let expected: BTreeSet<_> = history
-        .iterate_operations()
+        .iterate_feed_operations(feed)
         .take_while(|(record, _)| record.end_us < start_us)
         .filter_map(|(record, operation)| match operation {
-            Operation::PublishAccepted { feed: post_feed, id, is_saved, .. }
-            | Operation::PostState { feed: post_feed, id, is_saved: is_saved @ true, .. } => {
-                (post_feed == feed && (*is_saved || interval.devices.contains(&record.device))).then_some(id.as_str())
+            Operation::PublishAccepted { id, is_saved, .. }
+            | Operation::PostState { id, is_saved: is_saved @ true, .. } => {
+                (*is_saved || interval.devices.contains(&record.device)).then_some(id.as_str())
             }
             _ => None,
         })
         .collect();
-    let late_summaries = summaries.iter().filter(|(record, _)| record.start_us >= start_us + CONVERGENCE_LIMIT_US);
+    let late_summaries = summaries.iter().filter(|(record, _)| interval.is_after_limit(record));
     let mut digest_counts = BTreeMap::new();
     late_summaries.clone().for_each(|(_, summary)| *digest_counts.entry(&summary.digest).or_insert(0) += 1);
     let common_digest = digest_counts.into_iter().max_by_key(|(_, count)| *count).map(|(digest, _)| digest);
@@ -89,9 +95,12 @@ fn check_feed(
         let context =
             format!("{} ms after healing, at load {}", (record.start_us - start_us) / 1000, interval.load_average);
         let has_common_digest = Some(&summary.digest) == common_digest;
-        report.assert(Promise::Convergence, record, has_common_digest && summary.is_current, || {
-            format!("{context}: has the most common digest: {has_common_digest}; {summary:?}")
-        });
+        report.assert(
+            Promise::Convergence,
+            record,
+            (has_common_digest || interval.has_writes) && summary.is_current,
+            || format!("{context}: has the most common digest: {has_common_digest}; {summary:?}"),
+        );
         if let Operation::Timeline(timeline) = &record.operation {
             unread_devices.remove(&*record.device);
             let description = format!("accepted posts {context}");
@@ -115,16 +124,10 @@ pub fn check_current_feeds(history: &History, report: &mut Report) {
     let (accounts, feeds, saved) = (history.collect_accounts(), history.collect_feeds(), history.collect_saved_posts());
     let intervals: Vec<_> = history.iterate_healed_intervals().map(|interval| interval.record).collect();
     let mut disconnections: HashMap<&str, Vec<u64>> = HashMap::new();
-    let mut permanent_roles = BTreeSet::new();
-    for (record, operation) in history.iterate_operations() {
-        match operation {
-            Operation::Disconnected => disconnections.entry(&record.device).or_default().push(record.start_us),
-            Operation::GrantRequest { feed, identity, is_permanent: true } => {
-                permanent_roles.insert((feed.as_str(), identity.as_str()));
-            }
-            _ => {}
-        }
+    for record in history.records.iter().filter(|record| matches!(record.operation, Operation::Disconnected)) {
+        disconnections.entry(&record.device).or_default().push(record.start_us);
     }
+    let permanent_roles = history.collect_permanent_roles();
     for (record, timeline) in history.iterate_timelines().filter(|(_, timeline)| timeline.summary.is_current) {
         let feed = timeline.summary.feed.as_str();
         let times = disconnections.get(&*record.device).into_iter().flatten();

@@ -1,14 +1,14 @@
 //! Saved, shown and held posts are not lost.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use super::history::{History, iterate_before};
+use super::history::{History, ShownPosts, iterate_before};
 use super::record::{Operation, Verdict};
 use super::{Promise, Report};
 
 pub fn check_saved_posts(history: &History, report: &mut Report) {
     let saved = history.collect_saved_posts();
-    report.counts.insert("saved_posts", saved.values().map(|posts| posts.len()).sum());
+    report.add_count("saved_posts", saved.values().map(|posts| posts.len()).sum());
     for (record, timeline) in history.iterate_timelines().filter(|(_, timeline)| timeline.is_read_back) {
         let feed = timeline.summary.feed.as_str();
         let expected = iterate_before(saved.get(feed), record.start_us);
@@ -16,8 +16,35 @@ pub fn check_saved_posts(history: &History, report: &mut Report) {
     }
 }
 
-pub fn check_shown_posts_stay(history: &History, report: &mut Report) {
-    let shown = history.collect_shown_posts();
+/// A post is not accepted while its device cannot store it, and not saved while two relays cannot.
+pub fn check_unavailable_storage(history: &History, report: &mut Report) {
+    let request_times = history.collect_request_times();
+    for outage in history.records.iter().filter(|record| matches!(record.operation, Operation::StorageUnavailable)) {
+        let mut new_ids = HashSet::new();
+        let is_new = |text: &str| request_times.get(text).is_some_and(|&time_us| time_us > outage.start_us);
+        for (record, operation) in history.iterate_operations().take_while(|(other, _)| other.end_us < outage.end_us) {
+            let (id, is_saved) = match operation {
+                Operation::PublishAccepted { text, id, is_saved, .. } if is_new(text) => {
+                    new_ids.insert(id);
+                    (id, *is_saved)
+                }
+                Operation::PostState { id, is_saved, .. } if new_ids.contains(id) => (id, *is_saved),
+                _ => continue,
+            };
+            if outage.device.is_empty() {
+                report.assert(Promise::SavedNeedsDisks, record, !is_saved, || {
+                    format!("post {id} is called saved, although at most one relay could store it")
+                });
+            } else {
+                report.assert(Promise::SavedNeedsDisks, record, record.device != outage.device, || {
+                    format!("post {id} is accepted, although its device could not store it")
+                });
+            }
+        }
+    }
+}
+
+pub fn check_shown_posts_stay(history: &History, shown: &ShownPosts, report: &mut Report) {
     for (record, timeline) in history.iterate_timelines() {
         let feed = timeline.summary.feed.as_str();
         let expected = iterate_before(shown.get(&(&*record.device, feed)), record.start_us);
@@ -25,8 +52,7 @@ pub fn check_shown_posts_stay(history: &History, report: &mut Report) {
     }
 }
 
-pub fn check_held_posts(history: &History, report: &mut Report) {
-    let shown = history.collect_shown_posts();
+pub fn check_held_posts(history: &History, shown: &ShownPosts, report: &mut Report) {
     let mut held_since = HashMap::new();
     for (record, operation) in history.iterate_operations() {
         let Operation::PostState { feed, id, verdict, .. } = operation else { continue };
@@ -45,7 +71,7 @@ pub fn check_held_posts(history: &History, report: &mut Report) {
             held_since.entry((&record.device, id)).or_insert(record.end_us);
         }
     }
-    report.counts.insert("held_posts", held_since.len());
+    report.add_count("held_posts", held_since.len());
 }
 
 pub fn check_crashes(history: &History, report: &mut Report) {

@@ -6,17 +6,18 @@ use anyhow::{Context, Result};
 use data_encoding::HEXLOWER;
 use tangle_core::{Kind, Post, PostId, TangleId, decode_posts, verify_posts};
 
-use super::history::History;
+use super::history::{History, ShownPosts};
 use super::record::{Operation, Record, Timeline, Verdict, abbreviate_id};
+use super::revocations::RevocationChecker;
 use super::{Promise, Report};
 use crate::reference::ReferenceModel;
 
 /// The recorded posts of one feed, with the identity posts that it links, and their reference verdicts.
-struct JudgedFeed {
-    feed: TangleId,
-    model: ReferenceModel,
+pub struct JudgedFeed {
+    pub feed: TangleId,
+    pub model: ReferenceModel,
     /// By abbreviated ID. It has only the posts with a good signature whose ancestors were all recorded.
-    posts: HashMap<String, Post>,
+    pub posts: HashMap<String, Post>,
     /// The index in display order of each valid content post.
     display_indexes: HashMap<String, usize>,
     /// For each valid post, its content ancestors that no other content post stands between.
@@ -109,8 +110,14 @@ impl JudgedFeed {
         );
     }
 
-    /// `timeline` has the digest that the feed had during the export of `exported_ids`.
-    fn check_labels(&self, exported_ids: &[String], record: &Record, timeline: &Timeline, report: &mut Report) {
+    /// `timeline` has the digest that the feed had during the export of `exported_ids` and the listing of `members`.
+    fn check_labels_and_members(
+        &self,
+        exported_ids: &[String],
+        (record, timeline): (&Record, &Timeline),
+        members: Option<&Vec<String>>,
+        report: &mut Report,
+    ) {
         let complete = self.select_complete_posts(exported_ids);
         let feed_ids = self.model.list_in_display_order(self.feed, complete);
         // An exported identity post that no valid post links has no effect.
@@ -123,9 +130,23 @@ impl JudgedFeed {
         let posts = feed_ids.iter().filter_map(|id| self.model.get_valid_post(id));
         let labelled = posts.filter(|post| *post.kind() == Kind::Content && self.model.is_labelled(post, &history));
         let expected: Vec<_> = labelled.map(|post| abbreviate_id(post.id())).collect();
-        *report.counts.entry("expected_labels").or_default() += expected.len();
+        report.add_count("expected_labels", expected.len());
         report.assert(Promise::Labels, record, timeline.labelled_ids == expected, || {
             format!("feed {} labels {:?}, and the reference rules {expected:?}", self.feed, timeline.labelled_ids)
+        });
+        let Some(members) = members else { return };
+        let subjects = self.model.iterate_valid_posts().flat_map(|post| match post.kind() {
+            Kind::FeedRoot { .. } => vec![post.identity()],
+            Kind::Grant { identities, .. } => identities.clone(),
+            _ => Vec::new(),
+        });
+        let subjects = subjects.collect::<BTreeSet<_>>().into_iter();
+        let expected = subjects.filter(|identity| self.model.has_live_role(self.feed, *identity, &history));
+        let expected: BTreeSet<_> = expected.map(|identity| identity.to_string()).collect();
+        let members: BTreeSet<_> = members.iter().cloned().collect();
+        report.assert(Promise::Members, record, members == expected, || {
+            let differing: Vec<_> = members.symmetric_difference(&expected).collect();
+            format!("the members of feed {} and the reference rules differ in {differing:?}", self.feed)
         });
     }
 
@@ -148,7 +169,7 @@ impl JudgedFeed {
     }
 }
 
-pub fn check_graphs(history: &History, report: &mut Report) -> Result<()> {
+pub fn check_graphs(history: &History, shown: &ShownPosts, report: &mut Report) -> Result<()> {
     let mut posts_by_feed: BTreeMap<&str, Vec<Post>> = BTreeMap::new();
     for (_, operation) in history.iterate_operations() {
         if let Operation::SignedPosts { feed, stream } = operation {
@@ -156,19 +177,31 @@ pub fn check_graphs(history: &History, report: &mut Report) -> Result<()> {
             posts_by_feed.entry(feed).or_default().extend(posts.context("a recorded post stream is malformed")?);
         }
     }
-    let shown = history.collect_shown_posts();
+    let mut shown_by_feed: HashMap<&str, Vec<_>> = HashMap::new();
+    for (&(device, feed), posts) in shown {
+        shown_by_feed.entry(feed).or_default().push((device, posts));
+        // The shown posts of a feed that nobody exported count as unjudged.
+        posts_by_feed.entry(feed).or_default();
+    }
+    let revocation_checker = RevocationChecker::new(history);
     let mut unjudged_ids = HashSet::new();
     for (feed, posts) in posts_by_feed {
         let judged = JudgedFeed::new(feed.parse().with_context(|| format!("malformed feed ID {feed}"))?, posts);
         count_posts(&judged, report);
+        let shown = shown_by_feed.remove(feed).unwrap_or_default();
+        revocation_checker.check_feed(&judged, &shown, report);
         let mut exports: HashMap<&str, (&Record, &[String])> = HashMap::new();
-        let mut previous_timelines = HashMap::new();
-        for (record, operation) in history.iterate_operations() {
+        let (mut previous_timelines, mut member_lists) = (HashMap::new(), HashMap::new());
+        for (record, operation) in history.iterate_feed_operations(feed) {
             match operation {
-                Operation::Export { feed: other, ids } if other == feed => {
+                Operation::Export { ids, .. } => {
                     exports.insert(&record.device, (record, ids));
                 }
-                Operation::Timeline(timeline) if timeline.summary.feed == feed => {
+                Operation::Members { identities, .. } => {
+                    member_lists.insert(&record.device, identities);
+                }
+                Operation::Timeline(timeline) => {
+                    let members = member_lists.remove(&record.device);
                     judged.check_timeline(record, timeline, report);
                     let previous = previous_timelines.insert(&record.device, (record, &timeline.summary.digest));
                     let export = exports.get(&*record.device).filter(|(export, _)| export.end_us <= record.start_us);
@@ -178,16 +211,16 @@ pub fn check_graphs(history: &History, report: &mut Report) -> Result<()> {
                         previous.end_us <= export.start_us && *digest == timeline.summary.digest
                     });
                     if is_unchanged && timeline.is_stable {
-                        judged.check_labels(ids, record, timeline, report);
+                        judged.check_labels_and_members(ids, (record, timeline), members, report);
                     }
                 }
-                Operation::PostState { feed: other, id, verdict, parents, .. } if other == feed => {
+                Operation::PostState { id, verdict, parents, .. } => {
                     judged.check_state(record, id, *verdict, parents, report);
                 }
                 _ => {}
             }
         }
-        for ((device, _), posts) in shown.iter().filter(|((_, other), _)| *other == feed) {
+        for (device, posts) in shown {
             for (&id, first) in posts {
                 // A post that was lost with a wiped device before any export cannot be judged.
                 let is_exported_later = exports.get(device).is_some_and(|(export, _)| export.start_us > first.end_us);
@@ -204,12 +237,12 @@ pub fn check_graphs(history: &History, report: &mut Report) -> Result<()> {
             }
         }
     }
-    report.counts.insert("unjudged_shown_posts", unjudged_ids.len());
+    report.add_count("unjudged_shown_posts", unjudged_ids.len());
     Ok(())
 }
 
 fn count_posts(judged: &JudgedFeed, report: &mut Report) {
-    let mut add_count = |name, count| *report.counts.entry(name).or_default() += count;
+    let mut add_count = |name, count| report.add_count(name, count);
     add_count("invalid_posts", judged.posts.len() - judged.content_parents.len());
     for post in judged.model.iterate_valid_posts().filter(|post| post.tangle() == judged.feed) {
         match post.kind() {

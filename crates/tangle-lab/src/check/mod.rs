@@ -4,13 +4,17 @@
 //! posts and the verification of their signatures.
 
 mod access;
+mod admission;
+mod apps;
 mod convergence;
+mod deletions;
 mod durability;
 mod graph;
 pub mod history;
 mod publishes;
 pub mod record;
 mod report;
+mod revocations;
 #[cfg(test)]
 mod tests;
 mod timelines;
@@ -32,25 +36,34 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: Output) -> Result<()> {
-    check_history(&History::read_files(&args.paths)?)?.print_and_conclude(output)
+    let mut report = Report::default();
+    check_history(&History::read_files(&args.paths)?, &mut report)?;
+    report.print_and_conclude(&[Promise::SavedPostsSurvive], output)
 }
 
-pub fn check_history(history: &History) -> Result<Report> {
-    let mut report = Report::default();
-    report.counts.insert("records", history.records.len());
-    report.counts.insert("devices", history.collect_accounts().len());
-    durability::check_saved_posts(history, &mut report);
-    durability::check_shown_posts_stay(history, &mut report);
-    durability::check_held_posts(history, &mut report);
-    durability::check_crashes(history, &mut report);
-    timelines::check_agreement(history, &mut report);
-    timelines::check_order(history, &mut report);
-    timelines::check_events(history, &mut report);
-    publishes::check_exactly_once(history, &mut report);
-    access::check_revoked_writes(history, &mut report);
-    access::check_reads(history, &mut report);
-    convergence::check_convergence(history, &mut report);
-    convergence::check_current_feeds(history, &mut report);
-    graph::check_graphs(history, &mut report)?;
-    Ok(report)
+/// Adds the assertions about `history` to `report`.
+pub fn check_history(history: &History, report: &mut Report) -> Result<()> {
+    report.add_count("records", history.records.len());
+    report.add_count("devices", history.collect_accounts().len());
+    let shown = history.collect_shown_posts();
+    durability::check_saved_posts(history, report);
+    durability::check_unavailable_storage(history, report);
+    durability::check_shown_posts_stay(history, &shown, report);
+    durability::check_held_posts(history, &shown, report);
+    durability::check_crashes(history, report);
+    timelines::check_agreement(history, report);
+    timelines::check_order(history, report);
+    timelines::check_events(history, report);
+    publishes::check_exactly_once(history, report);
+    publishes::check_batches(history, report);
+    deletions::check_deletions(history, report);
+    access::check_writes(history, report);
+    access::check_reads(history, &shown, report);
+    apps::check_apps(history, report);
+    admission::check_invites(history, report);
+    admission::check_drain_windows(history, &shown, report);
+    admission::check_damaged_imports(history, report);
+    convergence::check_convergence(history, report);
+    convergence::check_current_feeds(history, report);
+    graph::check_graphs(history, &shown, report)
 }

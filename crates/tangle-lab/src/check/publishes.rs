@@ -34,7 +34,8 @@ pub fn check_exactly_once(history: &History, report: &mut Report) {
                 accepted_ids.insert(id);
                 (id, text)
             }
-            Operation::PostContent(post) => {
+            // `check_deletions` judges a post without text.
+            Operation::PostContent(post) if !post.text.is_empty() => {
                 let attempts = attempts_by_text.get(&post.text);
                 let account = attempts
                     .filter(|attempts| attempts.feed == post.feed)
@@ -64,7 +65,32 @@ pub fn check_exactly_once(history: &History, report: &mut Report) {
             )
         });
     }
-    report.counts.insert("accepted_publishes", accepted_ids.len());
+    report.add_count("accepted_publishes", accepted_ids.len());
     let refused = attempts_by_text.values().filter(|attempts| attempts.unrefused_count == 0);
-    report.counts.insert("refused_publishes", refused.count());
+    report.add_count("refused_publishes", refused.count());
+}
+
+/// The author's device has all posts of a batch or none. Other devices may get them in parts.
+pub fn check_batches(history: &History, report: &mut Report) {
+    let (mut batches, mut ids_by_text) = (HashMap::<_, Vec<_>>::new(), HashMap::new());
+    for (record, operation) in history.iterate_operations() {
+        match operation {
+            Operation::BatchRequest { feed, texts } => {
+                batches.entry((&record.device, feed)).or_default().push((record.start_us, texts));
+            }
+            Operation::PostContent(post) => drop(ids_by_text.insert(&post.text, &post.id)),
+            _ => {}
+        }
+    }
+    report.add_count("batches", batches.values().map(Vec::len).sum());
+    for (record, timeline) in history.iterate_timelines().filter(|(_, timeline)| timeline.is_stable) {
+        let Some(batches) = batches.get(&(&record.device, &timeline.summary.feed)) else { continue };
+        let ids: HashSet<_> = timeline.ids.iter().collect();
+        for (_, texts) in batches.iter().filter(|(start_us, _)| *start_us < record.end_us) {
+            let count = texts.iter().filter(|text| ids_by_text.get(text).is_some_and(|id| ids.contains(id))).count();
+            report.assert(Promise::BatchesAreAtomic, record, count == 0 || count == texts.len(), || {
+                format!("the timeline has {count} of the {} posts of the batch with {:?}", texts.len(), texts[0])
+            });
+        }
+    }
 }

@@ -53,6 +53,29 @@ pub enum Operation {
     PublishRefused {
         text: String,
     },
+    /// Written before the call, after a `PublishRequest` for each of `texts`.
+    BatchRequest {
+        feed: String,
+        texts: Vec<String>,
+    },
+    /// The device has a writer's role, and the workload revokes neither that role nor the key from here on.
+    WriteAccess {
+        feed: String,
+    },
+    /// Written before the call.
+    DeletionRequest {
+        id: String,
+    },
+    Deleted {
+        feed: String,
+        id: String,
+    },
+    /// Whether the response of `route` contained the text with which post `id` was published.
+    TextSearch {
+        id: String,
+        route: String,
+        is_found: bool,
+    },
     /// Written before the call. `is_permanent`: the owner grants a role that the workload never revokes.
     GrantRequest {
         feed: String,
@@ -66,10 +89,72 @@ pub enum Operation {
     KeyRevoked {
         key: String,
     },
+    /// The owner has removed `identity` with the post `id`, and the workload never grants it again.
+    MemberRemoved {
+        feed: String,
+        identity: String,
+        id: String,
+    },
+    /// The device got its key from the recovery phrase, and all other keys of its person are revoked.
+    Recovered,
     /// The status says `is_revoked`.
     RevocationSeen,
-    /// The fields of a shown post, written once for each distinct value.
+    /// The `unsaved_count` of the status.
+    Outbox {
+        unsaved_count: u64,
+    },
+    /// From `start_us` to `end_us` a device with a revoked key is online, and reaches only the relay `home`.
+    RevokedUpload {
+        home: usize,
+        drain_window_us: u64,
+    },
+    /// The device is an app's token with this scope.
+    AppScope {
+        feeds: Vec<String>,
+    },
+    /// The revocation of this app has returned.
+    AppRevoked,
+    /// `feed` is the feed that `request` names, and `None` for a route that apps may not call.
+    AppResponse {
+        request: String,
+        feed: Option<String>,
+        status: u16,
+    },
+    /// The feeds that an app found in a list of feeds or in an event stream.
+    AppFeeds {
+        request: String,
+        feeds: Vec<String>,
+    },
+    /// Whether an app's open event stream ended while the client waited for that.
+    AppStream {
+        has_ended: bool,
+    },
+    /// The device created a feed invite or a device link.
+    Invite {
+        invite: String,
+        max_use_count: usize,
+    },
+    /// The invite has expired or is withdrawn.
+    InviteEnded {
+        invite: String,
+    },
+    /// The device presented `invite` at `start_us`.
+    InviteUse {
+        invite: String,
+        is_admitted: bool,
+    },
+    /// An import of a damaged archive, with the ID, digest and held count of each feed before and after it.
+    DamagedImport {
+        damage: String,
+        status: u16,
+        states: [Vec<(String, String, u64)>; 2],
+    },
+    /// The fields of a shown post, written once for each distinct value. A deleted post has an empty text.
     PostContent(PostContent),
+    /// Written before the import of one post.
+    ImportRequest {
+        id: String,
+    },
     /// `GET /v1/posts/{id}`, for a post that the device has published or imported.
     PostState {
         feed: String,
@@ -106,15 +191,37 @@ pub enum Operation {
     Fault {
         description: String,
     },
+    /// From `start_us` to `end_us` at most one relay can store new posts, or this device cannot.
+    StorageUnavailable,
     /// A process ended that nobody had killed.
     Crash {
         log_tail: String,
     },
-    /// From `start_us` to `end_us` there is no fault and no new write, and `devices` run and are online.
+    /// From `start_us` to `end_us` there is no fault, and `devices` run and are online.
     Healed {
         devices: Vec<String>,
         load_average: f64,
+        /// Writes go on, so digests may differ and the newest posts may be unsaved.
+        #[serde(default)]
+        has_writes: bool,
     },
+}
+
+impl Operation {
+    /// Returns the feed of the operations that checks look up by feed.
+    pub fn get_feed(&self) -> Option<&str> {
+        match self {
+            Self::PublishAccepted { feed, .. }
+            | Self::PostState { feed, .. }
+            | Self::GrantRequest { feed, .. }
+            | Self::MemberRemoved { feed, .. }
+            | Self::Members { feed, .. }
+            | Self::Export { feed, .. }
+            | Self::Summary(Summary { feed, .. })
+            | Self::Timeline(Timeline { summary: Summary { feed, .. }, .. }) => Some(feed),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize, Serialize)]
@@ -156,4 +263,7 @@ pub struct Timeline {
     pub ids: Vec<String>,
     /// The posts with `concurrent_with_revocation`.
     pub labelled_ids: Vec<String>,
+    /// The posts without text.
+    #[serde(default)]
+    pub deleted_ids: Vec<String>,
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
 use serde::Serialize;
 
 use super::record::Record;
@@ -12,7 +13,7 @@ const MAX_LISTED_VIOLATIONS_PER_PROMISE: usize = 5;
 const MAX_LISTED_IDS: usize = 3;
 
 /// The checks, as `docs/promises.md` names them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
     SavedPostsSurvive,
@@ -31,6 +32,18 @@ pub enum Promise {
     Labels,
     Events,
     NoCrash,
+    SavedNeedsDisks,
+    OwnPostsGetSaved,
+    AuthorizedWritesAreAccepted,
+    Members,
+    BatchesAreAtomic,
+    RemovedMembersStopReading,
+    DrainWindow,
+    RecoveryIsFinal,
+    AppScope,
+    InviteLimits,
+    DeletedText,
+    DamagedArchives,
 }
 
 #[derive(Debug, Serialize)]
@@ -94,15 +107,16 @@ impl Report {
         self.violation_counts.contains_key(&promise)
     }
 
-    /// Prints the report, and fails if it has a violation or judged nothing.
-    pub fn print_and_conclude(&self, output: Output) -> Result<()> {
+    /// Prints the report, and fails if it has a violation or no assertion about one of the `required` promises.
+    pub fn print_and_conclude(&self, required: &[Promise], output: Output) -> Result<()> {
         output.print_report(self)?;
         ensure!(self.violation_counts.is_empty(), "promises are violated: {:?}", self.violation_counts);
-        ensure!(self.is_judged(Promise::SavedPostsSurvive), "the history has no read-back of a saved post");
+        let unjudged: Vec<_> = required.iter().filter(|promise| !self.assertion_counts.contains_key(promise)).collect();
+        ensure!(unjudged.is_empty(), "the history has nothing to judge for {unjudged:?}");
         Ok(())
     }
 
-    pub fn is_judged(&self, promise: Promise) -> bool {
-        self.assertion_counts.contains_key(&promise)
+    pub(super) fn add_count(&mut self, name: &'static str, count: usize) {
+        *self.counts.entry(name).or_default() += count;
     }
 }

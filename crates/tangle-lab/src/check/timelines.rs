@@ -6,14 +6,15 @@ use super::history::History;
 use super::record::{Operation, Record};
 use super::{Promise, Report};
 
-/// Equal digests mean equal posts, order and labels.
+/// Equal digests mean equal posts, order, labels and deletions.
 pub fn check_agreement(history: &History, report: &mut Report) {
     let mut first_by_digest = HashMap::new();
     for (record, timeline) in history.iterate_timelines().filter(|(_, timeline)| timeline.is_stable) {
         let summary = &timeline.summary;
         let (other_record, other) =
             *first_by_digest.entry((&summary.feed, &summary.digest)).or_insert((record, timeline));
-        let is_equal = timeline.ids == other.ids && timeline.labelled_ids == other.labelled_ids;
+        let is_equal = (&timeline.ids, &timeline.labelled_ids, &timeline.deleted_ids)
+            == (&other.ids, &other.labelled_ids, &other.deleted_ids);
         report.assert(Promise::TimelinesAgree, record, is_equal && summary.post_count == timeline.ids.len(), || {
             format!(
                 "feed {:.12} has post_count {} and lists {} posts ({} labelled); with the same digest, {} listed {} ({}) at {}",

@@ -1,12 +1,25 @@
 //! Signed posts go in and out of a device as archives.
 
-use anyhow::Result;
-use rand::Rng;
+use anyhow::{Result, ensure};
 use tangle_core::{Header, Kind, Post, SecretKey, sign_post};
 use tangle_device::{ExportReader, ExportWriter};
+use tangle_harness::ApiClient;
 
 use super::{RecordingClient, get_unix_time_us};
 use crate::check::record::{Operation, abbreviate_id};
+
+pub enum Forgery {
+    /// A child of the post that this key signs, with the proofs of its own newest post, or else of the parent.
+    Child(Box<SecretKey>),
+    /// The post with another text and its old signature.
+    ChangedBody,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum ArchiveDamage {
+    FlippedBit { offset: usize },
+    Truncation { length: usize },
+}
 
 impl RecordingClient {
     fn download_posts(&mut self, feed: &str) -> Result<Vec<Post>> {
@@ -28,27 +41,51 @@ impl RecordingClient {
         Ok(())
     }
 
-    /// Imports the newest content post of `peer` without its ancestors, so that a device that lags must hold it.
-    /// With `is_forged`, it imports instead a child of that post that an unauthorized key signs in the author's name.
-    pub fn import_newest_post(
-        &mut self,
-        peer: &mut Self,
-        feed: &str,
-        is_forged: bool,
-        rng: &mut impl Rng,
-    ) -> Result<()> {
+    /// Imports the newest content post of `peer` without its ancestors, so that a device that lags must hold it. With
+    /// a `forgery`, it imports a post that is derived from that one instead.
+    pub fn import_newest_post(&mut self, peer: &mut Self, feed: &str, forgery: Option<Forgery>) -> Result<()> {
         let posts = peer.download_posts(feed)?;
-        let Some(mut post) = posts.into_iter().rfind(|post| *post.kind() == Kind::Content) else { return Ok(()) };
-        if is_forged {
-            let key = SecretKey::from_bytes(rng.random());
-            let header = Header { key: key.public_key(), parents: vec![post.id()], ..post.header().clone() };
-            post = sign_post(header, post.body().clone(), &key)?.into_post();
-            self.recorder.record_signed_posts(&self.name, feed, std::slice::from_ref(&post));
-        }
+        let mut content = posts.iter().rev().filter(|post| *post.kind() == Kind::Content);
+        let Some(newest) = content.clone().next() else { return Ok(()) };
+        let post = match forgery {
+            None => newest.clone(),
+            Some(Forgery::Child(key)) => {
+                let template = content.find(|post| post.header().key == key.public_key()).unwrap_or(newest);
+                let header = Header { key: key.public_key(), parents: vec![newest.id()], ..template.header().clone() };
+                let post = sign_post(header, template.body().clone(), &key)?.into_post();
+                self.recorder.record_signed_posts(&self.name, feed, std::slice::from_ref(&post));
+                post
+            }
+            Some(Forgery::ChangedBody) => {
+                let body = [newest.body(), &b"!"[..]].concat();
+                Post::new(newest.header().clone(), body.into(), newest.signature())?
+            }
+        };
         let mut writer = ExportWriter::new(Vec::new())?;
         writer.write_chunk(&post.tangle(), std::slice::from_ref(&post))?;
-        let (archive, _) = writer.finish()?;
-        self.call(|api| api.send_request("POST", "/v1/import", &[], &archive)?.into_json::<serde_json::Value>())?;
-        self.read_post_state(feed, &abbreviate_id(post.id()))
+        let (archive, id) = (writer.finish()?.0, abbreviate_id(post.id()));
+        self.record_instant(Operation::ImportRequest { id: id.clone() });
+        let response = self.call(|api| api.send_request("POST", "/v1/import", &[], &archive))?;
+        // A 400 refuses the post, which then must be unknown or invalid.
+        ensure!(matches!(response.status, 200 | 400), "the import failed: {response:?}");
+        self.read_post_state(feed, &id)
+    }
+
+    /// Imports a damaged copy of `archive`. Nothing else may change this device's feeds meanwhile.
+    pub fn import_damaged_archive(&mut self, archive: &[u8], damage: ArchiveDamage) -> Result<()> {
+        let (start_us, mut archive) = (get_unix_time_us(), archive.to_vec());
+        match damage {
+            ArchiveDamage::FlippedBit { offset } => archive[offset] ^= 1,
+            ArchiveDamage::Truncation { length } => archive.truncate(length),
+        }
+        let list_states = |api: &ApiClient| {
+            let feeds = api.list_feeds()?.into_iter().map(|entry| api.get_feed(&entry.id));
+            feeds.map(|feed| feed.map(|feed| (feed.id, feed.digest, feed.held_count))).collect()
+        };
+        let before = self.call(list_states)?;
+        let status = self.call(|api| api.send_request("POST", "/v1/import", &[], &archive))?.status;
+        let (damage, states) = (format!("{damage:?}"), [before, self.call(list_states)?]);
+        self.record(start_us, Operation::DamagedImport { damage, status, states });
+        Ok(())
     }
 }

@@ -15,7 +15,7 @@ use crate::check::record::{Operation, Summary, Timeline, Verdict, abbreviate_id}
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long the event stream must be idle to count as drained.
-const EVENT_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const EVENT_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_POLLED_POST_COUNT: usize = 8;
 
 /// An error of any method means that the outcome is unknown, and the history then says no more than that.
@@ -29,9 +29,15 @@ pub struct RecordingClient {
     /// The feed and text of the publishes with an unknown outcome.
     unresolved_publishes: Vec<(String, String)>,
     /// The feed and ID of the posts that were last seen held, or own and unsaved.
-    watched_posts: BTreeSet<(String, String)>,
+    pub(super) watched_posts: BTreeSet<(String, String)>,
     summaries: HashMap<String, Summary>,
     is_revoked: bool,
+    /// The feeds of `record_account`. If set, the events of other feeds are not recorded.
+    recorded_feeds: Option<Vec<String>>,
+    /// The feed, ID and text of the accepted single posts that this client has not tried to delete.
+    pub(super) deletable_posts: Vec<(String, String, String)>,
+    /// The ID and text of the posts that this client has deleted.
+    pub(super) deleted_posts: Vec<(String, String)>,
 }
 
 fn create_summary(feed: Feed) -> Summary {
@@ -52,6 +58,9 @@ impl RecordingClient {
             watched_posts: BTreeSet::new(),
             summaries: HashMap::new(),
             is_revoked: false,
+            recorded_feeds: None,
+            deletable_posts: Vec::new(),
+            deleted_posts: Vec::new(),
         }
     }
 
@@ -75,6 +84,10 @@ impl RecordingClient {
         self.recorder.record(&self.name, start_us, operation);
     }
 
+    pub fn record_instant(&self, operation: Operation) {
+        self.recorder.record_instant(&self.name, operation);
+    }
+
     /// Makes an unrecorded call. After a failure, the next call reads the daemon's address and token again.
     pub fn call<T>(
         &mut self,
@@ -90,13 +103,14 @@ impl RecordingClient {
     pub fn record_account(&mut self, feeds: &[String]) -> Result<()> {
         let status = self.call(ApiClient::get_status)?;
         let operation = Operation::Device { identity: status.identity, key: status.key, feeds: feeds.to_vec() };
-        self.recorder.record_instant(&self.name, operation);
+        self.record_instant(operation);
+        self.recorded_feeds = Some(feeds.to_vec());
         Ok(())
     }
 
     pub fn create_feed(&mut self, name: &str, is_public: bool) -> Result<String> {
         let feed = self.call(|api| api.create_feed(name, is_public))?;
-        self.recorder.record_instant(&self.name, Operation::Feed { feed: feed.clone(), is_public });
+        self.record_instant(Operation::Feed { feed: feed.clone(), is_public });
         Ok(feed)
     }
 
@@ -127,6 +141,7 @@ impl RecordingClient {
                 if !is_saved {
                     self.watched_posts.insert((feed.clone(), id.clone()));
                 }
+                self.deletable_posts.push((feed.clone(), id.clone(), text.clone()));
                 self.record(start_us, Operation::PublishAccepted { feed, text, id, is_saved });
             }
             Err(error) if error.get_status() == Some(403) => self.record(start_us, Operation::PublishRefused { text }),
@@ -144,9 +159,12 @@ impl RecordingClient {
             self.call(|api| Ok((api.get_feed(feed)?, api.list_posts(feed)?, api.get_feed(feed)?)))?;
         let labelled_posts = posts.iter().filter(|post| post.concurrent_with_revocation);
         let labelled_ids = labelled_posts.map(|post| abbreviate_id(&post.id)).collect();
+        let deleted_posts = posts.iter().filter(|post| post.text.as_ref().is_none_or(String::is_empty));
+        let deleted_ids = deleted_posts.map(|post| abbreviate_id(&post.id)).collect();
         let ids = posts.into_iter().map(|post| self.recorder.record_content(&self.name, post)).collect();
         let (is_stable, summary) = (before.digest == after.digest, create_summary(before));
-        self.record(start_us, Operation::Timeline(Timeline { summary, is_stable, is_read_back, ids, labelled_ids }));
+        let timeline = Timeline { summary, is_stable, is_read_back, ids, labelled_ids, deleted_ids };
+        self.record(start_us, Operation::Timeline(timeline));
         Ok(())
     }
 
@@ -175,10 +193,17 @@ impl RecordingClient {
         Ok(())
     }
 
+    pub fn read_outbox(&mut self) -> Result<()> {
+        let start_us = get_unix_time_us();
+        let unsaved_count = self.call(ApiClient::get_status)?.unsaved_count;
+        self.record(start_us, Operation::Outbox { unsaved_count });
+        Ok(())
+    }
+
     pub fn poll_revocation(&mut self) -> Result<()> {
         if !self.is_revoked && self.call(ApiClient::get_status)?.is_revoked {
             self.is_revoked = true;
-            self.recorder.record_instant(&self.name, Operation::RevocationSeen);
+            self.record_instant(Operation::RevocationSeen);
         }
         Ok(())
     }
@@ -217,7 +242,9 @@ impl RecordingClient {
         let result = loop {
             match stream.receive_event(if is_drained { EVENT_IDLE_TIMEOUT } else { Duration::ZERO }) {
                 Ok(Some(event)) => {
-                    let post = event.parse_post()?;
+                    let is_recorded =
+                        |post: &Post| self.recorded_feeds.as_ref().is_none_or(|ids| ids.contains(&post.feed));
+                    let post = event.parse_post()?.filter(is_recorded);
                     posts.extend(post.map(|post| (post.feed.clone(), self.recorder.record_content(&self.name, post))));
                     self.event_cursor = event.id.or(self.event_cursor.take());
                 }
@@ -238,8 +265,10 @@ impl RecordingClient {
         for feed in feeds {
             self.read_timeline(feed, is_read_back)?;
             self.export_feed(feed)?;
+            self.read_members(feed)?;
             self.read_timeline(feed, false)?;
         }
+        self.search_replayed_events()?;
         self.read_events(true)
     }
 }

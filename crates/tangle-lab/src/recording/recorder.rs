@@ -48,7 +48,7 @@ impl Recorder {
     }
 
     /// Records the fields of a shown post, unless the history has them, and returns its abbreviated ID.
-    pub(super) fn record_content(&self, device: &str, post: tangle_harness::Post) -> String {
+    pub fn record_content(&self, device: &str, post: tangle_harness::Post) -> String {
         let (id, text) = (abbreviate_id(&post.id), post.text.unwrap_or_default());
         let content = PostContent { id: id.clone(), feed: post.feed, identity: post.identity, key: post.key, text };
         if self.recorded_contents.lock().unwrap().insert(content.clone()) {

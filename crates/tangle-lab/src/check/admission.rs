@@ -1,0 +1,72 @@
+//! Invites, uploads of revoked keys and archives are admitted only within their limits.
+
+use std::collections::HashMap;
+
+use super::history::{History, ShownPosts};
+use super::record::{Operation, Record};
+use super::{Promise, Report};
+
+pub fn check_invites(history: &History, report: &mut Report) {
+    let (mut remaining_counts, mut end_times) = (HashMap::new(), HashMap::new());
+    for (record, operation) in history.iterate_operations() {
+        match operation {
+            Operation::Invite { invite, max_use_count } => drop(remaining_counts.insert(invite, *max_use_count)),
+            Operation::InviteEnded { invite } => drop(end_times.entry(invite).or_insert(record.end_us)),
+            Operation::InviteUse { invite, is_admitted } => {
+                let has_ended = end_times.get(invite).is_some_and(|&time_us| time_us <= record.start_us);
+                let remaining_count = remaining_counts.entry(invite).or_default();
+                let is_usable = !has_ended && *remaining_count > 0;
+                report.assert(Promise::InviteLimits, record, is_usable || !is_admitted, || {
+                    format!("invite {invite} admitted this device; ended: {has_ended}, uses left: {remaining_count}")
+                });
+                *remaining_count = remaining_count.saturating_sub(usize::from(*is_admitted));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// A key's first upload to a home delivers its backlog, and one after that home's window delivers nothing.
+pub fn check_drain_windows(history: &History, shown: &ShownPosts, report: &mut Report) {
+    let accounts = history.collect_accounts();
+    let mut first_uploads: HashMap<_, &Record> = HashMap::new();
+    for (upload, operation) in history.iterate_operations() {
+        let Operation::RevokedUpload { home, drain_window_us } = operation else { continue };
+        let Some(account) = accounts.get(&*upload.device) else { continue };
+        let first_upload = *first_uploads.entry((account.key, home)).or_insert(upload);
+        let backlog = history.iterate_operations().filter_map(|(record, operation)| match operation {
+            Operation::PublishAccepted { feed, id, .. } if record.device == upload.device => {
+                (record.end_us < upload.start_us).then_some((feed.as_str(), id.as_str()))
+            }
+            _ => None,
+        });
+        if std::ptr::eq(first_upload, upload) {
+            let read_backs = history.iterate_timelines().filter(|(_, timeline)| timeline.is_read_back);
+            for (record, timeline) in read_backs.filter(|(record, _)| record.start_us > upload.end_us) {
+                let feed = timeline.summary.feed.as_str();
+                let expected = backlog.clone().filter(|(other, _)| *other == feed).map(|(_, id)| id);
+                let description = "posts of a revoked key's first upload";
+                report.assert_superset(Promise::DrainWindow, record, (feed, &timeline.ids), expected, description);
+            }
+        } else if upload.start_us > first_upload.end_us + drain_window_us {
+            for (feed, id) in backlog {
+                let reader = shown.iter().find(|((device, other), posts)| {
+                    *device != upload.device && *other == feed && posts.contains_key(id)
+                });
+                report.assert(Promise::DrainWindow, upload, reader.is_none(), || {
+                    format!("post {id}, uploaded after the drain window, reached {:?}", reader.map(|(key, _)| key.0))
+                });
+            }
+        }
+    }
+}
+
+pub fn check_damaged_imports(history: &History, report: &mut Report) {
+    for (record, operation) in history.iterate_operations() {
+        if let Operation::DamagedImport { damage, status, states: [before, after] } = operation {
+            report.assert(Promise::DamagedArchives, record, (400..500).contains(status) && before == after, || {
+                format!("an archive with {damage} got status {status}; feeds before: {before:?}; after: {after:?}")
+            });
+        }
+    }
+}
