@@ -16,6 +16,10 @@ pub struct DeviceOptions {
     pub is_online: bool,
     /// Whether to announce the device on the local network and sync with those found there. Needs `listen_address`.
     pub is_discovery_enabled: bool,
+    /// Whether to run the device as a task of the caller's Tokio runtime, which then needs I/O enabled, instead of on
+    /// its own thread. It saves a thread wake-up for each call and event (journal/device-cost.md). It is off because
+    /// the device and the runtime's other tasks then block each other; turn it on if those only serve the device.
+    pub shares_runtime: bool,
 }
 
 impl DeviceOptions {
@@ -28,7 +32,7 @@ impl DeviceOptions {
 impl Default for DeviceOptions {
     /// Connects to the relays and accepts no connections.
     fn default() -> Self {
-        Self { listen_address: None, is_online: true, is_discovery_enabled: false }
+        Self { listen_address: None, is_online: true, is_discovery_enabled: false, shares_runtime: false }
     }
 }
 

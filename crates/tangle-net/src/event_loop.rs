@@ -12,6 +12,7 @@ use crate::clock::{get_monotonic_time, get_time};
 use crate::handle::{Notification, Request};
 use crate::limits::{ACCEPT_BATCH_COUNT, ACCEPT_RETRY_DELAY, LOAD_WINDOW, MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT};
 use crate::network::{Network, ReadQueue};
+use crate::runtime_waiter::RuntimeWaiter;
 
 /// Connection IDs, which are the other tokens, count up from 1 and never reach these.
 pub(crate) const WAKER_TOKEN: Token = Token(ConnectionId::LOOPBACK.0 as usize - 1);
@@ -58,29 +59,64 @@ impl<N: Node> EventLoop<N> {
         }
     }
 
+    /// Runs on the calling thread until the node is stopped.
     pub fn run(mut self) -> io::Result<N> {
         let mut poll_events = Events::with_capacity(POLL_EVENT_CAPACITY);
         while !self.is_stopping {
-            let output_start_time = self.update_time();
-            self.flush_node();
-            self.network.write_scheduled();
-            // With thousands of writes in an iteration, a fixed budget would leave input a vanishing share.
-            let budget = MIN_PHASE_BUDGET.max((self.update_time() - output_start_time) / 2);
-            self.poll_sockets(&mut poll_events)?;
-            self.deliver_events();
-            while self.network.run_next_timer() {
-                self.deliver_events();
-            }
-            while let Ok(notification) = self.notifications.try_recv() {
-                self.handle_notification(notification);
-            }
-            self.read_connections(ReadQueue::Established, budget);
-            self.accept_connections();
-            self.read_connections(ReadQueue::Handshaking, budget);
-            self.run_requests(budget);
+            let budget = self.run_output_phase();
+            let timeout = self.get_wake_time().map(|time| time.saturating_sub(self.now.monotonic));
+            self.poll_sockets(&mut poll_events, timeout)?;
+            self.run_input_phase(budget);
         }
         self.finish_jobs();
         Ok(self.node)
+    }
+
+    /// Runs like [`run`](Self::run), but waits in the Tokio runtime, whose other tasks run between iterations.
+    pub async fn run_as_task(mut self) -> io::Result<N> {
+        let mut poll_events = Events::with_capacity(POLL_EVENT_CAPACITY);
+        let mut waiter = RuntimeWaiter::new(self.poll.registry())?;
+        while !self.is_stopping {
+            let budget = self.run_output_phase();
+            waiter.wait_for_events(self.get_wake_time().map(|time| time.saturating_sub(self.now.monotonic))).await?;
+            self.poll_sockets(&mut poll_events, Some(Duration::ZERO))?;
+            self.run_input_phase(budget);
+        }
+        self.finish_jobs();
+        Ok(self.node)
+    }
+
+    /// Flushes the node and writes. Returns the time budget of the next input phase.
+    fn run_output_phase(&mut self) -> Duration {
+        let start_time = self.update_time();
+        self.flush_node();
+        self.network.write_scheduled();
+        // With thousands of writes in an iteration, a fixed budget would leave input a vanishing share.
+        let budget = MIN_PHASE_BUDGET.max((self.update_time() - start_time) / 2);
+        if let Some(job) = self.network.jobs.run_inline_commit() {
+            let commit_start_time = self.now.monotonic;
+            let commit_time = self.update_time() - commit_start_time;
+            self.load.wait_time += commit_time;
+            self.handle_notification(Notification::JobDone(job));
+            self.flush_node();
+            self.network.write_scheduled();
+            self.update_time();
+        }
+        budget
+    }
+
+    fn run_input_phase(&mut self, budget: Duration) {
+        self.deliver_events();
+        while self.network.run_next_timer() {
+            self.deliver_events();
+        }
+        while let Ok(notification) = self.notifications.try_recv() {
+            self.handle_notification(notification);
+        }
+        self.read_connections(ReadQueue::Established, budget);
+        self.accept_connections();
+        self.read_connections(ReadQueue::Handshaking, budget);
+        self.run_requests(budget);
     }
 
     fn update_time(&mut self) -> Duration {
@@ -105,12 +141,15 @@ impl<N: Node> EventLoop<N> {
         }
     }
 
-    fn poll_sockets(&mut self, poll_events: &mut Events) -> io::Result<()> {
+    fn get_wake_time(&self) -> Option<Duration> {
+        if self.has_pending_requests || self.network.jobs.has_inline_commit() {
+            return Some(Duration::ZERO);
+        }
+        [self.node.get_next_timeout(), self.network.get_next_timeout(), self.accept_time].into_iter().flatten().min()
+    }
+
+    fn poll_sockets(&mut self, poll_events: &mut Events, mut timeout: Option<Duration>) -> io::Result<()> {
         let start_time = self.now.monotonic;
-        let request_time = self.has_pending_requests.then_some(Duration::ZERO);
-        let wake_times =
-            [self.node.get_next_timeout(), self.network.get_next_timeout(), self.accept_time, request_time];
-        let mut timeout = wake_times.into_iter().flatten().min().map(|time| time.saturating_sub(start_time));
         // The whole ready list is read before any timer runs, or unseen input would count as silence.
         loop {
             match self.poll.poll(poll_events, timeout) {
@@ -210,7 +249,8 @@ impl<N: Node> EventLoop<N> {
             if !self.network.jobs.has_running_jobs() {
                 return;
             }
-            match self.notifications.recv() {
+            let inline_commit = self.network.jobs.run_inline_commit().map(Notification::JobDone);
+            match inline_commit.map_or_else(|| self.notifications.recv(), Ok) {
                 Ok(Notification::JobDone(result)) if self.now.monotonic >= end_time => {
                     drop(self.network.jobs.finish_job(result));
                 }

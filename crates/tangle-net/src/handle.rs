@@ -5,16 +5,16 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use mio::Waker;
-use tangle_store::JobResult;
 use tangle_sync::{ConnectionId, Io, Time};
 
+use crate::network::FinishedJob;
 use crate::{NetError, TrafficCounters};
 
 pub(crate) type Call<N> = Box<dyn FnOnce(&mut N, Time, &mut dyn Io) + Send>;
 
 /// What the transport's other threads report to the event loop.
 pub(crate) enum Notification {
-    JobDone(std::thread::Result<JobResult>),
+    JobDone(FinishedJob),
     Resolved(ConnectionId, Result<Vec<SocketAddr>, String>),
     Discovered(SocketAddr),
 }
@@ -82,6 +82,12 @@ impl<N> NodeHandle<N> {
         receiver.recv().map_err(|_| NodeStopped)
     }
 
+    /// Asks the node to stop as [`RunningNode::shutdown`] does, and returns at once.
+    pub fn request_shutdown(&self) {
+        // A loop that has already ended reports its cause through its result.
+        let _ = self.requests.send(Request::Shutdown);
+    }
+
     pub fn get_listen_address(&self) -> Option<SocketAddr> {
         self.listen_address
     }
@@ -109,8 +115,7 @@ impl<N> RunningNode<N> {
     }
 
     fn stop_thread(&mut self) -> Result<N, NetError> {
-        // A loop that has already ended reports its cause through `join`.
-        let _ = self.handle.requests.send(Request::Shutdown);
+        self.handle.request_shutdown();
         let result = self.thread.take().and_then(|thread| thread.join().ok());
         Ok(result.ok_or(NetError::Panicked)??)
     }

@@ -16,6 +16,7 @@ mod listener;
 mod network;
 mod options;
 mod pool;
+mod runtime_waiter;
 mod session;
 mod tls;
 mod transport;

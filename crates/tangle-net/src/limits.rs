@@ -56,6 +56,9 @@ pub const COALESCING_BYTES: usize = 16 << 10;
 /// The loop counts as busy if it worked for over half of the last window of this length.
 pub const LOAD_WINDOW: Duration = Duration::from_millis(50);
 
+/// After a disk job that took longer, commits leave the event-loop thread until one is faster again.
+pub const MAX_INLINE_COMMIT_TIME: Duration = Duration::from_millis(50);
+
 /// The most connections accepted in one loop iteration.
 pub const ACCEPT_BATCH_COUNT: usize = 256;
 

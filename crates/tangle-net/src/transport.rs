@@ -1,4 +1,4 @@
-//! Opens the sockets and starts the event-loop thread.
+//! Opens the sockets and starts the event loop.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -6,6 +6,7 @@ use std::sync::Arc;
 use mio::{Interest, Poll, Waker};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tangle_sync::Node;
+use tokio::task::JoinHandle;
 
 use crate::discovery::Discovery;
 use crate::event_loop::{EventLoop, LISTENER_TOKEN, WAKER_TOKEN};
@@ -49,6 +50,29 @@ impl Transport {
 
     /// Runs `node` on a new thread.
     pub fn start<N: Node + Send + 'static>(self, node: N) -> Result<RunningNode<N>, NetError> {
+        let (handle, event_loop, guards) = self.create_loop(node)?;
+        let thread = std::thread::Builder::new().name("tangle-loop".into()).spawn(move || {
+            let _guards = guards;
+            event_loop.run()
+        })?;
+        Ok(RunningNode { handle, thread: Some(thread) })
+    }
+
+    /// Runs `node` as a task of the current Tokio runtime, which needs I/O and timers. The task blocks its thread
+    /// while the node works, and ends after [`NodeHandle::request_shutdown`].
+    pub fn start_task<N: Node + Send + 'static>(
+        self,
+        node: N,
+    ) -> Result<(NodeHandle<N>, JoinHandle<std::io::Result<N>>), NetError> {
+        let (handle, event_loop, guards) = self.create_loop(node)?;
+        let task = tokio::spawn(async move {
+            let _guards = guards;
+            event_loop.run_as_task().await
+        });
+        Ok((handle, task))
+    }
+
+    fn create_loop<N: Node>(self, node: N) -> Result<(NodeHandle<N>, EventLoop<N>, LoopGuards), NetError> {
         let Self { options, tls_config, mut listener, listen_address, counters } = self;
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
@@ -70,21 +94,18 @@ impl Transport {
             select_outbound_key: options.select_outbound_key,
             protocol_version: options.protocol_version,
             handshake_timeout: options.handshake_timeout,
+            commits_inline: options.commits_inline,
         };
         let limiter = InboundLimiter::new(max_connections, options.max_connections_per_address);
         let network = Network::new(settings, poll.registry().try_clone()?, limiter, notifier, counters.clone());
         let event_loop = EventLoop::new(node, poll, network, listener, requests, notifications);
-        let exit_guard = ExitGuard(options.on_exit);
-        let thread = std::thread::Builder::new().name("tangle-loop".into()).spawn(move || {
-            let _guards = (discovery, exit_guard);
-            event_loop.run()
-        })?;
-        Ok(RunningNode {
-            handle: NodeHandle { requests: request_sender, listen_address, counters },
-            thread: Some(thread),
-        })
+        let handle = NodeHandle { requests: request_sender, listen_address, counters };
+        Ok((handle, event_loop, (discovery, ExitGuard(options.on_exit))))
     }
 }
+
+/// What is dropped when the event loop ends.
+type LoopGuards = (Option<Discovery>, ExitGuard);
 
 struct ExitGuard(Option<Box<dyn FnOnce() + Send>>);
 

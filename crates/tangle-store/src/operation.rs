@@ -18,6 +18,19 @@ pub(crate) enum Operation {
     Bare(RecordKind),
 }
 
+impl Operation {
+    /// Estimates the size of the operation's record.
+    pub fn estimate_bytes(&self) -> usize {
+        const RECORD_HEADER_BYTES: usize = 32;
+        RECORD_HEADER_BYTES
+            + match self {
+                Self::Entries(entries) => entries.get_length(),
+                Self::Held { posts, .. } => posts.iter().map(estimate_post_bytes).sum(),
+                Self::Bare(_) => 0,
+            }
+    }
+}
+
 /// The contents of one `Entries` record.
 pub(crate) struct PendingEntries {
     pub tangle: TangleNumber,
@@ -48,12 +61,7 @@ pub(crate) fn estimate_post_bytes(post: &Post) -> usize {
 }
 
 pub(crate) fn build_frame(operations: &[Operation], value_changes: &[ValueChange]) -> FrameBuilder {
-    const RECORD_HEADER_BYTES: usize = 32;
-    let get_length = |operation: &Operation| match operation {
-        Operation::Entries(entries) => RECORD_HEADER_BYTES + entries.get_length(),
-        _ => RECORD_HEADER_BYTES,
-    };
-    let mut frame = FrameBuilder::with_capacity(operations.iter().map(get_length).sum());
+    let mut frame = FrameBuilder::with_capacity(operations.iter().map(Operation::estimate_bytes).sum());
     let mut buffer = Vec::new();
     for operation in operations {
         buffer.clear();

@@ -1,4 +1,4 @@
-//! Runs a node on the transport's thread, and wakes asynchronous callers when what they wait for holds.
+//! Runs a node in the transport's event loop, and wakes asynchronous callers when what they wait for holds.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -6,6 +6,7 @@ use std::time::Duration;
 use tangle_net::{NetError, NodeHandle, RunningNode, Transport};
 use tangle_sync::{Event, Io, Node, Time};
 use tokio::sync::{oneshot, watch};
+use tokio::task::JoinHandle;
 
 use crate::{DeviceNode, Error, LinkNode, Result};
 
@@ -61,18 +62,28 @@ impl<N: ObservableNode> Node for Observer<N> {
     }
 }
 
+enum Runner<N> {
+    Thread(RunningNode<N>),
+    Task(JoinHandle<std::io::Result<N>>),
+}
+
 /// A running node. Dropping it stops the node.
 pub(super) struct Driver<N> {
     handle: NodeHandle<Observer<N>>,
-    running: Mutex<Option<RunningNode<Observer<N>>>>,
+    runner: Mutex<Option<Runner<Observer<N>>>>,
     changes: watch::Receiver<u64>,
 }
 
 impl<N: ObservableNode> Driver<N> {
-    pub fn start(transport: Transport, node: N) -> Result<Self> {
+    pub fn start(transport: Transport, node: N, shares_runtime: bool) -> Result<Self> {
         let (sender, changes) = watch::channel(node.get_change_count());
-        let running = transport.start(Observer { node, waiters: Vec::new(), changes: sender })?;
-        Ok(Self { handle: running.get_handle(), running: Mutex::new(Some(running)), changes })
+        let observer = Observer { node, waiters: Vec::new(), changes: sender };
+        let (handle, runner) = if shares_runtime {
+            transport.start_task(observer).map(|(handle, task)| (handle, Runner::Task(task)))?
+        } else {
+            transport.start(observer).map(|running| (running.get_handle(), Runner::Thread(running)))?
+        };
+        Ok(Self { handle, runner: Mutex::new(Some(runner)), changes })
     }
 
     pub fn watch_changes(&self) -> watch::Receiver<u64> {
@@ -145,10 +156,24 @@ impl<N: ObservableNode> Driver<N> {
         }
     }
 
-    /// Stops the node after its jobs, and returns it to the first caller. Blocks.
+    /// Stops the node after its jobs, and returns it to the first caller. Must run in [`run_blocking`].
     pub fn stop(&self) -> Option<Result<N>> {
-        let mut running = self.running.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
-        Some(running.take()?.shutdown().map(|observer| observer.node).map_err(Error::from))
+        let mut runner = self.runner.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
+        let result = match runner.take()? {
+            Runner::Thread(running) => running.shutdown(),
+            Runner::Task(task) => {
+                self.handle.request_shutdown();
+                let result = tokio::runtime::Handle::current().block_on(task);
+                result.map_or(Err(NetError::Panicked), |result| Ok(result?))
+            }
+        };
+        Some(result.map(|observer| observer.node).map_err(Error::from))
+    }
+}
+
+impl<N> Drop for Driver<N> {
+    fn drop(&mut self) {
+        self.handle.request_shutdown();
     }
 }
 

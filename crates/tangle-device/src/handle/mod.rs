@@ -24,7 +24,7 @@ use crate::error::log_failure;
 use crate::limits::CATCH_UP_TIMEOUT;
 use crate::{DeviceNode, Error, Result, Status, SyncReport};
 
-/// A running device. Clones share it. The methods need a Tokio runtime with timers; the device has its own threads.
+/// A running device. Clones share it. The methods need a Tokio runtime with timers; by default the device has its own threads.
 ///
 /// A method that signs a post or changes a setting returns once that is on disk.
 #[derive(Clone)]
@@ -119,6 +119,11 @@ impl Device {
     /// Returns a receiver that changes after every commit, receipt and change of [`Status`]. It closes at shutdown.
     pub fn watch_changes(&self) -> watch::Receiver<u64> {
         self.0.driver.watch_changes()
+    }
+
+    /// Completes when the device has stopped, by [`Device::shutdown`] or by a failure.
+    pub async fn wait_until_stopped(&self) {
+        let _ = self.0.driver.wait_for(|_| Ok(None::<()>)).await;
     }
 
     /// Evaluates `condition` now and after each change, until it returns a value or `timeout` passes (`Ok(None)`).

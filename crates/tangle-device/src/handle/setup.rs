@@ -46,7 +46,7 @@ impl Device {
             let (transport, node_options) = bind_transport(&secret_key, &options)?;
             write_key(&data_directory, &secret_key)?;
             let (node, phrase) = DeviceNode::create(get_time(), store, seed, &name, network, node_options)?;
-            Ok((Self::start(&data_directory, transport, node)?, phrase))
+            Ok((Self::start(&data_directory, transport, node, &options)?, phrase))
         })
         .await
     }
@@ -62,7 +62,7 @@ impl Device {
             let secret_key = read_key(&directory)?.unwrap_or_else(|| SecretKey::from_bytes(rand::random()));
             let node = LinkNode::new(get_time(), &ticket, &secret_key, rand::random())?;
             write_key(&directory, &secret_key)?;
-            let driver = Driver::start(bind_transport(&secret_key, &DeviceOptions::default())?.0, node)?;
+            let driver = Driver::start(bind_transport(&secret_key, &DeviceOptions::default())?.0, node, false)?;
             Ok((store, secret_key, driver))
         })
         .await?;
@@ -76,7 +76,7 @@ impl Device {
             drop(driver);
             let (transport, node_options) = bind_transport(&secret_key, &DeviceOptions { is_online: true, ..options })?;
             let node = DeviceNode::create_linked(get_time(), store, secret_key, grant, node_options)?;
-            Self::start(&data_directory, transport, node)
+            Self::start(&data_directory, transport, node, &options)
         })
         .await?;
         match peer_ticket {
@@ -115,7 +115,7 @@ impl Device {
             write_key(&data_directory, &secret_key)?;
             let node =
                 DeviceNode::create_recovered(get_time(), store, secret_key, &phrase, log, &kept_keys, node_options)?;
-            Self::start(&data_directory, transport, node)
+            Self::start(&data_directory, transport, node, &options)
         })
         .await?;
         device
@@ -137,19 +137,19 @@ impl Device {
                 ))
             })?;
             let (transport, node_options) = bind_transport(&secret_key, &options)?;
-            Self::start(&data_directory, transport, DeviceNode::open(store, secret_key, node_options)?)
+            Self::start(&data_directory, transport, DeviceNode::open(store, secret_key, node_options)?, &options)
         })
         .await
     }
 
-    fn start(data_directory: &Path, transport: Transport, node: DeviceNode) -> Result<Self> {
+    fn start(data_directory: &Path, transport: Transport, node: DeviceNode, options: &DeviceOptions) -> Result<Self> {
         Ok(Self(Arc::new(SharedState {
             identity: node.get_identity(),
             key: node.get_key(),
             data_directory: data_directory.to_owned(),
             listen_address: transport.get_listen_address(),
             counters: transport.get_counters(),
-            driver: Driver::start(transport, node)?,
+            driver: Driver::start(transport, node, options.shares_runtime)?,
         })))
     }
 }
@@ -158,7 +158,8 @@ impl Device {
 async fn fetch_identity_log(phrase: &RecoveryPhrase, network: Option<NetworkTicket>) -> Result<RecoveredLog> {
     let (transport, options) = bind_transport(&phrase.derive_recovery_key(), &DeviceOptions::default())?;
     let store = Store::open(Arc::new(MemoryDisk::new()), StoreOptions::for_device())?;
-    let driver = Driver::start(transport, DeviceNode::start_recovery(get_time(), store, phrase, network, options)?)?;
+    let driver =
+        Driver::start(transport, DeviceNode::start_recovery(get_time(), store, phrase, network, options)?, false)?;
     let get_log = |node: &mut DeviceNode| {
         (node.is_current() || !node.uses_relays()).then(|| node.get_recovered_log()).transpose()
     };

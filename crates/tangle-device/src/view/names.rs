@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tangle_core::{IdentityId, Kind, Post};
+use tangle_core::{IdentityId, Kind, Post, PostId};
 
 use super::limits::{MAX_SHOWN_NAME_CHARACTERS, MIN_PREFIX_LENGTH};
 use crate::profile::get_display_name;
@@ -10,11 +10,17 @@ use crate::profile::get_display_name;
 const SUFFIX_MARK: char = '#';
 const UNNAMED_PREFIX_LENGTH: usize = 8;
 
+struct NameEntry {
+    name: String,
+    skeleton: String,
+    /// The timestamp and ID of the post that gives the name.
+    version: (u64, PostId),
+}
+
 /// A function of the identity posts in a feed, whatever their arrival order.
 #[derive(Default)]
 pub(super) struct NameDirectory {
-    /// Each identity's name, with the post that gives it.
-    names: BTreeMap<IdentityId, (String, Post)>,
+    names: BTreeMap<IdentityId, NameEntry>,
     identities_by_skeleton: BTreeMap<String, BTreeSet<IdentityId>>,
 }
 
@@ -25,23 +31,24 @@ impl NameDirectory {
         }
         let identity = post.identity();
         let Some(name) = get_display_name([post].into_iter()) else { return };
-        if let Some((old_name, old_post)) = self.names.get(&identity) {
-            if (old_post.header().timestamp, old_post.id()) > (post.header().timestamp, post.id()) {
+        let version = (post.header().timestamp, post.id());
+        if let Some(old) = self.names.get(&identity) {
+            if old.version > version {
                 return;
             }
-            self.identities_by_skeleton.entry(compute_skeleton(old_name)).or_default().remove(&identity);
+            self.identities_by_skeleton.entry(old.skeleton.clone()).or_default().remove(&identity);
         }
         let name: String = name.trim().chars().take(MAX_SHOWN_NAME_CHARACTERS).collect();
-        self.identities_by_skeleton.entry(compute_skeleton(&name)).or_default().insert(identity);
-        self.names.insert(identity, (name, post.clone()));
+        let skeleton = compute_skeleton(&name);
+        self.identities_by_skeleton.entry(skeleton.clone()).or_default().insert(identity);
+        self.names.insert(identity, NameEntry { name, skeleton, version });
     }
 
     /// Returns the name, followed by a prefix of the identity's ID if the name could be taken for another person's.
     /// The prefix grows until it is unique, so mining an ID with the same prefix gains nothing.
     pub fn get_unique_name(&self, identity: &IdentityId) -> String {
-        let name = self.names.get(identity).map_or("", |(name, _)| name);
-        let skeleton = compute_skeleton(name);
-        let namesakes = self.identities_by_skeleton.get(&skeleton);
+        let (name, skeleton) = self.names.get(identity).map_or(("", ""), |entry| (&entry.name, &entry.skeleton));
+        let namesakes = self.identities_by_skeleton.get(skeleton);
         let is_ambiguous = namesakes.is_some_and(|identities| identities.len() > 1);
         if !is_ambiguous && !skeleton.is_empty() && !name.contains(SUFFIX_MARK) {
             return name.to_owned();
@@ -68,7 +75,7 @@ impl NameDirectory {
             (name.to_lowercase() == query_name && identity.to_string().starts_with(prefix))
                 || super::matches_prefix(identity, query.trim_start_matches(SUFFIX_MARK))
         };
-        self.names.iter().filter(|(identity, (name, _))| is_match(identity, name)).map(|(id, _)| *id).collect()
+        self.names.iter().filter(|(identity, entry)| is_match(identity, &entry.name)).map(|(id, _)| *id).collect()
     }
 }
 

@@ -1,12 +1,27 @@
-//! Runs the store's jobs: computation on a pool, commits on one disk thread.
+//! Runs the store's jobs: computation on a pool, commits on one disk thread, and small ones of either inline.
 
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::time::{Duration, Instant};
 
 use tangle_store::{Job, JobResult, Lane};
 
 use crate::handle::{LoopSender, Notification};
+use crate::limits::MAX_INLINE_COMMIT_TIME;
 use crate::pool::{Priority, ThreadPool};
+
+pub(crate) struct FinishedJob {
+    result: std::thread::Result<JobResult>,
+    /// The duration of a disk job.
+    disk_time: Option<Duration>,
+}
+
+impl FinishedJob {
+    fn from_job(job: Job) -> Self {
+        let start_time = (job.lane() == Lane::Disk).then(Instant::now);
+        Self { result: catch_unwind(AssertUnwindSafe(|| job.run())), disk_time: start_time.map(|time| time.elapsed()) }
+    }
+}
 
 pub(crate) struct JobRunner {
     compute_pool: ThreadPool,
@@ -14,10 +29,14 @@ pub(crate) struct JobRunner {
     notifier: LoopSender<Notification>,
     running_count: usize,
     may_run_inline: bool,
+    commits_inline: bool,
+    is_disk_slow: bool,
+    /// A commit that the loop runs itself, after it has written the output that does not depend on it.
+    inline_commit: Option<Job>,
 }
 
 impl JobRunner {
-    pub fn new(notifier: LoopSender<Notification>) -> Self {
+    pub fn new(notifier: LoopSender<Notification>, commits_inline: bool) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         Self {
             // The store runs one backlog batch for each core, so a live post never waits for a batch to end.
@@ -26,6 +45,9 @@ impl JobRunner {
             notifier,
             running_count: 0,
             may_run_inline: true,
+            commits_inline,
+            is_disk_slow: false,
+            inline_commit: None,
         }
     }
 
@@ -43,22 +65,35 @@ impl JobRunner {
         let pool = match job.lane() {
             Lane::Compute if job.is_small() && std::mem::take(&mut self.may_run_inline) => return Some(job.run()),
             Lane::Compute => &self.compute_pool,
+            Lane::Disk if self.commits_inline && !self.is_disk_slow && job.is_small_commit() => {
+                self.running_count += 1;
+                self.inline_commit = Some(job);
+                return None;
+            }
             Lane::Disk => &self.disk_pool,
         };
         self.running_count += 1;
         let notifier = self.notifier.clone();
         let priority = if job.is_backlog() { Priority::Background } else { Priority::Normal };
         pool.spawn_task(priority, move || {
-            let result = catch_unwind(AssertUnwindSafe(|| job.run()));
             // The send fails only after the event loop has failed.
-            let _ = notifier.send(Notification::JobDone(result));
+            let _ = notifier.send(Notification::JobDone(FinishedJob::from_job(job)));
         });
         None
     }
 
+    pub fn has_inline_commit(&self) -> bool {
+        self.inline_commit.is_some()
+    }
+
+    pub fn run_inline_commit(&mut self) -> Option<FinishedJob> {
+        self.inline_commit.take().map(FinishedJob::from_job)
+    }
+
     /// Passes on a job's panic, since the store would wait for that job's result forever.
-    pub fn finish_job(&mut self, result: std::thread::Result<JobResult>) -> JobResult {
+    pub fn finish_job(&mut self, job: FinishedJob) -> JobResult {
         self.running_count -= 1;
-        result.unwrap_or_else(|panic| resume_unwind(panic))
+        self.is_disk_slow = job.disk_time.map_or(self.is_disk_slow, |time| time > MAX_INLINE_COMMIT_TIME);
+        job.result.unwrap_or_else(|panic| resume_unwind(panic))
     }
 }

@@ -18,6 +18,7 @@ use tangle_store::Job;
 use tangle_sync::limits::SEND_QUEUE_BYTES;
 use tangle_sync::{ConnectionId, DisconnectReason, Event, Io, Keepalive};
 
+pub(crate) use self::jobs::FinishedJob;
 use self::jobs::JobRunner;
 pub(crate) use self::transfer::ReadQueue;
 use crate::buffer_pool::BufferPool;
@@ -33,6 +34,7 @@ pub(crate) struct NetworkSettings {
     pub select_outbound_key: Option<crate::options::OutboundKeySelector>,
     pub protocol_version: u32,
     pub handshake_timeout: Duration,
+    pub commits_inline: bool,
 }
 
 pub(crate) struct Network {
@@ -75,7 +77,7 @@ impl Network {
             now: Duration::ZERO,
             is_busy: false,
             events: VecDeque::new(),
-            jobs: JobRunner::new(notifier.clone()),
+            jobs: JobRunner::new(notifier.clone(), settings.commits_inline),
             settings,
             registry,
             limiter,

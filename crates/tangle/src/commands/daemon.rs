@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use tangle_device::{Device, Error};
+use tangle_device::{Device, DeviceOptions, Error};
 
 use crate::context::Context;
 use crate::session::{ServerOptions, Session};
@@ -43,7 +43,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         tracing::info!(identity = %device.get_identity(), key = %device.get_key(), "the device is running");
         tokio::select! {
             () = shutdown.wait() => Ok(()),
-            () = wait_for_device_stop(&device) => anyhow::bail!("the device has stopped; the log above has the cause"),
+            () = device.wait_until_stopped() => anyhow::bail!("the device has stopped; the log above has the cause"),
         }
     };
     session.run(serve).await
@@ -51,20 +51,13 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 
 async fn open_device(options: &ServerOptions, context: &Context) -> anyhow::Result<Device> {
     let (directory, started_at) = (context.get_data_directory()?, Instant::now());
+    let options = DeviceOptions { shares_runtime: true, ..options.get_device_options(context) };
     loop {
-        match Device::open(&directory, options.get_device_options(context)).await {
+        match Device::open(&directory, options.clone()).await {
             Err(Error::DataDirectoryLocked(_)) if started_at.elapsed() < LOCK_TIMEOUT => {
                 tokio::time::sleep(LOCK_RETRY_INTERVAL).await;
             }
             result => return Ok(result?),
         }
-    }
-}
-
-/// Completes if the device's thread ends. It polls, so that a busy device does not wake this task at each change.
-async fn wait_for_device_stop(device: &Device) {
-    let changes = device.watch_changes();
-    while changes.has_changed().is_ok() {
-        tokio::time::sleep(Duration::from_secs(2)).await;
     }
 }
