@@ -19,6 +19,7 @@ mod placement;
 mod replication;
 mod server;
 mod status;
+mod values;
 
 pub use config::{ConfigError, RelayConfig};
 pub use limits::RelayLimits;

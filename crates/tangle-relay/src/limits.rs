@@ -110,6 +110,10 @@ pub const MAX_MAILBOX_MESSAGES: usize = 1024;
 pub const MAX_MAILBOX_BYTES: usize = 4 << 20;
 pub const MAX_WATCHED_MAILBOXES: usize = 1024;
 pub const MAILBOX_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
+/// The least time between the starts of two passes that offer all mailbox messages.
+pub const MAILBOX_OFFER_INTERVAL: Duration = Duration::from_secs(1);
+/// The send queue size of a link from which copies of mailbox messages wait for the next pass.
+pub const MAX_MAILBOX_REPAIR_QUEUE_BYTES: usize = 1 << 20;
 /// The period at which a home deletes expired mailbox messages and unused counters.
 pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -130,6 +134,12 @@ pub const REPLICA_RETRY_DELAY: Duration = Duration::from_millis(500);
 pub const REPLICA_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A relay hands off a copy after no other relay has asked it to hold that copy for this long.
 pub const HANDOFF_DELAY: Duration = Duration::from_secs(2);
+/// A relay reports its progress to this many others in each tick, so each of 200 hears of it every 5 s.
+pub const PROGRESS_REPORTS_PER_TICK: usize = 10;
+/// The most earlier runs that a disk accounts for. A relay that remembers an older one causes a needless catch-up.
+pub const MAX_REMEMBERED_RUNS: usize = 256;
+/// The most relays that a relay remembers as removed without a handoff.
+pub const MAX_REMEMBERED_REMOVALS: usize = 256;
 /// The pause between two passes of the scrub, which reads 1 MiB of the store in each tick.
 pub const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 /// The most tangles that are repaired or handed off in the background at one time.

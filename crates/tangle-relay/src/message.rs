@@ -1,5 +1,7 @@
 //! Messages between relays, and between an operator and a relay. They travel as [`Frame::Relay`](tangle_sync::Frame).
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{IdentityId, PostId, PublicKey, Receipt, SignedRoster, TangleId};
@@ -39,6 +41,9 @@ pub(crate) enum RelayMessage {
         response: SessionResponse,
     },
     Repair(RepairMessage),
+    /// From the operator: the network is new, so the relays that are unreachable have no posts.
+    Bootstrap,
+    Mailbox(MailboxRepair),
 }
 
 /// What a relay tells the others about its fitness as a home.
@@ -48,6 +53,27 @@ pub(crate) struct Health {
     pub is_writable: bool,
     /// Whether the relay has finished the repair that follows a start, a pause or an isolation.
     pub is_caught_up: bool,
+    pub has_kept_disk: bool,
+}
+
+/// What a relay says of its disk at the end of an inventory.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct DiskClaim {
+    /// Whether the store has been complete at some time, and lost nothing since.
+    pub has_kept_disk: bool,
+    /// Whether the relay was in the first roster, so that it has displaced no other relay as a home.
+    pub is_founder: bool,
+    /// Whether the relay has been current for its whole share, with no start, pause or isolation since.
+    pub is_fully_current: bool,
+}
+
+/// A point in the life of a relay's disk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct DiskProgress {
+    /// Random for each start of the process.
+    pub run_id: u64,
+    /// The number of posts that the store has ever committed.
+    pub sequence: u64,
 }
 
 /// From a gateway to a home, on behalf of a device.
@@ -95,6 +121,8 @@ pub(crate) enum RepairMessage {
     InventoryRequest {
         number: u64,
         roster_version: u64,
+        /// The receiver's last `Progress`, as the sender remembers it.
+        remembered: Option<DiskProgress>,
     },
     /// The receiver fetches what it lacks, and then answers `Confirm`. It calls no such tangle current meanwhile if
     /// `is_inventory` is set.
@@ -104,9 +132,10 @@ pub(crate) enum RepairMessage {
     },
     InventoryEnd {
         number: u64,
-        has_kept_disk: bool,
+        claim: DiskClaim,
     },
     Confirm(Vec<TangleId>),
+    Progress(DiskProgress),
 }
 
 /// A tangle's checkpoint at the sender.
@@ -116,4 +145,24 @@ pub(crate) struct Offer {
     pub count: u32,
     pub digest: [u8; 32],
     pub is_current: bool,
+}
+
+/// Between homes: which mailbox messages each holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum MailboxRepair {
+    Offer(Vec<MessageName>),
+    /// The offered messages that the sender lacks. Each is answered by a `Copy`.
+    Request(Vec<MessageName>),
+    Copy {
+        mailbox: MailboxId,
+        message: Bytes,
+        retention: Duration,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct MessageName {
+    pub mailbox: MailboxId,
+    /// The BLAKE3 hash of the message.
+    pub hash: [u8; 32],
 }

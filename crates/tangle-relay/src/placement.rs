@@ -1,5 +1,7 @@
 //! Rendezvous hashing: which relays store a tangle.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use smallvec::SmallVec;
 use tangle_core::{PublicKey, RelayInfo, Roster};
 use tangle_sync::mix_bits;
@@ -37,13 +39,18 @@ pub(crate) struct Placement {
 impl Placement {
     /// Takes the roster's relays in roster order. Draining relays are never selected.
     pub fn new<'a>(relays: impl IntoIterator<Item = (RelayId, &'a RelayInfo)>) -> Self {
-        let mut zones = std::collections::BTreeMap::new();
+        Self::with_draining(relays.into_iter().filter(|(_, relay)| !relay.is_draining))
+    }
+
+    /// Like [`Self::new`], as if no relay were draining.
+    pub fn with_draining<'a>(relays: impl IntoIterator<Item = (RelayId, &'a RelayInfo)>) -> Self {
+        let mut zones = BTreeMap::new();
         let create_candidate = |(id, relay): (RelayId, &'a RelayInfo)| {
             let zone_count = zones.len();
             let zone = *zones.entry(&relay.zone).or_insert(zone_count);
             Candidate { id, seed: hash_to_u64(&relay.key.0), zone }
         };
-        Self { candidates: relays.into_iter().filter(|(_, relay)| !relay.is_draining).map(create_candidate).collect() }
+        Self { candidates: relays.into_iter().map(create_candidate).collect() }
     }
 
     /// Returns the first three eligible relays in the rank of `name`, in different zones where possible.
@@ -75,6 +82,18 @@ impl Placement {
 pub fn list_homes(roster: &Roster, name: &[u8; 32]) -> Vec<PublicKey> {
     let placement = Placement::new((0..).map(RelayId).zip(&roster.relays));
     placement.select_relays(name, |_| true).iter().map(|id| roster.relays[id.to_index()].key).collect()
+}
+
+/// Tells whether the relays for which `is_included` holds can be all the homes of a tangle, or were before a drain.
+pub(crate) fn can_hold_all_copies(roster: &Roster, is_included: impl Fn(&RelayInfo) -> bool) -> bool {
+    // The numbers of relays and of zones that homes among `relays` have.
+    let count_homes = |relays: Vec<&RelayInfo>| {
+        let zones: BTreeSet<_> = relays.iter().map(|relay| &relay.zone).collect();
+        (relays.len().min(HOME_COUNT), zones.len().min(HOME_COUNT))
+    };
+    let included = count_homes(roster.relays.iter().filter(|relay| is_included(relay)).collect());
+    let expected = count_homes(roster.relays.iter().filter(|relay| !relay.is_draining).collect());
+    included.0 >= expected.0 && included.1 >= expected.1
 }
 
 /// Keys and IDs are uniformly distributed already, so folding them suffices.
@@ -110,7 +129,7 @@ mod tests {
         let mut loads = [0; 40];
         for name in list_names(40_000) {
             let homes = placement.select_relays(&name, |_| true);
-            let zones: std::collections::BTreeSet<_> = homes.iter().map(|id| id.0 % 4).collect();
+            let zones: BTreeSet<_> = homes.iter().map(|id| id.0 % 4).collect();
             assert_eq!(zones.len(), 3);
             homes.iter().for_each(|id| loads[id.to_index()] += 1);
         }
@@ -135,6 +154,20 @@ mod tests {
                 let homes = placement.select_relays(&name, |_| true);
                 assert!(homes.iter().all(|&home| active.contains(&home) == is_reachable(home)));
             }
+        }
+    }
+
+    #[test]
+    fn a_set_can_hold_all_copies_exactly_if_some_tangle_has_its_homes_there() {
+        for (zone_count, mask) in (1..=4).flat_map(|count| (0..64_u8).map(move |mask| (count, mask))) {
+            let roster = create_roster(6, zone_count);
+            let keys: Vec<_> = (0..6).filter(|bit| mask & (1 << bit) != 0).map(|bit| roster.relays[bit].key).collect();
+            let expected = list_names(500).any(|name| list_homes(&roster, &name).iter().all(|key| keys.contains(key)));
+            assert_eq!(
+                can_hold_all_copies(&roster, |relay| keys.contains(&relay.key)),
+                expected,
+                "{zone_count} {mask}"
+            );
         }
     }
 

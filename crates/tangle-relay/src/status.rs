@@ -9,6 +9,10 @@ pub struct RelayStatus {
     pub roster_version: u64,
     /// Why the relay is not ready, or `None` if it is.
     pub problem: Option<String>,
+    /// False for a new, restored, rolled-back or damaged disk, until the relay has caught up with the whole fleet.
+    pub has_kept_disk: bool,
+    /// Whether the unreachable relays can be all homes of a tangle. No relay could count such a tangle.
+    pub may_have_unreachable_tangles: bool,
     /// The relays of the roster that this one has a link to, including itself.
     pub linked_relay_count: u64,
     pub roster_relay_count: u64,
@@ -28,6 +32,7 @@ pub struct RelayStatus {
     pub graph_memory_bytes: u64,
     pub send_queue_bytes: u64,
     pub held_bytes: u64,
+    pub mailbox_bytes: u64,
     pub disk_bytes: u64,
     pub committed_post_count: u64,
     pub commit_count: u64,
@@ -48,6 +53,7 @@ pub struct Counters {
     pub lost_link_count: u64,
     pub repair_count: u64,
     pub handoff_count: u64,
+    pub rollback_count: u64,
 }
 
 impl Counters {

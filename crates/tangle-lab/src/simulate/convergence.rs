@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tangle_core::TangleId;
 use tangle_device::DeviceNode;
-use tangle_relay::list_homes;
+use tangle_relay::{RelayNode, list_homes};
 use tangle_store::StoreError;
 use tangle_virtual::HostId;
 
@@ -30,10 +30,23 @@ impl World {
             ensure!(is_stored, "promise 1: saved post {id} of tangle {tangle} is lost");
         }
         self.check_graphs(&hosts)?;
+        self.check_rollback_reports()?;
         if !self.list_dishonest_relays().is_empty() {
             self.exposed_posts.extend(self.ledger.model.iterate_valid_posts().map(|post| post.id()));
         }
         self.round = super::world::Round { settled_posts: fleet_posts, ..Default::default() };
+        Ok(())
+    }
+
+    /// A crash, a pause or a failed write must never look like a rollback.
+    fn check_rollback_reports(&mut self) -> Result<()> {
+        for host in self.list_hosts(Machine::is_awake_relay) {
+            let count = self.network.get_node::<RelayNode>(host).get_status().counters.rollback_count;
+            let machine = &self.machines[host.0];
+            let is_justified = count == 0 || machine.has_lost_posts || self.has_relay_lied;
+            ensure!(is_justified, "{} reports a rollback of an intact disk", machine.address);
+            *self.outcome.counts.entry("detected_rollbacks").or_default() += count;
+        }
         Ok(())
     }
 

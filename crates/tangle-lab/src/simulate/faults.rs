@@ -21,7 +21,7 @@ const MAX_RELAY_COUNT: usize = 8;
 const MIN_RELAY_COUNT: usize = 3;
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
-const FAULTS: [Weighted; 20] = [
+const FAULTS: [Weighted; 21] = [
     (8, World::partition_network),
     (6, World::cut_one_way),
     (4, World::delay_host),
@@ -39,6 +39,7 @@ const FAULTS: [Weighted; 20] = [
     (1, World::skip_weeks),
     (2, World::add_relay),
     (2, World::drain_relay),
+    (1, World::replace_stopped_relays),
     (3, World::make_relay_dishonest),
     (3, World::make_device_dishonest),
     (2, World::prolong_faults),
@@ -187,7 +188,7 @@ impl World {
         segments.retain(|name| matches!(name, FileName::Segment(_)));
         let Some(&segment) = segments.choose(&mut self.rng) else { return Ok(()) };
         machine.disk.corrupt_byte(segment, self.rng.random_range(0..machine.disk.get_length(segment)?))?;
-        (machine.is_damaged, self.round.has_stale_relay_disk) = (true, true);
+        (machine.is_damaged, machine.has_lost_posts, self.round.has_stale_relay_disk) = (true, true, true);
         self.network.request_flush(host);
         self.observe_machine(host, true)
     }
@@ -249,12 +250,33 @@ impl World {
     /// The first step of removing a relay. `remove_drained_relays` is the second.
     fn drain_relay(&mut self) -> Result<()> {
         let relays = &self.roster.roster.relays;
-        let candidates: Vec<_> = (0..relays.len()).filter(|index| !relays[*index].is_draining).collect();
-        let Some(&index) = candidates.choose(&mut self.rng).filter(|_| candidates.len() > MIN_RELAY_COUNT) else {
+        let candidates: Vec<_> = relays.iter().filter(|relay| !relay.is_draining).collect();
+        let address = candidates.choose(&mut self.rng).map(|relay| relay.address.clone());
+        address.map_or(Ok(()), |address| self.drain_address(&address))
+    }
+
+    fn drain_address(&mut self, address: &str) -> Result<()> {
+        if self.roster.roster.relays.iter().filter(|relay| !relay.is_draining).count() <= MIN_RELAY_COUNT {
             return Ok(());
-        };
-        self.record_action("drain_relay", HostId(0), relays[index].address.clone());
-        self.change_roster(|roster| roster.relays[index].is_draining = true)
+        }
+        self.record_action("drain_relay", HostId(0), address);
+        self.change_roster(|roster| {
+            roster.relays.iter_mut().for_each(|relay| relay.is_draining |= relay.address == address)
+        })
+    }
+
+    /// Kills up to three relays, which may be all homes of a tangle, and gives their shares to others.
+    fn replace_stopped_relays(&mut self) -> Result<()> {
+        for _ in 0..3 {
+            let Some(host) = self.choose_host(Machine::is_awake_relay) else { break };
+            self.record_action("stop_for_replacement", host, ());
+            self.stop_machine(host, Stop::Kill);
+            if self.rng.random() {
+                self.add_relay()?;
+            }
+            self.drain_address(&self.machines[host.0].address.clone())?;
+        }
+        Ok(())
     }
 
     /// Removes the draining relays from the roster and switches them off, once the homes have everything.
@@ -294,6 +316,7 @@ impl World {
 
     fn make_relay_dishonest(&mut self) -> Result<()> {
         let Some(host) = self.choose_loss("dishonest_relay", Machine::is_awake_relay) else { return Ok(()) };
+        self.has_relay_lied = true;
         self.round.dishonest_hosts.push(host);
         self.network.start_tampering(host);
         Ok(())

@@ -30,6 +30,8 @@ pub struct Machine {
     pub store_options: StoreOptions,
     /// Whether a damaged record may still remove posts.
     pub is_damaged: bool,
+    /// Whether the disk was ever wiped, rolled back or damaged.
+    pub has_lost_posts: bool,
     /// Whether the running device tampers with its own frames.
     pub is_dishonest_device: bool,
     /// The node's counters of commits and other changes when it was last observed.
@@ -77,6 +79,7 @@ impl Machine {
             backup: None,
             store_options,
             is_damaged: false,
+            has_lost_posts: false,
             is_dishonest_device: false,
             observed_counts: (0, 0),
             unsaved_posts: Vec::new(),
@@ -185,7 +188,7 @@ impl World {
         self.stop_machine(host, Stop::PowerLoss);
         let machine = &mut self.machines[host.0];
         machine.disk = Arc::new(disk);
-        machine.is_damaged = false;
+        (machine.is_damaged, machine.has_lost_posts) = (false, true);
         machine.expected_verdicts.clear();
         self.ledger.forget_host(host);
     }

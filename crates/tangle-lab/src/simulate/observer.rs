@@ -3,9 +3,11 @@
 use anyhow::{Context, Result, bail, ensure};
 use tangle_core::Verdict;
 use tangle_device::DeviceNode;
+use tangle_relay::RelayNode;
 use tangle_virtual::HostId;
 
 use super::ledger::Retention;
+use super::machine::Machine;
 use super::world::World;
 use crate::reference::History;
 
@@ -83,11 +85,35 @@ impl World {
         saved_posts.try_for_each(|(tangle, id)| self.ledger.record_saved(host, tangle, id))
     }
 
+    /// Tells whether the round has a fault against which the rule of currentness does not protect.
+    fn may_mislead_relays(&self) -> bool {
+        // The rule needs two homes that kept their disks, so one stale disk misleads only with a second loss.
+        (self.round.has_stale_relay_disk && self.round.loss_count > 1) || !self.list_dishonest_relays().is_empty()
+    }
+
+    /// Asks a relay about every tangle, as a new device would. Those that it calls current must have what all of their
+    /// homes had before this round's faults.
+    pub fn probe_relay(&mut self) -> Result<()> {
+        let Some(host) = self.choose_host(Machine::is_awake_relay).filter(|_| !self.may_mislead_relays()) else {
+            return Ok(());
+        };
+        self.record_action("probe_relay", host, ());
+        self.network.request_flush(host);
+        for (tangle, settled) in &self.round.settled_posts {
+            let is_current = self.network.get_node::<RelayNode>(host).is_current(tangle);
+            let missing_count = settled.difference(self.ledger.get_ids(host, tangle)).count();
+            ensure!(
+                !is_current || missing_count == 0,
+                "{} calls tangle {tangle} current, but lacks {missing_count} posts that all homes had",
+                self.machines[host.0].address
+            );
+        }
+        Ok(())
+    }
+
     /// A device that calls a feed current must have what all of its homes had before this round's faults.
     fn check_current_claims(&mut self, host: HostId) -> Result<()> {
-        // The rule needs two homes that kept their disks, so one stale disk misleads only with a second loss.
-        let has_stale_quorum = self.round.has_stale_relay_disk && self.round.loss_count > 1;
-        if has_stale_quorum || !self.list_dishonest_relays().is_empty() || self.machines[host.0].is_dishonest_device {
+        if self.may_mislead_relays() || self.machines[host.0].is_dishonest_device {
             return Ok(());
         }
         for (feed, settled) in &self.round.settled_posts {

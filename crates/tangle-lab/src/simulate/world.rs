@@ -58,6 +58,8 @@ pub struct World {
     pub exposed_posts: History,
     /// Whether a relay's wall clock has jumped, which may end a drain window.
     pub has_relay_clock_jumped: bool,
+    /// Whether any relay has been dishonest, so that others may remember a false report of its disk.
+    pub has_relay_lied: bool,
     pub outcome: Outcome,
 }
 
@@ -99,6 +101,7 @@ impl World {
             withheld_posts: Vec::new(),
             exposed_posts: History::new(),
             has_relay_clock_jumped: false,
+            has_relay_lied: false,
             outcome: Outcome::default(),
         };
         for host in world.list_hosts(|_, _| true) {
@@ -122,6 +125,7 @@ impl World {
 
     fn run_round(&mut self) -> Result<()> {
         let fault_probability = self.rng.random_range(0.1..0.5);
+        let has_probes = self.rng.random_ratio(1, 3);
         for _ in 0..self.rng.random_range(15..35) {
             match self.rng.random_bool(fault_probability) {
                 true => self.inject_fault()?,
@@ -131,6 +135,10 @@ impl World {
             let max_delay_ms = *[2, 30, 30, 300, 300, 1500, 4000].choose(&mut self.rng).expect("there are choices");
             let delay = Duration::from_micros(self.rng.random_range(0..max_delay_ms * 1000));
             self.run_for(delay)?;
+            // A probe makes the relay review its tangles, which could hide a missing review, so most rounds have none.
+            if has_probes {
+                self.probe_relay()?;
+            }
         }
         self.heal_faults()?;
         self.check_convergence()?;

@@ -1,18 +1,20 @@
 //! Mailboxes: small, durable, expiring sets of opaque messages, through which a newcomer reaches an inviter.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tangle_store::Store;
 use tangle_sync::{ConnectionId, MailboxId};
 
+use super::mailbox_repair::MailboxScan;
 use super::{Client, decode_number, list_clients_on};
 use crate::context::Context;
 use crate::limits::{
-    MAILBOX_RETENTION, MAX_LINK_QUEUE_BYTES, MAX_MAILBOX_BYTES, MAX_MAILBOX_MESSAGES, OVERLOAD_RETRY_DELAY,
-    POLICY_RETRY_DELAY,
+    MAILBOX_RETENTION, MAX_LINK_QUEUE_BYTES, MAX_MAILBOX_BYTES, MAX_MAILBOX_MESSAGE_BYTES, MAX_MAILBOX_MESSAGES,
+    OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY,
 };
-use crate::message::SessionResponse;
+use crate::message::{MessageName, SessionResponse};
 
 /// Followed by a mailbox and the hash of a message. The value is the expiry in Unix ms, then the message.
 const MAILBOX_PREFIX: &[u8] = b"relay/mailbox/";
@@ -25,31 +27,53 @@ pub(super) struct Mailboxes {
     watchers: BTreeMap<MailboxId, BTreeSet<Client>>,
     watched: BTreeMap<Client, BTreeSet<MailboxId>>,
     /// The size of all stored messages, which `remove_expired_messages` first computes at the start.
-    stored_bytes: usize,
+    pub stored_bytes: usize,
+    pub scan: MailboxScan,
 }
 
 impl Mailboxes {
     pub fn put_message(&mut self, context: &mut Context, client: Client, mailbox: MailboxId, message: Bytes) {
-        let key = [MAILBOX_PREFIX, &mailbox, blake3::hash(&message).as_bytes()].concat();
-        let store = context.engine.get_store_mut();
-        if store.get_value(&key).is_none() {
+        if let Err(reason) = self.store_message(context, mailbox, message, MAILBOX_RETENTION) {
+            let refusal = context.create_refusal(reason, POLICY_RETRY_DELAY);
+            client.send_response(context, SessionResponse::Refused(refusal));
+        }
+    }
+
+    /// Keeps `message` for at least `retention`, and sends it to the watchers. The error names the limit that it exceeds.
+    pub fn store_message(
+        &mut self,
+        context: &mut Context,
+        mailbox: MailboxId,
+        message: Bytes,
+        retention: Duration,
+    ) -> Result<(), &'static str> {
+        let key = get_message_key(&MessageName { mailbox, hash: blake3::hash(&message).into() });
+        let store = context.engine.get_store();
+        let previous_expiry_ms = store.get_value(&key).and_then(decode_number);
+        if previous_expiry_ms.is_none() {
             let stored = list_messages(store, &mailbox);
             let mailbox_bytes = stored.iter().map(|message| message.len()).sum::<usize>() + message.len();
-            let total_bytes = self.stored_bytes + message.len() + MESSAGE_OVERHEAD_BYTES;
-            let is_mailbox_full = stored.len() >= MAX_MAILBOX_MESSAGES || mailbox_bytes > MAX_MAILBOX_BYTES;
-            if is_mailbox_full || total_bytes > context.options.limits.max_mailbox_storage_bytes {
-                let reason =
-                    if is_mailbox_full { "the mailbox is full" } else { "the relay's mailbox storage is full" };
-                let refusal = context.create_refusal(reason, POLICY_RETRY_DELAY);
-                return client.send_response(context, SessionResponse::Refused(refusal));
+            if stored.len() >= MAX_MAILBOX_MESSAGES
+                || mailbox_bytes > MAX_MAILBOX_BYTES
+                || message.len() > MAX_MAILBOX_MESSAGE_BYTES
+            {
+                return Err("the mailbox is full");
             }
-            self.stored_bytes = total_bytes;
+            if !self.has_room(context, message.len()) {
+                return Err("the relay's mailbox storage is full");
+            }
+            self.stored_bytes += message.len() + MESSAGE_OVERHEAD_BYTES;
         }
-        let expiry_ms = context.now.unix_ms + MAILBOX_RETENTION.as_millis() as u64;
+        let expiry_ms = (context.now.unix_ms + retention.as_millis() as u64).max(previous_expiry_ms.unwrap_or(0));
         context.engine.get_store_mut().put_value(&key, [&expiry_ms.to_le_bytes()[..], &message].concat());
         for watcher in self.watchers.get(&mailbox).into_iter().flatten() {
             watcher.send_response(context, SessionResponse::MailboxMessage { mailbox, message: message.clone() });
         }
+        Ok(())
+    }
+
+    pub fn has_room(&self, context: &Context, message_bytes: usize) -> bool {
+        self.stored_bytes + message_bytes + MESSAGE_OVERHEAD_BYTES <= context.options.limits.max_mailbox_storage_bytes
     }
 
     pub fn add_watcher(&mut self, context: &mut Context, client: Client, mailbox: MailboxId) {
@@ -105,4 +129,21 @@ impl Mailboxes {
 fn list_messages<'a>(store: &'a Store, mailbox: &MailboxId) -> Vec<&'a [u8]> {
     let values = store.list_values(&[MAILBOX_PREFIX, mailbox].concat());
     values.into_iter().filter_map(|(_, value)| value.get(EXPIRY_BYTES..)).collect()
+}
+
+pub(super) fn get_message_key(name: &MessageName) -> Vec<u8> {
+    [MAILBOX_PREFIX, &name.mailbox, &name.hash].concat()
+}
+
+/// Returns the expiry in Unix ms and the message of a stored value.
+pub(super) fn split_value(value: &[u8]) -> Option<(u64, &[u8])> {
+    decode_number(value).zip(value.get(EXPIRY_BYTES..))
+}
+
+/// Lists the messages of the mailboxes whose IDs start with `first_byte`, by mailbox.
+pub(super) fn list_message_names(store: &Store, first_byte: u8) -> impl Iterator<Item = MessageName> {
+    store.list_values(&[MAILBOX_PREFIX, &[first_byte]].concat()).into_iter().filter_map(|(key, _)| {
+        let (mailbox, hash) = key[MAILBOX_PREFIX.len()..].split_first_chunk()?;
+        Some(MessageName { mailbox: *mailbox, hash: hash.try_into().ok()? })
+    })
 }

@@ -6,6 +6,7 @@ mod admission;
 mod authentication;
 mod evidence;
 mod mailbox;
+mod mailbox_repair;
 mod receipts;
 
 use std::collections::BTreeMap;
@@ -18,7 +19,8 @@ use self::authentication::Authenticator;
 use self::mailbox::Mailboxes;
 use self::receipts::ReceiptIssuer;
 use crate::context::Context;
-use crate::message::{RelayMessage, SessionId, SessionRequest, SessionResponse};
+use crate::message::{MailboxRepair, RelayMessage, SessionId, SessionRequest, SessionResponse};
+use crate::placement::RelayId;
 use crate::replication::Replication;
 
 /// The store's source of the posts that the home submits outside a channel, such as presented identity logs.
@@ -80,6 +82,18 @@ impl Home {
         }
     }
 
+    pub fn handle_mailbox_repair(&mut self, context: &mut Context, relay: RelayId, message: MailboxRepair) {
+        self.mailboxes.handle_repair(context, relay, message);
+    }
+
+    pub fn get_mailbox_bytes(&self) -> usize {
+        self.mailboxes.stored_bytes
+    }
+
+    pub fn handle_view_change(&mut self) {
+        self.mailboxes.scan.is_due = true;
+    }
+
     pub fn handle_link_down(&mut self, replication: &mut Replication, link: ConnectionId) {
         self.authenticator.remove_link(replication, link);
         self.mailboxes.remove_link(link);
@@ -112,6 +126,7 @@ impl Home {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
+        self.mailboxes.send_offers(context);
         self.receipts.remove_expired_requests(context.now.monotonic);
         self.admission.evidence.remove_expired_uploaders(context.now.monotonic);
     }
@@ -119,6 +134,8 @@ impl Home {
     pub fn remove_expired_state(&mut self, context: &mut Context) {
         self.admission.trim_storage_counters();
         self.mailboxes.remove_expired_messages(context);
+        // A gateway with another view may have written a message to too few of its relays.
+        self.mailboxes.scan.is_due = true;
     }
 }
 

@@ -105,7 +105,7 @@ impl Peer {
 impl Mesh {
     pub fn new(key: PublicKey, roster: SignedRoster, mut rng: ChaCha8Rng) -> Self {
         let link = Link { connection: ConnectionId::LOOPBACK, salt: [0; 32], incarnation: 0, is_outbound: true };
-        let health = Health { is_writable: true, is_caught_up: false };
+        let health = Health { is_writable: true, ..Health::default() };
         let local =
             Peer { link: Some(link), health, is_resolved: true, grace_time: None, ..Peer::new(key, Duration::ZERO) };
         let mut mesh = Self {
@@ -245,6 +245,10 @@ impl Mesh {
     /// Returns the number of copies that the roster provides for.
     pub fn get_expected_copy_count(&self) -> usize {
         self.roster.roster.relays.iter().filter(|relay| !relay.is_draining).take(HOME_COUNT).count()
+    }
+
+    pub fn get_placement(&self) -> &Placement {
+        &self.placement
     }
 
     /// Returns the homes of `name`, reachable or not.

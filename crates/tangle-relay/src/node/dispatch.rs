@@ -105,6 +105,9 @@ impl Roles {
                 let status = self.get_status(context.mesh, context.engine, *context.counters);
                 send_relay_message(context.io, connection, &RelayMessage::Status(Box::new(status)));
             }
+            RelayMessage::Bootstrap if info.peer_key == context.mesh.get_roster().operator_key => {
+                self.replication.bootstrap_disk(context);
+            }
             _ => return Err(Violation::Unexpected),
         }
         Ok(())
@@ -139,15 +142,22 @@ impl Roles {
                 self.gateway.handle_response(context, relay, ConnectionId(session), response);
             }
             RelayMessage::Repair(message) => self.replication.handle_message(context, relay, message),
+            RelayMessage::Mailbox(message) => self.home.handle_mailbox_repair(context, relay, message),
             RelayMessage::View { roster_version, unavailable } => {
                 if context.mesh.record_view(relay, roster_version, &unavailable) {
                     self.replication.handle_view_change(context);
                 }
             }
-            RelayMessage::Health(health) => context.mesh.set_health(context.io, relay, health),
+            RelayMessage::Health(health) => {
+                context.mesh.set_health(context.io, relay, health);
+                self.replication.apply_health(context.mesh, relay);
+            }
             RelayMessage::RosterVersion(version) => compare_roster_versions(context, link, version),
             RelayMessage::Roster(roster) => drop(self.offer_roster(context, roster)?),
-            RelayMessage::LinkHello { .. } | RelayMessage::StatusRequest | RelayMessage::Status(_) => {
+            RelayMessage::LinkHello { .. }
+            | RelayMessage::StatusRequest
+            | RelayMessage::Status(_)
+            | RelayMessage::Bootstrap => {
                 return Err(Violation::Unexpected);
             }
         }
@@ -189,6 +199,7 @@ impl Roles {
     pub(super) fn handle_mesh_events(&mut self, context: &mut Context) {
         while let Some(event) = context.mesh.poll_event() {
             self.gateway.handle_view_change();
+            self.home.handle_view_change();
             match event {
                 MeshEvent::LinkUp(relay) => {
                     self.replication.request_inventory(context, relay);

@@ -20,8 +20,10 @@ use crate::limits::{EXPIRY_INTERVAL, SCRUB_INTERVAL, TICK_INTERVAL};
 use crate::loopback::{LoopbackIo, LoopbackQueue};
 use crate::mesh::Mesh;
 use crate::options::RelayOptions;
-use crate::replication::Replication;
+use crate::placement::can_hold_all_copies;
+use crate::replication::{Replication, record_removed_relays};
 use crate::status::{Counters, RelayStatus};
+use crate::values::{read_value, write_value};
 
 /// The newest roster that the relay has adopted, in postcard.
 const ROSTER_KEY: &[u8] = b"relay/roster";
@@ -62,18 +64,22 @@ impl RelayNode {
         seed: u64,
     ) -> Result<Self, RosterError> {
         roster.verify(&roster.operator_key)?;
-        let stored = store.get_value(ROSTER_KEY).and_then(|value| postcard::from_bytes::<SignedRoster>(value).ok());
-        let roster = match stored {
+        // Each relay's configuration has the roster that added it.
+        let is_founder = roster.roster.version == 1;
+        let roster = match read_value::<SignedRoster>(&store, ROSTER_KEY) {
             // A data directory of another network fails here.
             Some(stored) if stored.verify(&roster.operator_key)?.version >= roster.roster.version => stored,
-            _ => {
-                save_roster(&mut store, &roster);
+            stored => {
+                if let Some(stored) = stored {
+                    record_removed_relays(&mut store, (&stored.roster, &roster.roster), |_| false);
+                }
+                write_value(&mut store, ROSTER_KEY, &roster);
                 roster
             }
         };
         let mesh = Mesh::new(key.public_key(), roster, ChaCha8Rng::seed_from_u64(seed));
         let roles = Roles {
-            replication: Replication::new(&mut store, &key.public_key()),
+            replication: Replication::new(&mut store, &key.public_key(), is_founder, seed),
             key,
             connections: ConnectionTable::default(),
             gateway: Gateway::default(),
@@ -129,7 +135,13 @@ impl RelayNode {
         self.engine.get_store_mut()
     }
 
-    pub fn into_store(self) -> Store {
+    /// Takes the operator's word that the network is new, as `tangle network bootstrap` gives it.
+    pub fn bootstrap_disk(&mut self, now: Time, io: &mut dyn Io) {
+        self.run_roles(now, io, |roles, context| roles.replication.bootstrap_disk(context));
+    }
+
+    pub fn into_store(mut self) -> Store {
+        self.roles.replication.save_progress_reports(self.engine.get_store_mut());
         self.engine.into_store()
     }
 
@@ -233,6 +245,7 @@ impl Roles {
         self.connections.close_expired(context);
         self.gateway.handle_tick(context);
         self.home.handle_tick(context);
+        self.replication.exchange_progress(context);
         if now >= self.write_retry_time && context.engine.get_store().get_write_error().is_some() {
             self.write_retry_time = now + STORE_RETRY_DELAY;
             context.engine.get_store_mut().retry_writes();
@@ -244,6 +257,7 @@ impl Roles {
             self.expiry_time = now + EXPIRY_INTERVAL;
             self.gateway.remove_expired_state(now);
             self.home.remove_expired_state(context);
+            self.replication.save_progress_reports(context.engine.get_store_mut());
         }
     }
 
@@ -265,11 +279,17 @@ impl Roles {
         }
         let verified = roster.verify(&context.mesh.get_roster().operator_key)?;
         tracing::info!(version = verified.version, relay_count = verified.relays.len(), "adopted a new roster");
-        save_roster(context.engine.get_store_mut(), &roster);
+        let (mesh, store) = (&*context.mesh, context.engine.get_store_mut());
+        record_removed_relays(store, (&mesh.get_roster().roster, verified), |relay| {
+            let id = mesh.find_listed_relay(&relay.key);
+            relay.is_draining && id.is_some_and(|id| self.replication.has_fetched_inventory(id))
+        });
+        write_value(store, ROSTER_KEY, &roster);
         context.mesh.adopt_roster(context.now.monotonic, context.io, roster);
         self.replication.start_epoch(context);
         self.handle_mesh_events(context);
         self.gateway.handle_view_change();
+        self.home.handle_view_change();
         self.gateway.review_sessions(context, true);
         Ok(true)
     }
@@ -279,6 +299,10 @@ impl Roles {
         let mut status = RelayStatus {
             roster_version: mesh.get_roster_version(),
             problem: self.replication.find_problem(mesh).map(str::to_owned),
+            has_kept_disk: self.replication.has_kept_disk(),
+            may_have_unreachable_tangles: can_hold_all_copies(&mesh.get_roster().roster, |relay| {
+                mesh.find_listed_relay(&relay.key).is_none_or(|id| mesh.get_link(id).is_none())
+            }),
             linked_relay_count: mesh.get_link_count() as u64,
             roster_relay_count: mesh.get_roster().roster.relays.len() as u64,
             connection_count: self.gateway.get_session_count() as u64,
@@ -289,6 +313,7 @@ impl Roles {
             graph_memory_bytes: statistics.graph_memory_bytes as u64,
             send_queue_bytes: self.gateway.get_send_queue_bytes() as u64,
             held_bytes: statistics.held_bytes as u64,
+            mailbox_bytes: self.home.get_mailbox_bytes() as u64,
             disk_bytes: statistics.disk_bytes,
             committed_post_count: statistics.committed_post_count,
             commit_count: statistics.commit_count,
@@ -300,8 +325,4 @@ impl Roles {
         self.replication.count_copies(mesh, &mut status);
         status
     }
-}
-
-fn save_roster(store: &mut Store, roster: &SignedRoster) {
-    store.put_value(ROSTER_KEY, postcard::to_stdvec(roster).expect("writing to a Vec cannot fail"));
 }

@@ -1,16 +1,17 @@
 //! One round of the operator with all relays: exchange rosters, and collect their statuses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
 use std::time::Duration;
 
 use serde::Serialize;
-use tangle_core::{RelayInfo, SecretKey, SignedRoster};
+use tangle_core::{RelayInfo, Roster, SecretKey, SignedRoster};
 use tangle_net::{NetError, Transport, TransportOptions};
 use tangle_sync::{ConnectionId, Event, Frame, Io, Node, Time, send_relay_message};
 
 use crate::RelayStatus;
 use crate::message::RelayMessage;
+use crate::placement::can_hold_all_copies;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -29,13 +30,15 @@ pub struct NetworkStatus {
     pub reachable_count: usize,
     /// The tangles with fewer than three confirmed copies on reachable relays.
     pub under_replicated_count: u64,
+    /// Whether some tangles may be on unreachable relays alone, so that `under_replicated_count` lacks them.
+    pub may_have_unreachable_tangles: bool,
     /// Whether every answering relay in service is ready and every tangle has its copies, so that one may go down.
     pub is_fully_replicated: bool,
     pub relays: Vec<RelayReport>,
 }
 
 impl NetworkStatus {
-    fn from_reports(roster_version: u64, relays: Vec<RelayReport>) -> Self {
+    fn from_reports(roster: &Roster, relays: Vec<RelayReport>) -> Self {
         let statuses = || relays.iter().filter_map(|report| report.status.as_ref());
         let reachable_count = statuses().count();
         let largest_count =
@@ -49,8 +52,21 @@ impl NetworkStatus {
                     && status.linked_relay_count == reachable_count as u64
             })
         };
-        let is_fully_replicated = reachable_count > 0 && under_replicated_count == 0 && relays.iter().all(is_settled);
-        Self { roster_version, reachable_count, under_replicated_count, is_fully_replicated, relays }
+        // A relay with a new disk cannot count the tangles that only it and the unreachable relays had.
+        let has_kept_disk = |report: &&RelayReport| report.status.as_ref().is_some_and(|status| status.has_kept_disk);
+        let kept_keys: BTreeSet<_> = relays.iter().filter(has_kept_disk).map(|report| report.relay.key).collect();
+        let may_have_unreachable_tangles =
+            reachable_count < relays.len() && can_hold_all_copies(roster, |relay| !kept_keys.contains(&relay.key));
+        let is_fully_replicated =
+            under_replicated_count == 0 && !may_have_unreachable_tangles && relays.iter().all(is_settled);
+        Self {
+            roster_version: roster.version,
+            reachable_count,
+            under_replicated_count,
+            may_have_unreachable_tangles,
+            is_fully_replicated,
+            relays,
+        }
     }
 }
 
@@ -61,6 +77,8 @@ enum Answer {
 
 struct OperatorNode {
     roster: SignedRoster,
+    /// Sent to each relay ahead of the status request.
+    command: Option<RelayMessage>,
     /// The roster index of each connection; `None` before the first flush.
     indexes: Option<BTreeMap<ConnectionId, usize>>,
     answers: mpsc::Sender<Answer>,
@@ -102,6 +120,7 @@ impl Node for OperatorNode {
         let connect = |(index, relay): (usize, &RelayInfo)| {
             let connection = io.connect(&relay.address, Some(relay.key));
             send_relay_message(io, connection, &RelayMessage::RosterVersion(self.roster.roster.version));
+            self.command.iter().for_each(|command| send_relay_message(io, connection, command));
             send_relay_message(io, connection, &RelayMessage::StatusRequest);
             (connection, index)
         };
@@ -118,8 +137,17 @@ impl Node for OperatorNode {
 /// Connects to every relay of `roster` with `key`, which must be the operator's, and gives `roster` to those with an
 /// older one. Returns their statuses, and a newer roster if one of them has it.
 pub fn query_relays(key: &SecretKey, roster: &SignedRoster) -> Result<(NetworkStatus, Option<SignedRoster>), NetError> {
+    send_command(key, roster, None)
+}
+
+/// Like [`query_relays`], and sends `command` first.
+pub(super) fn send_command(
+    key: &SecretKey,
+    roster: &SignedRoster,
+    command: Option<RelayMessage>,
+) -> Result<(NetworkStatus, Option<SignedRoster>), NetError> {
     let (answers, receiver) = mpsc::channel();
-    let node = OperatorNode { roster: roster.clone(), indexes: None, answers };
+    let node = OperatorNode { roster: roster.clone(), command, indexes: None, answers };
     let running = Transport::bind(TransportOptions::new(key.clone()))?.start(node)?;
     let error = Some(format!("no answer within {QUERY_TIMEOUT:?}"));
     let create_report = |relay: &RelayInfo| RelayReport { relay: relay.clone(), status: None, error: error.clone() };
@@ -138,5 +166,5 @@ pub fn query_relays(key: &SecretKey, roster: &SignedRoster) -> Result<(NetworkSt
         }
     }
     running.shutdown()?;
-    Ok((NetworkStatus::from_reports(roster.roster.version, reports), newer_roster))
+    Ok((NetworkStatus::from_reports(&roster.roster, reports), newer_roster))
 }

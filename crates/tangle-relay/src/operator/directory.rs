@@ -6,9 +6,11 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use tangle_core::{NetworkTicket, PublicKey, RelayInfo, Roster, SecretKey, SignedRoster};
 
+use super::client::send_command;
 use super::{NetworkStatus, OperatorError, query_relays};
 use crate::RelayConfig;
 use crate::config::{FILE_FORMAT_VERSION, read_toml, write_toml};
+use crate::message::RelayMessage;
 
 const KEY_FILE: &str = "operator.key";
 const ROSTER_FILE: &str = "roster.toml";
@@ -121,6 +123,11 @@ impl NetworkDirectory {
                 None => return Ok(status),
             }
         }
+    }
+
+    /// Tells the reachable relays that the network is new, so that they do not wait for those that never started.
+    pub fn bootstrap_relays(&self) -> Result<NetworkStatus, OperatorError> {
+        Ok(send_command(&self.operator_key, &self.roster, Some(RelayMessage::Bootstrap))?.0)
     }
 
     /// Signs a roster with one more relay, and writes its configuration. Returns that file and the relay's key.

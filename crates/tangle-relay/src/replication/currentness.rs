@@ -3,17 +3,17 @@
 //! It must have reconciled with the reachable homes, and those, with itself, must include a current one, two that kept
 //! their disks, or all homes. A home reconciles with another by that one's inventory, for all tangles at once, so a
 //! device's `Open` costs no round trip between relays. Any other relay reconciles by a channel.
+//! After a roster change the homes may be new to the tangle, so its former homes must not be missing either.
 
 use tangle_core::{IdentityId, TangleId};
 use tangle_sync::Readiness;
 
-use super::state::TangleState;
-use super::{KEPT_DISK_KEY, Replication};
+use super::Replication;
+use super::state::{Evidence, TangleState};
 use crate::context::Context;
 use crate::limits::SYNCING_TIMEOUT;
 use crate::mesh::Mesh;
-use crate::message::Health;
-use crate::placement::RelayId;
+use crate::placement::{RelayId, RelaySet};
 
 impl Replication {
     /// Returns the readiness for a device's new channel. If it is not `Current`, the tangle catches up ahead of others.
@@ -72,7 +72,7 @@ impl Replication {
         // Inventories cover only a relay's own share, and say nothing about posts that it has lost since.
         let uses_inventories = is_home && !state.is_damaged;
         let mut reconciled_count = usize::from(is_home);
-        let mut kept_count = usize::from(uses_inventories && self.has_kept_disk);
+        let mut kept_count = usize::from(uses_inventories && self.disk.has_kept_disk);
         for &home in homes.iter().filter(|&&home| home != RelayId::LOCAL) {
             let peer = &self.peers[home.to_index()];
             let is_synced = state.find_replica(home).is_some_and(|replica| replica.is_synced);
@@ -85,15 +85,53 @@ impl Replication {
             }
         }
         if state.current_epoch == self.epoch.number {
-            Readiness::Current
-        } else if !self.epoch.is_settled {
-            Readiness::Syncing
-        } else if kept_count >= 2 || reconciled_count == homes.len() {
-            state.current_epoch = self.epoch.number;
-            Readiness::Current
-        } else {
-            Readiness::Stale
+            return Readiness::Current;
         }
+        if !self.epoch.is_settled {
+            return Readiness::Syncing;
+        }
+        // A roster change starts an epoch, but a home that stays one misses nothing by it.
+        let was_always_home =
+            self.former_homes.select_relays(mesh, (tangle, &homes), |_| true).contains(&RelayId::LOCAL);
+        let is_still_current = uses_inventories && self.disk.is_fully_current && was_always_home;
+        let has_quorum = kept_count >= 2 || reconciled_count == homes.len();
+        if !is_still_current && (!has_quorum || self.lacks_former_homes(mesh, tangle, &homes, uses_inventories)) {
+            return Readiness::Stale;
+        }
+        self.tangles.entry(*tangle).or_default().current_epoch = self.epoch.number;
+        Readiness::Current
+    }
+
+    fn list_former_homes(&self, mesh: &Mesh, tangle: &TangleId, homes: &RelaySet) -> RelaySet {
+        let is_established = |relay: RelayId| match relay {
+            RelayId::LOCAL => self.disk.has_kept_disk || self.disk.is_founder,
+            _ => self.find_evidence(relay).is_none_or(|evidence| evidence.is_established),
+        };
+        self.former_homes.select_relays(mesh, (tangle, homes), is_established)
+    }
+
+    fn find_evidence(&self, relay: RelayId) -> Option<Evidence> {
+        self.peers.get(relay.to_index())?.evidence
+    }
+
+    /// Tells whether two former homes may have saved a post that this relay lacks, and one of them may still bring
+    /// it. A removed relay or a replaced disk never will.
+    fn lacks_former_homes(&self, mesh: &Mesh, tangle: &TangleId, homes: &RelaySet, uses_inventories: bool) -> bool {
+        let (mut missing_count, mut lost_count) = (0, 0);
+        for relay in self.list_former_homes(mesh, tangle, homes) {
+            let evidence = self.find_evidence(relay);
+            let is_synced = self.tangles[tangle].find_replica(relay).is_some_and(|replica| replica.is_synced);
+            if relay == RelayId::LOCAL {
+                lost_count += usize::from(!(uses_inventories && self.disk.has_kept_disk));
+            } else if is_synced || (uses_inventories && evidence.is_some()) {
+                lost_count += usize::from(!evidence.is_some_and(|evidence| evidence.has_kept_disk));
+            } else if relay.to_index() < self.peers.len() && mesh.is_listed(relay) {
+                missing_count += 1;
+            } else {
+                lost_count += 1;
+            }
+        }
+        missing_count > 0 && missing_count + lost_count >= 2
     }
 
     /// Records that this relay has all posts of a relay that was current. An isolated relay does not rely on that,
@@ -102,38 +140,6 @@ impl Replication {
         if let Some(state) = self.tangles.get_mut(tangle).filter(|_| !self.is_isolated) {
             state.current_epoch = self.epoch.number;
         }
-    }
-
-    /// Advances the relay from unsettled to settled to caught up.
-    pub(super) fn update_progress(&mut self, context: &mut Context) {
-        let mesh = &*context.mesh;
-        let others = || mesh.list_other_relays().filter(|&relay| mesh.is_listed(relay));
-        let get_peer = |relay: RelayId| &self.peers[relay.to_index()];
-        let is_awaited =
-            |relay| !mesh.is_resolved(relay) || (mesh.get_link(relay).is_some() && !get_peer(relay).has_inventory);
-        if !self.epoch.is_settled {
-            if context.now.monotonic < self.epoch.timeout && others().any(is_awaited) {
-                return;
-            }
-            (self.epoch.is_settled, self.scan.is_due) = (true, true);
-        }
-        if !mesh.is_available(RelayId::LOCAL) || others().any(|relay| get_peer(relay).missing_count > 0) {
-            return;
-        }
-        // With one relay missing, every tangle still has another home, which is enough if that kept its disk.
-        let absent_count = others().filter(|&relay| get_peer(relay).evidence.is_none()).count();
-        let kept_count =
-            others().filter(|&relay| get_peer(relay).evidence.is_some_and(|found| found.has_kept_disk)).count();
-        if !self.has_kept_disk
-            && (absent_count == 0 || (absent_count == 1 && kept_count > 0 && kept_count + 1 == others().count()))
-        {
-            (self.has_kept_disk, self.scan.is_due) = (true, true);
-            context.engine.get_store_mut().put_value(KEPT_DISK_KEY, mesh.get_key(RelayId::LOCAL).0.to_vec());
-        }
-        if !std::mem::replace(&mut self.is_caught_up, true) {
-            tracing::info!(tangle_count = self.tangles.len(), "caught up with the reachable relays");
-        }
-        context.mesh.set_health(context.io, RelayId::LOCAL, Health { is_writable: true, is_caught_up: true });
     }
 
     /// Returns why the relay should get no traffic, or `None` if it is ready.

@@ -7,7 +7,7 @@ use tangle_store::Store;
 use tangle_sync::Readiness;
 
 use super::Replication;
-use super::state::{Evidence, PeerState};
+use super::state::PeerState;
 use crate::context::Context;
 use crate::limits::{BATCH_TANGLES, OFFER_DELAY, OFFER_QUEUE_BYTES};
 use crate::message::{Offer, RelayMessage, RepairMessage};
@@ -22,24 +22,26 @@ impl Replication {
         peer.request_number += 1;
         peer.has_inventory = false;
         let (number, roster_version) = (peer.request_number, context.mesh.get_roster_version());
-        context.send_to_relay(relay, &RelayMessage::Repair(RepairMessage::InventoryRequest { number, roster_version }));
+        let remembered = self.history.get_report(context.engine.get_store(), &context.mesh.get_key(relay));
+        let request = RepairMessage::InventoryRequest { number, roster_version, remembered };
+        context.send_to_relay(relay, &RelayMessage::Repair(request));
     }
 
     pub fn handle_message(&mut self, context: &mut Context, relay: RelayId, message: RepairMessage) {
         tracing::trace!(relay = %context.mesh.get_key(relay), ?message, "received a repair message");
         let peer = &mut self.peers[relay.to_index()];
         match message {
-            RepairMessage::InventoryRequest { number, roster_version } => {
+            RepairMessage::InventoryRequest { number, roster_version, remembered } => {
                 peer.inventory_request = Some((number, roster_version));
                 self.scan.is_due = true;
+                self.check_disk(context, relay, remembered);
             }
+            RepairMessage::Progress(progress) => self.history.record_report(context.mesh.get_key(relay), progress),
             RepairMessage::Offers { offers, is_inventory } => {
                 offers.into_iter().for_each(|offer| self.handle_offer(context, relay, offer, is_inventory));
             }
-            RepairMessage::InventoryEnd { number, has_kept_disk } if number == peer.request_number => {
-                // What this relay got from the peer's earlier disk counts even after that disk is replaced.
-                let has_kept_disk = has_kept_disk || peer.evidence.is_some_and(|evidence| evidence.has_kept_disk);
-                (peer.has_inventory, peer.evidence) = (true, Some(Evidence { has_kept_disk }));
+            RepairMessage::InventoryEnd { number, claim } if number == peer.request_number => {
+                self.record_claim(context.mesh, relay, claim);
                 (self.scan.is_due, self.is_progress_stale) = (true, true);
             }
             RepairMessage::InventoryEnd { .. } => {}
@@ -163,7 +165,7 @@ impl Replication {
             }
             if let Some(number) = peer.inventory_end.take() {
                 peer.inventory.shrink_to_fit();
-                let end = RepairMessage::InventoryEnd { number, has_kept_disk: self.has_kept_disk };
+                let end = RepairMessage::InventoryEnd { number, claim: self.disk };
                 context.send_to_relay(relay, &RelayMessage::Repair(end));
             }
             if peer.offers.is_empty() {

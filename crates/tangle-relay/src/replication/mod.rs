@@ -3,9 +3,13 @@
 //! New posts travel over replica channels, which are opened on use (`channels`). Everything else is found by offers
 //! of checkpoints (`inventory`), for which a sliced `scan` visits all tangles after the fleet changes. One idempotent
 //! `review` of a tangle starts whatever it needs, and `currentness` decides what the relay claims about it.
+//! That depends on each relay's `disk`, whose `history` shows a rollback, and on the tangle's `former_homes`.
 
 mod channels;
 mod currentness;
+mod disk;
+mod former_homes;
+mod history;
 mod inventory;
 mod pacing;
 mod review;
@@ -19,17 +23,18 @@ use tangle_core::{IdentityId, PublicKey, TangleId};
 use tangle_store::{Store, StoreEvent};
 use tangle_sync::{CloseReason, Readiness};
 
+pub(crate) use self::disk::mark_disk_as_replaced;
+use self::former_homes::FormerHomes;
+pub(crate) use self::former_homes::record_removed_relays;
+use self::history::DiskHistory;
 use self::pacing::Pacer;
 use self::scan::Scan;
 use self::state::{Epoch, PeerState, TangleState};
 use crate::context::Context;
 use crate::home::HOME_SOURCE;
 use crate::limits::{BATCH_TANGLES, INVENTORY_TIMEOUT, MAX_BACKGROUND_TRANSFERS};
-use crate::message::Health;
+use crate::message::DiskClaim;
 use crate::placement::RelayId;
-
-/// Present, with the relay's key as its value, if the store has been complete at some time and lost nothing since.
-const KEPT_DISK_KEY: &[u8] = b"relay/has_kept_disk";
 
 pub(crate) struct Replication {
     /// The tangles that are stored, served, or offered by another relay.
@@ -37,7 +42,9 @@ pub(crate) struct Replication {
     /// Indexed by [`RelayId`].
     peers: Vec<PeerState>,
     epoch: Epoch,
-    has_kept_disk: bool,
+    disk: DiskClaim,
+    history: DiskHistory,
+    former_homes: FormerHomes,
     is_isolated: bool,
     is_caught_up: bool,
     /// Whether something has changed that `update_progress` depends on.
@@ -59,20 +66,10 @@ pub(crate) struct Replication {
     anti_entropy_time: Duration,
 }
 
-/// Makes a relay that opens `store` treat it as refilled from nothing, as is right for a restored backup.
-pub(crate) fn mark_disk_as_replaced(store: &mut Store) {
-    if store.get_value(KEPT_DISK_KEY).is_some() {
-        store.delete_value(KEPT_DISK_KEY);
-    }
-}
-
 impl Replication {
-    pub fn new(store: &mut Store, key: &PublicKey) -> Self {
-        let has_kept_disk =
-            !store.get_open_report().may_have_lost_data() && store.get_value(KEPT_DISK_KEY) == Some(&key.0);
-        if !has_kept_disk {
-            mark_disk_as_replaced(store);
-        }
+    /// `is_founder` tells whether the relay was in the first roster. `run_id` must differ between starts.
+    pub fn new(store: &mut Store, key: &PublicKey, is_founder: bool, run_id: u64) -> Self {
+        let (disk, history) = (DiskClaim::load(store, key, is_founder), DiskHistory::start_run(store, run_id));
         let create_state = |tangle| {
             (tangle, TangleState { has_posts: store.get_durable_count(&tangle) > 0, ..TangleState::default() })
         };
@@ -80,7 +77,9 @@ impl Replication {
             tangles: store.list_tangles().into_iter().map(create_state).collect(),
             peers: Vec::new(),
             epoch: Epoch::default(),
-            has_kept_disk,
+            disk,
+            history,
+            former_homes: FormerHomes::default(),
             is_isolated: false,
             is_caught_up: false,
             is_progress_stale: true,
@@ -101,10 +100,8 @@ impl Replication {
     /// Forgets what the relay knew about being current, after a start, a pause, an isolation or a failed write.
     /// Channels cannot take back `is_current`, so all are closed, and their peers open them again.
     pub fn forget_currentness(&mut self, context: &mut Context) {
-        self.is_caught_up = false;
-        let health =
-            Health { is_writable: context.engine.get_store().get_write_error().is_none(), is_caught_up: false };
-        context.mesh.set_health(context.io, RelayId::LOCAL, health);
+        (self.is_caught_up, self.disk.is_fully_current) = (false, false);
+        self.publish_health(context);
         for (tangle, state) in &mut self.tangles {
             state.peers.iter_mut().for_each(|peer| peer.is_synced = false);
             if context.engine.has_channels(tangle) {
@@ -119,6 +116,7 @@ impl Replication {
         let now = context.now.monotonic;
         self.epoch = Epoch { number: self.epoch.number + 1, is_settled: false, timeout: now + INVENTORY_TIMEOUT };
         self.anti_entropy_time = now + context.options.anti_entropy_interval;
+        self.former_homes = FormerHomes::load(context.engine.get_store(), context.mesh);
         self.peers.resize_with(context.mesh.list_other_relays().count() + 1, PeerState::default);
         for relay in context.mesh.list_other_relays() {
             self.peers[relay.to_index()].evidence = None;
@@ -148,6 +146,9 @@ impl Replication {
             }
             StoreEvent::Damaged { tangle } => {
                 tracing::error!(%tangle, "found a damaged record; fetching the tangle's posts from the other homes");
+                self.disk.set_kept(context.engine.get_store_mut(), None);
+                self.disk.is_fully_current = false;
+                self.publish_health(context);
                 let state = self.tangles.entry(*tangle).or_default();
                 (state.is_damaged, state.current_epoch, state.readiness) = (true, 0, Readiness::Syncing);
                 state.peers.iter_mut().for_each(|peer| peer.is_synced = false);
@@ -157,12 +158,20 @@ impl Replication {
                 tracing::error!(error, "cannot write to the store; other relays take over until a write succeeds");
                 self.forget_currentness(context);
             }
+            StoreEvent::BarrierReached { barrier } => {
+                self.history.rollback_barrier.take_if(|awaited| awaited == barrier);
+            }
             StoreEvent::WriteRecovered => {
                 tracing::info!("writing to the store works again");
                 self.forget_currentness(context);
             }
             _ => {}
         }
+    }
+
+    /// Tells whether this relay has fetched everything that the inventory of `relay` offered in this epoch.
+    pub fn has_fetched_inventory(&self, relay: RelayId) -> bool {
+        self.peers.get(relay.to_index()).is_some_and(|peer| peer.evidence.is_some() && peer.missing_count == 0)
     }
 
     pub fn take_caught_up_identities(&mut self) -> Vec<IdentityId> {

@@ -59,7 +59,8 @@ impl Replication {
         let state = self.tangles.entry(*tangle).or_default();
         let readiness = state.limit_syncing(readiness, context.now.monotonic);
         if readiness == Readiness::Current {
-            (state.waiting_time, state.is_damaged) = (None, false);
+            state.waiting_time = None;
+            self.is_progress_stale |= std::mem::take(&mut state.is_damaged);
         }
         if readiness > state.readiness {
             state.readiness = readiness;

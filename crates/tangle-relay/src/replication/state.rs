@@ -21,9 +21,12 @@ pub(super) struct Epoch {
 }
 
 /// What a relay's complete inventory in this epoch showed. It outlasts the link.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Evidence {
     pub has_kept_disk: bool,
+    /// Whether the relay is known not to be a newcomer, whose share may still be with others.
+    pub is_established: bool,
+    pub is_fully_current: bool,
 }
 
 #[derive(Default)]
@@ -33,6 +36,10 @@ pub(super) struct PeerState {
     /// Whether the answer to it is complete.
     pub has_inventory: bool,
     pub evidence: Option<Evidence>,
+    /// Whether the inventory claimed a kept disk, which is not yet in `evidence`.
+    pub is_claim_pending: bool,
+    /// The sequence number in this relay's last `Progress`; `None` until the peer has said what it remembers.
+    pub reported_sequence: Option<u64>,
     /// The offers of the peer's inventory whose posts this relay has not got yet.
     pub missing_count: usize,
     /// The peer's request, as its number and roster version, until a scan starts to answer it.

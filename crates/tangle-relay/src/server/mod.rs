@@ -1,5 +1,6 @@
 //! A [`RelayNode`] on real sockets and a real disk, and the tools that work on its data directory.
 
+mod directory;
 mod metrics;
 
 use std::net::SocketAddr;
@@ -42,7 +43,9 @@ impl RelayServer {
     pub async fn start(config: &RelayConfig, data_directory: &Path) -> Result<Self, ServerError> {
         let verification_concurrency = std::thread::available_parallelism().map_or(1, usize::from);
         let store_options = StoreOptions { verification_concurrency, ..StoreOptions::for_relay() };
-        let store = Store::open(Arc::new(FileDisk::open(data_directory)?), store_options)?;
+        let mut store = Store::open(Arc::new(FileDisk::open(data_directory)?), store_options)?;
+        directory::detect_copy(data_directory, &mut store)
+            .map_err(|cause| StoreError::Directory { directory: data_directory.to_owned(), cause })?;
         let report = store.get_open_report();
         tracing::info!(key = %config.secret_key.public_key(), report.was_empty, report.is_damaged, "opened the store");
         let (key, roster) = (config.secret_key.clone(), config.signed_roster.clone());

@@ -18,11 +18,17 @@ pub struct Fleet {
     pub hosts: Vec<HostId>,
     pub disks: Vec<Arc<MemoryDisk>>,
     roster: SignedRoster,
+    configured_rosters: Vec<SignedRoster>,
     start_count: u64,
 }
 
 fn create_key(domain: u8, index: usize) -> SecretKey {
     SecretKey::from_bytes(blake3::hash(&[&[domain][..], &index.to_le_bytes()].concat()).into())
+}
+
+pub fn create_relay_info(index: usize) -> RelayInfo {
+    let (key, address) = (create_key(0, index).public_key(), format!("relay{index}:1"));
+    RelayInfo { key, address, zone: String::new(), is_draining: false }
 }
 
 /// Returns the root of the identity log `index`, followed by one child for each of `labels`.
@@ -43,31 +49,61 @@ pub fn get_tangle(index: usize) -> TangleId {
 }
 
 impl Fleet {
-    /// Starts `relay_count` relays, and runs until all are ready.
-    pub fn start(relay_count: usize) -> Self {
-        let create_relay = |index| RelayInfo {
-            key: create_key(0, index).public_key(),
-            address: format!("relay{index}:1"),
-            zone: String::new(),
-            is_draining: false,
-        };
-        let roster = Roster { version: 1, relays: (0..relay_count).map(create_relay).collect() };
+    /// Creates a network of `relay_count` relays, none of which runs.
+    pub fn create(relay_count: usize) -> Self {
+        let roster = Roster { version: 1, relays: (0..relay_count).map(create_relay_info).collect() };
         let mut network = Network::new(1, NetworkOptions::default());
         let hosts = roster.relays.iter().map(|relay| network.add_host(&relay.address)).collect();
         let roster = SignedRoster::sign(roster, &create_key(2, 0)).unwrap();
         let disks = (0..relay_count).map(|_| Arc::default()).collect();
-        let mut fleet = Self { network, hosts, disks, roster, start_count: 0 };
+        Self { network, hosts, disks, configured_rosters: vec![roster.clone(); relay_count], roster, start_count: 0 }
+    }
+
+    /// Starts `relay_count` relays, and runs until all are ready.
+    pub fn start(relay_count: usize) -> Self {
+        let mut fleet = Self::create(relay_count);
         (0..relay_count).for_each(|index| fleet.start_relay(index));
         fleet.wait_until(|fleet| (0..relay_count).all(|index| fleet.get_node(index).find_problem().is_none()));
         fleet.network.run_for(Duration::from_secs(1));
         fleet
     }
 
+    /// Signs the next roster, and gives it to the running relays.
+    pub fn change_roster(&mut self, change: impl FnOnce(&mut Vec<RelayInfo>)) {
+        let mut roster = Roster { version: self.roster.roster.version + 1, ..self.roster.roster.clone() };
+        change(&mut roster.relays);
+        self.roster = SignedRoster::sign(roster, &create_key(2, 0)).unwrap();
+        for &host in &self.hosts {
+            if self.network.is_running(host) {
+                let roster = self.roster.clone();
+                self.network
+                    .call_node(host, |node: &mut RelayNode, now, io| node.offer_roster(now, io, roster))
+                    .unwrap();
+            }
+        }
+    }
+
+    /// Adds a relay to the roster, starts it, and returns its index.
+    pub fn add_relay(&mut self) -> usize {
+        let (index, relay) = (self.hosts.len(), create_relay_info(self.hosts.len()));
+        self.hosts.push(self.network.add_host(&relay.address));
+        self.disks.push(Arc::default());
+        self.change_roster(|relays| relays.push(relay));
+        self.configured_rosters.push(self.roster.clone());
+        self.start_relay(index);
+        index
+    }
+
     pub fn start_relay(&mut self, index: usize) {
         let (key, store) = (create_key(0, index), Store::open(self.disks[index].clone(), StoreOptions::for_relay()));
         self.start_count += 1;
-        let node =
-            RelayNode::new(key.clone(), self.roster.clone(), RelayOptions::default(), store.unwrap(), self.start_count);
+        let node = RelayNode::new(
+            key.clone(),
+            self.configured_rosters[index].clone(),
+            RelayOptions::default(),
+            store.unwrap(),
+            self.start_count,
+        );
         self.network.start_node(self.hosts[index], key.public_key(), node.unwrap());
     }
 
@@ -94,9 +130,10 @@ impl Fleet {
 
     /// Returns the homes of `tangle` in rank order, and then the other relays.
     pub fn rank_relays(&self, tangle: &TangleId) -> Vec<usize> {
-        let (homes, relays) = (list_homes(&self.roster.roster, &tangle.0), &self.roster.roster.relays);
-        let mut indexes: Vec<_> = (0..relays.len()).collect();
-        indexes.sort_by_key(|&index| homes.iter().position(|key| *key == relays[index].key).unwrap_or(usize::MAX));
+        let homes = list_homes(&self.roster.roster, &tangle.0);
+        let mut indexes: Vec<_> = (0..self.hosts.len()).collect();
+        let find_rank = |index| homes.iter().position(|key| *key == create_key(0, index).public_key());
+        indexes.sort_by_key(|&index| find_rank(index).unwrap_or(usize::MAX));
         indexes
     }
 
@@ -113,6 +150,29 @@ impl Fleet {
 
     pub fn is_current(&mut self, index: usize, tangle: &TangleId) -> bool {
         self.get_node(index).is_current(tangle)
+    }
+
+    /// Stores `posts` on the first of `holders`, and runs until all of those have them and have reported that.
+    pub fn save_posts(&mut self, holders: &[usize], posts: Vec<VerifiedPost>) {
+        let (tangle, count) = (posts[0].tangle(), posts.len() as u32);
+        self.insert_posts(holders[0], posts);
+        self.wait_until(|fleet| holders.iter().all(|&index| fleet.get_post_count(index, &tangle) == count));
+        self.network.run_for(Duration::from_secs(1));
+    }
+
+    /// Asserts that none of `relays` calls `tangle` current until long after every timeout.
+    #[track_caller]
+    pub fn assert_never_current(&mut self, relays: &[usize], tangle: &TangleId) {
+        self.assert_during(2 * CONVERGENCE_TIMEOUT, |fleet| {
+            relays.iter().all(|&index| !fleet.is_current(index, tangle))
+        });
+    }
+
+    /// Waits until relay `index` calls `tangle` current, and asserts that it has `post_count` posts by then.
+    #[track_caller]
+    pub fn wait_until_current(&mut self, index: usize, tangle: &TangleId, post_count: u32) {
+        self.wait_until(|fleet| fleet.is_current(index, tangle));
+        assert_eq!(self.get_post_count(index, tangle), post_count);
     }
 
     /// Tests `condition` after every step, for at most the promised time.

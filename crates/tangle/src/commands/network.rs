@@ -42,6 +42,11 @@ enum Command {
         #[arg(value_name = "HOST:PORT[=ZONE]", required = true)]
         addresses: Vec<RelayAddress>,
     },
+    /// Let a new network call feeds current although some of its relays have never run
+    Bootstrap {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+    },
     /// Show each relay's state, and how many feeds are short of copies
     Status {
         #[command(flatten)]
@@ -106,6 +111,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
                 )
             })
         }
+        Command::Bootstrap { directory } => bootstrap_network(&mut directory.open()?, context),
         Command::Status { directory, wait } => show_status(&mut directory.open()?, wait, context),
         Command::Homes { directory, id } => show_homes(&directory.open()?, &id, context),
         Command::AddRelay { directory, address } => add_relay(&mut directory.open()?, &address, context),
@@ -113,6 +119,21 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
             remove_relay(&mut directory.open()?, &relay, force, context)
         }
     }
+}
+
+fn bootstrap_network(directory: &mut NetworkDirectory, context: &Context) -> anyhow::Result<()> {
+    let status = fetch_newest_roster(directory)?;
+    let has_new_disk = |report: &RelayReport| report.status.as_ref().is_some_and(|found| !found.has_kept_disk);
+    let status = if status.relays.iter().any(has_new_disk) { directory.bootstrap_relays()? } else { status };
+    if let Some(report) = status.relays.iter().find(|report| has_new_disk(report)) {
+        return Err(create_error(
+            format!("the network is not new: {} knows of posts on an unreachable relay", report.relay.address),
+            "start the unreachable relays, or remove them with `tangle network remove-relay --force`",
+        ));
+    }
+    context.output.print_result(&json!({ "reachable_count": status.reachable_count }), || {
+        format!("The {} reachable relays no longer wait for the others.", status.reachable_count)
+    })
 }
 
 fn show_status(directory: &mut NetworkDirectory, wait: Option<Duration>, context: &Context) -> anyhow::Result<()> {
@@ -202,6 +223,10 @@ fn wait_for_handoff(directory: &mut NetworkDirectory, relay: &RelayInfo, context
                 "The relay still holds {count} feeds and identity logs; {unreachable_count} relays are unreachable."
             ),
             None if status.is_fully_replicated => return Ok(()),
+            None if status.may_have_unreachable_tangles => format!(
+                "{unreachable_count} relays are unreachable, and may have the only copies of some feeds. Start them, \
+                 or give up this relay's copies with --force."
+            ),
             None => {
                 format!("The relay is unreachable, and {} feeds are short of copies.", status.under_replicated_count)
             }
@@ -231,8 +256,12 @@ fn format_status(status: &NetworkStatus) -> String {
                     found.under_replicated_count,
                     found.disk_bytes / 1_000_000,
                 ];
-                let state =
-                    if report.relay.is_draining { "draining" } else { found.problem.as_deref().unwrap_or("ready") };
+                let state = match &found.problem {
+                    _ if report.relay.is_draining => "draining",
+                    Some(problem) => problem,
+                    None if found.has_kept_disk => "ready",
+                    None => "ready, with a new disk that awaits the unreachable relays",
+                };
                 (counts.map(|count| count.to_string()), state.to_owned())
             }
             None => {
@@ -242,7 +271,17 @@ fn format_status(status: &NetworkStatus) -> String {
         let counts = counts.map(|count| format!("{count:>8}")).join("  ");
         let _ = writeln!(text, "{:width$}  {counts}  {}", escape_line(&report.relay.address), escape_line(&state));
     }
-    let verdict = if status.is_fully_replicated { "One relay may go down." } else { "Keep all relays running." };
+    let has_kept_disk = |report: &RelayReport| report.status.as_ref().is_some_and(|found| found.has_kept_disk);
+    let verdict = match (status.is_fully_replicated, status.may_have_unreachable_tangles) {
+        (true, _) => "One relay may go down.",
+        (false, false) => "Keep all relays running.",
+        (false, true) if status.reachable_count == 0 || status.relays.iter().any(has_kept_disk) => {
+            "Further feeds may be on the unreachable relays alone; start or remove those."
+        }
+        (false, true) => {
+            "Feeds are not current until the unreachable relays answer. If those have never run, use `tangle network bootstrap`."
+        }
+    };
     let (version, reachable_count, relay_count) = (status.roster_version, status.reachable_count, status.relays.len());
     let short_count = status.under_replicated_count;
     format!(

@@ -1,7 +1,6 @@
 //! Devices that are restored from a backup, rolled back, interrupted or of another version, and posts that others carry.
 
 use std::path::Path;
-use std::process::Command;
 use std::time::Duration;
 
 use tangle_core::SecretKey;
@@ -11,11 +10,9 @@ use tangle_net::{Transport, TransportOptions};
 use tangle_store::{MemoryDisk, Store, StoreOptions};
 use tangle_sync::limits::PROTOCOL_VERSION;
 
-use crate::support::{CONVERGENCE_TIMEOUT, FeedFixture, assert_contains, create_harness, run_failing_command};
-
-fn copy_directory(source: &Path, destination: &Path) {
-    assert!(Command::new("cp").arg("-a").args([source, destination]).status().unwrap().success());
-}
+use crate::support::{
+    CONVERGENCE_TIMEOUT, FeedFixture, assert_contains, copy_directory, create_harness, run_failing_command,
+};
 
 fn restore_backup(device: &mut Device, backup: &Path) -> Result<()> {
     device.wipe()?;

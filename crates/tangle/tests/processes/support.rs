@@ -69,3 +69,7 @@ pub fn run_failing_command(device: &Device, arguments: &[&str]) -> String {
 pub fn assert_contains(text: &str, expected: &str) {
     assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
 }
+
+pub fn copy_directory(source: &std::path::Path, destination: &std::path::Path) {
+    assert!(std::process::Command::new("cp").arg("-a").args([source, destination]).status().unwrap().success());
+}

@@ -1,5 +1,6 @@
 //! A fleet of relays that fail, heal, change and protect themselves. `tangle-lab bench fleet` times the same faults.
 
+mod currentness;
 mod failover;
 mod guide;
 mod limits;

@@ -2,9 +2,14 @@
 
 use std::path::Path;
 
+use bytes::Bytes;
+use tangle_core::encode_posts;
 use tangle_harness::{Invocation, Result};
+use tangle_sync::{ControlMessage, Frame};
 
 use super::{REPAIR_TIMEOUT, Scenario};
+use crate::modified_client::connection::Connection;
+use crate::modified_client::{collect_receipts, copy_credentials, find_post, sign_child};
 use crate::support::{assert_contains, create_harness};
 
 const POST_TEXT: &[u8] = b"a post that the relays must keep";
@@ -180,4 +185,56 @@ fn a_full_disk_gives_no_receipt_and_loses_nothing() -> Result<()> {
     scenario.fleet.network.relays[1..].iter_mut().try_for_each(|relay| relay.wipe())?;
     scenario.fleet.network.relays[0].start()?;
     scenario.assert_readable(&feeds).map(drop)
+}
+
+/// ```text
+/// base ── parent ── child      `child` is uploaded first, with `base`'s receipt as the sign that relays have answered
+/// ```
+#[test]
+fn a_post_gets_no_receipt_until_its_ancestors_are_stored() -> Result<()> {
+    let scenario = Scenario::start(3)?;
+    let (relay, feed) = (scenario.get_endpoint(0), scenario.feed.parse().unwrap());
+    let base_id = scenario.owner.api.publish_saved(&scenario.feed, "base")?.id;
+    scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;
+    let credentials = copy_credentials(&scenario.owner, &relay)?;
+    let mut connection = Connection::open(&relay, &credentials);
+    let posts = connection.download(feed);
+    let base = find_post(&posts, &base_id);
+    let parent = sign_child(base, base.id(), &credentials);
+    let child = sign_child(base, parent.id(), &credentials);
+
+    assert!(connection.upload(feed, encode_posts(std::slice::from_ref(&child))));
+    assert!(scenario.sum_metric("held_bytes")? > 0);
+    assert_eq!(collect_receipts(&connection, feed, &[child.id()], base.id()), [base.id()].into());
+    let mut connection = Connection::open(&relay, &credentials);
+    assert!(connection.upload(feed, encode_posts(&[parent])));
+    assert!(collect_receipts(&connection, feed, &[], child.id()).contains(&child.id()));
+    Ok(())
+}
+
+#[test]
+fn a_mailbox_message_survives_wiping_every_relay_in_turn() -> Result<()> {
+    let mut scenario = Scenario::start(3)?;
+    let credentials = copy_credentials(&scenario.owner, &scenario.get_endpoint(0))?;
+    scenario.stop_devices();
+    let (mailbox, expected) = ([7; 32], Bytes::from_static(b"a request to join"));
+    let message = expected.clone();
+    let connection = Connection::open(&scenario.get_endpoint(0), &credentials);
+    connection.send_control(ControlMessage::MailboxPut { mailbox, message });
+    for index in 0..3 {
+        scenario.wait_until("each relay has the message", || {
+            let mut relays = scenario.fleet.network.relays.iter();
+            relays.try_fold(true, |has_all, relay| Ok(has_all && relay.read_metric("mailbox_bytes")? > 0))
+        })?;
+        scenario.fleet.network.relays[index].wipe()?;
+        scenario.fleet.network.relays[index].start()?;
+    }
+    let connection = Connection::open(&scenario.get_endpoint(0), &credentials);
+    connection.send_control(ControlMessage::MailboxWatch { mailbox });
+    let read_message = |frame| match frame {
+        Frame::Control(ControlMessage::MailboxMessage { message, .. }) => Some(message),
+        _ => None,
+    };
+    assert_eq!(connection.wait_for_frame(read_message), Some(expected));
+    Ok(())
 }

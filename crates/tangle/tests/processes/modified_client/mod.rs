@@ -57,7 +57,12 @@ fn encode_oversized_post(template: &Post, credentials: &Credentials) -> Vec<u8> 
 }
 
 /// Asks all homes for receipts, until each has signed one for `expected`. Returns every post that a receipt named.
-fn collect_receipts(connection: &Connection, feed: TangleId, others: &[PostId], expected: PostId) -> BTreeSet<PostId> {
+pub fn collect_receipts(
+    connection: &Connection,
+    feed: TangleId,
+    others: &[PostId],
+    expected: PostId,
+) -> BTreeSet<PostId> {
     connection
         .send_control(ControlMessage::ReceiptRequest(others.iter().chain([&expected]).map(|id| (feed, *id)).collect()));
     let (mut relay_keys, mut post_ids) = (BTreeSet::new(), BTreeSet::new());

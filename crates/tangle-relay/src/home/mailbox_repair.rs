@@ -1,0 +1,87 @@
+//! Restoring the copies of mailbox messages. After each change of its view, a relay offers the names of its messages
+//! to their active relays, which request those that they lack. Copies that are no longer needed simply expire.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::mailbox::{Mailboxes, get_message_key, list_message_names, split_value};
+use crate::context::Context;
+use crate::limits::{BATCH_TANGLES, MAILBOX_OFFER_INTERVAL, MAILBOX_RETENTION, MAX_MAILBOX_REPAIR_QUEUE_BYTES};
+use crate::mesh::CachedHomes;
+use crate::message::{MailboxRepair, MessageName, RelayMessage};
+use crate::placement::RelayId;
+
+/// A pass over all mailboxes, in slices by the first byte of their IDs.
+#[derive(Default)]
+pub(super) struct MailboxScan {
+    pub is_due: bool,
+    earliest_start_time: Duration,
+    /// The next slice of the running pass.
+    next_byte: Option<u8>,
+}
+
+impl Mailboxes {
+    /// Offers about [`BATCH_TANGLES`] messages, if a pass runs or is due.
+    pub fn send_offers(&mut self, context: &mut Context) {
+        let (scan, now) = (&mut self.scan, context.now.monotonic);
+        if scan.is_due && scan.next_byte.is_none() && now >= scan.earliest_start_time {
+            *scan =
+                MailboxScan { is_due: false, earliest_start_time: now + MAILBOX_OFFER_INTERVAL, next_byte: Some(0) };
+        }
+        let mut names = Vec::new();
+        while let Some(byte) = scan.next_byte.filter(|_| names.len() < BATCH_TANGLES) {
+            names.extend(list_message_names(context.engine.get_store(), byte));
+            scan.next_byte = byte.checked_add(1);
+        }
+        let mut offers = BTreeMap::<RelayId, Vec<MessageName>>::new();
+        for names in names.chunk_by(|left, right| left.mailbox == right.mailbox) {
+            for relay in context.mesh.list_active(&names[0].mailbox, &mut CachedHomes::default()) {
+                offers.entry(relay).or_default().extend(names);
+            }
+        }
+        offers.remove(&RelayId::LOCAL);
+        for (relay, names) in offers {
+            for names in names.chunks(BATCH_TANGLES) {
+                context.send_to_relay(relay, &RelayMessage::Mailbox(MailboxRepair::Offer(names.to_vec())));
+            }
+        }
+    }
+
+    pub fn handle_repair(&mut self, context: &mut Context, relay: RelayId, message: MailboxRepair) {
+        match message {
+            MailboxRepair::Offer(mut names) => {
+                names.retain(|name| context.engine.get_store().get_value(&get_message_key(name)).is_none());
+                if !names.is_empty() && self.has_room(context, 0) {
+                    context.send_to_relay(relay, &RelayMessage::Mailbox(MailboxRepair::Request(names)));
+                }
+            }
+            MailboxRepair::Request(names) => self.send_copies(context, relay, &names),
+            MailboxRepair::Copy { mailbox, message, retention } => {
+                if let Err(reason) = self.store_message(context, mailbox, message, retention.min(MAILBOX_RETENTION)) {
+                    tracing::debug!(reason, "cannot store the copy of a mailbox message");
+                }
+            }
+        }
+    }
+
+    fn send_copies(&mut self, context: &mut Context, relay: RelayId, names: &[MessageName]) {
+        let Some(link) = context.mesh.get_link(relay).map(|link| link.connection) else { return };
+        for name in names {
+            if context.io.get_queued_bytes(link) > MAX_MAILBOX_REPAIR_QUEUE_BYTES {
+                // The next pass offers the rest again.
+                self.scan.is_due = true;
+                return;
+            }
+            let stored = context.engine.get_store().get_value(&get_message_key(name)).and_then(split_value);
+            // The time that is left, unlike the expiry, means the same on a relay with another clock.
+            if let Some((expiry_ms, message)) = stored.filter(|(expiry_ms, _)| *expiry_ms > context.now.unix_ms) {
+                let retention = Duration::from_millis(expiry_ms - context.now.unix_ms);
+                let copy =
+                    MailboxRepair::Copy { mailbox: name.mailbox, message: Bytes::copy_from_slice(message), retention };
+                context.send_to_relay(relay, &RelayMessage::Mailbox(copy));
+            }
+        }
+    }
+}

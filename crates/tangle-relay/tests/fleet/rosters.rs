@@ -1,0 +1,96 @@
+//! Currentness after roster changes that give a tangle new homes.
+
+use std::time::Duration;
+
+use tangle_core::TangleId;
+
+use crate::fleet::{Fleet, create_posts, create_relay_info, get_tangle};
+
+/// Starts six relays that store tangle 0, and returns its homes and the other relays.
+fn start_with_posts() -> (Fleet, TangleId, Vec<usize>, Vec<usize>) {
+    let (mut fleet, tangle) = (Fleet::start(6), get_tangle(0));
+    let mut homes = fleet.rank_relays(&tangle);
+    let others = homes.split_off(3);
+    fleet.save_posts(&homes, create_posts(0, &[1]));
+    (fleet, tangle, homes, others)
+}
+
+fn drain_relay(fleet: &mut Fleet, index: usize) {
+    let key = create_relay_info(index).key;
+    fleet.change_roster(|relays| relays.iter_mut().for_each(|relay| relay.is_draining |= relay.key == key));
+}
+
+fn remove_relay(fleet: &mut Fleet, index: usize) {
+    fleet.change_roster(|relays| relays.retain(|relay| relay.key != create_relay_info(index).key));
+}
+
+#[test]
+fn new_homes_are_not_current_while_all_former_ones_are_down() {
+    for change_roster in [drain_relay, remove_relay] {
+        let (mut fleet, tangle, homes, others) = start_with_posts();
+        homes.iter().for_each(|&home| fleet.kill_relay(home));
+        homes[..2].iter().for_each(|&home| change_roster(&mut fleet, home));
+        fleet.assert_never_current(&others, &tangle);
+        others.iter().for_each(|&index| fleet.kill_relay(index));
+        others.iter().for_each(|&index| fleet.start_relay(index));
+        fleet.assert_never_current(&others, &tangle);
+
+        homes.iter().for_each(|&home| fleet.start_relay(home));
+        let new_home = fleet.rank_relays(&tangle).into_iter().find(|index| others.contains(index)).unwrap();
+        fleet.wait_until_current(new_home, &tangle, 2);
+    }
+}
+
+#[test]
+fn three_added_homes_are_not_current_while_all_former_ones_are_down() {
+    let mut fleet = Fleet::start(3);
+    (0..100).for_each(|index| fleet.insert_posts(0, create_posts(index, &[1])));
+    fleet.network.run_for(Duration::from_secs(2));
+    (0..3).for_each(|index| fleet.kill_relay(index));
+    let added = [fleet.add_relay(), fleet.add_relay(), fleet.add_relay()];
+    let is_moved = |tangle: &TangleId| fleet.rank_relays(tangle)[..3].iter().all(|home| added.contains(home));
+    let tangle = (0..100).map(get_tangle).find(is_moved).unwrap();
+    fleet.assert_never_current(&added, &tangle);
+    (0..2).for_each(|index| fleet.start_relay(index));
+    fleet.wait_until_current(added[0], &tangle, 2);
+}
+
+#[test]
+fn removing_the_last_former_home_ends_the_wait_for_it() {
+    let (mut fleet, tangle, homes, others) = start_with_posts();
+    homes.iter().for_each(|&home| fleet.kill_relay(home));
+    homes.iter().for_each(|&home| remove_relay(&mut fleet, home));
+    fleet.wait_until_current(others[0], &tangle, 0);
+}
+
+#[test]
+fn a_home_stays_current_while_its_two_dead_partners_are_replaced() {
+    let (mut fleet, tangle, homes, _) = start_with_posts();
+    homes[..2].iter().for_each(|&home| fleet.wipe_relay(home));
+    for change_roster in [drain_relay, remove_relay] {
+        for &home in &homes[..2] {
+            change_roster(&mut fleet, home);
+            fleet.wait_until_current(homes[2], &tangle, 2);
+        }
+    }
+}
+
+/// No relay can catch up with the whole fleet, so the added ones never count as having kept their disks.
+#[test]
+fn a_fleet_grows_while_unrelated_relays_stay_down() {
+    let mut fleet = Fleet::start(12);
+    let former_homes: Vec<_> = (0..200).map(|index| fleet.rank_relays(&get_tangle(index))[..3].to_vec()).collect();
+    (0..3).for_each(|index| fleet.kill_relay(index));
+    (12..24).for_each(|index| assert_eq!(fleet.add_relay(), index));
+    (3..24).for_each(|index| fleet.kill_relay(index));
+    (3..24).for_each(|index| fleet.start_relay(index));
+    let mut moved_count = 0;
+    for (tangle, former_homes) in (0..200).map(get_tangle).zip(former_homes) {
+        let homes = fleet.rank_relays(&tangle)[..3].to_vec();
+        if homes.iter().all(|&home| home >= 3) && former_homes.iter().filter(|&&home| home < 3).count() < 2 {
+            moved_count += usize::from(homes.iter().all(|&home| home >= 12));
+            fleet.wait_until_current(homes[0], &tangle, 0);
+        }
+    }
+    assert!(moved_count > 0);
+}
