@@ -17,17 +17,25 @@ impl DeviceNode {
         KEPT_KEYS.put(self.get_store_mut(), &Some(kept_keys.to_vec()));
     }
 
-    /// Revokes the live keys that are not kept and were added without knowledge of this device's key.
+    /// Revokes the live keys, except the kept ones and those that a remaining key added after this device's.
     pub(super) fn revoke_keys_from_before_recovery(&mut self, now: Time) -> Result<()> {
         let kept_keys = KEPT_KEYS.get(self.get_store()).flatten();
         let Some(kept_keys) = kept_keys.filter(|_| self.identity.is_live_device()) else { return Ok(()) };
         let log = &self.identity.log;
         let keys = log.list_keys(&self.identity.id);
         let own_index = keys.iter().find(|info| info.key == self.key).and_then(|info| log.get_index(&info.grant));
-        let is_earlier = |index| !log.list_causal_past(&[index]).into_iter().any(|index| Some(index) == own_index);
-        let live_keys = keys.iter().filter(|info| info.level != KeyLevel::Recovery && info.revoked_by.is_none());
-        let earlier_keys = live_keys.filter(|info| log.get_index(&info.grant).is_some_and(is_earlier));
-        let revoked: Vec<_> = earlier_keys.map(|info| info.key).filter(|key| !kept_keys.contains(key)).collect();
+        let is_later = |index| log.list_causal_past(&[index]).into_iter().any(|index| Some(index) == own_index);
+        let mut keys: Vec<_> = keys.iter().filter_map(|info| Some((log.get_index(&info.grant)?, info))).collect();
+        keys.sort_by_key(|(index, _)| *index);
+        // An earlier key that has seen this one could otherwise add a key that passes for a later one.
+        let (mut trusted_keys, mut revoked) = (kept_keys, Vec::new());
+        for (index, info) in keys {
+            if info.level == KeyLevel::Recovery || (is_later(index) && trusted_keys.contains(&info.added_by)) {
+                trusted_keys.push(info.key);
+            } else if info.revoked_by.is_none() && !trusted_keys.contains(&info.key) {
+                revoked.push(info.key);
+            }
+        }
         // The new post refreshes the identity, which calls this again for any further keys.
         match revoked.chunks(tangle_core::limits::MAX_SUBJECTS).next() {
             Some(keys) => self.revoke_keys(now, keys).map(drop),

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tangle_core::{Kind, Role, SecretKey, TangleId};
-use tangle_device::{DeviceNode, Error, Member};
+use tangle_core::{KeyLevel, Kind, PublicKey, Role, SecretKey, TangleId};
+use tangle_device::{DeviceNode, Error, Member, RecoveryPhrase};
 use tangle_virtual::HostId;
 
 use crate::support::{TIMEOUT, World, open_store};
@@ -79,6 +79,37 @@ fn a_revocation_reports_the_members_it_saw_and_those_it_did_not_see_lapse() {
     assert!(world.get_node(phone).list_members(feed).unwrap().contains(&expected));
 }
 
+fn recover_without_network(world: &mut World, phrase: &RecoveryPhrase, kept_keys: &[PublicKey]) -> HostId {
+    let key = SecretKey::from_bytes(world.draw_seed());
+    world.add_device(key.clone(), |now, store, options| {
+        let fetcher = DeviceNode::start_recovery(now, open_store(&Default::default()), phrase, None, options.clone());
+        let log = fetcher.unwrap().get_recovered_log().unwrap();
+        DeviceNode::create_recovered(now, store, key, phrase, log, kept_keys, options).unwrap()
+    })
+}
+
+#[test]
+fn a_recovery_without_a_network_revokes_a_key_that_an_earlier_key_adds_afterwards() {
+    // root <- add(stolen) <------- add(accomplice)
+    //     \<- add(recovered) <---/
+    let mut world = World::start();
+    let (stolen, phrase) = world.add_person_with(None);
+    let recovered = recover_without_network(&mut world, &phrase, &[]);
+    let identity = world.get_node(recovered).get_identity();
+    let copy_log = |world: &mut World, source, destination| {
+        let posts = world.get_node(source).get_store_mut().read_posts(&identity, 0..u32::MAX, usize::MAX).unwrap();
+        world.call(destination, |node, _| node.start_import(identity, posts)).unwrap();
+        world.network.run_for(Duration::from_secs(1));
+    };
+    copy_log(&mut world, recovered, stolen);
+    world.link_device_with(stolen, KeyLevel::Manage);
+    world.network.run_for(Duration::from_secs(1));
+    copy_log(&mut world, stolen, recovered);
+    let keys = world.get_node(recovered).list_keys();
+    assert_eq!(keys.len(), 3);
+    assert!(keys.iter().all(|info| info.is_revoked != info.is_this_device), "{keys:#?}");
+}
+
 #[test]
 fn a_recovery_without_a_network_revokes_the_earlier_keys_when_it_learns_of_them() {
     let mut world = World::start();
@@ -86,12 +117,8 @@ fn a_recovery_without_a_network_revokes_the_earlier_keys_when_it_learns_of_them(
     let (kept, feed) = (world.link_device(phone), world.create_feed(phone));
     world.publish(phone, feed, 2).unwrap();
     world.wait_until_settled(phone);
-    let (key, kept_key) = (SecretKey::from_bytes(world.draw_seed()), world.get_node(kept).get_key());
-    let recovered = world.add_device(key.clone(), |now, store, options| {
-        let fetcher = DeviceNode::start_recovery(now, open_store(&Default::default()), &phrase, None, options.clone());
-        let log = fetcher.unwrap().get_recovered_log().unwrap();
-        DeviceNode::create_recovered(now, store, key, &phrase, log, &[kept_key], options).unwrap()
-    });
+    let kept_key = world.get_node(kept).get_key();
+    let recovered = recover_without_network(&mut world, &phrase, &[kept_key]);
     world.restart_device(recovered, true);
     let ticket = world.ticket.clone();
     world.call(recovered, |node, _| node.set_network(ticket)).unwrap();

@@ -9,7 +9,6 @@ use tangle_device::{Device, DeviceOptions, RecoveryPhrase};
 
 use super::feed::{format_join, join_feed};
 use crate::context::Context;
-use crate::error::create_error;
 use crate::input::{join_ticket, read_stdin};
 use crate::output::format::{format_count, quote_argument, shorten_id};
 use crate::output::{Progress, escape_line, print_to_stderr};
@@ -22,6 +21,11 @@ Examples:
   tangle init --name \"Zhao Min\" --join TICKET      the same, with a neighbour's feed invite
   tangle init --link TICKET                        another device, with `tangle device invite` from the first
   tangle init --recover --network TICKET           after losing the devices; asks for the 24 words";
+
+const DEFERRED_REVOCATION_NOTE: &str = "\
+warning: no earlier key is revoked yet, because without --network this device does not know them. It revokes each one \
+when a relay or a direct sync brings it. If a `manage` device was stolen, the thief can revoke this key in turn: then \
+recover in a new data directory with --network and the ticket from a neighbour's `tangle status`.";
 
 const PHRASE_WORD_COUNT: usize = 24;
 
@@ -47,8 +51,7 @@ pub struct Args {
     /// A key that --recover must not revoke, by prefix or name from `tangle device list`; may be repeated
     #[arg(long, value_name = "KEY", conflicts_with_all = ["name", "link"])]
     keep: Vec<String>,
-    /// Recover without a network: the new key revokes the earlier ones when a sync brings them. Not after a theft,
-    /// since a stolen `manage` key can revoke this key in turn
+    /// Omit the warning that a recovery without --network revokes the earlier keys only when a sync brings them
     #[arg(long, conflicts_with_all = ["name", "link", "network"])]
     defer_revocation: bool,
 }
@@ -63,14 +66,12 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let (directory, options) = (context.get_data_directory()?, get_brief_options(context));
     let device = if args.recover {
         let phrase = read_phrase()?;
-        if network.is_none() && !args.defer_revocation {
-            return Err(create_error(
-                "the phrase is valid, but without --network the earlier keys are unknown, so they cannot be revoked",
-                "pass --network with the ticket from a neighbour's `tangle status`. If you have no network and no \
-                 device was stolen, pass --defer-revocation",
-            ));
+        let needs_note = network.is_none() && !args.defer_revocation;
+        let device = Device::recover(&directory, &phrase, network, &args.keep, options).await?;
+        if needs_note {
+            print_to_stderr(DEFERRED_REVOCATION_NOTE);
         }
-        Device::recover(&directory, &phrase, network, &args.keep, options).await?
+        device
     } else {
         let ticket = join_ticket(&args.link);
         tokio::select! {

@@ -86,16 +86,26 @@ fn five_thousand_posts_race_their_devices_revocation() -> Result<()> {
 }
 
 #[test]
-fn recovery_without_a_network_is_refused_unless_revocation_is_deferred() -> Result<()> {
+fn recovery_without_a_network_revokes_the_earlier_keys_at_the_first_sync() -> Result<()> {
+    check_recovery_without_a_network(&["--recover"], true)
+}
+
+#[test]
+fn defer_revocation_omits_the_warning() -> Result<()> {
+    check_recovery_without_a_network(&["--recover", "--defer-revocation"], false)
+}
+
+fn check_recovery_without_a_network(arguments: &[&str], has_warning: bool) -> Result<()> {
     let harness = crate::support::create_harness()?;
     let phone = harness.start_person("Wu Lin", None)?;
     let feed = phone.api.create_feed("Garden", false)?;
     phone.api.publish(&feed, "Tomatoes are in")?;
     let mut recovered = harness.create_device("new phone");
     let phrase = phone.account.recovery_phrase.as_ref().unwrap();
-    assert_contains(&recovered.init(&["--recover"], phrase).unwrap_err().to_string(), "--defer-revocation");
-    assert!(!recovered.data_directory.exists());
-    recovered.init(&["--recover", "--defer-revocation"], phrase)?;
+    let output = harness
+        .run_command(recovered.create_invocation(&["init"]).with_arguments(arguments).with_stdin(phrase.as_str()))?;
+    assert_eq!(output.stderr.contains("no earlier key is revoked yet"), has_warning);
+    output.into_stdout()?;
     recovered.start()?;
     recovered.api.sync_with(&phone.api)?;
     assert_eq!(recovered.api.list_posts(&feed)?.len(), 1);
