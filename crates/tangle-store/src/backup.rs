@@ -32,8 +32,9 @@ pub fn back_up_store(source: &dyn Disk, destination: &dyn Disk) -> Result<Backup
         if read_snapshots(source)? != snapshots {
             continue;
         }
+        let unsynced = read_if_intact(source, FileName::Unsynced, 0)?;
         let mut byte_count = copied_lengths.values().sum();
-        for (name, snapshot) in snapshots {
+        for (name, snapshot) in snapshots.into_iter().chain(unsynced.map(|contents| (FileName::Unsynced, contents))) {
             destination.replace_file(name, &snapshot)?;
             byte_count += snapshot.len() as u64;
         }

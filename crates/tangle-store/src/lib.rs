@@ -17,6 +17,7 @@ mod options;
 mod private_file;
 mod reader;
 mod store;
+mod unsynced;
 mod verification;
 
 pub use backup::{BackupReport, back_up_store};

@@ -46,6 +46,7 @@ impl Device {
         let close = move || {
             let Some(mut node) = device.0.driver.stop().transpose()? else { return Ok(()) };
             log_failure("store the overviews of feeds", node.store_overviews());
+            node.store_outbox_bounds();
             Ok(node.into_store().close()?)
         };
         log_failure("shut down cleanly", run_blocking(close).await);

@@ -16,6 +16,7 @@ mod keys;
 mod members;
 mod notices;
 mod outbox;
+mod outbox_record;
 pub(crate) mod overview;
 mod peer;
 mod publish;
@@ -173,6 +174,7 @@ impl Node for DeviceNode {
             self.update_gateway(now, io);
             self.update_subscriptions(now, io);
             self.request_receipts(now, io);
+            self.sync_receipts(now);
             self.update_peers(now, io);
             self.update_mailboxes(now, io);
             self.handle_appends();
@@ -191,6 +193,7 @@ impl Node for DeviceNode {
             self.gateway.get_next_timeout(),
             self.subscriptions.get_next_timeout(),
             self.outbox.repeat_time,
+            self.outbox.receipt_sync_time,
             self.peers.get_next_timeout(),
             self.invites.refresh_time,
         ];

@@ -8,34 +8,16 @@ use std::ops::Range;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
 use tangle_core::{Graph, PostId, PublicKey, Receipt, TangleId};
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 use tangle_sync::{ControlMessage, Io, Time, send_control_message};
 
-use super::values::Table;
 use super::{DeviceNode, take_due_timer};
-use crate::error::log_failure;
 use crate::limits::RECEIPT_RETRY_INTERVAL;
 use crate::{OwnPostState, Result};
 
-const OUTBOXES: Table<OutboxRecord> = Table::new("outbox/1/");
-/// The receipts that are kept for each tangle.
-const KEPT_RECEIPT_COUNT: usize = 2;
-/// A receipt for more posts is applied and not kept.
-const MAX_KEPT_RECEIPT_IDS: usize = 64;
 /// The entries that an `Open` may send although the relay probably has them. Beyond that it reconciles.
 const MAX_RESENT_ENTRIES: usize = 256;
-
-/// Written in the same commit as the posts that it covers.
-#[derive(Default, Serialize, Deserialize)]
-struct OutboxRecord {
-    /// The log index of the first unsaved own post.
-    first_unsaved_index: Option<u32>,
-    /// The latest receipts of distinct relays. They restore the receipt counts after a restart, and admit an upload
-    /// to a relay that has lost the posts.
-    receipts: Vec<Receipt>,
-}
 
 struct UnsavedPost {
     id: PostId,
@@ -60,7 +42,11 @@ pub(super) struct Outbox {
     /// Never iterated, so its order affects nothing.
     locations: HashMap<PostId, (TangleId, u32)>,
     due_tangles: BTreeSet<TangleId>,
+    /// The tangles whose unsaved posts could not be read at the start.
+    pub unloaded_tangles: BTreeSet<TangleId>,
     pub repeat_time: Option<Duration>,
+    pub has_unsynced_receipts: bool,
+    pub receipt_sync_time: Option<Duration>,
 }
 
 impl Outbox {
@@ -74,6 +60,11 @@ impl Outbox {
 
     pub fn get_oldest_timestamp(&self) -> Option<u64> {
         self.tangles.values().filter_map(|outbox| outbox.posts.values().next()).map(|post| post.timestamp).min()
+    }
+
+    /// Returns the log index of the tangle's first unsaved post.
+    pub fn get_first_index(&self, tangle: &TangleId) -> Option<u32> {
+        self.tangles.get(tangle)?.posts.keys().next().copied()
     }
 
     pub fn list_tangles(&self) -> impl Iterator<Item = &TangleId> {
@@ -152,24 +143,14 @@ impl DeviceNode {
         self.outbox.get_unsaved_count()
     }
 
-    pub(super) fn load_outbox(&mut self) {
-        for (tangle, record) in OUTBOXES.list(self.get_store()) {
-            let Some(first_index) = record.first_unsaved_index else { continue };
-            let tangle = TangleId::from_bytes(tangle);
-            log_failure("load the outbox", self.add_to_outbox(tangle, first_index..u32::MAX));
-            for receipt in &record.receipts {
-                log_failure("load the outbox", self.apply_receipt(receipt, Some(tangle)));
-            }
-        }
-    }
-
     /// Marks all own posts of a tangle as unsaved, because its log indexes have changed.
     pub(super) fn rebuild_outbox(&mut self, tangle: TangleId) -> Result<()> {
         for post in self.outbox.tangles.remove(&tangle).unwrap_or_default().posts.values() {
             self.outbox.locations.remove(&post.id);
         }
         self.add_to_outbox(tangle, 0..u32::MAX)?;
-        self.store_outbox(tangle, None);
+        self.store_outbox_bound(tangle);
+        self.update_subscription(tangle);
         Ok(())
     }
 
@@ -203,7 +184,8 @@ impl DeviceNode {
         }
         self.outbox.request_receipt(tangle);
         if previous_first_index.is_none_or(|previous| indexes[0] < previous) {
-            self.store_outbox(tangle, None);
+            self.update_outbox_bound(tangle);
+            self.update_subscription(tangle);
         }
         Ok(())
     }
@@ -221,7 +203,7 @@ impl DeviceNode {
     }
 
     /// With `loaded_tangle`, the receipt comes from that tangle's record and applies only there.
-    fn apply_receipt(&mut self, receipt: &Receipt, loaded_tangle: Option<TangleId>) -> Result<bool> {
+    pub(super) fn apply_receipt(&mut self, receipt: &Receipt, loaded_tangle: Option<TangleId>) -> Result<bool> {
         let mut has_progressed = false;
         for id in &receipt.post_ids {
             let Some(&(tangle, index)) = self.outbox.locations.get(id) else { continue };
@@ -232,30 +214,14 @@ impl DeviceNode {
             let Some(graph) = graph.filter(|graph| graph.get_index(id) == Some(index)) else { continue };
             if self.outbox.apply_receipt(graph, index, receipt.relay_key) {
                 has_progressed = true;
-                self.store_outbox(tangle, Some(receipt).filter(|_| loaded_tangle.is_none()));
+                if loaded_tangle.is_none() {
+                    self.store_receipt(tangle, receipt);
+                }
+                self.update_subscription(tangle);
                 self.record_change();
             }
         }
         Ok(has_progressed)
-    }
-
-    fn store_outbox(&mut self, tangle: TangleId, new_receipt: Option<&Receipt>) {
-        let store = self.engine.get_store_mut();
-        let mut record = OUTBOXES.get(store, tangle.as_bytes()).unwrap_or_default();
-        record.first_unsaved_index =
-            self.outbox.tangles.get(&tangle).and_then(|outbox| outbox.posts.keys().next().copied());
-        if let Some(receipt) = new_receipt.filter(|receipt| receipt.post_ids.len() <= MAX_KEPT_RECEIPT_IDS) {
-            record.receipts.retain(|kept| kept.relay_key != receipt.relay_key);
-            record.receipts.insert(0, receipt.clone());
-            record.receipts.truncate(KEPT_RECEIPT_COUNT);
-        }
-        OUTBOXES.put(store, tangle.as_bytes(), &record);
-        self.update_subscription(tangle);
-    }
-
-    /// Returns the kept receipts of a tangle, as evidence for a relay's admission.
-    pub(super) fn list_kept_receipts(&self, tangle: &TangleId) -> Vec<Receipt> {
-        OUTBOXES.get(self.get_store(), tangle.as_bytes()).unwrap_or_default().receipts
     }
 
     pub(super) fn request_receipts(&mut self, now: Time, io: &mut dyn Io) {

@@ -23,6 +23,16 @@ impl<T: Serialize + DeserializeOwned> Table<T> {
         store.put_value(&self.build_key(name), encode_record(record));
     }
 
+    /// Reads what [`put_unsynced`](Self::put_unsynced) wrote.
+    pub fn get_unsynced(&self, store: &Store, name: &[u8; 32]) -> Option<T> {
+        decode_record(self.0, store.get_unsynced_value(&self.build_key(name))?)
+    }
+
+    /// Writes a record that a power loss may revert.
+    pub fn put_unsynced(&self, store: &mut Store, name: &[u8; 32], record: &T) -> crate::Result<()> {
+        Ok(store.put_unsynced_value(&self.build_key(name), encode_record(record))?)
+    }
+
     pub fn delete(&self, store: &mut Store, name: &[u8; 32]) {
         store.delete_value(&self.build_key(name));
     }

@@ -30,6 +30,31 @@ fn one_relay_gives_one_receipt_which_survives_a_power_loss() {
     assert_eq!(world.get_status(phone).unsaved_count, 3);
 }
 
+#[test]
+fn a_saved_post_takes_one_commit_and_stays_saved_after_a_kill() {
+    const POST_COUNT: u64 = 300;
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feed = world.create_feed(phone);
+    world.wait_until_settled(phone);
+    let before = world.get_node(phone).get_store().get_statistics();
+    for _ in 0..POST_COUNT {
+        world.publish(phone, feed, 1).unwrap();
+        world.wait_until_settled(phone);
+    }
+    let after = world.get_node(phone).get_store().get_statistics();
+    assert_eq!(after.commit_count - before.commit_count, POST_COUNT);
+    assert!(after.disk_bytes - before.disk_bytes < 200 * POST_COUNT);
+
+    world.set_online(phone, false);
+    let unsaved_id = world.publish(phone, feed, 1).unwrap()[0];
+    world.wait_for_post_count(phone, feed, POST_COUNT + 1);
+    world.network.stop_node(phone, Stop::Kill);
+    world.start_device(phone, false);
+    assert_eq!(world.get_status(phone).unsaved_count, 1);
+    assert!(!world.get_node(phone).get_own_post_state(&feed, &unsaved_id).unwrap().is_saved);
+}
+
 /// Keeps the last frame that is sent.
 #[derive(Default)]
 struct FrameRecorder(Bytes);

@@ -110,8 +110,12 @@ impl World {
     /// Cuts the device's power and starts it again.
     pub fn restart_device(&mut self, host: HostId, is_online: bool) {
         self.network.stop_node(host, Stop::PowerLoss);
+        self.devices[&host].1.crash(1);
+        self.start_device(host, is_online);
+    }
+
+    pub fn start_device(&mut self, host: HostId, is_online: bool) {
         let (key, disk) = self.devices[&host].clone();
-        disk.crash(1);
         let node = DeviceNode::open(open_store(&disk), key.clone(), self.create_options(host, is_online));
         self.network.start_node(host, key.public_key(), node.unwrap());
     }

@@ -40,6 +40,25 @@ fn shutdown_finishes_every_commit() {
     assert_eq!(store.list_values(&[]).len(), 200);
 }
 
+#[tokio::test]
+async fn task_with_inline_commits_finishes_every_commit() {
+    let disk = Arc::new(MemoryDisk::new());
+    let store = Store::open(disk.clone(), StoreOptions::for_device()).unwrap();
+    let transport = Transport::bind(TransportOptions { commits_inline: true, ..create_options() }).unwrap();
+    let (handle, task) = transport.start_task(StoreNode(store)).unwrap();
+    for index in 0..200 {
+        // Every tenth commit is too large to run inline.
+        let key_count = if index % 10 == 0 { 100 } else { 1 };
+        let put_values = move |store: &mut Store| (0..key_count).for_each(|key| store.put_value(&[index, key], vec![]));
+        handle.submit(move |node, _, _| put_values(&mut node.0)).unwrap();
+        tokio::task::yield_now().await;
+    }
+    handle.request_shutdown();
+    drop(task.await.unwrap().unwrap());
+    let store = Store::open(disk, StoreOptions::for_device()).unwrap();
+    assert_eq!(store.list_values(&[]).len(), 20 * 100 + 180);
+}
+
 #[test]
 fn panic_on_the_loop_is_reported_to_the_owner() {
     let (sender, receiver) = mpsc::channel();

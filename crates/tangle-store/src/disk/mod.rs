@@ -19,6 +19,10 @@ pub enum FileName {
     Segment(u32),
     /// A file being written, which is renamed when complete.
     Temporary,
+    /// The values that are written without a sync.
+    Unsynced,
+    /// The next version of `Unsynced`, until it is renamed.
+    UnsyncedTemporary,
 }
 
 impl FileName {
@@ -27,6 +31,8 @@ impl FileName {
         let parsed = match name.split_once('.') {
             None if name == "format" => Self::Format,
             None if name == "temporary" => Self::Temporary,
+            None if name == "unsynced" => Self::Unsynced,
+            Some(("unsynced", "new")) => Self::UnsyncedTemporary,
             Some(("index", copy)) => Self::Snapshot(copy.parse().ok()?),
             Some((number, "log")) => Self::Segment(number.parse().ok()?),
             _ => return None,
@@ -42,6 +48,8 @@ impl fmt::Display for FileName {
             Self::Snapshot(copy) => write!(formatter, "index.{copy}"),
             Self::Segment(number) => write!(formatter, "{number:08}.log"),
             Self::Temporary => formatter.write_str("temporary"),
+            Self::Unsynced => formatter.write_str("unsynced"),
+            Self::UnsyncedTemporary => formatter.write_str("unsynced.new"),
         }
     }
 }
@@ -74,14 +82,19 @@ pub trait Disk: Send + Sync {
 
     /// Replaces a file atomically. The replacement is durable after the next `sync_directory`.
     fn replace_file(&self, name: FileName, data: &[u8]) -> io::Result<()> {
-        self.create_file(FileName::Temporary)?;
+        self.replace_file_through(FileName::Temporary, name, data)
+    }
+
+    /// Does what `replace_file` does, with `temporary` as the file that is written and renamed.
+    fn replace_file_through(&self, temporary: FileName, name: FileName, data: &[u8]) -> io::Result<()> {
+        self.create_file(temporary)?;
         let result = self
-            .write_at(FileName::Temporary, 0, data)
-            .and_then(|()| self.sync_file(FileName::Temporary))
-            .and_then(|()| self.rename_file(FileName::Temporary, name));
+            .write_at(temporary, 0, data)
+            .and_then(|()| self.sync_file(temporary))
+            .and_then(|()| self.rename_file(temporary, name));
         if result.is_err() {
             // Frees space on a full disk. A leftover file is emptied by the next replacement.
-            let _ = self.remove_file(FileName::Temporary);
+            let _ = self.remove_file(temporary);
         }
         result
     }

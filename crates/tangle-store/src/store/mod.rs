@@ -29,6 +29,7 @@ use crate::log::recovery::Recovery;
 use crate::log::writer::LogWriter;
 use crate::operation::Operation;
 use crate::reader::TangleReader;
+use crate::unsynced::UnsyncedValues;
 use crate::verification::VerificationQueue;
 use crate::{Job, JobResult, OpenReport, Result, StoreError, StoreEvent, StoreOptions, StoreStatistics};
 
@@ -54,6 +55,7 @@ pub struct Store {
     submitted_bytes: usize,
     submission_count: u64,
     commits: CommitQueue,
+    unsynced: UnsyncedValues,
     maintenance: Maintenance,
     /// Tangles that await repair. Nothing is inserted into them.
     damaged_tangles: BTreeSet<TangleId>,
@@ -94,6 +96,7 @@ impl Store {
             Some((indexed.id?, TangleState { number: Some(number), checkpoint, ..TangleState::default() }))
         };
         let mut store = Self {
+            unsynced: UnsyncedValues::load(&*disk)?,
             disk,
             writer: Some(writer),
             tangles: index.tangles.iter().filter_map(get_state).collect(),
@@ -123,7 +126,7 @@ impl Store {
             self.request_shutdown_writes();
             self.run_until_idle()?;
         }
-        Ok(())
+        self.sync_unsynced_values()
     }
 
     /// Returns the next job that can start. Call it until it returns `None`, after any other call.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use super::Store;
+use crate::Result;
 
 impl Store {
     /// Returns the latest value, which may not be durable yet.
@@ -30,6 +31,21 @@ impl Store {
         let mut latest: BTreeMap<_, _> = durable.collect();
         latest.extend(pending);
         latest.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
+    }
+
+    /// Sets a value outside the log, in a key space of its own, with a write on the calling thread and no commit.
+    /// It survives a crash of the process. A power loss before `sync_unsynced_values`, or damage, can revert it.
+    pub fn put_unsynced_value(&mut self, key: &[u8], value: Vec<u8>) -> Result<()> {
+        Ok(self.unsynced.put_value(&*self.disk, key, value)?)
+    }
+
+    /// Blocks until the unsynced values are durable.
+    pub fn sync_unsynced_values(&mut self) -> Result<()> {
+        Ok(self.unsynced.sync_values(&*self.disk)?)
+    }
+
+    pub fn get_unsynced_value(&self, key: &[u8]) -> Option<&[u8]> {
+        self.unsynced.get_value(key)
     }
 
     fn change_value(&mut self, key: &[u8], value: Option<Vec<u8>>) {

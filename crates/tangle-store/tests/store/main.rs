@@ -7,4 +7,5 @@ mod held;
 mod ingest;
 mod space;
 mod support;
+mod unsynced;
 mod values;
