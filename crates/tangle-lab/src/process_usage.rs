@@ -59,6 +59,18 @@ pub fn read_process_usage(process_id: u32) -> anyhow::Result<ProcessUsage> {
     })
 }
 
+/// Reads the CPU time of the first thread named `thread_name` in the running process `process_id`.
+pub fn read_thread_cpu_time(process_id: u32, thread_name: &str) -> anyhow::Result<Duration> {
+    for entry in std::fs::read_dir(format!("/proc/{process_id}/task"))? {
+        let directory = entry?.path();
+        if std::fs::read_to_string(directory.join("comm")).is_ok_and(|name| name.trim_end() == thread_name) {
+            let statistics = std::fs::read_to_string(directory.join("schedstat"))?;
+            return Ok(Duration::from_nanos(statistics.split(' ').next().unwrap_or_default().parse()?));
+        }
+    }
+    anyhow::bail!("process {process_id} has no thread named {thread_name}")
+}
+
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;

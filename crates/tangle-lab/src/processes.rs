@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tangle_harness::{Harness, Process};
 
-use crate::process_usage::{ProcessUsage, read_process_usage};
+use crate::process_usage::{ProcessUsage, read_process_usage, read_thread_cpu_time};
 
 /// Returns a harness for the `tangle` binary in the directory of this one.
 pub fn create_harness() -> Result<Harness> {
@@ -24,6 +24,13 @@ pub fn list_last_cores(core_count: usize) -> Result<Vec<usize>> {
     Ok((0..rustix::thread::CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core)).take(core_count).collect())
 }
 
+/// Confines the calling thread, and the threads that it starts later, to `cores`.
+pub fn set_thread_affinity(cores: &[usize]) -> Result<()> {
+    let mut set = rustix::thread::CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    Ok(rustix::thread::sched_setaffinity(None, &set)?)
+}
+
 /// Returns the command prefix that confines a process to the last `core_count` cores of this one.
 pub fn create_affinity_prefix(core_count: usize) -> Result<Vec<String>> {
     let cores = list_last_cores(core_count)?.into_iter();
@@ -32,6 +39,11 @@ pub fn create_affinity_prefix(core_count: usize) -> Result<Vec<String>> {
 
 pub fn read_usage(process: &Process) -> Result<ProcessUsage> {
     read_process_usage(process.get_pid().context("the process is not running")?)
+}
+
+/// Returns the CPU time of the thread that runs the node of `process`.
+pub fn read_event_loop_cpu_time(process: &Process) -> Result<Duration> {
+    read_thread_cpu_time(process.get_pid().context("the process is not running")?, "tangle-loop")
 }
 
 /// Runs `action`, and returns its result with the CPU time that `process` used meanwhile.

@@ -3,16 +3,11 @@
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use tangle_core::{Post, VerifiedPost, verify_posts};
 use tangle_harness::Proxy;
-use tangle_store::limits::MAX_BATCH_POSTS;
-
-use crate::processes::list_last_cores;
 
 const BLOCK_BYTES: usize = 1 << 20;
 
@@ -50,24 +45,6 @@ pub fn measure_link(byte_count: u64, round_trip: Duration) -> Result<f64> {
         received_count += length as u64;
     }
     ensure!(received_count == byte_count, "the link delivered {received_count} of {byte_count} bytes");
-    Ok(start.elapsed().as_secs_f64())
-}
-
-pub fn measure_parallel_verification(posts: &[VerifiedPost], core_count: usize) -> Result<f64> {
-    let batches: Vec<_> = posts.chunks(MAX_BATCH_POSTS).collect();
-    let (next_batch, valid_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
-    let mut cores = rustix::thread::CpuSet::new();
-    list_last_cores(core_count)?.into_iter().for_each(|core| cores.set(core));
-    let verify_batches = || {
-        rustix::thread::sched_setaffinity(None, &cores).expect("the cores are allowed for this process");
-        while let Some(batch) = batches.get(next_batch.fetch_add(1, Ordering::Relaxed)) {
-            let (valid, _) = verify_posts(batch.iter().cloned().map(Post::from).collect());
-            valid_count.fetch_add(valid.len(), Ordering::Relaxed);
-        }
-    };
-    let start = Instant::now();
-    std::thread::scope(|scope| (0..core_count).for_each(|_| drop(scope.spawn(verify_batches))));
-    ensure!(valid_count.into_inner() == posts.len(), "a generated signature is invalid");
     Ok(start.elapsed().as_secs_f64())
 }
 

@@ -8,10 +8,11 @@ use tangle_core::VerifiedPost;
 use tangle_harness::{Device, Status};
 
 use super::fixture::{Fixture, StoreShape, TIMEOUT, create_texts};
-use super::floors::{Floors, measure_append, measure_link, measure_parallel_verification};
+use super::floors::{Floors, measure_append, measure_link};
 use super::live::measure_live_latency;
+use crate::bench::verification::measure_parallel_verification;
 use crate::output::Output;
-use crate::processes::{create_affinity_prefix, get_core_count, read_usage};
+use crate::processes::{create_affinity_prefix, get_core_count, read_event_loop_cpu_time, read_usage};
 use crate::statistics::LatencySummary;
 
 const SMALL_FEED_COUNT: usize = 30;
@@ -58,6 +59,9 @@ struct Download {
     floors: Floors,
     floor_ratio: f64,
     cpu_s: f64,
+    /// The serial parts of the transfer: the event loops of the device and of the busiest relay.
+    event_loop_cpu_s: f64,
+    relay_event_loop_cpu_s: f64,
     peak_rss_mb: f64,
     bytes_received: u64,
     /// Until every feed but the large one is current.
@@ -151,7 +155,10 @@ fn measure_download(
     bits_per_second: Option<u64>,
 ) -> Result<Download> {
     let feed_count = get_count(&fixture.device.api.get_status()?, "feed_count");
-    let start = Instant::now();
+    let read_relay_times = || -> Result<Vec<Duration>> {
+        fixture.network.relays.iter().map(|relay| read_event_loop_cpu_time(&relay.process)).collect()
+    };
+    let (relay_start_times, start) = (read_relay_times()?, Instant::now());
     device.api.set_online(true)?;
     let has_small_feeds = |status: &Status| get_count(status, "current_feed_count") + 1 >= feed_count;
     wait_for_status(fixture, &device, "the small feeds are current", has_small_feeds)?;
@@ -160,6 +167,8 @@ fn measure_download(
     let (sender, live_feed) = (&fixture.neighbor.api, &fixture.small_feeds[0]);
     let wait_for_transfer = || fixture.wait_until_settled(&device).map(|()| start.elapsed().as_secs_f64());
     let (transfer_s, live) = measure_live_latency(sender, &device.api, live_feed, wait_for_transfer)?;
+    let event_loop_cpu_s = read_event_loop_cpu_time(&device.process)?.as_secs_f64();
+    let relay_times = read_relay_times()?.into_iter().zip(relay_start_times).map(|(end, start)| end - start);
     fixture.check_digest(&device)?;
     let (usage, bytes_received) = (read_usage(&device.process)?, device.api.get_status()?.bytes_received);
     let ((), live_idle) = measure_live_latency(sender, &device.api, live_feed, wait_idle)?;
@@ -180,6 +189,8 @@ fn measure_download(
         floor_ratio: transfer_s / floors.get_slowest(),
         floors,
         cpu_s: usage.cpu_time.as_secs_f64(),
+        event_loop_cpu_s,
+        relay_event_loop_cpu_s: relay_times.max().unwrap_or_default().as_secs_f64(),
         peak_rss_mb: usage.peak_rss_bytes as f64 / 1e6,
         bytes_received,
         small_feeds_s,
