@@ -13,6 +13,7 @@ mod post;
 mod receipt;
 mod roster;
 mod segmented_vec;
+mod serialize;
 mod ticket;
 mod verify;
 
@@ -29,5 +30,6 @@ pub use post::{
 };
 pub use receipt::Receipt;
 pub use roster::{NetworkTicket, RelayInfo, Roster, RosterError, SignedRoster};
+pub use serialize::append_serialized;
 pub use ticket::{TicketError, decode_ticket, encode_ticket};
 pub use verify::verify_posts;

@@ -79,3 +79,6 @@ pub const MAX_DISCOVERED_SERVICES: usize = 256;
 
 /// The most addresses taken from one announcement.
 pub const MAX_ADDRESSES_PER_SERVICE: usize = 4;
+
+/// The compute threads beyond one for each core. They start on demand, for live posts and for encoding and decoding.
+pub const EXTRA_COMPUTE_THREADS: usize = 4;

@@ -7,6 +7,9 @@ use tangle_core::PublicKey;
 use tangle_store::Job;
 use tangle_sync::{ConnectionId, Io, Keepalive};
 
+/// Consecutive small frames share an allocation of this size.
+const BUFFER_BYTES: usize = 16 << 10;
+
 /// The frames that were sent on [`ConnectionId::LOOPBACK`] and not yet received.
 #[derive(Default)]
 pub(crate) struct LoopbackQueue {
@@ -26,7 +29,9 @@ impl LoopbackQueue {
 
     fn push_frame(&mut self, parts: &[&[u8]]) {
         let length = parts.iter().map(|part| part.len()).sum();
-        self.buffer.reserve(length);
+        if self.buffer.capacity() < length {
+            self.buffer.reserve(length.max(BUFFER_BYTES));
+        }
         parts.iter().for_each(|part| self.buffer.extend_from_slice(part));
         self.byte_count += length;
         self.frames.push_back(self.buffer.split().freeze());

@@ -5,9 +5,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{Graph, Header, Kind, Post, PostDecoder, PostEncoder, PostId, Signature, TangleId};
+use tangle_core::{
+    Graph, Header, Kind, Post, PostDecoder, PostEncoder, PostId, Signature, TangleId, append_serialized,
+};
 
-use crate::log::record::append_serialized;
 use crate::log::snapshot::take_value;
 
 const SIGNATURE_BYTES: usize = 64;
@@ -74,13 +75,12 @@ pub(crate) fn encode_metadata(graph: &Graph, index: u32, post: &Post, output: &m
         append_serialized(&EntryHeader::Control { length: encoded.len() as u32 }, output);
         return output.extend_from_slice(&encoded);
     }
-    let get_index =
-        |id: Option<&PostId>| id.and_then(|id| graph.get_index(id)).expect("a valid post's past is in the log");
+    let (key_proof, role_proof) = graph.get_proof_indexes(index);
     let fields = ContentFields {
         id: post.id(),
         timestamp: header.timestamp,
-        key_proof: get_index(header.key_proof.as_ref()),
-        role_proof: get_index(header.role_proof.as_ref()),
+        key_proof,
+        role_proof,
         body_length: post.body().len() as u32,
         parent_count: header.parents.len() as u16,
         link_count: header.links.len() as u16,

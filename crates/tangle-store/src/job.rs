@@ -1,5 +1,6 @@
 //! Work that a store hands out, to be run off the event loop.
 
+use std::any::Any;
 use std::sync::Arc;
 use std::{fmt, io};
 
@@ -18,7 +19,7 @@ use crate::verification::{Chunk, Priority, VerifiedChunk, verify_chunks};
 /// The kind of thread that a job belongs on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// Signature verification. Many may be in flight, and may complete in any order.
+    /// Signature verification and other computation. Many may be in flight, and may complete in any order.
     Compute,
     /// Blocking writes. At most one is in flight.
     Disk,
@@ -35,6 +36,7 @@ pub(crate) enum Task {
     Verify(Priority, Vec<Chunk>),
     /// Does no work. Its round trip lets the owner serve other tangles before insertion into this one continues.
     Resume(TangleId),
+    Function(Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>),
     Disk {
         disk: Arc<dyn Disk>,
         writer: LogWriter,
@@ -52,6 +54,7 @@ pub(crate) enum DiskTask {
 pub(crate) enum Outcome {
     Verified(Priority, Vec<VerifiedChunk>),
     Resumed(TangleId),
+    Output(Box<dyn Any + Send>),
     Disk { writer: LogWriter, outcome: DiskOutcome },
 }
 
@@ -65,9 +68,14 @@ pub(crate) enum DiskOutcome {
 }
 
 impl Job {
+    /// Wraps a computation of the store's owner, who takes its output with [`JobResult::into_output`].
+    pub fn from_function<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> Self {
+        Self(Task::Function(Box::new(|| Box::new(function()))))
+    }
+
     pub fn lane(&self) -> Lane {
         match self.0 {
-            Task::Verify(..) | Task::Resume(_) => Lane::Compute,
+            Task::Verify(..) | Task::Resume(_) | Task::Function(_) => Lane::Compute,
             Task::Disk { .. } => Lane::Disk,
         }
     }
@@ -95,12 +103,25 @@ impl Job {
         JobResult(match self.0 {
             Task::Verify(priority, chunks) => Outcome::Verified(priority, verify_chunks(chunks)),
             Task::Resume(tangle) => Outcome::Resumed(tangle),
+            Task::Function(function) => Outcome::Output(function()),
             Task::Disk { disk, mut writer, task } => {
                 let outcome =
                     task.run(&*disk, &mut writer).unwrap_or_else(|error| DiskOutcome::MaintenanceFailed { error });
                 Outcome::Disk { writer, outcome }
             }
         })
+    }
+}
+
+impl JobResult {
+    /// Returns the output of a [`Job::from_function`] if it has the type `T`, and otherwise `self`.
+    pub fn into_output<T: 'static>(self) -> Result<T, Self> {
+        match self.0 {
+            Outcome::Output(output) => {
+                output.downcast().map(|output| *output).map_err(|other| Self(Outcome::Output(other)))
+            }
+            outcome => Err(Self(outcome)),
+        }
     }
 }
 

@@ -29,3 +29,4 @@ pub use job::{Job, JobResult, Lane};
 pub use options::StoreOptions;
 pub use private_file::{create_private_directory, write_secret_file};
 pub use store::Store;
+pub use verification::Priority;

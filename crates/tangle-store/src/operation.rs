@@ -1,11 +1,11 @@
 //! Changes that await a commit. They are encoded into records on the disk lane.
 
-use tangle_core::{Post, PostId, Rejection, VerifiedPost, encode_posts};
+use tangle_core::{Post, PostId, Rejection, VerifiedPost, append_serialized, encode_posts};
 
 use crate::entry::{encode_payload, get_payload_length};
 use crate::limits::POST_OVERHEAD_BYTES;
 use crate::log::frame::FrameBuilder;
-use crate::log::record::{RecordKind, TangleNumber, append_serialized};
+use crate::log::record::{RecordKind, TangleNumber};
 
 pub(crate) enum Operation {
     Entries(PendingEntries),

@@ -34,8 +34,9 @@ pub(crate) struct VerifiedChunk {
     pub invalid: Vec<PostId>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Priority {
+/// Live posts are verified ahead of backlogs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
     Live = 0,
     Backlog = 1,
 }
@@ -120,14 +121,24 @@ impl VerificationQueue {
         }
     }
 
+    /// Returns whether less than one batch for each worker waits at `priority`.
+    pub fn needs_posts(&self, priority: Priority) -> bool {
+        self.queues[priority as usize].post_count < self.concurrency * MAX_BATCH_POSTS
+    }
+
     pub fn start_batch(&mut self) -> Option<(Priority, Vec<Chunk>)> {
         [Priority::Live, Priority::Backlog].into_iter().find_map(|priority| {
             let queue = &mut self.queues[priority as usize];
-            let free_slot_count = self.concurrency - queue.running_batch_count;
-            if queue.post_count == 0 || free_slot_count == 0 {
+            let free_slot_count = self.concurrency.saturating_sub(queue.running_batch_count);
+            // Full batches may also wait in the pool, so that a worker need not wait for the event loop.
+            let may_wait_in_pool = priority == Priority::Backlog
+                && queue.post_count >= MAX_BATCH_POSTS
+                && queue.running_batch_count < 2 * self.concurrency;
+            if queue.post_count == 0 || (free_slot_count == 0 && !may_wait_in_pool) {
                 return None;
             }
-            let target_count = (queue.post_count / free_slot_count).clamp(MIN_SPLIT_BATCH_POSTS, MAX_BATCH_POSTS);
+            let target_count =
+                (queue.post_count / free_slot_count.max(1)).clamp(MIN_SPLIT_BATCH_POSTS, MAX_BATCH_POSTS);
             let remaining_count = queue.post_count.saturating_sub(target_count);
             let chunks =
                 std::iter::from_fn(|| (queue.post_count > remaining_count).then(|| queue.pop_chunk())?).collect();

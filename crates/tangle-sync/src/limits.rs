@@ -33,8 +33,10 @@ pub const TRANSFER_WINDOW_BUDGET_BYTES: u64 = 2 << 20;
 /// That sum on a device's connection to its gateway.
 pub const MAX_WINDOW_BUDGET_BYTES: u64 = 12 << 20;
 
-/// The bytes of a connection's streams that may await verification or commit without reducing the bytes in flight.
-pub const MAX_UNCOMMITTED_BYTES: u64 = 3 << 20;
+/// The bytes of a connection's streams that may await verification or commit without reducing the bytes in flight:
+/// about five batches for each verification worker, up to a maximum.
+pub const UNCOMMITTED_BYTES_PER_WORKER: u64 = 3 << 19;
+pub const MAX_UNCOMMITTED_BYTES: u64 = 12 << 20;
 
 /// The queueing delay that a network window aims at, or an eighth of the round trip if that is longer.
 pub const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(4);
@@ -47,6 +49,24 @@ pub const NETWORK_WINDOW_FLOOR_BYTES: RangeInclusive<u64> = 64 << 10..=512 << 10
 
 /// The smallest window of one channel.
 pub const MIN_WINDOW_BYTES: u64 = 8 << 10;
+
+/// A chunk up to this size counts as live posts, which are decoded ahead of backlogs.
+pub const MAX_LIVE_CHUNK_BYTES: usize = 8 << 10;
+
+/// The live chunks that the event loop decodes itself between two flushes. Jobs decode all other chunks.
+pub const MAX_INLINE_CHUNKS: usize = 64;
+
+/// The decoding jobs in flight for live chunks, and again for backlogs.
+pub const MAX_DECODING_JOBS: usize = 2;
+
+/// The size of a decoding job, which bounds how long the event loop takes to admit its posts.
+pub const MAX_DECODING_JOB_BYTES: usize = 2 << 20;
+pub const MAX_DECODING_JOB_CHANNELS: usize = 128;
+
+/// While this many bytes await decoding, a channel that adds more is closed. A channel with fewer than
+/// [`MAX_LIVE_INBOX_CHUNKS`] waiting chunks may add live ones up to twice the limit.
+pub const MAX_INBOX_BYTES: usize = 64 << 20;
+pub const MAX_LIVE_INBOX_CHUNKS: usize = 32;
 
 /// The most post IDs in one `Fetch`.
 pub const MAX_FETCH_IDS: usize = 1024;

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use tangle_core::{PostId, Principal, Receipt, SignedRoster, TangleId};
 
 use crate::node::{ConnectionId, Io, Salt};
@@ -261,9 +260,10 @@ fn hash_with_salt(salt: &Salt, domain: &[u8], value: &[u8; 32]) -> [u8; 32] {
     blake3::Hasher::new_keyed(salt).update(domain).update(value).finalize().into()
 }
 
-/// Encodes `value` without a heap allocation if it is short.
-pub(crate) fn encode_value(value: &impl Serialize) -> SmallVec<[u8; 256]> {
-    postcard::to_extend(value, SmallVec::new()).expect("messages contain only types that postcard supports")
+pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    let mut output = Vec::with_capacity(256);
+    tangle_core::append_serialized(value, &mut output);
+    output
 }
 
 pub fn send_control_message(io: &mut dyn Io, connection: ConnectionId, message: &ControlMessage) {

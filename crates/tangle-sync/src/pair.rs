@@ -124,7 +124,7 @@ impl End {
                 return;
             }
             for result in std::mem::take(&mut self.io.jobs).into_iter().map(Job::run) {
-                self.measure_busy_time(|end| end.engine.complete_job(&mut end.io, result));
+                self.measure_busy_time(|end| end.engine.complete_job(&mut end.io, result, &mut end.admission));
             }
         }
     }

@@ -207,6 +207,13 @@ impl Authority {
         Some(recent.get())
     }
 
+    /// Reads the memory that a post under `key_grant` is judged by. The result has no meaning.
+    pub fn touch_key_grant(&self, key_grant: u32) -> u32 {
+        let (grant, (tangle, key)) = (self.get_grant(key_grant), &self.get_grant_subject(key_grant).name);
+        let role_grant = self.grants.get(grant.recent_role_grant.get() as usize);
+        u32::from(tangle.0[0] ^ key[31]) ^ role_grant.map_or(0, |grant| grant.control)
+    }
+
     /// Records a valid control post whose causal past has the control posts `past`. Returns its index.
     pub fn add_control(&mut self, post: &VerifiedPost, past: ControlSet, proofs: Proofs) -> u32 {
         let index = self.controls.len() as u32;

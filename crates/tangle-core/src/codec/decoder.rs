@@ -26,12 +26,24 @@ impl PostDecoder {
     /// `chunk`, and their other data takes less than 32 times its size. An error ends the stream,
     /// because the windows no longer match the encoder's.
     pub fn decode(&mut self, chunk: Bytes) -> Result<Vec<Post>, DecodeError> {
-        let mut reader = Reader { remaining: &chunk };
         let mut posts = Vec::new();
+        self.decode_into(&chunk, &mut posts).map(|()| posts)
+    }
+
+    /// Like [`decode`](Self::decode), but appends to `posts`.
+    pub fn decode_into(&mut self, chunk: &Bytes, posts: &mut Vec<Post>) -> Result<(), DecodeError> {
+        let mut reader = Reader { remaining: chunk };
         while !reader.remaining.is_empty() {
-            posts.push(self.read_post(&mut reader, &chunk)?);
+            posts.push(self.read_post(&mut reader, chunk)?);
         }
-        Ok(posts)
+        Ok(())
+    }
+
+    /// Starts another stream in the memory of this one.
+    pub fn reset(&mut self) {
+        self.values.clear();
+        self.authors.clear();
+        self.previous_timestamp = 0;
     }
 
     fn read_post(&mut self, reader: &mut Reader, chunk: &Bytes) -> Result<Post, DecodeError> {

@@ -69,5 +69,5 @@ impl PostEncoder {
 
 /// Writes LEB128, after zigzag encoding if `integer` is signed.
 fn write_varint(integer: impl serde::Serialize, output: &mut Vec<u8>) {
-    postcard::to_io(&integer, output).expect("writing to a Vec cannot fail");
+    crate::append_serialized(&integer, output);
 }

@@ -26,6 +26,11 @@ impl<T, const CAPACITY: usize> Window<T, CAPACITY> {
         self.next_slot = (self.next_slot + 1) % CAPACITY;
     }
 
+    pub fn clear(&mut self) {
+        self.entries.clear();
+        self.next_slot = 0;
+    }
+
     pub fn get(&self, distance: u64) -> Option<&T> {
         (1..=self.entries.len() as u64)
             .contains(&distance)

@@ -5,14 +5,13 @@ use smallvec::SmallVec;
 use super::append::{Edges, iterate_ancestors};
 use super::held::{HeldPost, SlotList};
 use super::log::{EntryKind, NewEntry};
+use super::prefetch::PREFETCH_GROUP_SIZE;
 use super::{Graph, InsertOutcome};
 use crate::authorization::{ControlSet, NONE, Proofs};
 use crate::{Kind, Post, PostId, Rejection, VerifiedPost};
 
 /// The steps that one post costs besides its set operations, and again each of its ancestors.
 const STEPS_PER_LOOKUP: usize = 32;
-/// The number of posts whose IDs are looked up together, so that their cache misses overlap.
-const LOOKUP_GROUP_SIZE: usize = 32;
 
 /// The state of one call of [`Graph::insert_within_budget`].
 #[derive(Default)]
@@ -36,6 +35,7 @@ impl Graph {
         let mut insertion = Insertion::default();
         insertion.outcome.appended.reserve(posts.len());
         let mut input = std::mem::take(posts).into_iter();
+        let mut unfetched_count = input.len();
         while self.authority.sets.get_step_count() < step_limit {
             self.log.update_table();
             if let Some(post) = self.held.take_ready_post() {
@@ -43,8 +43,9 @@ impl Graph {
                 self.judge_own_post(post, edges, &mut insertion);
                 continue;
             }
-            if input.len().is_multiple_of(LOOKUP_GROUP_SIZE) {
-                self.prefetch_entries(&input.as_slice()[..input.len().min(LOOKUP_GROUP_SIZE)]);
+            if input.len() == unfetched_count {
+                unfetched_count = unfetched_count.saturating_sub(PREFETCH_GROUP_SIZE);
+                self.prefetch_for_insertion(&input.as_slice()[..input.len() - unfetched_count]);
             }
             let Some(post) = input.next() else { break };
             self.admit_post(post, &mut insertion);
@@ -59,13 +60,6 @@ impl Graph {
             self.rebuild_held_pool();
         }
         insertion.outcome
-    }
-
-    /// Loads the memory that admitting `posts` will read first.
-    fn prefetch_entries(&self, posts: &[VerifiedPost]) {
-        let first_bytes = posts.iter().filter_map(|post| post.header().parents.first()).map(|parent| parent.0[0]);
-        std::hint::black_box(first_bytes.fold(0, u8::wrapping_add));
-        std::hint::black_box(posts.iter().filter(|post| self.log.find_index(&post.id()).is_some()).count());
     }
 
     /// Recomputes what the held posts wait for. None has a rejected ancestor, so all are held again.

@@ -97,7 +97,13 @@ impl Log {
     #[inline]
     pub fn find_index(&self, id: &PostId) -> Option<u32> {
         let find_unindexed = || (self.table.len() as u32..self.len()).find(|&index| self.get_id(index) == id);
-        self.table.find_index(id, |index| self.get_id(index)).or_else(find_unindexed)
+        self.find_indexed(id).or_else(find_unindexed)
+    }
+
+    /// Like `find_index`, but may miss the latest entries.
+    #[inline]
+    pub fn find_indexed(&self, id: &PostId) -> Option<u32> {
+        self.table.find_index(id, |index| self.get_id(index))
     }
 
     /// Like `find_index`, for an ID that is often the last entry's.

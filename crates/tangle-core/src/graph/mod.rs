@@ -9,6 +9,7 @@ mod held;
 mod insert;
 mod label;
 mod log;
+mod prefetch;
 mod reader_set;
 mod rejected;
 mod reports;
@@ -203,10 +204,21 @@ impl Graph {
         self.log.list_non_content_indexes(range)
     }
 
+    /// Iterates over the control posts among the entries `range`, without visiting the `content` posts.
+    pub fn iterate_control_posts(&self, range: std::ops::Range<u32>) -> impl Iterator<Item = &VerifiedPost> {
+        self.list_non_content_indexes(range).iter().filter_map(|&index| self.get_control_post(index))
+    }
+
     /// Returns the key level and the role that the proofs of a `content` or `merge` post give it.
     pub fn get_proven_rights(&self, index: u32) -> (crate::KeyLevel, crate::Role) {
         let Proofs { key_grant, role_grant } = self.log.get_proofs(index);
         (self.authority.get_grant(key_grant).get_level(), self.authority.get_grant(role_grant).get_role())
+    }
+
+    /// Returns the entries that a `content` or `merge` post names as its `key_proof` and its `role_proof`.
+    pub fn get_proof_indexes(&self, index: u32) -> (u32, u32) {
+        let Proofs { key_grant, role_grant } = self.log.get_proofs(index);
+        (self.authority.get_grant_control(key_grant).log_index, self.authority.get_grant_control(role_grant).log_index)
     }
 
     pub fn get_head_count(&self) -> usize {

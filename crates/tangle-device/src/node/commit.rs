@@ -143,8 +143,7 @@ impl DeviceNode {
         let Some(graph) = self.engine.get_store_mut().get_graph(&feed)?.filter(|graph| graph.is_feed()) else {
             return Ok(());
         };
-        let range = range.start..range.end.min(graph.len());
-        let mut control_posts = range.filter_map(|index| graph.get_control_post(index)).peekable();
+        let mut control_posts = graph.iterate_control_posts(range).peekable();
         if control_posts.peek().is_none() {
             return Ok(());
         }

@@ -159,7 +159,7 @@ impl Node for DeviceNode {
                     self.remove_peer(now, connection, &reason.to_string());
                 }
             }
-            Event::JobDone(result) => self.engine.complete_job(io, result),
+            Event::JobDone(result) => self.engine.complete_job(io, result, &mut tangle_sync::admit_all),
             Event::Discovered { address } => self.peers.addresses.add_discovered(now, address),
             Event::Drained { .. } => {}
         }

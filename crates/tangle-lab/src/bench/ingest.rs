@@ -15,7 +15,10 @@ use super::verification::{measure_parallel_verification, measure_verification};
 use crate::load::{CHUNK_POST_COUNT, FeedSpec, Load, LoadOptions, Population, Progress, SessionSpec, create_schedule};
 use crate::output::Output;
 use crate::process_usage::get_own_cpu_time;
-use crate::processes::{create_affinity_prefix, create_harness, get_core_count, list_last_cores, measure_cpu_time, read_event_loop_cpu_time, set_thread_affinity};
+use crate::processes::{
+    create_affinity_prefix, create_harness, get_core_count, list_last_cores, measure_cpu_time,
+    read_event_loop_cpu_time, set_thread_affinity,
+};
 
 const KEY_COUNT: usize = 2000;
 const UPLOADER_COUNT: usize = 16;
@@ -90,7 +93,8 @@ fn measure_workload(args: &Args, feed_count: usize) -> Result<WorkloadReport> {
     let posts = list_shuffled_posts(&population, &mut rng)?;
 
     let core_counts = args.core_counts.iter().filter(|&&core_count| core_count <= get_core_count());
-    let rates = core_counts.map(|&core_count| measure_rate(&population, &posts, core_count)).collect::<Result<Vec<_>>>()?;
+    let rates =
+        core_counts.map(|&core_count| measure_rate(&population, &posts, core_count)).collect::<Result<Vec<_>>>()?;
     ensure!(!rates.is_empty(), "every value of --core-counts exceeds the {} cores", get_core_count());
     Ok(WorkloadReport {
         ingest_cpu_s: rates[0].cpu_s,
@@ -117,7 +121,8 @@ fn measure_rate(population: &Arc<Population>, posts: &[Post], core_count: usize)
     set_thread_affinity(&cores)?;
 
     let relay = &network.relays[0].process;
-    let (loop_start_time, own_start_time, start) = (read_event_loop_cpu_time(relay)?, get_own_cpu_time(), Instant::now());
+    let (loop_start_time, own_start_time, start) =
+        (read_event_loop_cpu_time(relay)?, get_own_cpu_time(), Instant::now());
     let (_, cpu_time) = measure_cpu_time(relay, || {
         load.start_schedule()?;
         load.wait_until("every post has a receipt", Progress::is_complete)

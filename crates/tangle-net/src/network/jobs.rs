@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tangle_store::{Job, JobResult, Lane};
 
 use crate::handle::{LoopSender, Notification};
-use crate::limits::MAX_INLINE_COMMIT_TIME;
+use crate::limits::{EXTRA_COMPUTE_THREADS, MAX_INLINE_COMMIT_TIME};
 use crate::pool::{Priority, ThreadPool};
 
 pub(crate) struct FinishedJob {
@@ -39,9 +39,9 @@ impl JobRunner {
     pub fn new(notifier: LoopSender<Notification>, commits_inline: bool) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         Self {
-            // The store runs one backlog batch for each core, so a live post never waits for a batch to end.
-            compute_pool: ThreadPool::new("tangle-compute", core_count + 1),
-            disk_pool: ThreadPool::new("tangle-disk", 1),
+            // Backlog batches occupy one thread for each core, so no other job waits for a batch to end.
+            compute_pool: ThreadPool::new("tangle-compute", core_count + EXTRA_COMPUTE_THREADS, core_count),
+            disk_pool: ThreadPool::new("tangle-disk", 1, 0),
             notifier,
             running_count: 0,
             may_run_inline: true,

@@ -83,7 +83,7 @@ impl Network {
             limiter,
             notifier,
             counters,
-            resolver_pool: ThreadPool::new("tangle-resolver", MAX_RESOLVER_THREADS),
+            resolver_pool: ThreadPool::new("tangle-resolver", MAX_RESOLVER_THREADS, 0),
             connections: HashMap::default(),
             next_id: 0,
             timers: BinaryHeap::new(),

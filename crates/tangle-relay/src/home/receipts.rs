@@ -17,6 +17,7 @@ use crate::message::SessionResponse;
 
 /// The most requests of one client that wait at a time, so that it cannot use up the relay's share.
 const MAX_CLIENT_REQUESTS: usize = 4 * MAX_RECEIPT_REQUEST_IDS;
+const PREFETCHED_REQUESTS: usize = 64;
 
 /// The requests that arrived in one period of half the timeout. They expire together.
 #[derive(Default)]
@@ -38,7 +39,10 @@ pub(super) struct ReceiptIssuer {
 impl ReceiptIssuer {
     pub fn add_requests(&mut self, context: &mut Context, client: Client, posts: Vec<(TangleId, PostId)>) {
         let generation = &mut self.generations[0];
-        for (tangle, post) in posts {
+        for (index, &(tangle, post)) in posts.iter().enumerate() {
+            if index.is_multiple_of(PREFETCHED_REQUESTS) {
+                context.engine.get_store().prefetch_posts(&posts[index..posts.len().min(index + PREFETCHED_REQUESTS)]);
+            }
             if is_durable(context.engine.get_store_mut(), &tangle, &post) {
                 self.due_posts.entry(client).or_default().push(post);
                 continue;

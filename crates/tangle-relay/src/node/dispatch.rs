@@ -3,10 +3,13 @@
 use std::cmp::Ordering;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
+use tangle_core::TangleId;
 use tangle_store::Store;
 use tangle_sync::{
-    AcceptOptions, ChannelId, ChannelMessage, CloseReason, ConnectionId, ConnectionInfo, ControlMessage,
-    DisconnectReason, EngineEvent, Frame, FrameError, Reader, Upload, send_control_message, send_relay_message,
+    AcceptOptions, Admission, ChannelId, ChannelMessage, CloseReason, ConnectionId, ConnectionInfo, ControlMessage,
+    DisconnectReason, Engine, EngineEvent, Frame, FrameError, Io, Reader, Upload, send_control_message,
+    send_relay_message,
 };
 
 use super::Roles;
@@ -179,18 +182,27 @@ impl Roles {
                 _ => {}
             }
         }
+        self.admit_uploads(context, |engine, io, admission| engine.handle_message(io, channel, body, admission));
+    }
+
+    /// Runs `action`, a call of the engine that may pass uploads to the home's admission.
+    pub(super) fn admit_uploads(
+        &mut self,
+        context: &mut Context,
+        action: impl FnOnce(&mut Engine, &mut dyn Io, &mut Admission),
+    ) {
         let policy = (context.now, &context.options.limits);
-        let mut uploaded_tangle = None;
+        let mut uploaded_tangles = SmallVec::<[TangleId; 1]>::new();
         let mut admit_upload = |store: &mut Store, upload: &mut Upload| {
             let result = self.home.admission.admit_upload(store, policy, upload);
-            if result.is_ok() && *upload.uploader != Reader::Relay {
-                uploaded_tangle = Some(*upload.tangle);
+            if result.is_ok() && *upload.uploader != Reader::Relay && uploaded_tangles.last() != Some(upload.tangle) {
+                uploaded_tangles.push(*upload.tangle);
             }
             result.map_err(|refusal| context.counters.record_refusal(refusal))
         };
-        context.engine.handle_message(context.io, channel, body, &mut admit_upload);
+        action(context.engine, context.io, &mut admit_upload);
         // The replica channels open while the posts are verified and committed.
-        if let Some(tangle) = uploaded_tangle {
+        for tangle in uploaded_tangles {
             self.replication.open_active_channels(context, &tangle, None);
         }
     }

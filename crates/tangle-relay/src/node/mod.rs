@@ -173,7 +173,7 @@ impl Node for RelayNode {
             Event::Frame { connection, frame } => roles.handle_frame(context, connection, &frame),
             Event::Closed { connection, reason } => roles.handle_closed(context, connection, &reason),
             Event::JobDone(result) => {
-                context.engine.complete_job(context.io, result);
+                roles.admit_uploads(context, |engine, io, admission| engine.complete_job(io, result, admission));
                 // Damage or a failed write must be known before the next frame is answered.
                 roles.handle_engine_events(context);
             }

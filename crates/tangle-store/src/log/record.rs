@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::TangleId;
+use tangle_core::{TangleId, append_serialized};
 
 use crate::disk::{Disk, FileName, is_data_loss};
 
@@ -128,10 +128,6 @@ pub(crate) fn encode_record(kind: RecordKind, metadata: &[u8], payload: &[u8], o
     let head_length = output.len() - start;
     output.extend_from_slice(payload);
     head_length as u32
-}
-
-pub(crate) fn append_serialized(value: &impl Serialize, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("serializing to a Vec cannot fail");
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -6,8 +6,10 @@ use std::io;
 
 use serde::Deserialize;
 
+use tangle_core::append_serialized;
+
 use super::index::{ArrivalRun, Extent, Index};
-use super::record::{Location, TangleNumber, append_serialized, compute_checksum};
+use super::record::{Location, TangleNumber, compute_checksum};
 use crate::disk::{Disk, FileName};
 
 pub(crate) const SNAPSHOT_FILES: [FileName; 2] = [FileName::Snapshot(0), FileName::Snapshot(1)];

@@ -16,6 +16,10 @@ use crate::log::writer::LogWriter;
 use crate::operation::{Operation, PendingEntries, estimate_post_bytes};
 use crate::{BarrierId, Result, Source, StoreError, StoreEvent};
 
+/// A record's buffers are allocated for up to this many entries, each with this much metadata.
+const MAX_RESERVED_ENTRIES: u32 = 128;
+const TYPICAL_METADATA_BYTES: usize = 64;
+
 #[derive(Default)]
 struct Commit {
     /// The events to emit once the commit is durable.
@@ -83,15 +87,15 @@ impl CommitQueue {
     }
 
     /// Returns the record that entry `index` of `tangle` goes into.
-    fn get_open_record(&mut self, tangle: TangleNumber, index: u32) -> &mut PendingEntries {
+    fn get_open_record(&mut self, tangle: TangleNumber, index: u32, expected_count: usize) -> &mut PendingEntries {
         let has_room =
             |entries: &PendingEntries| entries.tangle == tangle && entries.get_length() < TARGET_RECORD_BYTES;
         if !matches!(self.operations.last(), Some(Operation::Entries(entries)) if has_room(entries)) {
             let entries = PendingEntries {
                 tangle,
                 first_index: index,
-                metadata: Vec::new(),
-                posts: Vec::new(),
+                metadata: Vec::with_capacity(expected_count * TYPICAL_METADATA_BYTES),
+                posts: Vec::with_capacity(expected_count),
                 payload_length: 0,
             };
             self.operations.push(Operation::Entries(entries));
@@ -196,7 +200,8 @@ impl Store {
                     commits.open.events.push(StoreEvent::Committed { tangle: *tangle, range, source, first_sequence });
                 }
             }
-            let record = commits.get_open_record(number, index);
+            let record =
+                commits.get_open_record(number, index, (graph.len() - index).min(MAX_RESERVED_ENTRIES) as usize);
             encode_metadata(graph, index, &post, &mut record.metadata);
             record.push_post(post);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tangle_core::{Checkpoint, Graph, IdentityId, Kind, Principal, ReadAccess, TangleId};
+use tangle_core::{Checkpoint, Graph, IdentityId, Kind, PostId, Principal, ReadAccess, TangleId};
 
 use super::Store;
 use super::held::StoredCounts;
@@ -67,6 +67,14 @@ impl Store {
         Some(&self.tangles.get(tangle)?.loaded.as_ref()?.graph)
     }
 
+    /// Makes the next lookups of `posts` in their loaded graphs faster, by overlapping their cache misses.
+    pub fn prefetch_posts(&self, posts: &[(TangleId, PostId)]) {
+        let graphs: Vec<_> = posts.iter().map(|(tangle, _)| self.get_loaded_graph(tangle)).collect();
+        let length_sum = graphs.iter().flatten().fold(0, |sum, graph| sum ^ graph.len());
+        let found_count = graphs.iter().zip(posts).filter_map(|(graph, (_, id))| graph.as_ref()?.get_index(id)).count();
+        std::hint::black_box((length_sum, found_count));
+    }
+
     /// Returns what `principal` may read. For a member, it does not load a graph that was evicted.
     pub fn get_read_access(&mut self, tangle: &TangleId, principal: &Principal) -> Result<ReadAccess> {
         let readers = self.tangles.get(tangle).and_then(|state| state.readers.as_ref());
@@ -80,8 +88,7 @@ impl Store {
     /// Tells whether a grant to `identity` is in the graph and not yet on disk.
     pub fn has_uncommitted_grant(&self, tangle: &TangleId, identity: &IdentityId) -> bool {
         let Some(graph) = self.get_loaded_graph(tangle) else { return false };
-        let indexes = graph.list_non_content_indexes(self.get_durable_count(tangle).min(graph.len())..graph.len());
-        let mut posts = indexes.iter().filter_map(|&index| graph.get_control_post(index));
+        let mut posts = graph.iterate_control_posts(self.get_durable_count(tangle)..graph.len());
         posts.any(|post| matches!(post.kind(), Kind::Grant { identities, .. } if identities.contains(identity)))
     }
 

@@ -15,8 +15,8 @@ use crate::{IngestReport, Result, Source, StoreError, StoreEvent, SubmissionId};
 #[derive(Default)]
 pub(super) struct IngestQueue {
     submissions: VecDeque<Submission>,
-    /// The IDs of which one copy is being verified.
-    verifying: HashSet<PostId>,
+    /// The prefixes of the IDs of which one copy is being verified. A collision only defers a post.
+    verifying: HashSet<u64>,
     /// Whether insertion has exhausted its budget and waits for a `Task::Resume`.
     is_paused: bool,
 }
@@ -33,6 +33,10 @@ pub(super) struct Submission {
     applied_chunk_count: usize,
     /// Copies of posts that were being verified on arrival. One is verified only if the earlier copy was forged.
     deferred: Vec<Post>,
+}
+
+fn get_id_prefix(id: &PostId) -> u64 {
+    u64::from_le_bytes(id.0.as_chunks().0[0])
 }
 
 impl Submission {
@@ -84,6 +88,12 @@ impl Store {
         self.get_pending_bytes() < self.options.max_pending_bytes
     }
 
+    /// Returns whether verification could run out of posts of `priority` soon. Until then, an owner that keeps input
+    /// back loses no time, and can submit it in larger groups.
+    pub fn needs_posts(&self, priority: Priority) -> bool {
+        self.verification.needs_posts(priority)
+    }
+
     /// Starts to ingest unverified posts of `tangle`, and of identity logs that it links, in any order.
     /// Unless this fails, a [`StoreEvent::Ingested`] follows.
     pub fn submit(&mut self, tangle: TangleId, posts: Vec<Post>, source: Source) -> Result<SubmissionId> {
@@ -119,12 +129,13 @@ impl Store {
         let submission = queue.submissions.back_mut().expect("the queue has a submission");
         let (id, previous_bytes) = (submission.id, submission.bytes);
         submission.post_count += posts.len();
+        queue.verifying.reserve(posts.len());
         posts.retain(|post| {
             if submission.count_if_known(graph, post.id()) {
                 return false;
             }
             submission.bytes += estimate_post_bytes(post);
-            let is_first_copy = queue.verifying.insert(post.id());
+            let is_first_copy = queue.verifying.insert(get_id_prefix(&post.id()));
             if !is_first_copy {
                 submission.deferred.push(post.clone());
             }
@@ -224,7 +235,7 @@ impl Store {
             while let Some(mut chunk) = submission.chunks.front_mut().and_then(Option::take) {
                 submission.report.invalid_count += chunk.invalid.len() as u32;
                 for id in chunk.valid.iter().map(|post| post.id()).chain(chunk.invalid.drain(..)) {
-                    queue.verifying.remove(&id);
+                    queue.verifying.remove(&get_id_prefix(&id));
                 }
                 self.insert_posts(tangle, &mut chunk.valid, submission, &mut step_budget);
                 if step_budget == 0 {

@@ -143,6 +143,7 @@ impl Store {
                 chunks.into_iter().for_each(|chunk| self.receive_verified_chunk(chunk));
             }
             Outcome::Resumed(tangle) => self.resume_submissions(&tangle),
+            Outcome::Output(_) => panic!("the output of `Job::from_function` belongs to the store's owner"),
             Outcome::Disk { writer, outcome } => self.finish_disk_task(writer, outcome),
         }
     }
@@ -194,6 +195,10 @@ impl Store {
         }
         self.remove_tangle_state(tangle);
         Ok(())
+    }
+
+    pub fn get_options(&self) -> &StoreOptions {
+        &self.options
     }
 
     pub fn get_open_report(&self) -> &OpenReport {

@@ -97,7 +97,7 @@ impl Engine {
             std::collections::hash_map::Entry::Vacant(entry) => {
                 let posts = read_range(&mut self.store, &tangle, range.clone(), STREAM_CHUNK_BYTES)?;
                 let body = encode_value(&ChannelMessage::BroadcastPosts(&encode_posts(&posts)));
-                entry.insert((posts.len() as u32, body.into_vec()))
+                entry.insert((posts.len() as u32, body))
             }
         };
         send_broadcast(io, id, &tangle, origin, body);

@@ -36,7 +36,7 @@ impl Engine {
     /// Repeats the read check of every channel if `range` has a control post.
     fn recheck_access(&mut self, io: &mut dyn Io, tangle: &TangleId, range: &Range<u32>) {
         if let Ok(Some(graph)) = self.store.get_graph(tangle)
-            && !range.clone().any(|index| index < graph.len() && graph.is_control(index))
+            && graph.iterate_control_posts(range.clone()).next().is_none()
         {
             return;
         }

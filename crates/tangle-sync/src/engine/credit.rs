@@ -11,7 +11,7 @@ use super::state::{Channel, ChannelKey, Connection, Delivery, Inbound};
 use super::window::NetworkWindow;
 use crate::limits::{
     INITIAL_UPLOAD_WINDOW_BYTES, MAX_UNCOMMITTED_BYTES, MAX_WINDOW_BUDGET_BYTES, MIN_WINDOW_BYTES, STREAM_CHUNK_BYTES,
-    TRANSFER_WINDOW_BUDGET_BYTES,
+    TRANSFER_WINDOW_BUDGET_BYTES, UNCOMMITTED_BYTES_PER_WORKER,
 };
 use crate::message::{ChannelMessage, send_channel_message};
 use crate::node::{ConnectionId, Io, Time};
@@ -35,8 +35,8 @@ pub(super) struct StreamCredit {
 }
 
 impl Engine {
-    /// Raises the budget of `connection` to [`MAX_WINDOW_BUDGET_BYTES`], and gives its network window one measurement
-    /// of the idle `round_trip`. The store must admit about five times that budget of pending posts.
+    /// Raises the budget of `connection` by [`MAX_WINDOW_BUDGET_BYTES`], and gives its network window one measurement
+    /// of the idle `round_trip`.
     pub fn enable_large_window(&mut self, connection: ConnectionId, round_trip: Duration) {
         let state = self.connections.entry(connection).or_default();
         state.has_large_window = true;
@@ -69,13 +69,15 @@ impl Engine {
     /// An acceptor acknowledges every commit, since the opener waits for that. An opener only keeps the window open,
     /// so an ordinary reconnect sends no acknowledgement at all.
     pub(super) fn send_acknowledgements(&mut self, now: Time, io: &mut dyn Io) {
+        let worker_count = self.store.get_options().verification_concurrency as u64;
+        let pipeline_bytes = (worker_count * UNCOMMITTED_BYTES_PER_WORKER).min(MAX_UNCOMMITTED_BYTES);
         for key in std::mem::take(&mut self.unacknowledged_channels) {
             let Some(channel) = self.channels.get_mut(&key).filter(|channel| channel.is_streaming()) else { continue };
             let Some(connection) = self.connections.get_mut(&channel.id.connection) else { continue };
             let inbound = &mut channel.inbound;
             let is_commit_due = !channel.id.is_opener && inbound.committed_bytes > inbound.acknowledged_bytes;
             let raised_limit = match inbound.credit {
-                Some(_) => raise_stream_limit(now.monotonic, inbound, connection),
+                Some(_) => raise_stream_limit(now.monotonic, inbound, connection, pipeline_bytes),
                 None => raise_idle_limit(inbound, connection, is_commit_due),
             };
             if raised_limit.is_none() && !is_commit_due {
@@ -106,7 +108,13 @@ fn raise_idle_limit(inbound: &Inbound, connection: &Connection, is_commit_due: b
 }
 
 /// Passes the stream's timing to its window, and returns a new limit if the increase is worth an `Ack`.
-fn raise_stream_limit(now: Duration, inbound: &mut Inbound, connection: &mut Connection) -> Option<u64> {
+/// `pipeline_bytes` of uncommitted input keep the store's workers busy.
+fn raise_stream_limit(
+    now: Duration,
+    inbound: &mut Inbound,
+    connection: &mut Connection,
+    pipeline_bytes: u64,
+) -> Option<u64> {
     let credit = inbound.credit.as_mut()?;
     let stream_count = connection.window.stream_count;
     let (window, window_stream_count) = match &mut credit.window {
@@ -117,10 +125,13 @@ fn raise_stream_limit(now: Duration, inbound: &mut Inbound, connection: &mut Con
     if let Some(probe) = credit.probes.drain(..answered_count).next_back() {
         window.apply_sample(probe.send_time, now);
     }
-    let budget_bytes = if connection.has_large_window { MAX_WINDOW_BUDGET_BYTES } else { TRANSFER_WINDOW_BUDGET_BYTES };
+    let budget_bytes = match connection.has_large_window {
+        true => MAX_WINDOW_BUDGET_BYTES + pipeline_bytes,
+        false => TRANSFER_WINDOW_BUDGET_BYTES.max(pipeline_bytes),
+    };
     let network_bytes = (window.size_bytes / window_stream_count).max(MIN_WINDOW_BYTES);
     let memory_bytes =
-        (budget_bytes / stream_count).clamp(MIN_WINDOW_BYTES, network_bytes + MAX_UNCOMMITTED_BYTES / stream_count);
+        (budget_bytes / stream_count).clamp(MIN_WINDOW_BYTES, network_bytes + pipeline_bytes / stream_count);
     let (network_limit, memory_limit) =
         (inbound.received_bytes + network_bytes, inbound.committed_bytes + memory_bytes);
     window.is_store_limited |= memory_limit < network_limit;

@@ -18,13 +18,15 @@ pub(super) enum ChannelError {
     LogChanged,
     #[error("{0} posts lack ancestors and exceed the limit on held posts")]
     HeldLimit(u32),
+    #[error("{0} bytes of posts already await decoding")]
+    InboxLimit(usize),
 }
 
 impl From<ChannelError> for CloseReason {
     fn from(error: ChannelError) -> Self {
         let reason = error.to_string();
         match error {
-            ChannelError::Store(_) | ChannelError::HeldLimit(_) => {
+            ChannelError::Store(_) | ChannelError::HeldLimit(_) | ChannelError::InboxLimit(_) => {
                 Self::Refused(Refusal { reason, retry_after: STORE_RETRY_DELAY })
             }
             ChannelError::Reconcile(ReconcileError::Overloaded { retry_after }) => {

@@ -1,13 +1,14 @@
 //! The sync state machine: channels that keep one tangle equal on two peers.
 //!
-//! A channel finds its difference (`open`), streams it (`send`, `receive`, `credit`) and then forwards each commit (`commit`,
-//! `broadcast`), as far as the peer may read (`access`).
+//! A channel finds its difference (`open`), streams it (`send`, `receive`, `credit`, `inbox`) and then forwards each
+//! commit (`commit`, `broadcast`), as far as the peer may read (`access`).
 
 mod access;
 mod broadcast;
 mod commit;
 mod credit;
 mod error;
+mod inbox;
 mod open;
 mod ranges;
 mod receive;
@@ -25,6 +26,7 @@ use tangle_core::TangleId;
 use tangle_store::{JobResult, Store};
 
 use self::error::ChannelError;
+use self::inbox::DecodingQueue;
 use self::refill::Refills;
 use self::state::{Channel, ChannelKey, Connection, Delivery, Subscribers};
 pub use self::types::{
@@ -63,6 +65,7 @@ pub struct Engine {
     stall_check_time: Option<Duration>,
     scan_budget: ScanBudget,
     refills: Refills,
+    decoding: DecodingQueue,
     events: VecDeque<EngineEvent>,
 }
 
@@ -80,6 +83,7 @@ impl Engine {
             stall_check_time: None,
             scan_budget: ScanBudget::default(),
             refills: Refills::default(),
+            decoding: DecodingQueue::default(),
             events: VecDeque::new(),
         }
     }
@@ -97,8 +101,11 @@ impl Engine {
         self.store
     }
 
-    pub fn complete_job(&mut self, io: &mut dyn Io, result: JobResult) {
-        self.store.complete_job(result);
+    pub fn complete_job(&mut self, io: &mut dyn Io, result: JobResult, admission: &mut Admission) {
+        match result.into_output() {
+            Ok(decoded) => self.finish_decoding(io, decoded, admission),
+            Err(result) => self.store.complete_job(result),
+        }
         self.handle_store_events(io);
     }
 
@@ -117,6 +124,7 @@ impl Engine {
                 break;
             }
         }
+        self.start_decoding(io);
         self.close_stalled_channels(now, io);
     }
 
@@ -213,6 +221,7 @@ impl Engine {
 
     fn remove_channel(&mut self, key: ChannelKey) -> Option<Box<Channel>> {
         let mut channel = self.channels.remove(&key)?;
+        self.decoding.discard_inbox(channel.inbound.inbox.take());
         if let Some(connection) = self.connections.get_mut(&channel.id.connection) {
             connection.channels.remove(&(channel.id.is_opener, channel.id.number));
             connection.unfinished_channels.remove(&key);

@@ -1,10 +1,11 @@
 //! Receiving a channel's messages, and passing its posts to the store.
 
 use bytes::Bytes;
-use tangle_core::{Post, PostId, ReadAccess, decode_posts};
+use tangle_core::{PostId, ReadAccess};
 use tangle_store::IngestReport;
 
 use super::credit::end_stream;
+use super::inbox::{DecodedPosts, Input};
 use super::state::{ChannelKey, PendingInput};
 use super::types::{Admission, Upload};
 use super::{ChannelError, Engine, EngineEvent};
@@ -36,13 +37,12 @@ impl Engine {
                 self.answer_open(io, key)?;
             }
             ChannelMessage::BroadcastPosts(data) if self.channels[&key].id.is_opener => {
-                let posts = decode_posts(body.slice_ref(data)).map_err(ChannelError::from_violation)?;
-                self.submit_posts(io, key, posts, (true, 0), admission)?;
+                self.receive_input(io, key, Input::Broadcast(body.slice_ref(data)), admission)?;
             }
             ChannelMessage::Reconcile(data) => self.handle_reconcile(io, key, data)?,
             ChannelMessage::Synced(status) => {
                 self.confirm_checkpoint(key)?;
-                self.handle_synced(io, key, status)?;
+                self.handle_synced(io, key, status, admission)?;
             }
             ChannelMessage::Ack { committed_bytes, window_bytes } => {
                 self.confirm_checkpoint(key)?;
@@ -74,27 +74,22 @@ impl Engine {
         if self.channels.get(&key).is_none_or(|channel| channel.inbound.is_refusing) {
             return Ok(());
         }
-        let byte_count = data.len();
-        if !self.record_chunk(key, byte_count, is_last) {
+        if !self.record_chunk(key, data.len(), is_last) {
             return Err(ChannelError::from_violation("chunk is empty or exceeds the window"));
         }
-        let Some(inbound) = self.channels.get_mut(&key).map(|channel| &mut channel.inbound) else { return Ok(()) };
-        let posts = inbound.decoder.get_or_insert_default().decode(data).map_err(ChannelError::from_violation)?;
-        if is_last {
-            inbound.decoder = None;
-        }
-        self.submit_posts(io, key, posts, (is_last, byte_count as u32), admission)
+        self.receive_input(io, key, Input::Chunk { data, is_last }, admission)
     }
 
-    fn submit_posts(
+    pub(super) fn submit_posts(
         &mut self,
         io: &mut dyn Io,
         key: ChannelKey,
-        mut posts: Vec<Post>,
-        (is_last, window_bytes): (bool, u32),
+        DecodedPosts { mut posts, is_last, window_bytes }: DecodedPosts,
         admission: &mut Admission,
     ) -> Result<(), ChannelError> {
-        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        let Some(channel) = self.channels.get_mut(&key).filter(|channel| !channel.inbound.is_refusing) else {
+            return Ok(());
+        };
         let (id, tangle) = (channel.id, &channel.tangle);
         let mut upload = Upload { channel: id, tangle, uploader: &channel.reader, posts: &mut posts, is_last };
         if let Err(refusal) = admission(&mut self.store, &mut upload) {
@@ -103,6 +98,7 @@ impl Engine {
             if let Some(connection) = self.connections.get_mut(&id.connection) {
                 end_stream(channel, connection);
             }
+            self.decoding.discard_inbox(channel.inbound.inbox.take());
             send_channel_message(io, id, &ChannelMessage::Refuse(refusal));
             self.record_progress(key);
             return Ok(());
@@ -123,7 +119,13 @@ impl Engine {
         Ok(())
     }
 
-    fn handle_synced(&mut self, io: &mut dyn Io, key: ChannelKey, status: SyncStatus) -> Result<(), ChannelError> {
+    fn handle_synced(
+        &mut self,
+        io: &mut dyn Io,
+        key: ChannelKey,
+        status: SyncStatus,
+        admission: &mut Admission,
+    ) -> Result<(), ChannelError> {
         let Some(channel) = self.channels.get_mut(&key).filter(|channel| !channel.inbound.is_refusing) else {
             return Ok(());
         };
@@ -132,6 +134,19 @@ impl Engine {
             return Ok(());
         }
         channel.tentative_reconciliation = None;
+        self.receive_input(io, key, Input::Synced(status), admission)
+    }
+
+    /// Reports `status` once the channel's submissions are durable.
+    pub(super) fn queue_synced(
+        &mut self,
+        io: &mut dyn Io,
+        key: ChannelKey,
+        status: SyncStatus,
+    ) -> Result<(), ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key).filter(|channel| !channel.inbound.is_refusing) else {
+            return Ok(());
+        };
         match channel.inbound.pending.back_mut() {
             Some(PendingInput::Synced(pending)) => *pending = status,
             Some(PendingInput::Posts(_)) => channel.inbound.pending.push_back(PendingInput::Synced(status)),

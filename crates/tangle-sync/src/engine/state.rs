@@ -7,6 +7,7 @@ use tangle_core::{PostDecoder, PostEncoder, ReadAccess, TangleId};
 use tangle_store::Source;
 
 use super::credit::StreamCredit;
+use super::inbox::Inbox;
 use super::ranges::RangeQueue;
 use super::types::{ConnectionStatistics, Readiness};
 use super::window::NetworkWindow;
@@ -112,7 +113,9 @@ pub(super) struct Outbound {
 
 #[derive(Default)]
 pub(super) struct Inbound {
+    /// `None` between streams, and while a job has it.
     pub decoder: Option<Box<PostDecoder>>,
+    pub inbox: Option<Box<Inbox>>,
     /// What awaits the store, oldest first.
     pub pending: VecDeque<PendingInput>,
     pub received_bytes: u64,

@@ -3,6 +3,7 @@
 mod access;
 mod broadcast;
 mod faults;
+mod inbox;
 mod reconciliation;
 mod support;
 mod transfer;

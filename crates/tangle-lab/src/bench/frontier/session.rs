@@ -101,7 +101,9 @@ fn run_flight(end: &mut End, frames: Vec<Bytes>, cpu_time: &mut CpuTime) -> Vec<
         }
         for job in std::mem::take(&mut end.io.jobs) {
             let result = add_cpu_time(&mut cpu_time.jobs, || Job::run(job));
-            add_cpu_time(&mut cpu_time.engine, || end.engine.complete_job(&mut end.io, result));
+            add_cpu_time(&mut cpu_time.engine, || {
+                end.engine.complete_job(&mut end.io, result, &mut tangle_sync::admit_all)
+            });
         }
     }
 }
