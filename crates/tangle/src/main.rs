@@ -1,5 +1,6 @@
 //! Peer-to-peer shared feeds: the command line.
 
+mod allocator;
 mod arguments;
 mod commands;
 mod context;
@@ -14,9 +15,6 @@ use std::process::ExitCode;
 
 use crate::arguments::Arguments;
 use crate::context::Context;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     let Arguments { global, command } = Arguments::parse_or_exit();

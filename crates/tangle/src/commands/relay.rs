@@ -65,6 +65,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 }
 
 async fn run_relay(args: &Args, data_directory: &Path, context: &Context) -> anyhow::Result<()> {
+    crate::allocator::restart_with_huge_pages();
     let config_path = args.config.as_deref().expect("clap requires --config without a subcommand");
     let mut config =
         RelayConfig::load(config_path).with_hint("use a file from `tangle network init` or `add-relay`")?;
