@@ -150,11 +150,13 @@ pub const MAX_CONCURRENT_HANDOFFS: usize = 32;
 pub const BACKGROUND_RATE: Rate = Rate::per_second(8000, 16_000);
 /// What each copy or handoff costs against that rate, beyond its posts.
 pub const TRANSFER_COST_POSTS: u64 = 20;
-/// An isolated relay copies this many times more slowly, since the other homes probably run behind the partition.
+/// A relay that is isolated or healing copies this many times more slowly, since the missing homes probably run.
 pub const ISOLATED_COST_FACTOR: u64 = 10;
 /// The most tangles that a scan visits, and the most that are offered, between two polls of the sockets.
 pub const BATCH_TANGLES: usize = 1024;
-/// The least time between the starts of two scans, for each tangle. It bounds their share of a core.
-pub const SCAN_INTERVAL_PER_TANGLE: Duration = Duration::from_micros(5);
+/// The least time between the starts of two scans, for each tangle that the first visited and each that it had
+/// reviewed. It bounds their share of a core.
+pub const SCAN_INTERVAL_PER_TANGLE: Duration = Duration::from_micros(3);
+pub const SCAN_INTERVAL_PER_REVIEW: Duration = Duration::from_micros(50);
 /// The send queue size of a link from which offers wait. It exceeds the size at which posts wait.
 pub const OFFER_QUEUE_BYTES: usize = 4 * SEND_QUEUE_BYTES;

@@ -39,8 +39,8 @@ impl Mesh {
         }
         for relay in self.list_other_relays() {
             let peer = &mut self.peers[relay.to_index()];
-            if peer.grace_time.take_if(|time| *time <= now).is_some() {
-                self.events.push_back(MeshEvent::ViewChanged);
+            for timer in [&mut peer.grace_time, &mut peer.rejoin_time] {
+                self.events.extend(timer.take_if(|time| *time <= now).map(|_| MeshEvent::ViewChanged));
             }
             if let Some(attempt) = peer.attempt.filter(|_| peer.dial_time <= now) {
                 io.close(attempt);
@@ -67,6 +67,7 @@ impl Mesh {
         // A relay that is due and waits for a free attempt needs no timer: the end of each attempt calls this again.
         let unlinked = self.peers.iter().filter(|peer| peer.link.is_none() && peer.address.is_some());
         let times = unlinked.flat_map(|peer| [Some(peer.dial_time), peer.grace_time]).flatten();
+        let times = times.chain(self.peers.iter().filter_map(|peer| peer.rejoin_time));
         self.next_timeout = times.filter(|time| *time > now).min();
     }
 
@@ -96,11 +97,11 @@ impl Mesh {
     /// Returns whether it did.
     pub fn accept_link(
         &mut self,
+        now: Duration,
         io: &mut dyn Io,
         options: &RelayOptions,
         relay: RelayId,
-        connection: ConnectionId,
-        info: &ConnectionInfo,
+        (connection, info): (ConnectionId, &ConnectionInfo),
         (incarnation, health): (u64, Health),
     ) -> bool {
         let is_local_key_lower = self.get_key(RelayId::LOCAL) < self.get_key(relay);
@@ -124,6 +125,9 @@ impl Mesh {
         }
         peer.link = Some(Link { connection, salt: info.salt, incarnation, is_outbound: info.is_outbound });
         (peer.health, peer.failure_count, peer.grace_time) = (health, 0, None);
+        if peer.is_silent {
+            peer.rejoin_time = Some(now + get_attempt_timeout(options));
+        }
         (peer.is_resolved, peer.is_silent, peer.has_local_view) = (true, false, false);
         if let Some(attempt) = peer.attempt.take() {
             io.close(attempt);

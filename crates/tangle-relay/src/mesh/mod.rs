@@ -56,6 +56,8 @@ struct Peer {
     is_silent: bool,
     /// The time until which the relay, although unavailable, is not replaced for background copies.
     grace_time: Option<Duration>,
+    /// The time until which the relay, which was silent, replaces no other substitute.
+    rejoin_time: Option<Duration>,
 }
 
 /// The homes of a name, cached for one roster version.
@@ -98,6 +100,7 @@ impl Peer {
             is_resolved: false,
             is_silent: false,
             grace_time: Some(now + STARTUP_SUBSTITUTE_DELAY),
+            rejoin_time: None,
         }
     }
 }
@@ -242,6 +245,11 @@ impl Mesh {
         2 * silent_count >= self.roster.roster.relays.len()
     }
 
+    /// Tells whether a silent relay has just returned, so that others may be about to.
+    pub fn is_healing(&self) -> bool {
+        self.peers.iter().any(|peer| peer.rejoin_time.is_some())
+    }
+
     /// Returns the number of copies that the roster provides for.
     pub fn get_expected_copy_count(&self) -> usize {
         self.roster.roster.relays.iter().filter(|relay| !relay.is_draining).take(HOME_COUNT).count()
@@ -300,9 +308,12 @@ impl Mesh {
         is_eligible: impl Fn(RelayId) -> bool,
     ) -> RelaySet {
         let homes = self.get_homes(name, cache);
-        match homes.iter().all(|&home| is_eligible(home)) {
-            true => RelaySet::from_slice(homes),
-            false => self.placement.select_relays(name, is_eligible),
+        if homes.iter().all(|&home| is_eligible(home)) {
+            return RelaySet::from_slice(homes);
         }
+        // The links of a partition heal one by one. Each would otherwise get copies for the homes that are about to.
+        let is_settled = |relay| self.get_peer(relay).rejoin_time.is_none() || homes.contains(&relay);
+        let relays = self.placement.select_relays(name, |relay| is_eligible(relay) && is_settled(relay));
+        if relays.len() == homes.len() { relays } else { self.placement.select_relays(name, is_eligible) }
     }
 }

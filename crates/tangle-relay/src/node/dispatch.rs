@@ -88,7 +88,9 @@ impl Roles {
                 // An unlisted key stays unassigned: it may be a new relay, which is about to send a newer roster.
                 let relay = context.mesh.find_listed_relay(&info.peer_key).filter(|&id| id != RelayId::LOCAL);
                 let (io, options, hello) = (&mut *context.io, context.options, (incarnation, health));
-                if relay.is_some_and(|relay| context.mesh.accept_link(io, options, relay, connection, &info, hello)) {
+                if relay.is_some_and(|relay| {
+                    context.mesh.accept_link(context.now.monotonic, io, options, relay, (connection, &info), hello)
+                }) {
                     self.connections.remove_connection(connection);
                 }
                 compare_roster_versions(context, connection, roster_version);

@@ -24,12 +24,15 @@ pub(super) struct Pacer {
 
 impl Replication {
     pub(super) fn start_paced_transfers(&mut self, context: &mut Context) {
+        if self.pacer.copies.is_empty() && self.pacer.handoffs.is_empty() {
+            return;
+        }
         let now = context.now.monotonic;
-        let factor = if self.is_isolated { ISOLATED_COST_FACTOR } else { 1 };
+        let factor = if self.is_isolated || context.mesh.is_healing() { ISOLATED_COST_FACTOR } else { 1 };
         while let Some(&(relay, tangle)) = self.pacer.copies.front() {
-            // A scan removes a relay that is no longer a target from `unconfirmed`.
-            if self.tangles.get(&tangle).is_some_and(|state| state.unconfirmed.contains(&relay))
-                && context.mesh.is_available(relay)
+            if let Some(state) = self.tangles.get_mut(&tangle)
+                && state.unconfirmed.contains(&relay)
+                && context.mesh.list_active(&tangle.0, &mut state.homes).contains(&relay)
             {
                 let post_count = u64::from(context.engine.get_store().get_durable_count(&tangle));
                 // The receiver limits its concurrent transfers, so one large tangle need not hold up the rest.

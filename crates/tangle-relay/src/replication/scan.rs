@@ -11,7 +11,7 @@ use tangle_sync::Readiness;
 use super::Replication;
 use super::state::PeerState;
 use crate::context::Context;
-use crate::limits::{BATCH_TANGLES, SCAN_INTERVAL_PER_TANGLE};
+use crate::limits::{BATCH_TANGLES, SCAN_INTERVAL_PER_REVIEW, SCAN_INTERVAL_PER_TANGLE};
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, RelaySet};
 use crate::status::RelayStatus;
@@ -65,10 +65,10 @@ impl Replication {
             (running.cursor, visited_count) = (Bound::Excluded(*tangle), visited_count + 1);
             let targets = mesh.list_targets(&tangle.0, &mut state.homes);
             let homes = RelaySet::from_slice(mesh.get_homes(&tangle.0, &mut state.homes));
-            if state.readiness != Readiness::Current {
-                self.due_reviews.insert(*tangle);
-            } else if !homes.contains(&RelayId::LOCAL) || !state.peers.is_empty() {
-                self.background_reviews.insert(*tangle);
+            let is_awaited = state.readiness != Readiness::Current;
+            if is_awaited || !homes.contains(&RelayId::LOCAL) || !state.peers.is_empty() {
+                if is_awaited { &mut self.due_reviews } else { &mut self.background_reviews }.insert(*tangle);
+                self.scan.earliest_start_time += SCAN_INTERVAL_PER_REVIEW;
             }
             state.unconfirmed.retain(|relay| targets.contains(relay));
             for &relay in targets.iter().filter(|&&relay| relay != RelayId::LOCAL) {
