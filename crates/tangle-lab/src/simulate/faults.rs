@@ -180,8 +180,12 @@ impl World {
     }
 
     /// Inverts a byte of a relay's log, and reads everything, so that the damage does not outlast the round unseen.
+    /// A relay that is killed first finds the damage at its start, where it may look like an interrupted write.
     fn damage_disk(&mut self) -> Result<()> {
         let Some(host) = self.choose_loss("damage", Machine::is_awake_relay) else { return Ok(()) };
+        if self.rng.random_ratio(1, 3) {
+            self.stop_machine(host, Stop::Kill);
+        }
         let machine = &mut self.machines[host.0];
         machine.repair_disk();
         let mut segments = machine.disk.list_files()?;
@@ -189,6 +193,9 @@ impl World {
         let Some(&segment) = segments.choose(&mut self.rng) else { return Ok(()) };
         machine.disk.corrupt_byte(segment, self.rng.random_range(0..machine.disk.get_length(segment)?))?;
         (machine.is_damaged, machine.has_lost_posts, self.round.has_stale_relay_disk) = (true, true, true);
+        if !self.network.is_running(host) {
+            return self.start_machine(host);
+        }
         self.network.request_flush(host);
         self.observe_machine(host, true)
     }

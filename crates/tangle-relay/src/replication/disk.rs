@@ -22,7 +22,8 @@ pub(crate) fn mark_disk_as_replaced(store: &mut Store) {
 
 impl DiskClaim {
     pub(super) fn load(store: &mut Store, key: &PublicKey, is_founder: bool) -> Self {
-        let has_kept_disk = !store.get_open_report().is_damaged && store.get_value(KEPT_DISK_KEY) == Some(&key.0);
+        let has_kept_disk =
+            !store.get_open_report().may_have_lost_data() && store.get_value(KEPT_DISK_KEY) == Some(&key.0);
         if !has_kept_disk {
             mark_disk_as_replaced(store);
         }

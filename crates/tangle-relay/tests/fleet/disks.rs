@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tangle_relay::RelayNode;
+use tangle_store::{Disk, FileName};
 
 use crate::fleet::{Fleet, create_posts, get_tangle};
 
@@ -96,4 +97,22 @@ fn a_relay_refuses_the_bootstrap_if_an_unreachable_one_has_reported_posts() {
     fleet.network.run_for(Duration::from_secs(1));
     fleet.network.call_node(fleet.hosts[0], RelayNode::bootstrap_disk as fn(&mut _, _, &mut dyn tangle_sync::Io));
     assert!(!fleet.get_status(0).has_kept_disk);
+}
+
+/// After a crash, damage to the last commit looks like an interrupted write.
+#[test]
+fn a_disk_whose_last_commit_is_unreadable_does_not_count_as_kept() {
+    for is_damaged in [false, true] {
+        let mut fleet = Fleet::start(3);
+        fleet.save_posts(&[0, 1, 2], create_posts(0, &[1]));
+        fleet.kill_relay(0);
+        if is_damaged {
+            let bytes = fleet.disks[0].read_to_end(FileName::Segment(1), 0).unwrap();
+            let offset = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+            fleet.disks[0].corrupt_byte(FileName::Segment(1), offset as u64).unwrap();
+        }
+        fleet.start_relay(0);
+        assert_eq!(fleet.get_status(0).has_kept_disk, !is_damaged);
+        fleet.wait_until_current(0, &get_tangle(0), 2);
+    }
 }

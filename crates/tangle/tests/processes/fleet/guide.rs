@@ -73,6 +73,9 @@ fn the_operators_guide_works_as_written() -> Result<()> {
         Network { ticket, directory: harness.get_directory().join("network"), relays: Vec::new() },
     );
     fleet.network.relays.extend((0..3).map(|index| guide.create_relay(index)));
+    fleet.network.relays[..2].iter_mut().try_for_each(|relay| relay.start().map(drop))?;
+    assert_eq!(guide.run_section("Start without all relays", 0)?["reachable_count"], 2);
+    fleet.network.relays[..2].iter_mut().try_for_each(|relay| relay.process.terminate().map(drop))?;
     let mut scenario = Scenario::start_on(fleet)?;
     let mut feeds = scenario.create_public_feeds(6, 20)?;
 
