@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use tangle_core::append_serialized;
+
 use crate::disk::{Disk, FileName};
-use crate::log::record::append_serialized;
 use crate::log::recovery::read_if_intact;
 
 const HEADER_BYTES: usize = 8;
