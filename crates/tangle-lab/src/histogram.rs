@@ -8,20 +8,42 @@ use crate::statistics::{LatencySummary, get_percentile_rank};
 
 /// Shorter latencies share the first bucket.
 const MIN_LATENCY_MS: f64 = 0.01;
-const INFINITE_BUCKET: u16 = u16::MAX;
+const INFINITE_BUCKET: u32 = u32::MAX;
 
 /// Has `RESOLUTION` buckets for each doubling. Percentiles are rounded up to a bucket's end; the maximum is exact.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Histogram<const RESOLUTION: u16> {
-    counts: BTreeMap<u16, u64>,
+    #[serde(with = "delta_map")]
+    counts: BTreeMap<u32, u64>,
     max_ms: f32,
+}
+
+/// Serializes a map as the differences between its keys, followed by its values, which is shorter and compresses better.
+pub mod delta_map {
+    use std::collections::BTreeMap;
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<V: Serialize, S: Serializer>(map: &BTreeMap<u32, V>, serializer: S) -> Result<S::Ok, S::Error> {
+        let deltas = map.keys().scan(0, |previous, &key| Some(key - std::mem::replace(previous, key)));
+        (Vec::from_iter(deltas), Vec::from_iter(map.values())).serialize(serializer)
+    }
+
+    pub fn deserialize<'a, V: Deserialize<'a>, D: Deserializer<'a>>(source: D) -> Result<BTreeMap<u32, V>, D::Error> {
+        let (deltas, values) = <(Vec<u32>, Vec<V>)>::deserialize(source)?;
+        let keys = deltas.into_iter().scan(0_u32, |key, delta| {
+            *key = key.checked_add(delta)?;
+            Some(*key)
+        });
+        Ok(keys.zip(values).collect())
+    }
 }
 
 impl<const RESOLUTION: u16> Histogram<RESOLUTION> {
     /// Records one sample. An operation that never completed is `f64::INFINITY`.
     pub fn record(&mut self, latency_ms: f64) {
         // The cast saturates: infinity becomes `INFINITE_BUCKET`.
-        let bucket = ((latency_ms / MIN_LATENCY_MS).log2() * f64::from(RESOLUTION)).ceil() as u16;
+        let bucket = ((latency_ms / MIN_LATENCY_MS).log2() * f64::from(RESOLUTION)).ceil() as u32;
         *self.counts.entry(bucket).or_default() += 1;
         self.max_ms = self.max_ms.max(latency_ms as f32);
     }
@@ -74,6 +96,7 @@ mod tests {
         (0..500).for_each(|latency_ms| merged.record(latency_ms.into()));
         (500..1000).for_each(|latency_ms| other.record(latency_ms.into()));
         merged.merge(&other);
+        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&merged).unwrap()), Ok(merged.clone()));
         let summary = merged.summarize();
         assert!((499.0..505.0).contains(&summary.p50_ms) && (989.0..=999.0).contains(&summary.p99_ms), "{summary:?}");
         assert_eq!((summary.count, summary.max_ms), (1000, 999.0));

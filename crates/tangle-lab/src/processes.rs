@@ -1,8 +1,10 @@
 //! Starting and measuring the processes of a benchmark.
 
+use std::io::Write;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tangle_harness::{Harness, Process};
 
 use crate::process_usage::{ProcessUsage, read_process_usage, read_thread_cpu_time};
@@ -12,6 +14,18 @@ pub fn create_harness() -> Result<Harness> {
     let binary = std::env::current_exe()?.with_file_name("tangle");
     ensure!(binary.exists(), "{} is missing; run `cargo build --release --workspace`", binary.display());
     Ok(Harness::new(binary)?)
+}
+
+/// Runs `command` with `stdin` to its end, and fails with its stderr unless it succeeds.
+pub fn run_program(command: &mut Command, stdin: &str) -> Result<()> {
+    let child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn();
+    let mut child = child.with_context(|| format!("cannot run {:?}", command.get_program()))?;
+    child.stdin.take().context("stdin is not piped")?.write_all(stdin.as_bytes())?;
+    let output = child.wait_with_output()?;
+    if !output.status.success() {
+        bail!("{:?} failed: {}", command.get_program(), String::from_utf8_lossy(&output.stderr).trim());
+    }
+    Ok(())
 }
 
 pub fn get_core_count() -> usize {

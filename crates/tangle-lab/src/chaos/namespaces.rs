@@ -5,13 +5,15 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Write as _;
-use std::io::{Read, Write};
+use std::io::Read;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tangle_harness::Harness;
+
+use crate::processes::run_program;
 
 /// One /24 for each host.
 pub const MAX_HOST_COUNT: usize = 256;
@@ -48,17 +50,6 @@ pub fn restart_in_new_namespace(unshare_options: &[&str]) -> Result<()> {
     let mut command = Command::new("unshare");
     command.args(unshare_options).arg(std::env::current_exe()?).args(std::env::args_os().skip(1));
     Err(command.arg("--outer-namespace").arg(read_namespace_id()?).exec()).context("cannot execute unshare")
-}
-
-fn run_program(command: &mut Command, stdin: &str) -> Result<()> {
-    let child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn();
-    let mut child = child.with_context(|| format!("cannot run {:?}", command.get_program()))?;
-    child.stdin.take().context("stdin is not piped")?.write_all(stdin.as_bytes())?;
-    let output = child.wait_with_output()?;
-    if !output.status.success() {
-        bail!("{:?} failed: {}", command.get_program(), String::from_utf8_lossy(&output.stderr).trim());
-    }
-    Ok(())
 }
 
 pub struct Router {

@@ -6,7 +6,7 @@ use std::process::Command;
 use serde_json::Value;
 
 #[test]
-fn every_follower_gets_every_post_despite_races_and_a_killed_relay() {
+fn every_follower_gets_every_post_despite_races_a_theft_and_a_killed_relay() {
     let lab = Path::new(env!("CARGO_BIN_EXE_tangle-lab"));
     // `cargo test --workspace` builds `tangle`, but testing this package alone does not.
     if !lab.with_file_name("tangle").exists() {
@@ -16,11 +16,20 @@ fn every_follower_gets_every_post_despite_races_and_a_killed_relay() {
     }
     let flags = "bench city --json --relays 3 --devices 6 --feeds 12 --feeds-per-device 6 --posts-per-second 20 \
         --duration-s 5 --online-s 2 --offline-s 1 --races-per-second 2 --backlog-posts 100 --round-trip-ms 10 \
-        --fault kill:1:2:1";
-    let output = Command::new(lab).args(flags.split_whitespace()).output().unwrap();
-    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
-    assert!(output.status.success(), "{stdout}\n{stderr}");
-    let report: Value = serde_json::from_str(&stdout).unwrap();
+        --fault kill:1:2:1 --stolen-laptops 1 --revocation-s 3 --history-kb 200 --history-file history.jsonl";
+    let directory = tempfile::tempdir().unwrap();
+    let run_command = |flags: &str| -> Value {
+        let output = Command::new(lab).args(flags.split_whitespace()).current_dir(&directory).output().unwrap();
+        let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+        assert!(output.status.success(), "{stdout}\n{stderr}");
+        serde_json::from_str(&stdout).unwrap()
+    };
+    let (report, verdict) = (run_command(flags), run_command("check --json history.jsonl"));
+    for check in ["saved_posts_survive", "convergence", "shown_posts_are_valid", "labels", "events"] {
+        assert!(verdict["assertion_counts"][check].as_u64() > Some(0), "{check}: {verdict}");
+    }
+    assert!(report["stolen_laptops"][0]["accepted_count"].as_u64() > Some(0), "{report}");
+    assert_eq!(verdict["counts"]["revoked_devices"], 1);
     assert_eq!(report["delivery_count"], report["plan"]["delivery_count"]);
     for count in ["delivery_count", "race_count", "reconnect_count"] {
         assert!(report["plan"][count].as_u64().unwrap() > 0, "{count}");

@@ -32,6 +32,11 @@ pub fn sample_exponential(rng: &mut impl Rng, mean: f64) -> f64 {
 }
 
 impl Availability {
+    /// Returns whether no offline period overlaps `interval`.
+    pub fn is_online_during(&self, interval: &Range<f64>) -> bool {
+        self.offline_periods.iter().all(|period| period.end <= interval.start || period.start >= interval.end)
+    }
+
     pub fn generate(workload: &Workload, device: u32) -> Self {
         let mut offline_periods = Vec::new();
         let mut rng = workload.create_rng("availability", device);

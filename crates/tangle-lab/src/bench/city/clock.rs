@@ -28,6 +28,10 @@ impl LoadClock {
         self.convert_instant(Instant::now())
     }
 
+    pub fn get_start_unix_us(self) -> u64 {
+        crate::recording::get_unix_time_us().saturating_add_signed((-self.get_time_s() * 1e6) as i64)
+    }
+
     pub fn sleep_until(self, time_s: f64) {
         std::thread::sleep(Duration::from_secs_f64((time_s - self.get_time_s()).max(0.0)));
     }

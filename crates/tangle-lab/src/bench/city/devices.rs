@@ -2,20 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Mutex;
 
 use anyhow::Context;
-use tangle_core::TangleId;
 use tangle_device::DeviceOptions;
 use tangle_harness::Harness;
 
 use super::founder::{Founder, derive_device_seed};
+use super::history::Sample;
 use super::measurements::Measurements;
 use super::plan::Plan;
 use super::relays::CityNetwork;
+use crate::processes::get_core_count;
 
-/// Setup mostly waits for disks and child processes, so it runs in parallel on one core too.
-const SETUP_THREAD_COUNT: usize = 8;
+/// Setup also waits for disks and child processes, so it runs in parallel on one core too.
+const MIN_SETUP_THREAD_COUNT: usize = 4;
 
 pub struct CityDevice {
     pub index: u32,
@@ -24,70 +26,104 @@ pub struct CityDevice {
     pub feeds: BTreeMap<u32, String>,
 }
 
+/// The devices of one host.
+#[derive(Default)]
+pub struct HostDevices {
+    /// Consecutive devices, which run the planned load.
+    pub members: Vec<CityDevice>,
+    /// The index of each laptop among the thefts, and the laptop, which has its owner's `index`.
+    pub laptops: Vec<(usize, CityDevice)>,
+    /// Copies of members from before the load. They are started after it, to read the feeds back.
+    pub backups: Vec<CityDevice>,
+}
+
 /// Creates the devices `indexes` with their subscriptions, and starts their daemons.
 pub fn start_devices(
     harness: &Harness,
     plan: &Plan,
+    sample: &Sample,
     network: &CityNetwork<'_>,
     indexes: Range<u32>,
-) -> anyhow::Result<Vec<CityDevice>> {
+) -> anyhow::Result<HostDevices> {
     let mut followed_feeds = vec![Vec::new(); indexes.len()];
     for (feed_index, feed) in plan.feeds.iter().enumerate() {
         for member in feed.members.iter().filter(|member| indexes.contains(member)) {
             followed_feeds[(member - indexes.start) as usize].push(feed_index as u32);
         }
     }
-    let queue = Mutex::new(indexes.zip(followed_feeds));
-    let take_next = || queue.lock().expect("no holder panics").next();
-    let run_worker = || -> anyhow::Result<Vec<CityDevice>> {
-        let (founder, runtime) =
-            (Founder::new(plan)?, tokio::runtime::Builder::new_current_thread().enable_all().build()?);
-        let start_device = |(index, feeds): (u32, Vec<u32>)| -> anyhow::Result<CityDevice> {
-            let feeds = feeds.into_iter().map(|feed| Ok((feed, founder.derive_feed_id(feed)?)));
-            let feeds = feeds.collect::<anyhow::Result<BTreeMap<_, _>>>()?;
+    let (queue, devices) = (Mutex::new(indexes.zip(followed_feeds)), Mutex::new(HostDevices::default()));
+    let (take_next, founder) = (|| queue.lock().expect("no holder panics").next(), Founder::new(plan)?);
+    let lock_devices = || devices.lock().expect("no holder panics");
+    let run_worker = || -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        while let Some((index, feeds)) = take_next() {
             let mut daemon = harness.create_device(&format!("device-{index}"));
             let creation = create_data_directory(&daemon, index, &feeds, plan, &founder, network);
-            runtime.block_on(creation).with_context(|| format!("cannot create device {index}"))?;
+            let feeds = runtime.block_on(creation).with_context(|| format!("cannot create device {index}"))?;
+            if sample.read_back_devices.contains(&index) {
+                let backup = harness.create_device(&format!("backup-{index}"));
+                copy_directory(&daemon.data_directory, &backup.data_directory)?;
+                lock_devices().backups.push(CityDevice { index, daemon: backup, feeds: feeds.clone() });
+            }
             daemon.start()?;
-            Ok(CityDevice {
-                index,
-                daemon,
-                feeds: feeds.into_iter().map(|(feed, id)| (feed, id.to_string())).collect(),
-            })
-        };
-        std::iter::from_fn(take_next).map(start_device).collect()
-    };
-    let mut devices = Vec::new();
-    std::thread::scope(|scope| -> anyhow::Result<()> {
-        for worker in [(); SETUP_THREAD_COUNT].map(|()| scope.spawn(run_worker)) {
-            devices.extend(worker.join().expect("a setup thread panicked")?);
+            if let Some(laptop) = plan.thefts.iter().position(|theft| theft.owner == index) {
+                let daemon = harness.link_device(&format!("laptop-{laptop}"), &daemon, "standard")?;
+                lock_devices().laptops.push((laptop, CityDevice { index, daemon, feeds: feeds.clone() }));
+            }
+            lock_devices().members.push(CityDevice { index, daemon, feeds });
         }
         Ok(())
+    };
+    std::thread::scope(|scope| {
+        let workers =
+            Vec::from_iter((0..get_core_count().max(MIN_SETUP_THREAD_COUNT)).map(|_| scope.spawn(run_worker)));
+        workers.into_iter().try_for_each(|worker| worker.join().expect("a setup thread panicked"))
     })?;
-    devices.sort_by_key(|device| device.index);
+    let mut devices = devices.into_inner().expect("no holder panics");
+    devices.members.sort_by_key(|device| device.index);
     Ok(devices)
 }
 
-/// Only a feed's first member gets its root and grants. It uploads them, and the others download them.
+fn copy_directory(source: &Path, target: &Path) -> std::io::Result<()> {
+    std::fs::create_dir(target)?;
+    std::fs::set_permissions(target, source.metadata()?.permissions())?;
+    for entry in std::fs::read_dir(source)? {
+        let (entry, target) = entry.map(|entry| (entry.path(), target.join(entry.file_name())))?;
+        if entry.is_dir() {
+            copy_directory(&entry, &target)?;
+        } else {
+            std::fs::copy(entry, target)?;
+        }
+    }
+    Ok(())
+}
+
+/// Every member starts with the root and the grants of its feeds, and the first to connect uploads them. A host thus
+/// depends on no other host, and 2,000 members do not download one thread from one home. Returns the feeds' IDs.
 async fn create_data_directory(
     daemon: &tangle_harness::Device,
     index: u32,
-    feeds: &BTreeMap<u32, TangleId>,
+    feeds: &[u32],
     plan: &Plan,
     founder: &Founder<'_>,
     network: &CityNetwork<'_>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<BTreeMap<u32, String>> {
     let (seed, network) = (derive_device_seed(&plan.workload, index), Some(network.create_ticket(index)));
     let (directory, options) = (&daemon.data_directory, DeviceOptions::offline());
     let (device, _) = tangle_device::Device::create_from_seed(directory, seed, &daemon.name, network, options).await?;
-    for (&feed, &id) in feeds {
-        if plan.feeds[feed as usize].members[0] == index {
-            device.import_posts(id, founder.create_setup_posts(feed)?).await?;
-        }
-        device.follow_feed(id).await?;
+    let mut ids = BTreeMap::new();
+    for &feed in feeds {
+        let (id, posts) = founder.create_setup_posts(feed)?;
+        ids.insert(feed, id.to_string());
+        // This process has just signed the posts, and the daemon reads them from the disk.
+        let insertion = device.call_and_commit(move |node, now| {
+            node.get_store_mut().insert_verified(id, posts, tangle_store::Source(0))?;
+            node.follow_feed(now, id)
+        });
+        insertion.await?;
     }
     device.shutdown().await;
-    Ok(())
+    Ok(ids)
 }
 
 impl CityDevice {

@@ -4,25 +4,106 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::histogram::Histogram;
+use super::phases::Phases;
+use super::theft::TheftMeasurements;
+use crate::histogram::{Histogram, delta_map};
 
-const MAX_ERROR_COUNT: usize = 8;
+const MAX_ERROR_COUNT: usize = 24;
+const MAX_ERROR_COUNT_PER_KIND: usize = 3;
 const MAX_ERROR_CHARS: usize = 400;
 
 /// Steps of 1.1%.
 pub type FineHistogram = Histogram<64>;
 
-/// Steps of 19%, which keeps a host's timeline at about 100 bytes a second.
-pub type CoarseHistogram = Histogram<4>;
+/// Steps of 9%, which keeps a host's timeline at about 100 bytes a second.
+pub type CoarseHistogram = Histogram<8>;
+
+/// Samples of one quantity, from several hosts or seconds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Gauge {
+    pub count: u64,
+    pub sum: u64,
+    pub max: u64,
+}
+
+impl Gauge {
+    pub fn record(&mut self, value: u64) {
+        self.merge(Self { count: 1, sum: value, max: value });
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        *self = Self { count: self.count + other.count, sum: self.sum + other.sum, max: self.max.max(other.max) };
+    }
+}
+
+/// The operations whose latencies have targets.
+#[derive(Clone, Copy)]
+pub enum Metric {
+    Reconnect,
+    Saved,
+    Shown,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Latencies<const RESOLUTION: u16> {
+    pub reconnect: Histogram<RESOLUTION>,
+    pub saved: Histogram<RESOLUTION>,
+    pub shown: Histogram<RESOLUTION>,
+}
+
+impl<const RESOLUTION: u16> Latencies<RESOLUTION> {
+    pub fn record(&mut self, metric: Metric, latency_s: f64) {
+        let histogram = match metric {
+            Metric::Reconnect => &mut self.reconnect,
+            Metric::Saved => &mut self.saved,
+            Metric::Shown => &mut self.shown,
+        };
+        histogram.record(latency_s * 1000.0);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.reconnect.merge(&other.reconnect);
+        self.saved.merge(&other.saved);
+        self.shown.merge(&other.shown);
+    }
+}
 
 /// One second of the load. Latencies belong to the second in which the operation was scheduled.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
     pub delivery_count: u64,
-    pub relay_cpu_ms: u64,
-    pub reconnect: CoarseHistogram,
-    pub saved: CoarseHistogram,
-    pub shown: CoarseHistogram,
+    pub relay_cpu_ms: Gauge,
+    pub relay_rss_mb: Gauge,
+    /// Of the whole machine, so with the kernel's and the load generator's work.
+    pub relay_host_cpu_percent: Gauge,
+    pub device_host_cpu_percent: Gauge,
+    /// The sum over a host's devices.
+    pub device_host_rss_mb: Gauge,
+    pub latencies: Latencies<8>,
+}
+
+impl Second {
+    pub fn merge(&mut self, other: &Self) {
+        self.delivery_count += other.delivery_count;
+        self.relay_cpu_ms.merge(other.relay_cpu_ms);
+        self.relay_rss_mb.merge(other.relay_rss_mb);
+        self.relay_host_cpu_percent.merge(other.relay_host_cpu_percent);
+        self.device_host_cpu_percent.merge(other.device_host_cpu_percent);
+        self.device_host_rss_mb.merge(other.device_host_rss_mb);
+        self.latencies.merge(&other.latencies);
+    }
+}
+
+/// Returns element `index`, after growing `elements` to have it.
+pub fn get_or_grow<T: Default>(elements: &mut Vec<T>, index: usize) -> &mut T {
+    if index >= elements.len() {
+        elements.resize_with(index + 1, T::default);
+    }
+    &mut elements[index]
+}
+
+fn merge_elements<T: Default>(elements: &mut Vec<T>, others: &[T], merge: impl Fn(&mut T, &T)) {
+    others.iter().enumerate().for_each(|(index, other)| merge(get_or_grow(elements, index), other));
 }
 
 /// The resource use of a group of processes during the load.
@@ -52,24 +133,33 @@ impl GroupUsage {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Measurements {
-    pub reconnect: FineHistogram,
-    pub saved_live: FineHistogram,
+    /// Reconnects and live posts, by the index in [`Phases::phases`] of their scheduled time.
+    pub phases: Vec<Latencies<64>>,
+    /// For each of [`Phases::healings`], the time from it until each operation that was pending then completed.
+    pub healings: Vec<Latencies<8>>,
     pub saved_backlog: FineHistogram,
-    pub shown_live: FineHistogram,
-    /// The part of `shown_live` whose author and follower share a clock.
+    /// The live deliveries whose author and follower share a clock.
     pub shown_live_same_host: FineHistogram,
     pub shown_backlog: FineHistogram,
+    /// The post and the follower of deliveries that never happened. They are judged once it is known whether the
+    /// author's host ran.
+    pub missing_deliveries: Vec<(u32, u32)>,
+    /// Indexed by laptop.
+    pub thefts: Vec<TheftMeasurements>,
     /// How late the load generator started its requests. It is included in every latency.
     pub schedule_lag: FineHistogram,
+    /// How long after its scheduled start each host had applied a partition.
+    pub partition_lag: CoarseHistogram,
     pub timeline: Vec<Second>,
     pub relay_usage: GroupUsage,
     pub device_usage: GroupUsage,
     pub generator_usage: GroupUsage,
     /// The time from the host's start until all of its devices had all of their feeds.
-    pub setup_s: f64,
+    pub setup: CoarseHistogram,
     /// The time from the end of the load to the last delivery.
     pub drain_s: f64,
     /// The first 32 bits of a hash of each followed feed's final digest, by feed index.
+    #[serde(with = "delta_map")]
     pub feed_digests: BTreeMap<u32, u32>,
     /// Failed checks and requests by kind. Any entry fails the run.
     pub failure_counts: BTreeMap<String, u64>,
@@ -79,19 +169,29 @@ pub struct Measurements {
 
 impl Measurements {
     pub fn get_second(&mut self, time_s: f64) -> &mut Second {
-        let index = time_s as usize;
-        if index >= self.timeline.len() {
-            self.timeline.resize_with(index + 1, Second::default);
-        }
-        &mut self.timeline[index]
+        get_or_grow(&mut self.timeline, time_s as usize)
     }
 
-    /// Counts a failure, and keeps the details of the first two of each kind.
+    /// Records a reconnect or a live post in its second and its phase.
+    pub fn record_latency(&mut self, phases: &Phases, metric: Metric, scheduled_s: f64, latency_s: f64) {
+        self.get_second(scheduled_s).latencies.record(metric, latency_s);
+        get_or_grow(&mut self.phases, phases.find_phase(scheduled_s)).record(metric, latency_s);
+    }
+
+    /// Counts a failure, and keeps the details of the first few of each kind.
     pub fn record_failure(&mut self, kind: &str, details: impl std::fmt::Display) {
         let count = self.failure_counts.entry(kind.to_owned()).or_default();
         *count += 1;
-        if *count <= 2 && self.errors.len() < MAX_ERROR_COUNT {
-            self.errors.push(format!("{kind}: {details}").chars().take(MAX_ERROR_CHARS).collect());
+        if *count <= MAX_ERROR_COUNT_PER_KIND as u64 {
+            self.keep_error(format!("{kind}: {details}").chars().take(MAX_ERROR_CHARS).collect());
+        }
+    }
+
+    fn keep_error(&mut self, error: String) {
+        let is_same_kind = |other: &&String| other.split(':').next() == error.split(':').next();
+        let kind_count = self.errors.iter().filter(is_same_kind).count();
+        if kind_count < MAX_ERROR_COUNT_PER_KIND && self.errors.len() < MAX_ERROR_COUNT {
+            self.errors.push(error);
         }
     }
 
@@ -103,27 +203,22 @@ impl Measurements {
     }
 
     pub fn merge(&mut self, other: &Self) {
-        self.reconnect.merge(&other.reconnect);
-        self.saved_live.merge(&other.saved_live);
+        merge_elements(&mut self.phases, &other.phases, Latencies::merge);
+        merge_elements(&mut self.healings, &other.healings, Latencies::merge);
+        merge_elements(&mut self.timeline, &other.timeline, Second::merge);
+        merge_elements(&mut self.thefts, &other.thefts, TheftMeasurements::merge);
         self.saved_backlog.merge(&other.saved_backlog);
-        self.shown_live.merge(&other.shown_live);
         self.shown_live_same_host.merge(&other.shown_live_same_host);
         self.shown_backlog.merge(&other.shown_backlog);
+        self.missing_deliveries.extend(&other.missing_deliveries);
         self.schedule_lag.merge(&other.schedule_lag);
-        for (index, other) in other.timeline.iter().enumerate() {
-            let second = self.get_second(index as f64);
-            second.delivery_count += other.delivery_count;
-            second.relay_cpu_ms += other.relay_cpu_ms;
-            second.reconnect.merge(&other.reconnect);
-            second.saved.merge(&other.saved);
-            second.shown.merge(&other.shown);
-        }
+        self.partition_lag.merge(&other.partition_lag);
         self.relay_usage.merge(other.relay_usage);
         self.device_usage.merge(other.device_usage);
         self.generator_usage.merge(other.generator_usage);
-        self.setup_s = self.setup_s.max(other.setup_s);
+        self.setup.merge(&other.setup);
         self.drain_s = self.drain_s.max(other.drain_s);
-        self.errors.extend(other.errors.iter().take(MAX_ERROR_COUNT.saturating_sub(self.errors.len())).cloned());
+        other.errors.iter().for_each(|error| self.keep_error(error.clone()));
         for (kind, count) in &other.failure_counts {
             *self.failure_counts.entry(kind.clone()).or_default() += count;
         }

@@ -2,7 +2,7 @@
 //!
 //! `workload` holds the flags and `plan` expands them. `relays` and `devices` start the processes, `requests` drives
 //! them through the HTTP API, `deliveries` checks what they show, and `report` prints the merged `measurements`.
-//! `docs/bench-city.md` defines every figure.
+//! `history` records a sample of the calls for the checker. `docs/bench-city.md` defines every figure.
 
 mod availability;
 mod clock;
@@ -11,17 +11,23 @@ mod device_host;
 mod devices;
 mod distributed;
 mod founder;
+mod history;
+mod layout;
 mod local;
 mod measurements;
+mod merge;
+mod network;
+mod phases;
 mod plan;
 mod relays;
 mod report;
 mod requests;
+mod theft;
+mod usage;
 mod workload;
 
-use std::path::PathBuf;
-
 use anyhow::ensure;
+use serde_json::json;
 
 use crate::output::Output;
 
@@ -41,18 +47,23 @@ enum Command {
     /// Run one host's share of a run on many machines.
     Host(distributed::HostArgs),
     /// Combine and check the result files of all hosts.
-    Merge {
-        #[arg(required = true)]
-        result_files: Vec<PathBuf>,
-    },
+    Merge(merge::MergeArgs),
+}
+
+fn describe_plan(plan: &plan::Plan) -> serde_json::Value {
+    let (mut description, sample) = (json!(plan.summarize()), history::Sample::select(plan));
+    description["phases"] = json!(plan.phases.phases);
+    description["history"] = json!(history::SampleSize::new(plan, &sample.feeds));
+    description["history"]["healed_intervals"] = json!(sample.healed_intervals);
+    description
 }
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     tangle_net::raise_open_file_limit();
     let report = match args.command {
         None => local::run_locally(args.local)?,
-        Some(Command::Merge { result_files }) => distributed::merge_results(&result_files)?,
-        Some(Command::Plan(workload)) => return output.print_report(&plan::Plan::generate(workload)?.summarize()),
+        Some(Command::Merge(args)) => merge::merge_results(&args)?,
+        Some(Command::Plan(workload)) => return output.print_report(&describe_plan(&plan::Plan::generate(workload)?)),
         Some(Command::Host(args)) => {
             let summary = distributed::run_host(args)?;
             output.print_report(&summary)?;

@@ -1,16 +1,21 @@
 //! Who follows what and who does what when: a pure function of the [`Workload`], so hosts need no coordinator.
 
+use anyhow::Context;
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rand::distr::{Alphanumeric, SampleString};
 use serde::Serialize;
 
 use super::availability::{Availability, sample_exponential};
-use super::workload::Workload;
+use super::phases::Phases;
+use super::workload::{RateStep, Workload};
 
 const MIN_THREAD_WRITERS: f64 = 50.0;
 const MAX_THREAD_WRITERS: f64 = 2000.0;
 const POST_TEXT_BYTES: usize = 200;
+
+/// The backlog is written this long before its author returns.
+const BACKLOG_LEAD_S: f64 = 15.0;
 
 /// The time from a racing revocation to the grant that restores the member.
 pub const RACE_DURATION_S: f64 = 2.0;
@@ -42,8 +47,16 @@ pub struct PlannedRace {
     pub feed: u32,
 }
 
+/// The second device of `owner` writes into `feed` while `owner` revokes it.
+#[derive(Clone, Copy)]
+pub struct PlannedTheft {
+    pub owner: u32,
+    pub feed: u32,
+}
+
 pub struct Plan {
     pub workload: Workload,
+    pub phases: Phases,
     /// In order of falling activity. The first `thread_count` are threads.
     pub feeds: Vec<FeedPlan>,
     pub thread_count: usize,
@@ -52,6 +65,8 @@ pub struct Plan {
     /// The posts of the backlog, which share one time, follow the others.
     pub posts: Vec<PlannedPost>,
     pub races: Vec<PlannedRace>,
+    /// Indexed by laptop.
+    pub thefts: Vec<PlannedTheft>,
 }
 
 /// The size of a plan, for choosing flags and for checking that all hosts derived the same one.
@@ -70,14 +85,17 @@ pub struct PlanSummary {
 
 impl Plan {
     pub fn generate(workload: Workload) -> anyhow::Result<Self> {
-        let (feeds, thread_count) = generate_feeds(&workload);
+        workload.check_schedule()?;
+        let (phases, (feeds, thread_count)) = (Phases::new(&workload), generate_feeds(&workload));
         let availability = (0..workload.devices).map(|device| Availability::generate(&workload, device)).collect();
-        let mut plan = Self { workload, feeds, thread_count, availability, posts: Vec::new(), races: Vec::new() };
+        let (posts, races, thefts) = Default::default();
+        let mut plan = Self { workload, phases, feeds, thread_count, availability, posts, races, thefts };
         let weights: Vec<f64> =
             (1..=plan.workload.feeds).map(|rank| f64::from(rank).powf(-plan.workload.zipf_exponent)).collect();
         plan.generate_races(&weights)?;
         plan.generate_posts(&weights)?;
         plan.generate_backlog();
+        plan.generate_thefts()?;
         for (index, post) in plan.posts.iter().enumerate() {
             plan.feeds[post.feed as usize].posts.push(index as u32);
         }
@@ -89,7 +107,7 @@ impl Plan {
         let feed_distribution = WeightedIndex::new(&weights[..self.thread_count])?;
         let mut free_times_s = vec![0.0; self.thread_count];
         let end_s = f64::from(self.workload.duration_s) - RACE_DURATION_S;
-        for time_s in generate_arrival_times(&mut rng, self.workload.races_per_second, end_s) {
+        for time_s in generate_arrival_times(&mut rng, self.workload.races_per_second, 0.0, end_s) {
             let index = rng.sample(&feed_distribution);
             let feed = &mut self.feeds[index];
             // A feed has one contested member, so its races do not overlap.
@@ -105,8 +123,13 @@ impl Plan {
     fn generate_posts(&mut self, weights: &[f64]) -> anyhow::Result<()> {
         let mut rng = self.workload.create_rng("posts", 0);
         let feed_distribution = WeightedIndex::new(weights)?;
-        for time_s in generate_arrival_times(&mut rng, self.workload.posts_per_second, self.workload.duration_s.into())
-        {
+        let first_step = RateStep { start_s: 0, posts_per_second: self.workload.posts_per_second };
+        let steps = std::iter::once(&first_step).chain(&self.workload.rate_steps);
+        let ends_s = self.workload.rate_steps.iter().map(|step| step.start_s).chain([self.workload.duration_s]);
+        let generate_step = |(step, end_s): (&RateStep, u32)| {
+            generate_arrival_times(&mut rng, step.posts_per_second, step.start_s.into(), end_s.into())
+        };
+        for time_s in Vec::from_iter(steps.zip(ends_s).flat_map(generate_step)) {
             let index = rng.sample(&feed_distribution);
             let feed = &self.feeds[index];
             let writer_count = feed.members.len() - usize::from(feed.contested_member.is_some());
@@ -121,10 +144,38 @@ impl Plan {
         let threads = self.feeds[..self.thread_count].iter().enumerate();
         let smallest_thread = threads.min_by_key(|(_, feed)| feed.members.len());
         let Some((feed, thread)) = smallest_thread.filter(|_| self.workload.backlog_posts > 0) else { return };
-        let (author, return_s) = (thread.members[1], f64::from(self.workload.duration_s) / 2.0);
+        let (author, return_s) = (thread.members[1], f64::from(self.workload.get_backlog_return_s()));
         self.availability[author as usize].offline_periods = std::iter::once(0.0..return_s).collect();
-        let post = PlannedPost { time_s: return_s / 10.0, feed: feed as u32, author };
+        let post = PlannedPost { time_s: (return_s - BACKLOG_LEAD_S).max(return_s / 10.0), feed: feed as u32, author };
         self.posts.extend(std::iter::repeat_n(post, self.workload.backlog_posts as usize));
+    }
+
+    /// Each theft takes one of the smallest threads of the less active half, which the history can afford. Its owner
+    /// stays online.
+    fn generate_thefts(&mut self) -> anyhow::Result<()> {
+        let backlog = self.posts.get(self.get_backlog_posts().start as usize).copied();
+        let mut threads = Vec::from_iter((self.thread_count / 2..self.thread_count).map(|feed| feed as u32));
+        threads.sort_by_key(|&feed| (backlog.is_some_and(|post| post.feed == feed), self.get_members(feed).len()));
+        for &feed in threads.iter().cycle().take(self.workload.stolen_laptops as usize) {
+            let is_available = |member: &&u32| {
+                self.feeds[feed as usize].contested_member != Some(**member)
+                    && backlog.is_none_or(|post| post.author != **member)
+                    && self.thefts.iter().all(|theft| theft.owner != **member)
+            };
+            let owner = self.get_members(feed).iter().skip(ADMIN_COUNT).find(is_available);
+            let owner = *owner.with_context(|| format!("feed {feed} has too few writers for --stolen-laptops"))?;
+            self.availability[owner as usize].offline_periods.clear();
+            self.thefts.push(PlannedTheft { owner, feed });
+        }
+        Ok(())
+    }
+
+    pub fn get_members(&self, feed: u32) -> &[u32] {
+        &self.feeds[feed as usize].members
+    }
+
+    pub fn get_backlog_posts(&self) -> std::ops::Range<u32> {
+        self.posts.len() as u32 - self.workload.backlog_posts..self.posts.len() as u32
     }
 
     /// Returns the text of post `index`: the index, a space and random characters.
@@ -163,10 +214,10 @@ impl Plan {
     }
 }
 
-/// Returns the times of a Poisson process up to `end_s`.
-fn generate_arrival_times(rng: &mut impl Rng, rate_per_second: u32, end_s: f64) -> Vec<f64> {
+/// Returns the times of a Poisson process from `start_s` to `end_s`.
+fn generate_arrival_times(rng: &mut impl Rng, rate_per_second: u32, start_s: f64, end_s: f64) -> Vec<f64> {
     let mean_gap_s = 1.0 / f64::from(rate_per_second);
-    let times = std::iter::successors(Some(0.0), |time_s| Some(time_s + sample_exponential(rng, mean_gap_s)));
+    let times = std::iter::successors(Some(start_s), |time_s| Some(time_s + sample_exponential(rng, mean_gap_s)));
     times.skip(1).take_while(|time_s| *time_s < end_s).collect()
 }
 
@@ -228,6 +279,14 @@ mod tests {
             let feed = &plan.feeds[post.feed as usize];
             assert!(feed.members.contains(&post.author) && feed.contested_member != Some(post.author));
         }
+    }
+
+    #[test]
+    fn rate_steps_set_the_rate_from_their_start() {
+        let plan = generate_plan("--posts-per-second 100 --rate-step 10:1000 --rate-step 20:0");
+        let count_posts =
+            |start_s| plan.posts.iter().filter(|post| (post.time_s / 10.0) as u32 * 10 == start_s).count();
+        assert!(count_posts(0).abs_diff(1000) < 100 && count_posts(10).abs_diff(10_000) < 400 && count_posts(20) == 0);
     }
 
     #[test]

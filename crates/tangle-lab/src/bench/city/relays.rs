@@ -7,6 +7,7 @@ use tangle_harness::{Harness, Relay};
 
 use super::clock::LoadClock;
 use super::measurements::Measurements;
+use super::usage::MachineCpu;
 use super::workload::{FaultKind, Workload};
 use crate::process_usage::read_process_usage;
 
@@ -69,6 +70,7 @@ impl<'a> CityNetwork<'a> {
             fault: None,
             sampled_cpu_time: Duration::ZERO,
             load_cpu_s: 0.0,
+            rss_bytes: 0,
             peak_rss_bytes: 0,
         })
     }
@@ -82,13 +84,21 @@ impl<'a> CityNetwork<'a> {
     ) -> Measurements {
         let mut measurements = Measurements::default();
         let relay_count = self.roster.roster.relays.len() as u32;
-        for second in 0.. {
+        let (first_second, mut machine_cpu) = (clock.get_time_s().ceil() as u32, MachineCpu::default());
+        for second in first_second.. {
             clock.sleep_until(second.into());
+            let is_measured = (first_second + 1..=self.workload.duration_s).contains(&second);
+            let machine_percent = machine_cpu.sample_busy_percent();
+            if is_measured {
+                measurements.get_second((second - 1).into()).relay_host_cpu_percent.record(machine_percent);
+            }
             for relay in relays.iter_mut() {
                 let cpu_time = relay.sample_usage();
-                if (1..=self.workload.duration_s).contains(&second) {
+                if is_measured {
                     relay.load_cpu_s += cpu_time.as_secs_f64();
-                    measurements.get_second((second - 1).into()).relay_cpu_ms += cpu_time.as_millis() as u64;
+                    let samples = measurements.get_second((second - 1).into());
+                    samples.relay_cpu_ms.record(cpu_time.as_millis() as u64);
+                    samples.relay_rss_mb.record(relay.rss_bytes / 1_000_000);
                 }
                 let fault = self.workload.find_active_fault(relay.index, relay_count, second.into());
                 if let Err(error) = relay.apply_fault(fault) {
@@ -110,13 +120,16 @@ pub struct CityRelay {
     fault: Option<FaultKind>,
     sampled_cpu_time: Duration,
     load_cpu_s: f64,
+    rss_bytes: u64,
     peak_rss_bytes: u64,
 }
 
 impl CityRelay {
     /// Returns the CPU time since the last sample.
     fn sample_usage(&mut self) -> Duration {
-        let Some(Ok(usage)) = self.relay.process.get_pid().map(read_process_usage) else { return Duration::ZERO };
+        let usage = self.relay.process.get_pid().and_then(|process_id| read_process_usage(process_id).ok());
+        self.rss_bytes = usage.map_or(0, |usage| usage.rss_bytes);
+        let Some(usage) = usage else { return Duration::ZERO };
         self.peak_rss_bytes = self.peak_rss_bytes.max(usage.peak_rss_bytes);
         usage.cpu_time.saturating_sub(std::mem::replace(&mut self.sampled_cpu_time, usage.cpu_time))
     }
@@ -135,13 +148,13 @@ impl CityRelay {
         match previous_fault {
             Some(FaultKind::Freeze) => self.relay.process.resume()?,
             Some(FaultKind::Kill | FaultKind::Wipe) => self.restart_process()?,
-            None => {}
+            Some(FaultKind::Partition | FaultKind::ExternalPartition) | None => {}
         }
         match fault {
             Some(FaultKind::Freeze) => self.relay.process.pause()?,
             Some(FaultKind::Kill) => self.relay.process.kill(),
             Some(FaultKind::Wipe) => self.relay.wipe()?,
-            None => {}
+            Some(FaultKind::Partition | FaultKind::ExternalPartition) | None => {}
         }
         Ok(())
     }

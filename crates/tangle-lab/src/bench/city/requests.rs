@@ -4,15 +4,17 @@ use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use serde::de::IgnoredAny;
 use serde_json::json;
-use tangle_harness::{ApiClient, Post, Status};
+use tangle_harness::{ApiClient, Status};
 
 use super::availability::measure_latency;
 use super::clock::LoadClock;
-use super::deliveries::RACE_TEXT;
+use super::deliveries::{create_race_text, record_recovery};
 use super::devices::CityDevice;
 use super::founder::derive_member_identity;
-use super::measurements::Measurements;
+use super::history::HistoryRecorder;
+use super::measurements::{Measurements, Metric};
 use super::plan::{Plan, RACE_DURATION_S};
 
 const REQUEST_STACK_BYTES: usize = 256 << 10;
@@ -28,7 +30,8 @@ enum Action {
     Reconnect,
     RevokeAndRestore { feed: u32, member: u32 },
     GrantConcurrently { feed: u32, member: u32 },
-    PublishConcurrently { feed: u32 },
+    PublishConcurrently { feed: u32, race: usize },
+    ReadTimelines,
 }
 
 pub struct LoadGenerator<'a> {
@@ -36,6 +39,9 @@ pub struct LoadGenerator<'a> {
     /// Consecutive devices.
     pub devices: &'a [CityDevice],
     pub clock: LoadClock,
+    /// Actions before this time are skipped. It is after 0 on a host whose devices started late.
+    pub first_action_s: f64,
+    pub history: &'a HistoryRecorder<'a>,
     pub measurements: Mutex<Measurements>,
 }
 
@@ -69,10 +75,9 @@ impl LoadGenerator<'_> {
         let first_index = self.devices.first().map_or(0, |device| device.index);
         let mut add_action = |time_s, index: u32, action| {
             let device = index.checked_sub(first_index).and_then(|offset| self.devices.get(offset as usize));
-            schedule.extend(device.map(|device| (time_s, device, action)));
+            schedule.extend(device.filter(|_| time_s >= self.first_action_s).map(|device| (time_s, device, action)));
         };
-        let post_count = self.plan.posts.len() as u32;
-        let backlog = post_count - self.plan.workload.backlog_posts..post_count;
+        let backlog = self.plan.get_backlog_posts();
         for (post, planned) in (0..backlog.start).zip(&self.plan.posts) {
             add_action(planned.time_s, planned.author, Action::Publish { post });
         }
@@ -80,17 +85,21 @@ impl LoadGenerator<'_> {
             add_action(planned.time_s, planned.author, Action::PublishBacklog { posts: backlog });
         }
         for device in self.devices {
-            for period in &self.plan.availability[device.index as usize].offline_periods {
+            for time_s in self.history.list_read_times(device.index) {
+                add_action(time_s, device.index, Action::ReadTimelines);
+            }
+            let periods = &self.plan.availability[device.index as usize].offline_periods;
+            for period in periods.iter().filter(|period| period.start >= self.first_action_s) {
                 add_action(period.start, device.index, Action::Disconnect);
                 add_action(period.end, device.index, Action::Reconnect);
             }
         }
-        for race in &self.plan.races {
+        for (index, race) in self.plan.races.iter().enumerate() {
             let (feed, members) = (race.feed, &self.plan.feeds[race.feed as usize].members);
             let member = members[members.len() - 1];
             add_action(race.time_s, members[0], Action::RevokeAndRestore { feed, member });
             add_action(race.time_s, members[1], Action::GrantConcurrently { feed, member });
-            add_action(race.time_s, member, Action::PublishConcurrently { feed });
+            add_action(race.time_s, member, Action::PublishConcurrently { feed, race: index });
         }
         schedule.sort_by(|left, right| left.0.total_cmp(&right.0));
         schedule
@@ -99,7 +108,7 @@ impl LoadGenerator<'_> {
     fn run_action(&self, time_s: f64, device: &CityDevice, action: &Action) -> anyhow::Result<()> {
         let workload = &self.plan.workload;
         // A request may wait until the run ends.
-        let timeout_s = (f64::from(workload.duration_s + workload.drain_timeout_s) - time_s).ceil() as u64;
+        let timeout_s = (workload.get_deadline_s() - time_s).ceil() as u64;
         let mut api = device.daemon.api.clone();
         api.timeout = Duration::from_secs(timeout_s + RESPONSE_MARGIN_S);
         let get_identity = |member| derive_member_identity(workload, member).to_string();
@@ -109,21 +118,27 @@ impl LoadGenerator<'_> {
                 let texts: Vec<_> = posts.clone().map(|post| self.plan.create_post_text(post)).collect();
                 api.publish_batch(&device.feeds[&self.plan.posts[posts.start as usize].feed], &texts)?;
             }
-            Action::Disconnect => api.set_online(false)?,
-            Action::Reconnect => self.reconnect_device(&api, time_s, timeout_s)?,
+            Action::Disconnect => {
+                api.set_online(false)?;
+                self.history.record_disconnection(device);
+            }
+            Action::Reconnect => {
+                self.reconnect_device(&api, device, time_s, timeout_s)?;
+                self.history.read_timelines(device)?;
+            }
+            Action::ReadTimelines => self.history.read_timelines(device)?,
             Action::RevokeAndRestore { feed, member } => {
                 api.revoke_members(&device.feeds[&feed], &[&get_identity(member)])?;
                 self.clock.sleep_until(time_s + RACE_DURATION_S);
-                api.grant_role(&device.feeds[&feed], &[&get_identity(member)], "writer")?;
+                self.history.grant_writer_role(device, feed, &get_identity(member))?;
             }
             Action::GrantConcurrently { feed, member } => {
-                api.grant_role(&device.feeds[&feed], &[&get_identity(member)], "writer")?;
+                self.history.grant_writer_role(device, feed, &get_identity(member))?;
             }
-            Action::PublishConcurrently { feed } => match api.publish(&device.feeds[&feed], RACE_TEXT) {
-                // A 403 means that the revocation arrived first.
-                Ok(_) | Err(tangle_harness::Error::Status { status: 403, .. }) => {}
-                Err(error) => return Err(error.into()),
-            },
+            Action::PublishConcurrently { feed, race } => {
+                // A refusal means that the revocation arrived first.
+                self.history.publish_post(&api, device, feed, &create_race_text(race), "")?;
+            }
         }
         Ok(())
     }
@@ -134,23 +149,47 @@ impl LoadGenerator<'_> {
 
     fn publish_post(&self, api: &ApiClient, device: &CityDevice, index: u32, timeout_s: u64) -> anyhow::Result<()> {
         let post = self.plan.posts[index as usize];
-        let path = format!("/v1/feeds/{}/posts?wait=saved&timeout_s={timeout_s}", device.feeds[&post.feed]);
-        let result = api.call::<Post>("POST", &path, json!({ "text": self.plan.create_post_text(index) }));
-        let result = result.map(drop).map_err(anyhow::Error::from);
+        let result = self.publish_and_wait(api, device, post.feed, &self.plan.create_post_text(index), timeout_s);
         let route = [&self.plan.availability[device.index as usize]];
-        let latency = measure_latency(post.time_s, self.get_completion_time_s(&result), &route);
-        let (mut measurements, latency_ms) = (self.lock_measurements(), latency.seconds * 1000.0);
+        let completed_s = self.get_completion_time_s(&result);
+        let (latency, mut measurements) = (measure_latency(post.time_s, completed_s, &route), self.lock_measurements());
         if latency.is_live {
-            measurements.saved_live.record(latency_ms);
-            measurements.get_second(post.time_s).saved.record(latency_ms);
+            measurements.record_latency(&self.plan.phases, Metric::Saved, post.time_s, latency.seconds);
         } else {
-            measurements.saved_backlog.record(latency_ms);
+            measurements.saved_backlog.record(latency.seconds * 1000.0);
         }
+        record_recovery(self.plan, Metric::Saved, post.time_s..completed_s, &route, false, &mut measurements);
         result
     }
 
+    /// In a recorded feed, a first request without a wait tells the history when the device accepted the post.
+    fn publish_and_wait(
+        &self,
+        api: &ApiClient,
+        device: &CityDevice,
+        feed: u32,
+        text: &str,
+        timeout_s: u64,
+    ) -> anyhow::Result<()> {
+        let query = format!("?wait=saved&timeout_s={timeout_s}");
+        if !self.history.is_recorded(feed) {
+            let path = format!("/v1/feeds/{}/posts{query}", device.feeds[&feed]);
+            return Ok(api.call::<IgnoredAny>("POST", &path, json!({ "text": text })).map(drop)?);
+        }
+        for query in ["", &query] {
+            anyhow::ensure!(self.history.publish_post(api, device, feed, text, query)?, "the device refused the post");
+        }
+        Ok(())
+    }
+
     /// A reconnect that the next offline period interrupts lasts until the device is current after that period.
-    fn reconnect_device(&self, api: &ApiClient, time_s: f64, timeout_s: u64) -> anyhow::Result<()> {
+    fn reconnect_device(
+        &self,
+        api: &ApiClient,
+        device: &CityDevice,
+        time_s: f64,
+        timeout_s: u64,
+    ) -> anyhow::Result<()> {
         let wait_until_current = || {
             api.set_online(true)?;
             let end_s = time_s + timeout_s as f64;
@@ -161,10 +200,10 @@ impl LoadGenerator<'_> {
             Ok(())
         };
         let result = wait_until_current();
-        let latency_ms = (self.get_completion_time_s(&result) - time_s) * 1000.0;
-        let mut measurements = self.lock_measurements();
-        measurements.reconnect.record(latency_ms);
-        measurements.get_second(time_s).reconnect.record(latency_ms);
+        let (completed_s, mut measurements) = (self.get_completion_time_s(&result), self.lock_measurements());
+        measurements.record_latency(&self.plan.phases, Metric::Reconnect, time_s, completed_s - time_s);
+        let route = [&self.plan.availability[device.index as usize]];
+        record_recovery(self.plan, Metric::Reconnect, time_s..completed_s, &route, false, &mut measurements);
         result
     }
 }

@@ -1,7 +1,9 @@
 //! The flags that determine the plan. Every host of one run gets the same values.
 
+use std::fmt::Display;
 use std::str::FromStr;
 
+use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
@@ -21,6 +23,9 @@ pub struct Workload {
     /// The mean rate of posts over all feeds.
     #[arg(long, default_value_t = 100)]
     pub posts_per_second: u32,
+    /// START_S:POSTS_PER_SECOND. Changes the rate from that time on. The report has a phase for each step.
+    #[arg(long = "rate-step", value_name = "STEP")]
+    pub rate_steps: Vec<RateStep>,
     /// The feed of rank r gets a share of the posts proportional to 1 / r^exponent. Threads have the first ranks.
     #[arg(long, default_value_t = 1.0)]
     pub zipf_exponent: f64,
@@ -36,12 +41,28 @@ pub struct Workload {
     /// The rate at which one admin revokes a member while another grants it and the member posts.
     #[arg(long, default_value_t = 0)]
     pub races_per_second: u32,
-    /// Posts that one device writes into a thread while it is offline for the first half of the load.
+    /// Posts that one device writes into a thread while it is offline, from the start until --backlog-return-s.
     #[arg(long, default_value_t = 0)]
     pub backlog_posts: u32,
-    /// KIND:START_S:DURATION_S:RELAY_COUNT, where KIND is kill, wipe or freeze. Each fault takes the next relays.
+    /// When the device with the backlog returns. The default is half of --duration-s.
+    #[arg(long)]
+    pub backlog_return_s: Option<u32>,
+    /// Second devices that go on writing while their owners revoke them. Every other one is offline meanwhile.
+    #[arg(long, default_value_t = 0)]
+    pub stolen_laptops: u32,
+    /// Further posts that the first stolen laptop writes while it is offline.
+    #[arg(long, default_value_t = 0)]
+    pub stolen_posts: u32,
+    /// When the owners revoke the stolen laptops. The default is a quarter of --duration-s.
+    #[arg(long)]
+    pub revocation_s: Option<u32>,
+    /// KIND:START_S:DURATION_S:SIZE. For kill, wipe and freeze, SIZE is a number of relays, and each fault takes the
+    /// next ones. For partition and external-partition, it is the fraction of the hosts that is cut off.
     #[arg(long = "fault", value_name = "FAULT")]
     pub faults: Vec<Fault>,
+    /// Records a history of a sample of the feeds for `tangle-lab check`, of about this size for each 50 devices.
+    #[arg(long, default_value_t = 0)]
+    pub history_kb: u32,
     /// The time after the load from which a missing post counts as lost.
     #[arg(long, default_value_t = 30)]
     pub drain_timeout_s: u32,
@@ -56,34 +77,98 @@ pub enum FaultKind {
     Wipe,
     /// SIGSTOP and SIGCONT.
     Freeze,
+    /// Each host drops its packets to and from the relays on the other side, with `nft`.
+    Partition,
+    /// Something else partitions the network at these times.
+    ExternalPartition,
+}
+
+impl FaultKind {
+    pub fn is_partition(self) -> bool {
+        matches!(self, Self::Partition | Self::ExternalPartition)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RateStep {
+    pub start_s: u32,
+    pub posts_per_second: u32,
+}
+
+fn parse_number<T: FromStr<Err: Display>>(field: &str) -> Result<T, String> {
+    field.parse().map_err(|error| format!("{field:?}: {error}"))
+}
+
+impl FromStr for RateStep {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (start_s, rate) = text.trim().split_once(':').ok_or("expected START_S:POSTS_PER_SECOND, such as 20:400")?;
+        Ok(Self { start_s: parse_number(start_s)?, posts_per_second: parse_number(rate)? })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
     pub kind: FaultKind,
     pub start_s: u32,
     pub duration_s: u32,
+    /// 0 for a partition.
     pub relay_count: u32,
+    /// The share of the relays and of the device hosts that a partition cuts off.
+    pub fraction: f64,
+}
+
+impl Fault {
+    pub fn get_end_s(&self) -> u32 {
+        self.start_s.saturating_add(self.duration_s)
+    }
 }
 
 impl FromStr for Fault {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let [kind, start_s, duration_s, relay_count] = text.trim().split(':').collect::<Vec<_>>()[..] else {
-            return Err("expected KIND:START_S:DURATION_S:RELAY_COUNT, such as kill:10:5:1".to_owned());
+        let [kind, start_s, duration_s, size] = text.trim().split(':').collect::<Vec<_>>()[..] else {
+            return Err("expected KIND:START_S:DURATION_S:SIZE, such as kill:10:5:1 or partition:30:12:0.2".to_owned());
         };
-        let parse_number = |field: &str| field.parse().map_err(|error| format!("{field:?}: {error}"));
-        Ok(Self {
-            kind: clap::ValueEnum::from_str(kind, true)?,
-            start_s: parse_number(start_s)?,
-            duration_s: parse_number(duration_s)?,
-            relay_count: parse_number(relay_count)?,
-        })
+        let kind: FaultKind = clap::ValueEnum::from_str(kind, true)?;
+        let (relay_count, fraction) =
+            if kind.is_partition() { (0, parse_number(size)?) } else { (parse_number(size)?, 0.0) };
+        if kind.is_partition() && !(fraction > 0.0 && fraction < 1.0) {
+            return Err(format!("the fraction of a partition is {size}; expected more than 0 and less than 1"));
+        }
+        Ok(Self { kind, start_s: parse_number(start_s)?, duration_s: parse_number(duration_s)?, relay_count, fraction })
     }
 }
 
 impl Workload {
+    /// Fails if something is scheduled after the load, or if the rate steps are out of order.
+    pub fn check_schedule(&self) -> anyhow::Result<()> {
+        let fault_ends = self.faults.iter().map(|fault| ("the end of a --fault", fault.get_end_s()));
+        let steps = self.rate_steps.iter().map(|step| ("a --rate-step", step.start_s));
+        let others = [("--backlog-return-s", self.get_backlog_return_s()), ("--revocation-s", self.get_revocation_s())];
+        for (name, time_s) in fault_ends.chain(steps).chain(others) {
+            ensure!(time_s <= self.duration_s, "{name} is at {time_s} s, after --duration-s {}", self.duration_s);
+        }
+        ensure!(self.rate_steps.is_sorted_by_key(|step| step.start_s), "each --rate-step must follow the previous one");
+        ensure!(self.stolen_posts == 0 || self.stolen_laptops > 0, "--stolen-posts needs --stolen-laptops");
+        Ok(())
+    }
+
+    pub fn get_backlog_return_s(&self) -> u32 {
+        self.backlog_return_s.unwrap_or(self.duration_s / 2)
+    }
+
+    pub fn get_revocation_s(&self) -> u32 {
+        self.revocation_s.unwrap_or(self.duration_s / 4)
+    }
+
+    /// Returns the time from which a missing post counts as lost.
+    pub fn get_deadline_s(&self) -> f64 {
+        f64::from(self.duration_s) + f64::from(self.drain_timeout_s)
+    }
+
     /// Derives an independent 32-byte seed for item `index` of `purpose`.
     pub fn derive_seed(&self, purpose: &str, index: u32) -> [u8; 32] {
         blake3::hash(format!("tangle city {} {purpose} {index}", self.seed).as_bytes()).into()
@@ -120,12 +205,13 @@ mod tests {
 
     #[test]
     fn faults_take_successive_relays() {
-        let workload = Workload::parse_flags("--fault kill:10:5:2 --fault freeze:12:5:1");
+        let workload = Workload::parse_flags("--fault kill:10:5:2 --fault partition:9:9:0.5 --fault freeze:12:5:1");
         let list_faults = |time_s| [0, 1, 2, 3].map(|relay| workload.find_active_fault(relay, 4, time_s));
         let (kill, freeze) = (Some(FaultKind::Kill), Some(FaultKind::Freeze));
         assert_eq!(list_faults(9.9), [None; 4]);
         assert_eq!(list_faults(13.0), [kill, kill, freeze, None]);
         assert_eq!(list_faults(15.0), [None, None, freeze, None]);
-        assert!("kill:10".parse::<Fault>().is_err());
+        assert!(["kill:10", "kill:1:2:0.5", "partition:1:2:1"].iter().all(|text| text.parse::<Fault>().is_err()));
+        assert!(Workload::parse_flags("--fault partition:20:11:0.2").check_schedule().is_err());
     }
 }
