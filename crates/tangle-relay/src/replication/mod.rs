@@ -16,9 +16,10 @@ mod review;
 mod scan;
 mod state;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use indexmap::IndexMap;
 use tangle_core::{IdentityId, PublicKey, TangleId};
 use tangle_store::{Store, StoreEvent};
 use tangle_sync::{CloseReason, Readiness};
@@ -37,8 +38,8 @@ use crate::message::DiskClaim;
 use crate::placement::RelayId;
 
 pub(crate) struct Replication {
-    /// The tangles that are stored, served, or offered by another relay.
-    tangles: BTreeMap<TangleId, TangleState>,
+    /// The tangles that are stored, served, or offered by another relay. The order does not depend on the hasher.
+    tangles: IndexMap<TangleId, TangleState, foldhash::fast::RandomState>,
     /// Indexed by [`RelayId`].
     peers: Vec<PeerState>,
     epoch: Epoch,

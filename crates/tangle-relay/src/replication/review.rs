@@ -189,7 +189,7 @@ impl Replication {
             self.review_timers.extend(review_time.map(|time| (time, *tangle)));
         }
         if !is_stored && !is_used {
-            self.tangles.remove(tangle);
+            self.tangles.swap_remove(tangle);
         } else if !is_used {
             state.readiness = Readiness::Current;
         }

@@ -2,10 +2,8 @@
 //! and inventory requests that came before it, so its cost does not multiply when many relays start at once.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
 use std::time::Duration;
 
-use tangle_core::TangleId;
 use tangle_sync::Readiness;
 
 use super::Replication;
@@ -25,8 +23,8 @@ pub(super) struct Scan {
 }
 
 struct RunningScan {
-    /// The bound after the last visited tangle.
-    cursor: Bound<TangleId>,
+    /// The tangles below this index are unvisited. The scan descends, so `swap_remove` cannot move one past it.
+    cursor: usize,
     /// The inventory requests that the scan answers, by their numbers.
     inventories: BTreeMap<RelayId, u64>,
     is_anti_entropy: bool,
@@ -60,9 +58,9 @@ impl Replication {
         }
         let Some(mut running) = self.scan.running.take() else { return };
         let mesh = &*context.mesh;
-        let (mut visited_count, mut offers) = (0, Vec::new());
-        for (tangle, state) in self.tangles.range_mut((running.cursor, Bound::Unbounded)).take(BATCH_TANGLES) {
-            (running.cursor, visited_count) = (Bound::Excluded(*tangle), visited_count + 1);
+        let (end, mut offers) = (running.cursor.min(self.tangles.len()), Vec::new());
+        running.cursor = end.saturating_sub(BATCH_TANGLES);
+        for (tangle, state) in &mut self.tangles[running.cursor..end] {
             let targets = mesh.list_targets(&tangle.0, &mut state.homes);
             let homes = RelaySet::from_slice(mesh.get_homes(&tangle.0, &mut state.homes));
             let is_awaited = state.readiness != Readiness::Current;
@@ -93,7 +91,7 @@ impl Replication {
             state.targets = targets;
         }
         offers.iter().for_each(|(relay, tangle)| self.queue_offer(context, *relay, tangle));
-        let is_finished = visited_count < BATCH_TANGLES;
+        let is_finished = running.cursor == 0;
         for (&relay, &number) in &running.inventories {
             let peer = &mut self.peers[relay.to_index()];
             if is_finished {
@@ -121,7 +119,7 @@ impl Replication {
         }
         let interval = SCAN_INTERVAL_PER_TANGLE * self.tangles.len() as u32;
         let running =
-            RunningScan { cursor: Bound::Unbounded, inventories, is_anti_entropy: self.scan.is_anti_entropy_due };
+            RunningScan { cursor: self.tangles.len(), inventories, is_anti_entropy: self.scan.is_anti_entropy_due };
         self.scan =
             Scan { earliest_start_time: context.now.monotonic + interval, running: Some(running), ..Scan::default() };
     }

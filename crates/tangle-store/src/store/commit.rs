@@ -159,7 +159,7 @@ impl Store {
     /// Must precede each operation on `tangle`. Returns its number, assigning one if it is new.
     pub(super) fn begin_write(&mut self, tangle: &TangleId) -> TangleNumber {
         let state = self.tangles.entry(*tangle).or_default();
-        state.last_commit = self.commits.request_commit();
+        (state.last_commit, state.durable_count) = (self.commits.request_commit(), None);
         *state.number.get_or_insert_with(|| {
             let number = self.next_tangle_number;
             self.next_tangle_number.0 += 1;

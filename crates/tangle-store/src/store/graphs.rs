@@ -94,7 +94,8 @@ impl Store {
 
     /// Returns the length of the durable prefix of the tangle's log.
     pub fn get_durable_count(&self, tangle: &TangleId) -> u32 {
-        self.get_reader(tangle).map_or(0, |reader| reader.indexed.get_count())
+        let cached_count = self.tangles.get(tangle).and_then(|state| state.durable_count);
+        cached_count.unwrap_or_else(|| self.get_reader(tangle).map_or(0, |reader| reader.indexed.get_count()))
     }
 
     /// Returns the checkpoint of the durable prefix. It loads the graph only for a tangle that was written shortly
@@ -111,6 +112,7 @@ impl Store {
     pub(super) fn refresh_checkpoint(&mut self, tangle: &TangleId) -> Option<Checkpoint> {
         let count = self.get_durable_count(tangle);
         let state = self.tangles.get_mut(tangle)?;
+        state.durable_count = self.commits.is_durable(state.last_commit).then_some(count);
         if state.checkpoint.is_none_or(|checkpoint| checkpoint.count != count) {
             state.checkpoint = state.loaded.as_ref().map(|loaded| loaded.graph.get_checkpoint(count));
         }

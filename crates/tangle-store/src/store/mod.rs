@@ -73,6 +73,8 @@ struct TangleState {
     ingest: Option<Box<IngestQueue>>,
     /// The number of the commit with the tangle's latest operation.
     last_commit: u64,
+    /// The index's count, cached from `refresh_checkpoint` until the next write. It saves each `Open` a tree search.
+    durable_count: Option<u32>,
     /// A checkpoint of some durable prefix of the log.
     checkpoint: Option<Checkpoint>,
     /// Present only from the eviction of the graph until its next load, so it cannot be out of date.

@@ -1,12 +1,14 @@
 //! Live posts from a home to its gateways: one frame for each link, however many devices follow behind it.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use tangle_core::{ReadAccess, TangleId, encode_posts};
 
 use super::send::read_range;
-use super::state::{ChannelKey, Delivery, Subscribers};
+use super::state::{BroadcastGroup, ChannelKey, Delivery, Subscribers};
 use super::{ChannelError, Engine};
 use crate::limits::{MAX_BROADCAST_QUEUE_RANGES, STREAM_CHUNK_BYTES};
 use crate::message::{Access, ChannelMessage, SyncStatus, encode_value, send_broadcast, send_channel_message};
@@ -16,12 +18,42 @@ use crate::node::{ConnectionId, Io};
 pub(super) type BroadcastCache = HashMap<(TangleId, Range<u32>), (u32, Vec<u8>)>;
 
 impl Subscribers {
-    pub(super) fn leave_group(&mut self, connection: ConnectionId, key: ChannelKey) {
-        if let Some(group) = self.groups.get_mut(&connection) {
-            group.members.remove(&key);
-            if group.members.is_empty() {
-                self.groups.remove(&connection);
-            }
+    fn find_group_index(&self, link: ConnectionId) -> Result<usize, usize> {
+        self.groups.binary_search_by_key(&link, |group| group.link)
+    }
+
+    fn find_group(&mut self, link: ConnectionId) -> Option<&mut BroadcastGroup> {
+        self.find_group_index(link).ok().map(|index| &mut self.groups[index])
+    }
+
+    /// Moves a channel into the group of `link`, unless that has posts to send. Returns whether it did.
+    fn try_join_group(&mut self, link: ConnectionId, key: ChannelKey) -> bool {
+        let index = self.find_group_index(link).unwrap_or_else(|index| {
+            self.groups.reserve_exact(1);
+            self.groups.insert(index, BroadcastGroup { link, members: SmallVec::new(), queue: VecDeque::new() });
+            index
+        });
+        let BroadcastGroup { members, queue, .. } = &mut self.groups[index];
+        if !queue.is_empty() {
+            return false;
+        }
+        members.insert(members.partition_point(|member| *member < key), key);
+        self.channels.remove(&key);
+        if self.channels.is_empty() {
+            // An emptied tree keeps its root node.
+            self.channels.clear();
+        }
+        true
+    }
+
+    pub(super) fn leave_group(&mut self, link: ConnectionId, key: ChannelKey) {
+        let Ok(index) = self.find_group_index(link) else { return };
+        let members = &mut self.groups[index].members;
+        if let Ok(member_index) = members.binary_search(&key) {
+            members.remove(member_index);
+        }
+        if members.is_empty() {
+            self.groups.remove(index);
         }
     }
 }
@@ -37,10 +69,7 @@ impl Engine {
             && channel.outbound.queue.is_empty()
             && channel.outbound.cursor == self.store.get_durable_count(&channel.tangle);
         let Some(subscribers) = self.subscribers.get_mut(&channel.tangle).filter(|_| is_caught_up) else { return };
-        let group = subscribers.groups.entry(channel.id.connection).or_default();
-        if group.queue.is_empty() {
-            group.members.insert(key);
-            subscribers.channels.remove(&key);
+        if subscribers.try_join_group(channel.id.connection, key) {
             channel.delivery = Delivery::Broadcast;
             send_channel_message(io, channel.id, &ChannelMessage::Live);
         }
@@ -49,8 +78,9 @@ impl Engine {
     pub(super) fn enqueue_broadcast(&mut self, tangle: &TangleId, range: &Range<u32>, source: ChannelKey) {
         let Some(subscribers) = self.subscribers.get_mut(tangle) else { return };
         let uploader = self.channels.get(&source).filter(|channel| channel.delivery == Delivery::Broadcast);
-        for (id, group) in &mut subscribers.groups {
-            let origin = uploader.filter(|channel| channel.id.connection == *id).map(|channel| channel.id.number);
+        for group in &mut subscribers.groups {
+            let id = group.link;
+            let origin = uploader.filter(|channel| channel.id.connection == id).map(|channel| channel.id.number);
             if origin.is_some() && group.members.len() == 1 {
                 continue;
             }
@@ -61,10 +91,10 @@ impl Engine {
                 _ => group.queue.push_back((range.clone(), origin)),
             }
             if queue_length == 0
-                && let Some(connection) = self.connections.get_mut(id)
+                && let Some(connection) = self.connections.get_mut(&id)
             {
                 connection.ready_groups.push_back(*tangle);
-                self.ready_connections.insert(*id);
+                self.ready_connections.insert(id);
             }
         }
     }
@@ -88,7 +118,7 @@ impl Engine {
         tangle: TangleId,
         cache: &mut BroadcastCache,
     ) -> Result<(), ChannelError> {
-        let Some(group) = self.subscribers.get_mut(&tangle).and_then(|all| all.groups.get_mut(&id)) else {
+        let Some(group) = self.subscribers.get_mut(&tangle).and_then(|all| all.find_group(id)) else {
             return Ok(());
         };
         let Some((range, origin)) = group.queue.pop_front() else { return Ok(()) };

@@ -41,8 +41,20 @@ impl Engine {
         channel.delivery = if options.is_proxied { Delivery::Proxied } else { Delivery::Direct };
         channel.outbound.limit_bytes = 1 << u32::from(open.window_log2).min(TRANSFER_WINDOW_BUDGET_BYTES.ilog2());
         channel.inbound.limit_bytes = INITIAL_UPLOAD_WINDOW_BYTES;
+        // It stays out of the connection's queue until it is known to have posts to send.
+        channel.outbound.is_scheduled = true;
         let key = self.insert_channel(channel);
-        self.run_or_abort(io, key, |engine, io| engine.answer_open(io, key));
+        self.run_or_abort(io, key, |engine, io| {
+            engine.answer_open(io, key)?;
+            let Some(channel) = engine.channels.get_mut(&key) else { return Ok(()) };
+            channel.outbound.is_scheduled = false;
+            // Most tangles of a reconnect are unchanged. A later turn would miss the CPU cache for each again.
+            if channel.delivery == Delivery::Proxied && channel.outbound.queue.is_empty() {
+                return engine.send_channel_turn(io, key);
+            }
+            engine.schedule_channel(key);
+            Ok(())
+        });
     }
 
     /// Raises the readiness of the channels of `tangle`. It never lowers one: a peer that was told `is_current` stays

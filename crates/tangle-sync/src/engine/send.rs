@@ -60,7 +60,7 @@ impl Engine {
         false
     }
 
-    fn send_channel_turn(&mut self, io: &mut dyn Io, key: ChannelKey) -> Result<(), ChannelError> {
+    pub(super) fn send_channel_turn(&mut self, io: &mut dyn Io, key: ChannelKey) -> Result<(), ChannelError> {
         let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
         channel.outbound.is_scheduled = false;
         let post_count = if can_send_posts(channel) { send_chunk(io, &mut self.store, channel)? } else { 0 };

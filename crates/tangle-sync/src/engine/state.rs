@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
+use smallvec::SmallVec;
 use tangle_core::{PostDecoder, PostEncoder, ReadAccess, TangleId};
 use tangle_store::Source;
 
@@ -189,19 +190,21 @@ pub(super) struct Connection {
 pub(super) struct Subscribers {
     /// The channels that are not in a group.
     pub channels: BTreeSet<ChannelKey>,
-    pub groups: BTreeMap<ConnectionId, BroadcastGroup>,
+    /// Ascending by link. Most tangles have one or two, for which a tree node would take ten times the memory.
+    pub groups: Vec<BroadcastGroup>,
 }
 
 impl Subscribers {
     pub fn list_all_channels(&self) -> Vec<ChannelKey> {
-        self.channels.iter().chain(self.groups.values().flat_map(|group| &group.members)).copied().collect()
+        self.channels.iter().chain(self.groups.iter().flat_map(|group| &group.members)).copied().collect()
     }
 }
 
 /// The caught-up channels of one tangle on one gateway's link, which share each live post.
-#[derive(Default)]
 pub(super) struct BroadcastGroup {
-    pub members: BTreeSet<ChannelKey>,
+    pub link: ConnectionId,
+    /// Ascending.
+    pub members: SmallVec<[ChannelKey; 4]>,
     /// Consecutive log ranges to send, each with the number of the member that uploaded it.
     pub queue: VecDeque<(Range<u32>, Option<u64>)>,
 }
