@@ -30,8 +30,8 @@ pub(crate) enum WriteState {
     Idle,
     /// Listed for this loop iteration.
     Scheduled,
-    /// Listed for the end of the coalescing delay.
-    Delayed,
+    /// Listed for the end of the coalescing delay, which began at this time.
+    Delayed(Duration),
     /// Waiting for the socket to become writable.
     Blocked,
     /// The socket failed or was shut down for writing.
@@ -55,6 +55,9 @@ pub(crate) struct Connection {
     pub is_read_closed: bool,
     pub is_drained_event_due: bool,
     pub keepalive: Keepalive,
+    pub watched_silence: Duration,
+    /// Whether [`Event::Silent`](tangle_sync::Event::Silent) was reported, and nothing has arrived since.
+    pub is_silent: bool,
     pub last_receive_time: Duration,
     pub last_write_time: Duration,
     pub bytes_sent: u64,
@@ -80,6 +83,8 @@ impl Connection {
             is_read_closed: false,
             is_drained_event_due: false,
             keepalive: DEFAULT_KEEPALIVE,
+            watched_silence: Duration::MAX,
+            is_silent: false,
             last_receive_time: Duration::ZERO,
             last_write_time: Duration::ZERO,
             bytes_sent: 0,

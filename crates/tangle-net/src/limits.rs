@@ -29,6 +29,9 @@ pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 pub const DEFAULT_KEEPALIVE: Keepalive =
     Keepalive { interval: Duration::from_secs(10), timeout: Duration::from_secs(30) };
 
+/// A heartbeat may be sent this fraction of its interval early.
+pub const HEARTBEAT_SLOT_COUNT: u64 = 128;
+
 /// The most bytes read from one connection before every other readable connection has had a read.
 pub const READ_CHUNK_BYTES: usize = 64 << 10;
 
@@ -48,7 +51,10 @@ pub const MIN_PHASE_BUDGET: Duration = Duration::from_millis(4);
 
 /// A busy loop delays a small write by this long if the connection was written within this time. The poll timeout
 /// rounds up by at most 1 ms.
-pub const COALESCING_DELAY: Duration = Duration::from_millis(3);
+pub const COALESCING_DELAY: Duration = Duration::from_millis(2);
+
+/// A write that was held for longer than this is counted as late.
+pub const COALESCING_TARGET: Duration = Duration::from_millis(5);
 
 /// A send queue of this size fills a TLS record, and is never delayed.
 pub const COALESCING_BYTES: usize = 16 << 10;

@@ -60,6 +60,9 @@ pub struct TrafficCounters {
     pub(crate) bytes_sent: AtomicU64,
     pub(crate) bytes_received: AtomicU64,
     pub(crate) write_count: AtomicU64,
+    held_write_count: AtomicU64,
+    late_write_count: AtomicU64,
+    hold_time_us: AtomicU64,
     pub(crate) connection_count: AtomicU64,
     pub(crate) refused_count: AtomicU64,
 }
@@ -76,6 +79,27 @@ impl TrafficCounters {
     /// Returns the number of successful `write` system calls.
     pub fn get_write_count(&self) -> u64 {
         self.write_count.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn record_held_write(&self, hold_time: Duration) {
+        self.held_write_count.fetch_add(1, Ordering::Relaxed);
+        self.late_write_count.fetch_add(u64::from(hold_time > limits::COALESCING_TARGET), Ordering::Relaxed);
+        self.hold_time_us.fetch_add(hold_time.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    /// Returns the number of writes that were held for coalescing.
+    pub fn get_held_write_count(&self) -> u64 {
+        self.held_write_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns how many of them were held for longer than [`limits::COALESCING_TARGET`].
+    pub fn get_late_write_count(&self) -> u64 {
+        self.late_write_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the sum of the times from their first frames until they were released.
+    pub fn get_hold_time(&self) -> Duration {
+        Duration::from_micros(self.hold_time_us.load(Ordering::Relaxed))
     }
 
     /// Returns the number of connections that are open, opening or closing.

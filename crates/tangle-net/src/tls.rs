@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key};
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
@@ -13,7 +13,7 @@ use rustls::{
     CertificateError, ClientConfig, ClientConnection, DigitallySignedStruct, DistinguishedName, Error,
     PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
-use tangle_core::{PublicKey, SecretKey};
+use tangle_core::{PublicKey, SecretKey, Signature};
 
 /// The DER of an Ed25519 `SubjectPublicKeyInfo`, up to the 32 bytes of the key (RFC 8410).
 const PUBLIC_KEY_PREFIX: [u8; 12] = *b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -42,7 +42,7 @@ impl TlsConfig {
         let secret_der = PrivatePkcs8KeyDer::from([&SECRET_KEY_PREFIX[..], &secret_key.to_bytes()].concat());
         let public_der = [&PUBLIC_KEY_PREFIX[..], secret_key.public_key().as_bytes()].concat();
         let key = Arc::new(CertifiedKey::new(vec![public_der.into()], ring::sign::any_eddsa_type(&secret_der)?));
-        let verifier = Arc::new(RawKeyVerifier(provider.signature_verification_algorithms));
+        let verifier = Arc::new(RawKeyVerifier);
         // The preamble is not authenticated. ALPN repeats its version inside the signed transcript.
         let protocols = vec![format!("tangle/{protocol_version}").into_bytes()];
 
@@ -80,9 +80,24 @@ pub(crate) fn parse_public_key(der: &[u8]) -> Result<PublicKey, Error> {
     key.map(PublicKey::from_bytes).ok_or(Error::InvalidCertificate(CertificateError::BadEncoding))
 }
 
+/// Uses the code that verifies posts, which takes half the time of ring's.
+fn verify_signature(
+    message: &[u8],
+    key: &PublicKey,
+    scheme: SignatureScheme,
+    signature: &[u8],
+) -> Result<HandshakeSignatureValid, Error> {
+    match signature.try_into().map(Signature) {
+        Ok(signature) if scheme == SignatureScheme::ED25519 && key.verify(message, &signature) => {
+            Ok(HandshakeSignatureValid::assertion())
+        }
+        _ => Err(Error::InvalidCertificate(CertificateError::BadSignature)),
+    }
+}
+
 /// Accepts any Ed25519 key whose holder signs the transcript. The node decides what that key may do.
 #[derive(Debug)]
-struct RawKeyVerifier(WebPkiSupportedAlgorithms);
+struct RawKeyVerifier;
 
 /// Implements the methods that rustls's client and server verifier traits declare identically.
 macro_rules! implement_signature_verification {
@@ -102,8 +117,7 @@ macro_rules! implement_signature_verification {
             key: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            let key = SubjectPublicKeyInfoDer::from(key.as_ref());
-            verify_tls13_signature_with_raw_key(message, &key, signature, &self.0)
+            verify_signature(message, &parse_public_key(key)?, signature.scheme, signature.signature())
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -145,5 +159,23 @@ impl ClientCertVerifier for RawKeyVerifier {
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         parse_public_key(key).map(|_| ClientCertVerified::assertion())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_keys_own_ed25519_signature_of_the_transcript_is_accepted() {
+        let (key, other_key) = (SecretKey::from_bytes([1; 32]), SecretKey::from_bytes([2; 32]));
+        let is_valid =
+            |scheme, signature: &[u8]| verify_signature(b"transcript", &key.public_key(), scheme, signature).is_ok();
+        let signature = key.sign(b"transcript").0;
+        assert!(is_valid(SignatureScheme::ED25519, &signature));
+        assert!(!is_valid(SignatureScheme::ED448, &signature));
+        assert!(!is_valid(SignatureScheme::ED25519, &signature[1..]));
+        assert!(!is_valid(SignatureScheme::ED25519, &key.sign(b"other").0));
+        assert!(!is_valid(SignatureScheme::ED25519, &other_key.sign(b"transcript").0));
     }
 }

@@ -76,10 +76,27 @@ pub const MAX_PENDING_SESSION_BYTES: usize = 32 << 20;
 pub const MAX_PENDING_BYTES: usize = 128 << 20;
 /// The largest identity log that a gateway keeps in order to authenticate a session again after a failover.
 pub const MAX_RETAINED_LOG_BYTES: usize = 8 << 10;
-/// The send queue size from which a device loses its live channels and catches up from its checkpoints instead.
+/// While all send queues together are large, a device with a queue of this size gets no further backlog.
 pub const SLOW_CONSUMER_QUEUE_BYTES: usize = 1 << 20;
-/// A gateway checks its followers' send queues each time that a tangle has broadcast this many bytes.
-pub const QUEUE_CHECK_INTERVAL_BYTES: usize = 16 << 10;
+/// A tangle's broadcasts beyond this rate and burst, about 100 posts, are bulk: they wait for those of other tangles.
+pub const LIVE_BYTES_PER_SECOND: u32 = 32 << 10;
+pub const LIVE_BURST_BYTES: usize = 32 << 10;
+/// A device catches up from its checkpoints once it awaits this many broadcasts or bytes, or has been sent this many
+/// live bytes while its send queue stayed full.
+pub const MAX_OUTBOX_BROADCASTS: usize = 4096;
+pub const MAX_OUTBOX_BYTES: usize = 16 << 20;
+pub const MAX_UNREAD_LIVE_BYTES: usize = 256 << 10;
+/// The size from which a write of bulk broadcasts ends.
+pub const BULK_WRITE_BYTES: usize = 32 << 10;
+/// Bulk broadcasts wait while a device's send queue has this size, and check it again after the delay.
+pub const BLOCKED_QUEUE_BYTES: usize = 4 << 10;
+pub const BLOCKED_RETRY_DELAY: Duration = Duration::from_millis(4);
+/// The bounds of the writes of one fan-out turn. Between them, it has one for each such time since the last turn.
+pub const MIN_TURN_WRITES: usize = 64;
+pub const MAX_TURN_WRITES: usize = 512;
+pub const TURN_TIME_PER_WRITE: Duration = Duration::from_micros(40);
+/// The bytes that cost as much to encrypt and copy as one further write.
+pub const WRITE_COST_BYTES: usize = 16 << 10;
 /// A device is disconnected when its send queue exceeds this size, which no honest window permits.
 pub const MAX_DEVICE_QUEUE_BYTES: usize = 32 << 20;
 /// What an `Open` or a request costs against the upload rates, beyond its bytes.

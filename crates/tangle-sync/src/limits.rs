@@ -91,6 +91,10 @@ pub const MAX_BROADCAST_QUEUE_RANGES: usize = 64;
 pub const DEVICE_KEEPALIVE: Keepalive =
     Keepalive { interval: Duration::from_secs(10), timeout: Duration::from_secs(3) };
 
+/// A device dials another relay once its gateway has been silent for this long, and moves if that one answers first.
+/// If the device's own network has stalled, none does, so this can be much closer to the heartbeat interval than a timeout.
+pub const GATEWAY_SILENCE: Duration = Duration::from_millis(2100);
+
 /// The failure detection of a gateway towards its devices.
 pub const GATEWAY_KEEPALIVE: Keepalive =
     Keepalive { interval: Duration::from_millis(1500), timeout: Duration::from_secs(30) };

@@ -73,6 +73,8 @@ pub enum Event {
     Frame { connection: ConnectionId, frame: Bytes },
     /// The send queue fell below [`SEND_QUEUE_BYTES`](crate::limits::SEND_QUEUE_BYTES) after it had reached that size.
     Drained { connection: ConnectionId },
+    /// Nothing has arrived for the time set with [`Io::watch_silence`]. It is reported again after further input.
+    Silent { connection: ConnectionId },
     /// The last event of a connection, also of a failed attempt. It does not follow [`Io::close`].
     Closed { connection: ConnectionId, reason: DisconnectReason },
     /// A job from [`Io::spawn_job`] finished.
@@ -99,6 +101,14 @@ pub trait Io {
     }
 
     fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive);
+
+    /// Asks for [`Event::Silent`] after `duration` without input, which is less than the keepalive timeout.
+    fn watch_silence(&mut self, _connection: ConnectionId, _duration: Duration) {}
+
+    /// Tells whether nothing has arrived since [`Event::Silent`].
+    fn is_silent(&self, _connection: ConnectionId) -> bool {
+        false
+    }
 
     /// Closes the connection after one attempt to write its queue. No further event names it.
     fn close(&mut self, connection: ConnectionId);

@@ -294,6 +294,14 @@ impl Io for HostIo<'_> {
         self.transport.set_keepalive(connection, keepalive);
     }
 
+    fn watch_silence(&mut self, connection: ConnectionId, duration: Duration) {
+        self.transport.watch_silence(connection, duration);
+    }
+
+    fn is_silent(&self, connection: ConnectionId) -> bool {
+        self.transport.is_silent(connection)
+    }
+
     fn close(&mut self, connection: ConnectionId) {
         self.transport.close_connection(connection);
     }

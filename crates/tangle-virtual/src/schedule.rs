@@ -22,6 +22,7 @@ pub(crate) enum ConnectionAction {
     /// Retransmission ends a stall after the link has healed.
     Retransmit,
     CheckTimeout,
+    CheckSilence,
     ReportDrained,
 }
 

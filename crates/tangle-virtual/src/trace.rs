@@ -14,6 +14,7 @@ pub(crate) fn describe_event(event: &Event) -> String {
         Event::Connected { connection, info } => format!("{connection:?} connected with {}", info.remote_ip),
         Event::Closed { connection, reason } => format!("{connection:?} closed: {reason}"),
         Event::Drained { connection } => format!("{connection:?} drained"),
+        Event::Silent { connection } => format!("{connection:?} silent"),
         Event::JobDone(_) => "job done".to_owned(),
         Event::Discovered { .. } => "peer discovered".to_owned(),
     };

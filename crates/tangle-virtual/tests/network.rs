@@ -24,7 +24,7 @@ impl Node for Recorder {
             Event::Frame { frame, .. } => frame[0].to_string(),
             Event::Drained { .. } => "Drained".to_owned(),
             Event::Closed { reason, .. } => format!("{reason:?}"),
-            Event::JobDone(_) | Event::Discovered { .. } => unreachable!(),
+            Event::Silent { .. } | Event::JobDone(_) | Event::Discovered { .. } => unreachable!(),
         });
     }
 

@@ -161,7 +161,7 @@ impl Node for DeviceNode {
             }
             Event::JobDone(result) => self.engine.complete_job(io, result, &mut tangle_sync::admit_all),
             Event::Discovered { address } => self.peers.addresses.add_discovered(now, address),
-            Event::Drained { .. } => {}
+            Event::Drained { .. } | Event::Silent { .. } => {}
         }
     }
 

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use tangle_core::{NetworkTicket, Role, SecretKey};
 use tangle_device::DeliveryProblemCause;
+use tangle_sync::limits::GATEWAY_KEEPALIVE;
+use tangle_sync::{Event, Io, Time};
+use tangle_virtual::Stop;
 
 use crate::support::{ROUND_TRIP, World};
 
@@ -48,7 +51,7 @@ fn a_frozen_relay_costs_a_reconnect_one_stagger_and_its_own_devices_under_5_s() 
     world.network.set_paused(gateway, true);
     let detection = world.wait_until(phone, |node| !node.is_current());
     let failover = detection + world.wait_until(phone, |node| node.is_current());
-    assert!(failover < Duration::from_secs(4), "{failover:?}");
+    assert!(failover < Duration::from_secs(3), "{failover:?}");
     let reconnect = |_| {
         world.set_online(phone, false);
         world.set_online(phone, true);
@@ -57,6 +60,59 @@ fn a_frozen_relay_costs_a_reconnect_one_stagger_and_its_own_devices_under_5_s() 
     let slowest = (0..6).map(reconnect).max().unwrap();
     eprintln!("failover: {failover:?}; slowest reconnect beside a frozen relay: {slowest:?}");
     assert!((Duration::from_millis(250)..Duration::from_millis(500)).contains(&slowest), "{slowest:?}");
+}
+
+#[test]
+fn a_device_keeps_a_silent_gateway_that_recovers_before_another_relay_answers() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let gateway = world.find_gateway(phone);
+    // The stall begins with a frame from the gateway, so the silence lasts as long as the pause.
+    let feed = world.create_feed(phone);
+    world.publish(phone, feed, 1).unwrap();
+    world.wait_until_settled(phone);
+    let relays = world.relays.clone();
+    relays.iter().for_each(|&relay| world.network.set_paused(relay, true));
+    world.network.run_for(Duration::from_millis(2200));
+    assert!(tangle_sync::Node::get_next_timeout(world.get_node(phone)).is_some(), "the device must be dialling");
+    relays.iter().for_each(|&relay| world.network.set_paused(relay, false));
+    world.network.run_for(Duration::from_secs(5));
+    assert_eq!(world.find_gateway(phone), gateway);
+}
+
+/// Completes handshakes and sends heartbeats, but no message.
+struct MuteRelay;
+
+impl tangle_sync::Node for MuteRelay {
+    fn handle_event(&mut self, _: Time, event: Event, io: &mut dyn Io) {
+        if let Event::Connected { connection, .. } = event {
+            io.set_keepalive(connection, GATEWAY_KEEPALIVE);
+        }
+    }
+
+    fn flush(&mut self, _: Time, _: &mut dyn Io) {}
+
+    fn get_next_timeout(&self) -> Option<Duration> {
+        None
+    }
+}
+
+#[test]
+fn a_gateway_that_never_answers_costs_a_reconnect_about_1_s() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let gateway = world.find_gateway(phone);
+    drop(world.network.stop_node(gateway, Stop::Kill));
+    world.network.start_node(gateway, SecretKey::from_bytes([99; 32]).public_key(), MuteRelay);
+    world.network.run_for(Duration::from_secs(10));
+    let reconnect = |_| {
+        world.set_online(phone, false);
+        world.set_online(phone, true);
+        world.wait_until(phone, |node| node.is_current())
+    };
+    let slowest = (0..6).map(reconnect).max().unwrap();
+    eprintln!("slowest reconnect beside a mute relay: {slowest:?}");
+    assert!((Duration::from_millis(750)..Duration::from_millis(1500)).contains(&slowest), "{slowest:?}");
 }
 
 #[test]

@@ -9,9 +9,9 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use foldhash::HashMap;
 use tangle_core::{Post, PostId, Receipt, decode_posts};
-use tangle_sync::limits::{DEVICE_KEEPALIVE, TRANSFER_WINDOW_BUDGET_BYTES};
+use tangle_sync::limits::{DEVICE_KEEPALIVE, GATEWAY_SILENCE, TRANSFER_WINDOW_BUDGET_BYTES};
 use tangle_sync::{
-    Access, ChannelId, ChannelMessage, CloseReason, ConnectionId, ControlMessage, Event, Frame, Io, Node, Time,
+    Access, ChannelId, ChannelMessage, CloseReason, ConnectionId, ControlMessage, Event, Frame, Io, Node, Salt, Time,
     send_channel_message,
 };
 
@@ -77,37 +77,71 @@ impl Client {
         }
     }
 
-    pub fn get_progress(&self) -> Progress {
+    pub fn get_progress(&mut self) -> Progress {
         let mut progress = self.progress.clone();
-        for session in &self.sessions {
-            for subscription in &session.subscriptions {
-                let is_complete = subscription.tally == self.population.feeds[subscription.feed].expected;
-                progress.stale_count += u64::from(!subscription.is_current);
-                progress.incomplete_count += u64::from(session.is_reader && !is_complete);
-            }
+        for session in &mut self.sessions {
+            let (stale_count, incomplete_count) = session.count_unfinished(&self.population);
+            progress.stale_count += stale_count;
+            progress.incomplete_count += incomplete_count;
         }
         progress
     }
 
+    /// Starts an attempt at the session's relay, unless one is running.
     fn connect_session(&mut self, io: &mut dyn Io, index: usize) {
-        let session = &self.sessions[index];
-        self.selected_person.store(session.person, Ordering::Relaxed);
-        self.session_indexes.insert(io.connect(&self.options.addresses[session.relay_index], None), index);
-        self.connecting_sessions.insert(index);
+        let session = &mut self.sessions[index];
+        if !std::mem::replace(&mut session.is_dialling, true) {
+            self.selected_person.store(session.person, Ordering::Relaxed);
+            self.session_indexes.insert(io.connect(&self.options.addresses[session.relay_index], None), index);
+            self.connecting_sessions.insert(index);
+        }
+    }
+
+    fn connect_to_next_relay(&mut self, io: &mut dyn Io, index: usize) {
+        if !self.sessions[index].is_dialling {
+            self.sessions[index].select_next_relay(self.options.addresses.len());
+            self.connect_session(io, index);
+        }
+    }
+
+    /// Like a device, a session leaves a silent relay only if that is still silent when another has answered.
+    fn handle_connected(&mut self, io: &mut dyn Io, connection: ConnectionId, salt: Salt) {
+        let index = self.session_indexes[&connection];
+        let session = &mut self.sessions[index];
+        session.is_dialling = false;
+        if let Some((previous, _)) = session.connection {
+            let closed = if io.is_silent(previous) { previous } else { connection };
+            io.close(closed);
+            self.session_indexes.remove(&closed);
+            if closed == connection {
+                self.connecting_sessions.remove(&index);
+                return;
+            }
+            session.reset_connection();
+            self.progress.disconnect_count += 1;
+        }
+        io.set_keepalive(connection, DEVICE_KEEPALIVE);
+        if self.options.addresses.len() > 1 {
+            io.watch_silence(connection, GATEWAY_SILENCE);
+        }
+        session.send_hello(io, &self.population, connection, salt);
+        session.open_channels(io, &self.population, self.options.is_setup);
+        self.uploading_sessions.insert(index);
     }
 
     /// Moves a session to another relay: at once if it was connected, else at the next retry.
-    fn handle_disconnect(&mut self, io: &mut dyn Io, index: usize) {
-        let (session, relay_count) = (&mut self.sessions[index], self.options.addresses.len());
-        let was_connected = session.connection.is_some();
-        session.reset_connection();
-        session.relay_index = (session.relay_index + 1 + session.person % (relay_count - 1).max(1)) % relay_count;
-        self.progress.disconnect_count += 1;
+    fn handle_closed(&mut self, io: &mut dyn Io, connection: ConnectionId) {
+        let Some(index) = self.session_indexes.remove(&connection) else { return };
+        let session = &mut self.sessions[index];
         self.connecting_sessions.remove(&index);
-        if was_connected {
+        if session.connection.is_some_and(|(present, _)| present == connection) {
+            session.reset_connection();
+            self.progress.disconnect_count += 1;
             self.failed_sessions.remove(&index);
-            self.connect_session(io, index);
+            self.connect_to_next_relay(io, index);
         } else {
+            session.is_dialling = false;
+            session.select_next_relay(self.options.addresses.len());
             self.failed_sessions.insert(index);
         }
     }
@@ -132,6 +166,7 @@ impl Client {
         body: &Bytes,
     ) -> Result<()> {
         let session = &mut self.sessions[index];
+        session.unfinished_counts = None;
         let subscription_index = session.subscription_indexes[channel.number as usize];
         let subscription = &mut session.subscriptions[subscription_index];
         if subscription.channel != Some(channel) {
@@ -235,13 +270,7 @@ fn list_deliveries(posts: &[Post]) -> Deliveries {
 impl Node for Client {
     fn handle_event(&mut self, now: Time, event: Event, io: &mut dyn Io) {
         match event {
-            Event::Connected { connection, info } => {
-                let index = self.session_indexes[&connection];
-                io.set_keepalive(connection, DEVICE_KEEPALIVE);
-                self.sessions[index].send_hello(io, &self.population, connection, info.salt);
-                self.sessions[index].open_channels(io, &self.population, self.options.is_setup);
-                self.uploading_sessions.insert(index);
-            }
+            Event::Connected { connection, info } => self.handle_connected(io, connection, info.salt),
             Event::Frame { connection, frame } => {
                 let (index, frame) = (self.session_indexes[&connection], Frame::decode(connection, &frame));
                 if let Err(error) = frame.map_err(Into::into).and_then(|frame| self.handle_frame(now, io, index, frame))
@@ -249,11 +278,8 @@ impl Node for Client {
                     self.progress.first_error.get_or_insert(error.to_string());
                 }
             }
-            Event::Closed { connection, .. } => {
-                if let Some(index) = self.session_indexes.remove(&connection) {
-                    self.handle_disconnect(io, index);
-                }
-            }
+            Event::Silent { connection } => self.connect_to_next_relay(io, self.session_indexes[&connection]),
+            Event::Closed { connection, .. } => self.handle_closed(io, connection),
             Event::Drained { .. } | Event::JobDone(_) | Event::Discovered { .. } => {}
         }
     }

@@ -28,7 +28,9 @@ pub(super) struct Subscription {
 
 pub(super) struct Session {
     pub person: usize,
+    /// The relay of the latest attempt, and whether that is still running.
     pub relay_index: usize,
+    pub is_dialling: bool,
     /// Whether the session checks the posts that it receives.
     pub is_reader: bool,
     pub connection: Option<(ConnectionId, Salt)>,
@@ -41,6 +43,8 @@ pub(super) struct Session {
     /// Sent and not yet saved, with its position in the order of sending and the relays that gave a receipt.
     pub unsaved: BTreeMap<PostId, (u64, Upload, BTreeSet<PublicKey>)>,
     sent_count: u64,
+    /// The result of `count_unfinished`, until a subscription changes.
+    pub unfinished_counts: Option<(u64, u64)>,
 }
 
 impl Session {
@@ -49,6 +53,7 @@ impl Session {
         Self {
             person,
             relay_index,
+            is_dialling: false,
             is_reader,
             connection: None,
             subscriptions: feeds.into_iter().map(|feed| Subscription { feed, ..Subscription::default() }).collect(),
@@ -56,7 +61,23 @@ impl Session {
             queue: VecDeque::new(),
             unsaved: BTreeMap::new(),
             sent_count: 0,
+            unfinished_counts: None,
         }
+    }
+
+    /// Counts the subscriptions that are not current, and those of a reader that lack scheduled posts.
+    pub fn count_unfinished(&mut self, population: &Population) -> (u64, u64) {
+        *self.unfinished_counts.get_or_insert_with(|| {
+            let is_incomplete =
+                |entry: &&Subscription| self.is_reader && entry.tally != population.feeds[entry.feed].expected;
+            let stale_count = self.subscriptions.iter().filter(|entry| !entry.is_current).count();
+            (stale_count as u64, self.subscriptions.iter().filter(is_incomplete).count() as u64)
+        })
+    }
+
+    /// The step depends on the person, so that the sessions of one relay spread over all others.
+    pub fn select_next_relay(&mut self, relay_count: usize) {
+        self.relay_index = (self.relay_index + 1 + self.person % (relay_count - 1).max(1)) % relay_count;
     }
 
     pub fn send_hello(&mut self, io: &mut dyn Io, population: &Population, connection: ConnectionId, salt: Salt) {
@@ -73,6 +94,7 @@ impl Session {
     /// Opens every channel that is closed. During the setup, the checkpoints are those of empty feeds.
     pub fn open_channels(&mut self, io: &mut dyn Io, population: &Population, is_setup: bool) {
         let Some((connection, salt)) = self.connection else { return };
+        self.unfinished_counts = None;
         for (index, subscription) in
             self.subscriptions.iter_mut().enumerate().filter(|(_, entry)| entry.channel.is_none())
         {
@@ -106,7 +128,7 @@ impl Session {
     }
 
     pub fn reset_connection(&mut self) {
-        self.connection = None;
+        (self.connection, self.unfinished_counts) = (None, None);
         self.subscription_indexes.clear();
         (0..self.subscriptions.len()).for_each(|index| self.reset_subscription(index));
     }

@@ -179,14 +179,11 @@ impl Io for Network {
         let may_delay = self.is_busy && queued_bytes < COALESCING_BYTES;
         match connection.write_state {
             WriteState::Idle if may_delay && self.now < connection.last_write_time + COALESCING_DELAY => {
-                connection.write_state = WriteState::Delayed;
+                connection.write_state = WriteState::Delayed(self.now);
                 self.delayed_writes.push_back((self.now + COALESCING_DELAY, id));
             }
-            WriteState::Delayed if may_delay => {}
-            WriteState::Idle | WriteState::Delayed => {
-                connection.write_state = WriteState::Scheduled;
-                self.scheduled_writes.push(id);
-            }
+            WriteState::Delayed(_) if may_delay => {}
+            WriteState::Idle | WriteState::Delayed(_) => self.schedule_write(id),
             WriteState::Scheduled | WriteState::Blocked | WriteState::Ended => {}
         }
     }
@@ -209,6 +206,15 @@ impl Io for Network {
         self.arm_timer(id);
     }
 
+    fn watch_silence(&mut self, id: ConnectionId, duration: Duration) {
+        self.connections.entry(id).and_modify(|connection| connection.watched_silence = duration);
+        self.arm_timer(id);
+    }
+
+    fn is_silent(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|connection| connection.is_silent)
+    }
+
     fn close(&mut self, id: ConnectionId) {
         self.events.retain(|event| get_event_connection(event) != Some(id));
         match self.connections.get(&id).map(|connection| connection.phase) {
@@ -228,6 +234,7 @@ fn get_event_connection(event: &Event) -> Option<ConnectionId> {
         Event::Connected { connection, .. }
         | Event::Frame { connection, .. }
         | Event::Drained { connection }
+        | Event::Silent { connection }
         | Event::Closed { connection, .. } => Some(*connection),
         Event::JobDone(_) | Event::Discovered { .. } => None,
     }

@@ -4,27 +4,30 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use tangle_sync::{ConnectionId, DisconnectReason, Io};
+use tangle_sync::{ConnectionId, DisconnectReason, Event, Io};
 
 use super::Network;
 use crate::connection::{Connection, Phase};
+use crate::limits::HEARTBEAT_SLOT_COUNT;
 
 impl Network {
     /// Ensures that the connection's timer fires no later than its next deadline or heartbeat.
     pub(super) fn arm_timer(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        let time = connection.get_deadline().min(get_heartbeat_time(connection));
+        let time = get_timer_time(connection);
         if time < connection.timer_time {
             connection.timer_time = time;
             self.timers.push(Reverse((time, id)));
         }
     }
 
-    /// Handles one due timer, and returns false if none is due.
+    /// Handles the first timer if it is due, or if traffic has postponed it, so that it wakes no idle loop. Returns
+    /// false if it did neither.
     pub fn run_next_timer(&mut self) -> bool {
-        let Some(&Reverse((time, id))) = self.timers.peek().filter(|Reverse((time, _))| *time < self.now) else {
+        let Some(&Reverse((time, id))) = self.timers.peek() else { return false };
+        if time >= self.now && self.connections.get(&id).is_some_and(|connection| get_timer_time(connection) <= time) {
             return false;
-        };
+        }
         self.timers.pop();
         let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.timer_time == time) else {
             return true;
@@ -37,6 +40,10 @@ impl Network {
             }
             return true;
         }
+        if get_silence_time(connection) < self.now {
+            connection.is_silent = true;
+            self.events.push_back(Event::Silent { connection: id });
+        }
         if get_heartbeat_time(connection) < self.now {
             connection.last_write_time = self.now;
             if !connection.has_output() {
@@ -48,9 +55,24 @@ impl Network {
     }
 }
 
-fn get_heartbeat_time(connection: &Connection) -> Duration {
+fn get_timer_time(connection: &Connection) -> Duration {
+    connection.get_deadline().min(get_heartbeat_time(connection)).min(get_silence_time(connection))
+}
+
+fn get_silence_time(connection: &Connection) -> Duration {
     match connection.phase {
-        Phase::Open => connection.last_write_time.saturating_add(connection.keepalive.interval),
+        Phase::Open if !connection.is_silent => connection.last_receive_time.saturating_add(connection.watched_silence),
         _ => Duration::MAX,
     }
+}
+
+/// Rounds down to a slot, so that the heartbeats of many connections share one wake-up.
+fn get_heartbeat_time(connection: &Connection) -> Duration {
+    if connection.phase != Phase::Open {
+        return Duration::MAX;
+    }
+    let interval = connection.keepalive.interval;
+    let time_us = connection.last_write_time.saturating_add(interval).as_micros() as u64;
+    let slot_us = (interval.as_micros() as u64 / HEARTBEAT_SLOT_COUNT).max(1);
+    Duration::from_micros(time_us - time_us % slot_us)
 }

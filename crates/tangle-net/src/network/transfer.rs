@@ -32,6 +32,10 @@ impl Network {
         if is_readable && self.now <= connection.get_deadline() {
             connection.last_receive_time = self.now;
         }
+        if is_readable && std::mem::take(&mut connection.is_silent) {
+            self.arm_timer(id);
+        }
+        let Some(connection) = self.connections.get_mut(&id) else { return };
         if event.is_writable() && connection.write_state == WriteState::Blocked {
             connection.write_state = WriteState::Idle;
             self.schedule_write(id);
@@ -53,10 +57,13 @@ impl Network {
     /// Lists the connection for this iteration's writes, without a coalescing delay.
     pub(super) fn schedule_write(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        if matches!(connection.write_state, WriteState::Idle | WriteState::Delayed) {
-            connection.write_state = WriteState::Scheduled;
-            self.scheduled_writes.push(id);
+        match connection.write_state {
+            WriteState::Idle => {}
+            WriteState::Delayed(start_time) => self.counters.record_held_write(self.now.saturating_sub(start_time)),
+            WriteState::Scheduled | WriteState::Blocked | WriteState::Ended => return,
         }
+        connection.write_state = WriteState::Scheduled;
+        self.scheduled_writes.push(id);
     }
 
     pub fn count_scheduled_reads(&self, queue: ReadQueue) -> usize {
@@ -131,7 +138,11 @@ impl Network {
     pub fn write_scheduled(&mut self) {
         let write_time = if self.is_busy { self.now } else { std::time::Duration::MAX };
         while let Some((_, id)) = self.delayed_writes.pop_front_if(|(time, _)| *time <= write_time) {
-            if self.connections.get(&id).is_some_and(|connection| connection.write_state == WriteState::Delayed) {
+            if self
+                .connections
+                .get(&id)
+                .is_some_and(|connection| matches!(connection.write_state, WriteState::Delayed(_)))
+            {
                 self.schedule_write(id);
             }
         }

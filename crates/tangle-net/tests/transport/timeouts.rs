@@ -2,9 +2,9 @@ use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 use tangle_net::TransportOptions;
-use tangle_sync::{DisconnectReason, Keepalive};
+use tangle_sync::{DisconnectReason, Event, Keepalive};
 
-use crate::support::{Peer, create_options};
+use crate::support::{Peer, TIMEOUT, create_options};
 
 const KEEPALIVE: Keepalive = Keepalive { interval: Duration::from_millis(50), timeout: Duration::from_millis(1500) };
 
@@ -17,6 +17,24 @@ fn heartbeats_keep_an_idle_connection_open_until_the_peer_freezes() {
     assert!(client.events.recv_timeout(KEEPALIVE.timeout * 2).is_err(), "an idle connection produced an event");
     let _pause = server.pause_loop();
     assert_eq!(client.expect_closed(), DisconnectReason::TimedOut);
+}
+
+#[test]
+fn each_silence_is_reported_once_and_ends_with_the_next_heartbeat() {
+    let (client, server) = (Peer::start(), Peer::start());
+    let (client_connection, server_connection) = client.connect_to(&server);
+    client.run_on_loop(move |io| io.set_keepalive(client_connection, Keepalive { timeout: TIMEOUT, ..KEEPALIVE }));
+    server.run_on_loop(move |io| io.set_keepalive(server_connection, Keepalive { timeout: TIMEOUT, ..KEEPALIVE }));
+    client.run_on_loop(move |io| io.watch_silence(client_connection, KEEPALIVE.timeout));
+    for _ in 0..2 {
+        let pause = server.pause_loop();
+        assert!(matches!(client.receive_event(), Event::Silent { .. }));
+        assert!(client.run_on_loop(move |io| io.is_silent(client_connection)));
+        drop(pause);
+        server.send_frame(server_connection, b"alive");
+        assert_eq!(client.expect_frame(), &b"alive"[..]);
+        assert!(!client.run_on_loop(move |io| io.is_silent(client_connection)));
+    }
 }
 
 #[test]
@@ -52,6 +70,6 @@ fn silent_handshakes_time_out_in_both_directions() {
     assert_eq!(peer.expect_closed(), DisconnectReason::TimedOut);
 
     let socket = TcpStream::connect(&peer.address).unwrap();
-    socket.set_read_timeout(Some(crate::support::TIMEOUT)).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     assert_eq!(socket.peek(&mut [0]).unwrap(), 0);
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tangle_core::TangleId;
 use tangle_sync::{
     ChannelId, ChannelMessage, CloseReason, ConnectionId, Open, Reader, Refusal, send_channel_body,
     send_channel_message,
@@ -12,10 +11,7 @@ use tangle_sync::{
 use super::Gateway;
 use super::routes::{Delivery, Route, RouteId};
 use crate::context::Context;
-use crate::limits::{
-    MAX_DEVICE_QUEUE_BYTES, MAX_LINK_QUEUE_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, REQUEST_COST_BYTES,
-    SLOW_CONSUMER_QUEUE_BYTES,
-};
+use crate::limits::{MAX_LINK_QUEUE_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, REQUEST_COST_BYTES};
 
 /// The retry time for a key whose `add_key` may be on its way.
 const UNKNOWN_KEY_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -118,6 +114,7 @@ impl Gateway {
             self.hold_message(context, id, body);
             return true;
         }
+        self.unchecked_connections.insert(device.connection);
         match ChannelMessage::decode(body) {
             Ok(ChannelMessage::Live) => self.routes.set_delivery(id, Delivery::Live),
             Ok(ChannelMessage::Close(reason)) => self.close_route(context, id, Some(reason), false),
@@ -129,36 +126,6 @@ impl Gateway {
             _ => send_channel_body(context.io, device, body),
         }
         true
-    }
-
-    /// Windows bound a device's queue by themselves, so it has less room only while all queues together are large.
-    fn is_over_budget(&self, context: &Context, connection: ConnectionId) -> bool {
-        let is_under_pressure = self.send_queue_bytes > context.options.limits.max_send_queue_bytes / 2;
-        let limit = if is_under_pressure { SLOW_CONSUMER_QUEUE_BYTES } else { MAX_DEVICE_QUEUE_BYTES };
-        context.io.get_queued_bytes(connection) > limit
-    }
-
-    pub fn handle_broadcast(
-        &mut self,
-        context: &mut Context,
-        link: ConnectionId,
-        tangle: &TangleId,
-        origin: Option<u64>,
-        body: &Bytes,
-    ) {
-        let result = self.routes.fan_out(context.io, link, tangle, origin, body);
-        context.counters.delivery_count += result.delivery_count;
-        result.held_routes.into_iter().for_each(|route| self.hold_message(context, route, body));
-        for route in result.slow_routes {
-            context.counters.slow_consumer_count += 1;
-            self.close_route(context, route, Some(CloseReason::Resync), true);
-        }
-        // A flood to frozen followers can queue several times the limit between two ticks.
-        self.unchecked_bytes += body.len() * result.delivery_count as usize;
-        if self.unchecked_bytes > context.options.limits.max_send_queue_bytes / 4 {
-            // Between two writes every reading device has a small queue, which is no sign of a slow consumer.
-            self.check_send_queues(context, tangle_sync::limits::SEND_QUEUE_BYTES);
-        }
     }
 
     /// Removes a route. The device is told `reason`, if any.

@@ -1,11 +1,12 @@
 //! The gateway role: one connection for each device, proxied to the homes of its tangles.
 //!
 //! A gateway stores and verifies nothing. It has the identity's home authenticate a device (`session`,
-//! `speculation`), maps the
-//! device's channels to channels on links (`channels`), copies broadcasts (`routes`) and passes on receipt and mailbox
-//! requests (`requests`).
+//! `speculation`), maps the device's channels to channels on links (`channels`, `routes`), copies broadcasts
+//! (`delivery`, `fan_out`) and passes on receipt and mailbox requests (`requests`).
 
 mod channels;
+mod delivery;
+mod fan_out;
 mod rate_limit;
 mod requests;
 mod routes;
@@ -16,15 +17,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tangle_sync::{CloseReason, ConnectionId, ControlMessage, Frame, send_control_message};
 
+use self::fan_out::FanOut;
 use self::rate_limit::RateLimiter;
 pub(crate) use self::rate_limit::get_limited_address;
 use self::routes::RouteTable;
 use self::session::Session;
 use crate::context::Context;
-use crate::limits::{GATEWAY_START_TIMEOUT, MAX_DEVICE_FRAME_BYTES, MAX_DEVICE_QUEUE_BYTES, POLICY_RETRY_DELAY};
+use crate::limits::{GATEWAY_START_TIMEOUT, MAX_DEVICE_FRAME_BYTES, POLICY_RETRY_DELAY};
 use crate::placement::RelayId;
 
 #[derive(Default)]
@@ -36,6 +38,7 @@ pub(crate) struct Gateway {
     /// The connections of closed sessions, until the node takes them.
     closed_connections: Vec<ConnectionId>,
     routes: RouteTable,
+    fan_out: FanOut,
     /// While set, sessions wait for the first links, so that they are not routed to substitutes.
     start_timeout: Option<Duration>,
     /// The relays whose link was lost since the last rerouting. A new link has none of the old one's state.
@@ -44,6 +47,8 @@ pub(crate) struct Gateway {
     /// The size of all devices' send queues at the last check, and the bytes fanned out since.
     send_queue_bytes: usize,
     unchecked_bytes: usize,
+    /// The devices whose send queues may be long, so that a check need not visit the idle ones.
+    unchecked_connections: HashSet<ConnectionId>,
     /// Uploads and requests have separate buckets, so that a device past its upload rate still reads.
     identity_rates: RateLimiter<([u8; 32], bool)>,
     address_rates: RateLimiter<(IpAddr, bool)>,
@@ -60,7 +65,7 @@ impl Gateway {
     }
 
     pub fn get_send_queue_bytes(&self) -> usize {
-        self.send_queue_bytes
+        self.send_queue_bytes + self.fan_out.get_memory_bytes()
     }
 
     pub fn has_session(&self, connection: ConnectionId) -> bool {
@@ -72,7 +77,7 @@ impl Gateway {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.start_timeout
+        self.start_timeout.into_iter().chain(self.fan_out.get_next_timeout()).min()
     }
 
     /// Makes sessions wait until the links are up, as after a start.
@@ -92,6 +97,7 @@ impl Gateway {
             let reason = format!("a frame of {length} bytes exceeds the limit of {MAX_DEVICE_FRAME_BYTES}");
             return self.refuse_session(context, connection, reason, POLICY_RETRY_DELAY);
         }
+        self.unchecked_connections.insert(connection);
         let Some(frame) = self.defer_frame(context, connection, frame, length) else { return };
         match frame {
             Frame::Channel { channel, body } if !channel.is_opener => self.forward_to_home(context, channel, &body),
@@ -151,22 +157,6 @@ impl Gateway {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.expire_pending_sessions(context);
         self.check_send_queues(context, 1);
-    }
-
-    /// Disconnects the devices with the largest queues until those of `min_bytes` or more are within the limit together.
-    fn check_send_queues(&mut self, context: &mut Context, min_bytes: usize) {
-        self.unchecked_bytes = 0;
-        let get_queue = |&connection: &ConnectionId| (context.io.get_queued_bytes(connection), connection);
-        let mut queues: Vec<_> = self.sessions.keys().map(get_queue).filter(|(bytes, _)| *bytes >= min_bytes).collect();
-        self.send_queue_bytes = queues.iter().map(|(bytes, _)| bytes).sum();
-        queues.sort_unstable();
-        while let Some((bytes, connection)) = queues.pop()
-            && (bytes > MAX_DEVICE_QUEUE_BYTES || self.send_queue_bytes > context.options.limits.max_send_queue_bytes)
-        {
-            self.send_queue_bytes -= bytes;
-            context.counters.slow_consumer_count += 1;
-            self.close_session(context, connection);
-        }
     }
 
     /// Refills all buckets. Their debts are times, which mean nothing under other rates.

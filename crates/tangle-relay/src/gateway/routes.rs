@@ -1,10 +1,12 @@
 //! The table of proxied channels, laid out for the fan-out loop.
 
+use std::time::Duration;
+
 use foldhash::HashMap;
 use tangle_core::TangleId;
-use tangle_sync::{ChannelId, ConnectionId, Io, send_channel_body};
+use tangle_sync::{ChannelId, ConnectionId};
 
-use crate::limits::{QUEUE_CHECK_INTERVAL_BYTES, SLOW_CONSUMER_QUEUE_BYTES};
+use crate::limits::{LIVE_BURST_BYTES, LIVE_BYTES_PER_SECOND};
 use crate::mesh::{CachedHomes, Mesh};
 use crate::placement::RelayId;
 
@@ -51,16 +53,38 @@ struct Follower {
 }
 
 /// The routes of one tangle. They all use one home, so that each post crosses one link once.
-struct Subscription {
+pub(super) struct Subscription {
     server: RelayId,
     link: ConnectionId,
     homes: CachedHomes,
     followers: Vec<Follower>,
-    /// The bytes broadcast since the followers' send queues were checked.
-    unchecked_bytes: usize,
+    /// The time at which the bucket that tells live posts from a flood is full again.
+    full_time: Duration,
 }
 
 impl Subscription {
+    /// Counts a broadcast, and tells whether the tangle has exceeded the rate of live posts. A flood builds up no debt
+    /// beyond one more burst, so the tangle counts as live soon after it.
+    pub fn record_broadcast(&mut self, now: Duration, byte_count: usize) -> bool {
+        let get_refill_time = |byte_count: usize| Duration::from_secs(byte_count as u64) / LIVE_BYTES_PER_SECOND;
+        let deficit = self.full_time.saturating_sub(now) + get_refill_time(byte_count);
+        self.full_time = now + deficit.min(get_refill_time(2 * LIVE_BURST_BYTES));
+        deficit > get_refill_time(LIVE_BURST_BYTES)
+    }
+
+    /// Returns the devices' channels that take broadcasts, except that of the route with the number `origin`.
+    pub fn iterate_live_channels(&self, origin: Option<u64>) -> impl Iterator<Item = ChannelId> {
+        let followers = self.followers.iter();
+        followers.filter(move |found| found.delivery == Delivery::Live && Some(found.route_number) != origin).map(
+            |follower| ChannelId { connection: follower.connection, is_opener: false, number: follower.device_number },
+        )
+    }
+
+    pub fn list_held_routes(&self) -> Vec<RouteId> {
+        let routes = self.followers.iter().zip(self.list_routes());
+        routes.filter(|(follower, _)| follower.delivery == Delivery::Held).map(|(_, route)| route).collect()
+    }
+
     fn list_routes(&self) -> impl Iterator<Item = RouteId> {
         self.followers.iter().map(|follower| RouteId { link: self.link, number: follower.route_number })
     }
@@ -70,15 +94,6 @@ impl Subscription {
 pub(super) struct RouteTable {
     routes: HashMap<RouteId, Route>,
     subscriptions: HashMap<TangleId, Subscription>,
-}
-
-/// The result of a broadcast.
-#[derive(Default)]
-pub(super) struct FanOut {
-    pub delivery_count: u64,
-    /// The routes whose devices read too slowly. They have not got the frame, and must be closed.
-    pub slow_routes: Vec<RouteId>,
-    pub held_routes: Vec<RouteId>,
 }
 
 impl RouteTable {
@@ -102,7 +117,7 @@ impl RouteTable {
             let mut homes = CachedHomes::default();
             let server = mesh.choose_server(&tangle.0, &mut homes);
             let link = mesh.get_link(server).expect("only linked relays are chosen").connection;
-            Subscription { server, link, homes, followers: Vec::with_capacity(1), unchecked_bytes: 0 }
+            Subscription { server, link, homes, followers: Vec::with_capacity(1), full_time: Duration::ZERO }
         });
         let id = RouteId { link: subscription.link, number: allocate_number(subscription.link) };
         let follower_index = subscription.followers.len() as u32;
@@ -137,41 +152,9 @@ impl RouteTable {
         }
     }
 
-    /// Copies `body` to the live followers of `tangle`, except the route with the number `origin`.
-    pub fn fan_out(
-        &mut self,
-        io: &mut dyn Io,
-        link: ConnectionId,
-        tangle: &TangleId,
-        origin: Option<u64>,
-        body: &[u8],
-    ) -> FanOut {
-        let mut result = FanOut::default();
-        let Some(subscription) = self.subscriptions.get_mut(tangle).filter(|found| found.link == link) else {
-            return result;
-        };
-        subscription.unchecked_bytes += body.len();
-        let checks_queues = subscription.unchecked_bytes >= QUEUE_CHECK_INTERVAL_BYTES;
-        if checks_queues {
-            subscription.unchecked_bytes = 0;
-        }
-        for follower in &subscription.followers {
-            if follower.delivery != Delivery::Live || Some(follower.route_number) == origin {
-                if follower.delivery == Delivery::Held {
-                    result.held_routes.push(RouteId { link, number: follower.route_number });
-                }
-                continue;
-            }
-            if checks_queues && io.get_queued_bytes(follower.connection) > SLOW_CONSUMER_QUEUE_BYTES {
-                result.slow_routes.push(RouteId { link, number: follower.route_number });
-                continue;
-            }
-            let device =
-                ChannelId { connection: follower.connection, is_opener: false, number: follower.device_number };
-            send_channel_body(io, device, body);
-            result.delivery_count += 1;
-        }
-        result
+    /// Returns the subscription that a broadcast of `tangle` on `link` applies to.
+    pub fn find_subscription(&mut self, link: ConnectionId, tangle: &TangleId) -> Option<&mut Subscription> {
+        self.subscriptions.get_mut(tangle).filter(|found| found.link == link)
     }
 
     pub fn list_routes_through(&mut self, relay: RelayId) -> Vec<RouteId> {

@@ -199,6 +199,7 @@ impl Gateway {
             SessionResponse::Refused(refusal) => ControlMessage::Refused(refusal),
         };
         send_control_message(context.io, connection, &message);
+        self.unchecked_connections.insert(connection);
     }
 
     fn apply_authentication(&mut self, context: &mut Context, connection: ConnectionId, reader: Option<Reader>) {
@@ -294,6 +295,7 @@ impl Gateway {
         let Some(session) = self.sessions.remove(&connection) else { return };
         context.io.close(connection);
         self.closed_connections.push(connection);
+        self.fan_out.drop_outboxes(connection);
         self.pending_sessions.remove(&connection);
         self.pending_bytes -= session.deferred_bytes;
         for &route in session.routes.values() {

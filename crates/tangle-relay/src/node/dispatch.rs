@@ -177,6 +177,11 @@ impl Roles {
                     return self.replication.accept_channel(context, relay, channel, &open);
                 }
                 Ok(ChannelMessage::ProxiedOpen { open, reader, salt }) => {
+                    // A device's channels arrive together, and then share one copy of its principal.
+                    if self.last_reader != reader {
+                        self.last_reader = reader;
+                    }
+                    let reader = self.last_reader.clone();
                     let readiness = self.replication.prepare_to_serve(context, &open.tangle);
                     let options = AcceptOptions { tangle: open.tangle, reader, salt, is_proxied: true, readiness };
                     return context.engine.accept_channel(context.io, channel, &open, options);

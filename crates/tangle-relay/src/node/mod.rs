@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use tangle_core::{RosterError, SecretKey, SignedRoster, TangleId};
 use tangle_store::Store;
 use tangle_sync::limits::STORE_RETRY_DELAY;
-use tangle_sync::{ConnectionId, Engine, Event, Io, Node, Time};
+use tangle_sync::{ConnectionId, Engine, Event, Io, Node, Reader, Time};
 
 use self::connections::ConnectionTable;
 use crate::context::Context;
@@ -45,6 +45,8 @@ struct Roles {
     gateway: Gateway,
     home: Home,
     replication: Replication,
+    /// The reader of the last `ProxiedOpen`.
+    last_reader: Reader,
     /// The time of the last call; `None` before the first.
     call_time: Option<Duration>,
     tick_time: Duration,
@@ -84,6 +86,7 @@ impl RelayNode {
             connections: ConnectionTable::default(),
             gateway: Gateway::default(),
             home: Home::default(),
+            last_reader: Reader::Relay,
             call_time: None,
             tick_time: Duration::ZERO,
             expiry_time: Duration::ZERO,
@@ -177,7 +180,7 @@ impl Node for RelayNode {
                 // Damage or a failed write must be known before the next frame is answered.
                 roles.handle_engine_events(context);
             }
-            Event::Drained { .. } | Event::Discovered { .. } => {}
+            Event::Drained { .. } | Event::Silent { .. } | Event::Discovered { .. } => {}
         });
     }
 
@@ -194,7 +197,10 @@ impl Node for RelayNode {
             if std::mem::replace(&mut has_run_background_work, true) {
                 break;
             }
-            self.run_roles(now, io, |roles, context| roles.replication.run_background_work(context));
+            self.run_roles(now, io, |roles, context| {
+                roles.gateway.send_broadcasts(context);
+                roles.replication.run_background_work(context);
+            });
         }
     }
 

@@ -101,6 +101,10 @@ fn format_metrics(status: &RelayStatus, traffic: &TrafficCounters) -> String {
         ("commits_total", "Group commits", status.commit_count),
         ("write_failures_total", "Failed commits", status.write_failure_count),
         ("damaged_records_total", "Damaged records found", status.damage_count),
+        ("writes_total", "Writes to sockets", traffic.get_write_count()),
+        ("held_writes_total", "Writes that were held for coalescing", traffic.get_held_write_count()),
+        ("late_writes_total", "Writes that were held for over 5 ms", traffic.get_late_write_count()),
+        ("write_hold_microseconds_total", "Time for which writes were held", traffic.get_hold_time().as_micros() as u64),
         ("sent_bytes_total", "Bytes written to sockets", traffic.get_bytes_sent()),
         ("received_bytes_total", "Bytes read from sockets", traffic.get_bytes_received()),
     ];

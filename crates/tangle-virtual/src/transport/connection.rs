@@ -49,6 +49,9 @@ pub(super) struct Endpoint {
     hears_heartbeats: bool,
     last_receive_time: Duration,
     is_drain_awaited: bool,
+    watched_silence: Option<Duration>,
+    /// The `last_receive_time` of the last reported silence.
+    reported_receive_time: Option<Duration>,
 }
 
 fn get_peer_id(id: ConnectionId) -> ConnectionId {
@@ -99,6 +102,16 @@ impl Transport {
         self.refresh_endpoint(get_peer_id(id));
     }
 
+    pub fn watch_silence(&mut self, id: ConnectionId, duration: Duration) {
+        self.endpoints.entry(id).and_modify(|endpoint| endpoint.watched_silence = Some(duration));
+        self.schedule_action(Duration::ZERO, id, ConnectionAction::CheckSilence);
+    }
+
+    pub fn is_silent(&self, id: ConnectionId) -> bool {
+        let is_reported = |endpoint: &Endpoint| endpoint.reported_receive_time == Some(endpoint.last_receive_time);
+        self.endpoints.get(&id).is_some_and(|endpoint| !endpoint.hears_heartbeats && is_reported(endpoint))
+    }
+
     pub fn close_connection(&mut self, id: ConnectionId) {
         if self.endpoints.remove(&id).is_some() {
             self.send_packet(get_peer_id(id), Packet::Close);
@@ -142,6 +155,16 @@ impl Transport {
                 self.schedule_action(if now < deadline { deadline } else { now + SYN_RETRY_DELAY }, id, action);
                 None
             }
+            ConnectionAction::CheckSilence => {
+                let time =
+                    endpoint.last_receive_time + endpoint.watched_silence.filter(|_| !endpoint.hears_heartbeats)?;
+                if now < time {
+                    self.schedule_action(time, id, action);
+                    return None;
+                }
+                endpoint.reported_receive_time = Some(endpoint.last_receive_time);
+                (!self.machines[endpoint.host.0].is_paused).then_some(Event::Silent { connection: id })
+            }
             ConnectionAction::ReportDrained => Some(Event::Drained { connection: id }),
         }
     }
@@ -170,6 +193,9 @@ impl Transport {
             let heartbeat_age = self.rng.random_range(Duration::ZERO..=endpoint.keepalive.interval);
             endpoint.last_receive_time = endpoint.last_receive_time.max(now.saturating_sub(heartbeat_age));
             let deadline = endpoint.last_receive_time + endpoint.keepalive.timeout;
+            if endpoint.watched_silence.is_some() {
+                self.schedule_action(now, id, ConnectionAction::CheckSilence);
+            }
             self.schedule_action(deadline, id, ConnectionAction::CheckTimeout);
         }
         self.schedule_receive(id);
@@ -189,6 +215,8 @@ impl Transport {
             hears_heartbeats: true,
             last_receive_time: self.schedule.get_now(),
             is_drain_awaited: false,
+            watched_silence: None,
+            reported_receive_time: None,
         };
         self.endpoints.insert(id, endpoint);
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tangle_core::{NetworkTicket, PublicKey, SignedRoster};
-use tangle_sync::limits::DEVICE_KEEPALIVE;
+use tangle_sync::limits::{DEVICE_KEEPALIVE, GATEWAY_SILENCE};
 use tangle_sync::{
     ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason, Frame, FrameError, Io, KeyStatus, Refusal, Salt,
     Time, admit_all, send_control_message,
@@ -21,7 +21,9 @@ use crate::error::log_failure;
 /// A gateway that leaves the device waiting for one to one and a half times this long is replaced, if another relay
 /// answers. It may be cut off from the homes. Homes fail over faster than this.
 const STALL_TIMEOUT: Duration = Duration::from_secs(4);
-/// The stall timeout doubles with each replacement that does not help, up to this many times.
+/// The same for the `Welcome`, which takes one round trip between relays.
+const WELCOME_TIMEOUT: Duration = Duration::from_millis(750);
+/// Each timeout doubles with each replacement that does not help, up to this many times.
 const MAX_STALL_DOUBLINGS: u32 = 3;
 /// A relay that refused the connection is avoided for its retry time, up to this long.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
@@ -36,6 +38,8 @@ pub(super) struct Gateway {
     /// When the device, which waits for the gateway, starts to look for another.
     stall_time: Option<Duration>,
     replacement_count: u32,
+    /// The gateways in a row that were replaced before their `Welcome`.
+    unanswered_count: u32,
 }
 
 pub(super) struct Session {
@@ -130,6 +134,10 @@ impl DeviceNode {
                 gateway.stall_time = None;
                 gateway.dialer.dial(now, io, None);
             }
+            Some(session) if io.is_silent(session.connection) => {
+                gateway.stall_time = None;
+                gateway.dialer.dial(now, io, Some(&session.address));
+            }
             Some(session) if is_waiting => {
                 session.is_stalled |= super::take_due_timer(&mut gateway.stall_time, now);
                 if session.is_stalled {
@@ -137,7 +145,11 @@ impl DeviceNode {
                 }
                 gateway.dialer.stop(io);
                 if gateway.stall_time.is_none() {
-                    let timeout = STALL_TIMEOUT * (1 << gateway.replacement_count.min(MAX_STALL_DOUBLINGS));
+                    let (timeout, count) = match session.key_status {
+                        Some(_) => (STALL_TIMEOUT, gateway.replacement_count),
+                        None => (WELCOME_TIMEOUT, gateway.unanswered_count),
+                    };
+                    let timeout = timeout * (1 << count.min(MAX_STALL_DOUBLINGS));
                     gateway.stall_time = Some(now.monotonic + timeout.mul_f64(self.rng.random_range(1.0..1.5)));
                 }
             }
@@ -164,11 +176,26 @@ impl DeviceNode {
         address: String,
         info: &ConnectionInfo,
     ) {
-        if self.gateway.session.is_some() {
-            self.gateway.replacement_count += 1;
-            self.close_session(now, io, "the relay made no progress");
+        match &self.gateway.session {
+            Some(session) if io.is_silent(session.connection) => {
+                io.close(session.connection);
+                self.end_session(now, "the relay is silent", GATEWAY_SILENCE);
+            }
+            Some(session) if session.is_stalled => {
+                // A missing `Welcome` says nothing about the homes of the feeds.
+                let count = match session.key_status {
+                    Some(_) => &mut self.gateway.replacement_count,
+                    None => &mut self.gateway.unanswered_count,
+                };
+                *count += 1;
+                self.close_session(now, io, "the relay made no progress");
+            }
+            // The gateway has recovered since the attempt began.
+            Some(session) if !session.is_obsolete => return io.close(connection),
+            _ => self.close_session(now, io, "the device went offline"),
         }
         io.set_keepalive(connection, DEVICE_KEEPALIVE);
+        io.watch_silence(connection, GATEWAY_SILENCE);
         send_control_message(io, connection, &self.create_hello());
         self.gateway.session = Some(Session {
             connection,
@@ -256,10 +283,15 @@ impl DeviceNode {
         let Some(session) = &mut self.gateway.session else { return };
         match message {
             ControlMessage::Welcome { unix_ms, status } => {
-                if session.key_status.replace(status).is_none() {
+                let is_first = session.key_status.replace(status).is_none();
+                if is_first {
                     tracing::info!(address = session.address, ?status, "connected to a relay");
                     self.engine
                         .enable_large_window(session.connection, now.monotonic.saturating_sub(session.hello_time));
+                }
+                if is_first {
+                    self.gateway.unanswered_count = 0;
+                    self.gateway.record_progress();
                 }
                 self.gateway.dialer.last_error = None;
                 self.record_clock(now, unix_ms);

@@ -29,6 +29,7 @@ impl Gateway {
             session: None,
             stall_time: None,
             replacement_count: 0,
+            unanswered_count: 0,
         };
         gateway.update_addresses(rng);
         gateway

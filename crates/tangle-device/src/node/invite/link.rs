@@ -152,7 +152,7 @@ impl Node for LinkNode {
                     self.dialer.handle_closed(now, connection, &reason, &mut self.rng);
                 }
             }
-            Event::Drained { .. } | Event::JobDone(_) | Event::Discovered { .. } => {}
+            Event::Drained { .. } | Event::Silent { .. } | Event::JobDone(_) | Event::Discovered { .. } => {}
         }
     }
 

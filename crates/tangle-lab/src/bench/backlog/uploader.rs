@@ -96,7 +96,7 @@ impl Uploader {
             }
             Event::Frame { connection, frame } => self.apply_frame(Frame::decode(connection, &frame)?, io)?,
             Event::Closed { .. } => bail!("the relay closed the connection"),
-            Event::Drained { .. } | Event::JobDone(_) | Event::Discovered { .. } => {}
+            Event::Drained { .. } | Event::Silent { .. } | Event::JobDone(_) | Event::Discovered { .. } => {}
         }
         Ok(())
     }

@@ -1,0 +1,237 @@
+//! Paces the copying of broadcasts to devices.
+//!
+//! A write to a device costs a thousand times as much as queueing a reference. So a broadcast is stored once, and each
+//! turn copies it for only a few connections. Uploads, receipts and links are served between two turns, and a
+//! connection that waits for its turn gets all of its posts in one write. Flooding feeds wait in a second queue.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+use tangle_sync::limits::SEND_QUEUE_BYTES;
+use tangle_sync::{ChannelId, ConnectionId, Io, send_channel_body};
+
+use crate::limits::{
+    BLOCKED_QUEUE_BYTES, BLOCKED_RETRY_DELAY, BULK_WRITE_BYTES, MAX_OUTBOX_BROADCASTS, MAX_OUTBOX_BYTES,
+    MAX_TURN_WRITES, MAX_UNREAD_LIVE_BYTES, MIN_TURN_WRITES, TURN_TIME_PER_WRITE, WRITE_COST_BYTES,
+};
+
+/// The encoded message of a broadcast, behind a thin pointer.
+pub(super) type SharedBody = Arc<Box<[u8]>>;
+
+/// The device's channel number, and the message for it.
+type Item = (u64, SharedBody);
+
+/// The broadcasts that one connection awaits.
+#[derive(Default)]
+struct Outbox {
+    items: VecDeque<Item>,
+    byte_count: usize,
+    /// Every channel that has had an item. Only bulk outboxes keep it.
+    channels: SmallVec<[u64; 2]>,
+}
+
+/// Non-empty outboxes, in the order of their turns. `order` may also name removed ones.
+#[derive(Default)]
+struct OutboxQueue {
+    outboxes: HashMap<ConnectionId, Outbox>,
+    order: VecDeque<ConnectionId>,
+}
+
+#[derive(Default)]
+pub(super) struct FanOut {
+    live: OutboxQueue,
+    bulk: OutboxQueue,
+    /// The connections with a bulk outbox that wait for their send queues, and the time of their next check.
+    blocked: Vec<ConnectionId>,
+    retry_time: Option<Duration>,
+    /// The live bytes that each connection was sent while its send queue stayed full.
+    unread_bytes: HashMap<ConnectionId, usize>,
+    /// The time of the last turn, if that left work.
+    turn_time: Option<Duration>,
+    /// The memory of all items and their bodies.
+    memory_bytes: usize,
+    /// Channels that have lost a broadcast, and must be closed.
+    dropped_channels: Vec<ChannelId>,
+}
+
+/// What one turn sent.
+#[derive(Default)]
+pub(super) struct Turn {
+    pub delivery_count: u64,
+    pub byte_count: usize,
+    /// The connections whose send queues may still be long after the write.
+    pub backed_up_connections: Vec<ConnectionId>,
+    write_count: usize,
+}
+
+impl Turn {
+    /// Returns the work so far, counted in small writes.
+    fn get_cost(&self) -> usize {
+        self.write_count + self.byte_count / WRITE_COST_BYTES
+    }
+}
+
+impl FanOut {
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        if self.has_ready_outboxes() { Some(Duration::ZERO) } else { self.retry_time }
+    }
+
+    fn has_ready_outboxes(&self) -> bool {
+        !self.live.order.is_empty() || !self.bulk.order.is_empty()
+    }
+
+    pub fn take_dropped_channels(&mut self) -> Vec<ChannelId> {
+        std::mem::take(&mut self.dropped_channels)
+    }
+
+    /// Queues `body` for each of `channels`.
+    pub fn push_broadcast(&mut self, channels: impl Iterator<Item = ChannelId>, body: &[u8], is_bulk: bool) {
+        let body = SharedBody::new(body.into());
+        self.memory_bytes += body.len();
+        channels.for_each(|channel| self.push_item(channel, &body, is_bulk));
+        self.release_body(body);
+    }
+
+    fn push_item(&mut self, ChannelId { connection, number, .. }: ChannelId, body: &SharedBody, is_bulk: bool) {
+        // A post must not overtake its ancestors.
+        let is_bulk =
+            is_bulk || self.bulk.outboxes.get(&connection).is_some_and(|outbox| outbox.channels.contains(&number));
+        let queue = if is_bulk { &mut self.bulk } else { &mut self.live };
+        let outbox = queue.outboxes.entry(connection).or_insert_with(|| {
+            queue.order.push_back(connection);
+            Outbox::default()
+        });
+        if is_bulk && !outbox.channels.contains(&number) {
+            outbox.channels.push(number);
+        }
+        outbox.items.push_back((number, body.clone()));
+        outbox.byte_count += body.len();
+        self.memory_bytes += size_of::<Item>();
+        if outbox.items.len() >= MAX_OUTBOX_BROADCASTS || outbox.byte_count > MAX_OUTBOX_BYTES {
+            self.drop_outboxes(connection);
+        }
+    }
+
+    fn release_body(&mut self, body: SharedBody) {
+        self.memory_bytes -= Arc::into_inner(body).map_or(0, |body| body.len());
+    }
+
+    /// Discards what `connection` awaits, and lists the affected channels as dropped.
+    pub fn drop_outboxes(&mut self, connection: ConnectionId) {
+        self.unread_bytes.remove(&connection);
+        let outboxes = [&mut self.live, &mut self.bulk].map(|queue| queue.outboxes.remove(&connection));
+        let mut numbers = Vec::new();
+        for (number, body) in outboxes.into_iter().flatten().flat_map(|outbox| outbox.items) {
+            numbers.push(number);
+            self.memory_bytes -= size_of::<Item>();
+            self.release_body(body);
+        }
+        numbers.sort_unstable();
+        numbers.dedup();
+        let create_channel = |number| ChannelId { connection, is_opener: false, number };
+        self.dropped_channels.extend(numbers.into_iter().map(create_channel));
+    }
+
+    /// Past `max_bytes` of memory, drops the largest outboxes until a quarter of it is free.
+    pub fn limit_memory(&mut self, max_bytes: usize) {
+        if self.memory_bytes <= max_bytes {
+            return;
+        }
+        let outboxes = self.live.outboxes.iter().chain(&self.bulk.outboxes);
+        let mut sizes: Vec<_> = outboxes.map(|(connection, outbox)| (outbox.byte_count, *connection)).collect();
+        sizes.sort_unstable();
+        while let Some((_, connection)) = sizes.pop().filter(|_| self.memory_bytes > max_bytes - max_bytes / 4) {
+            self.drop_outboxes(connection);
+        }
+    }
+
+    /// Sends the next outboxes. Live ones go first, and leave bulk ones at least a quarter of the turn.
+    pub fn run_turn(&mut self, now: Duration, io: &mut dyn Io) -> Turn {
+        if self.retry_time.take_if(|time| *time <= now).is_some() {
+            self.bulk.order.extend(self.blocked.drain(..));
+        }
+        // The turn grows with the time since the last, so that other work cannot take the whole core.
+        let elapsed_time = now.saturating_sub(self.turn_time.unwrap_or(now));
+        let max_cost =
+            (elapsed_time.div_duration_f64(TURN_TIME_PER_WRITE) as usize).clamp(MIN_TURN_WRITES, MAX_TURN_WRITES);
+        let mut turn = Turn::default();
+        while turn.get_cost() < max_cost
+            && let Some(connection) = self.live.order.pop_front()
+        {
+            self.send_live_outbox(io, connection, &mut turn);
+        }
+        let max_cost = max_cost.max(turn.get_cost() + max_cost / 4);
+        for _ in 0..self.bulk.order.len() {
+            let Some(connection) = self.bulk.order.pop_front_if(|_| turn.get_cost() < max_cost) else { break };
+            self.send_bulk_outbox(io, connection, &mut turn);
+        }
+        if !self.blocked.is_empty() {
+            self.retry_time.get_or_insert(now + BLOCKED_RETRY_DELAY);
+        }
+        self.turn_time = self.has_ready_outboxes().then_some(now);
+        turn
+    }
+
+    fn send_live_outbox(&mut self, io: &mut dyn Io, connection: ConnectionId, turn: &mut Turn) {
+        let Some(outbox) = self.live.outboxes.get(&connection) else { return };
+        let queued_bytes = io.get_queued_bytes(connection);
+        if queued_bytes >= SEND_QUEUE_BYTES {
+            let unread_bytes = self.unread_bytes.entry(connection).or_default();
+            *unread_bytes += outbox.byte_count;
+            if *unread_bytes > MAX_UNREAD_LIVE_BYTES {
+                return self.drop_outboxes(connection);
+            }
+        } else {
+            self.unread_bytes.remove(&connection);
+        }
+        if queued_bytes + outbox.byte_count >= BLOCKED_QUEUE_BYTES {
+            turn.backed_up_connections.push(connection);
+        }
+        turn.write_count += 1;
+        for item in self.live.outboxes.remove(&connection).unwrap_or_default().items {
+            self.send_item(io, connection, item, turn);
+        }
+    }
+
+    fn send_bulk_outbox(&mut self, io: &mut dyn Io, connection: ConnectionId, turn: &mut Turn) {
+        if !self.bulk.outboxes.contains_key(&connection) {
+            return;
+        }
+        if io.get_queued_bytes(connection) >= BLOCKED_QUEUE_BYTES {
+            turn.backed_up_connections.push(connection);
+            return self.blocked.push(connection);
+        }
+        // It may have ancestors of the bulk posts.
+        self.send_live_outbox(io, connection, turn);
+        let Some(mut outbox) = self.bulk.outboxes.remove(&connection) else { return };
+        let end_bytes = turn.byte_count + BULK_WRITE_BYTES;
+        while let Some(item) = outbox.items.pop_front_if(|_| turn.byte_count < end_bytes) {
+            outbox.byte_count -= item.1.len();
+            self.send_item(io, connection, item, turn);
+        }
+        turn.write_count += 1;
+        turn.backed_up_connections.push(connection);
+        if !outbox.items.is_empty() {
+            self.bulk.outboxes.insert(connection, outbox);
+            self.bulk.order.push_back(connection);
+        }
+    }
+
+    fn send_item(&mut self, io: &mut dyn Io, connection: ConnectionId, (number, body): Item, turn: &mut Turn) {
+        send_channel_body(io, ChannelId { connection, is_opener: false, number }, &body);
+        turn.delivery_count += 1;
+        turn.byte_count += body.len();
+        self.memory_bytes -= size_of::<Item>();
+        self.release_body(body);
+    }
+}
+
+#[cfg(test)]
+mod tests;
