@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use tangle_harness::{Harness, Invocation};
+use tangle_harness::{Harness, Invocation, Relay};
 
 use crate::load::bare_server::start_sink;
 use crate::load::{FeedSpec, Load, LoadOptions, Population, Progress, SessionSpec, create_schedule};
@@ -17,6 +17,7 @@ use crate::statistics::LatencySummary;
 
 const FEED_COUNT: usize = 10;
 const WRITER_COUNT: usize = 50;
+const DENSE_CONNECTION_COUNT: usize = 200;
 const BASELINE_DELIVERY_COUNT: usize = 500_000;
 
 #[derive(clap::Args)]
@@ -32,6 +33,9 @@ pub struct Args {
     /// The same for the sparse run, in which a connection's deliveries are too far apart to share a write.
     #[arg(long, default_value_t = 40_000)]
     sparse_deliveries_per_s: usize,
+    /// The same for the dense run, in which 200 connections get posts often enough for their writes to be held.
+    #[arg(long, default_value_t = 200_000)]
+    dense_deliveries_per_s: usize,
     #[arg(long, default_value_t = 8)]
     duration_s: u64,
 }
@@ -42,6 +46,7 @@ struct Report {
     #[serde(flatten)]
     saturated: RunReport,
     sparse: RunReport,
+    dense: RunReport,
     baseline_deliveries_per_cpu_s: f64,
 }
 
@@ -53,16 +58,29 @@ struct RunReport {
     delivery_bytes: usize,
     latency: LatencySummary,
     resync_count: u64,
+    deliveries_per_write: f64,
+    coalescing: Coalescing,
+}
+
+/// The delay that the relay added on purpose, as it measured it. Waiting for a saturated core is part of `latency`.
+#[derive(Serialize)]
+struct Coalescing {
+    held_write_count: u64,
+    mean_delay_ms: f64,
+    /// The share of the held writes that were delayed by over 5 ms.
+    late_share: f64,
 }
 
 pub fn run(args: Args, output: Output) -> Result<()> {
-    let saturated = measure_relay(&args, args.deliveries_per_s)?;
-    let sparse = measure_relay(&args, args.sparse_deliveries_per_s)?;
+    let saturated = measure_relay(&args, args.connection_count, args.deliveries_per_s)?;
+    let sparse = measure_relay(&args, args.connection_count, args.sparse_deliveries_per_s)?;
+    let dense = measure_relay(&args, DENSE_CONNECTION_COUNT, args.dense_deliveries_per_s)?;
     let baseline_deliveries_per_cpu_s = measure_baseline(args.connection_count, saturated.delivery_bytes)?;
     output.print_report(&Report {
         connection_count: args.connection_count,
         saturated,
         sparse,
+        dense,
         baseline_deliveries_per_cpu_s,
     })
 }
@@ -71,18 +89,18 @@ fn get_thread_count() -> usize {
     (get_core_count() / 2).clamp(1, 8)
 }
 
-fn measure_relay(args: &Args, deliveries_per_s: usize) -> Result<RunReport> {
+fn measure_relay(args: &Args, connection_count: usize, deliveries_per_s: usize) -> Result<RunReport> {
     let (mut rng, duration) = (ChaCha8Rng::seed_from_u64(args.seed), Duration::from_secs(args.duration_s));
     let first_reader = FEED_COUNT + WRITER_COUNT;
     let writers: Vec<_> = (FEED_COUNT..first_reader).collect();
     let create_spec = |owner| FeedSpec { owner, writers: writers.clone(), is_public: true, ..FeedSpec::default() };
     let specs: Vec<_> = (0..FEED_COUNT).map(create_spec).collect();
-    let post_count = deliveries_per_s * args.duration_s as usize * FEED_COUNT / args.connection_count;
+    let post_count = deliveries_per_s * args.duration_s as usize * FEED_COUNT / connection_count;
     let schedule = create_schedule(&mut rng, 0..FEED_COUNT, 0.0, post_count, duration)?;
-    let population = Arc::new(Population::create(args.seed, first_reader + args.connection_count, &specs, &schedule)?);
+    let population = Arc::new(Population::create(args.seed, first_reader + connection_count, &specs, &schedule)?);
 
     let harness = create_harness()?;
-    let mut network = harness.create_network(1)?;
+    let mut network = harness.create_fleet(1)?.network;
     network.relays[0].process.invocation.prefix = create_affinity_prefix(1)?;
     network.start_relays()?;
     let options = LoadOptions::new(&network, get_thread_count());
@@ -90,28 +108,44 @@ fn measure_relay(args: &Args, deliveries_per_s: usize) -> Result<RunReport> {
     let create_reader = |index| SessionSpec {
         person: first_reader + index,
         relay_index: 0,
-        feeds: vec![index * FEED_COUNT / args.connection_count],
+        feeds: vec![index * FEED_COUNT / connection_count],
         is_uploader: false,
     };
     let uploaders = SessionSpec::list_uploaders(&population, 0..FEED_COUNT, 0);
     let load =
-        Load::connect(&population, &options, (0..args.connection_count).map(create_reader).chain(uploaders).collect())?;
+        Load::connect(&population, &options, (0..connection_count).map(create_reader).chain(uploaders).collect())?;
 
-    let start = std::time::Instant::now();
+    let (start_counts, start) = (read_write_counts(&network.relays[0])?, std::time::Instant::now());
     let (progress, cpu_time) = measure_cpu_time(&network.relays[0].process, || {
         load.start_schedule()?;
         std::thread::sleep(duration);
         load.wait_until("every follower has every post", Progress::is_complete)
     })?;
+    let cpu_share = cpu_time.div_duration_f64(start.elapsed());
+    let end_counts = read_write_counts(&network.relays[0])?;
+    let [write_count, held_write_count, late_count, hold_us] =
+        std::array::from_fn(|index| end_counts[index] - start_counts[index]);
+    let get_mean = |total: u64| total as f64 / held_write_count.max(1) as f64;
     let chunk_bytes: usize =
         population.feeds.iter().flat_map(|feed| &feed.uploads).map(|upload| upload.chunk.len()).sum();
     Ok(RunReport {
         deliveries_per_cpu_s: progress.delivered.get_count() as f64 / cpu_time.as_secs_f64(),
-        cpu_share: cpu_time.div_duration_f64(start.elapsed()),
+        cpu_share,
         delivery_bytes: chunk_bytes / post_count.max(1),
         latency: progress.delivered.summarize(),
         resync_count: progress.resync_count,
+        deliveries_per_write: progress.delivered.get_count() as f64 / write_count as f64,
+        coalescing: Coalescing {
+            held_write_count,
+            mean_delay_ms: get_mean(hold_us) / 1e3,
+            late_share: get_mean(late_count),
+        },
     })
+}
+
+fn read_write_counts(relay: &Relay) -> tangle_harness::Result<Vec<u64>> {
+    let names = ["writes_total", "held_writes_total", "late_writes_total", "write_hold_microseconds_total"];
+    names.iter().map(|name| relay.read_metric(name)).collect()
 }
 
 fn measure_baseline(connection_count: usize, delivery_bytes: usize) -> Result<f64> {

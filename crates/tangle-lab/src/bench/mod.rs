@@ -10,6 +10,7 @@ pub mod format;
 pub mod frontier;
 pub mod ingest;
 pub mod large;
+pub mod outage;
 pub mod reconnect;
 pub mod reopen;
 pub mod share;
@@ -34,6 +35,8 @@ pub enum Benchmark {
     Share(share::Args),
     /// The time to get over killed, frozen and cut-off relays, partitions and lost disks.
     Failover(failover::Args),
+    /// Convergence after a partition, a one-way cut and a blackout of any length, in network namespaces.
+    Outage(outage::Args),
     /// A relay with 70,000 tangles while 200 relays start around it.
     Fleet(fleet::Args),
     /// Histories that one member or stranger can sign to make authorization slow.
@@ -64,6 +67,7 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
     match benchmark {
         Benchmark::City(args) => city::run(*args, output),
         Benchmark::Failover(args) => failover::run(args, output),
+        Benchmark::Outage(args) => outage::run(args, output),
         Benchmark::Fleet(args) => fleet::run(args, output),
         Benchmark::Fanout(args) => fanout::run(args, output),
         Benchmark::Ingest(args) => ingest::run(args, output),

@@ -62,6 +62,10 @@ struct Report {
     connection_count: usize,
     tangle_count: usize,
     connect_all_s: f64,
+    /// The CPU time of all relays for one first connection, which includes storing the identity log.
+    connect_cpu_us: f64,
+    /// The same for one reconnect, when all devices disconnect and return after the load.
+    reconnect_cpu_us: Option<f64>,
     publish_to_saved: LatencySummary,
     publish_to_delivered: LatencySummary,
     /// From the fault until every device is current on another relay, detection included.
@@ -80,7 +84,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     ensure!(args.feed_count > ACTIVE_FEED_COUNT, "--feed-count must exceed {ACTIVE_FEED_COUNT}");
     let (population, readers) = create_population(&args)?;
     let harness = create_harness()?;
-    let mut network = harness.create_network(args.relay_count)?;
+    let mut network = harness.create_fleet(args.relay_count)?.network;
     if let [relay] = &mut network.relays[..] {
         relay.process.invocation.prefix = create_affinity_prefix(args.core_count)?;
     }
@@ -89,13 +93,17 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     Load::create_feeds(&population, &options)?;
 
     let start = Instant::now();
-    let load = Load::connect(&population, &options, readers.clone())?;
+    let connect = |network: &Network| -> Result<(Load, f64)> {
+        let start_cpu_time = sum_cpu_time(network)?;
+        let load = Load::connect(&population, &options, readers.clone())?;
+        Ok((load, (sum_cpu_time(network)? - start_cpu_time).as_secs_f64() * 1e6 / readers.len() as f64))
+    };
+    let (load, connect_cpu_us) = connect(&network)?;
     let connect_all_s = start.elapsed().as_secs_f64();
     let uploader_options = LoadOptions { thread_count: 1, ..options.clone() };
     let uploaders = SessionSpec::list_uploaders(&population, 0..ACTIVE_FEED_COUNT, last);
     let uploaders = Load::connect(&population, &uploader_options, uploaders)?;
-    let _flood =
-        (args.flood_posts_per_s > 0).then(|| start_flood(&args, &population, &uploader_options)).transpose()?;
+    let flood = (args.flood_posts_per_s > 0).then(|| start_flood(&args, &population, &uploader_options)).transpose()?;
 
     let (start, start_cpu_time) = (Instant::now(), read_usage(&network.relays[last].process)?.cpu_time);
     let start_time = tangle_net::get_time().monotonic;
@@ -108,7 +116,15 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     let delivered = load.wait_until("every follower has every post", Progress::is_complete)?;
     let usage = read_usage(&network.relays[last].process)?;
     let cpu_share = (usage.cpu_time - start_cpu_time).div_duration_f64(start.elapsed());
-    drop((load, uploaders));
+    drop((load, uploaders, flood));
+    let reconnect_cpu_us = match args.fault {
+        Some(_) => None,
+        None => {
+            let is_idle = || Ok(network.relays[0].read_metric("connections")? == 0);
+            harness.wait_until("the devices have disconnected", Duration::from_secs(60), is_idle)?;
+            Some(connect(&network)?.1)
+        }
+    };
 
     let start = Instant::now();
     network.relays[last].start()?;
@@ -117,6 +133,8 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         connection_count: args.connection_count,
         tangle_count: args.feed_count + args.connection_count,
         connect_all_s,
+        connect_cpu_us,
+        reconnect_cpu_us,
         publish_to_saved: saved.saved.summarize(),
         publish_to_delivered: delivered.delivered.summarize(),
         failover_s,
@@ -126,6 +144,10 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         disconnect_count: delivered.disconnect_count,
         refusal_count: delivered.refusal_count + saved.refusal_count,
     })
+}
+
+fn sum_cpu_time(network: &Network) -> Result<Duration> {
+    network.relays.iter().map(|relay| Ok(read_usage(&relay.process)?.cpu_time)).sum()
 }
 
 /// People are the owners, then the flood's owner, then the devices. The flood's feed is the last one.

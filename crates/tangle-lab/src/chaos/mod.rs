@@ -4,8 +4,8 @@
 //! killed, and a new follower reads the saved posts back from the relays.
 
 mod faults;
-mod namespaces;
-mod setup;
+pub(crate) mod namespaces;
+pub(crate) mod setup;
 mod worker;
 
 use std::path::{Path, PathBuf};
