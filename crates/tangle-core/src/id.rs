@@ -8,6 +8,15 @@ define_byte_array!(
     32
 );
 
+/// The first bytes of a [`PostId`]. A writer can make two posts share them, but not many.
+pub type IdPrefix = [u8; 8];
+
+impl PostId {
+    pub fn get_prefix(&self) -> IdPrefix {
+        self.0.as_chunks().0[0]
+    }
+}
+
 /// The ID of a tangle's root post.
 pub type TangleId = PostId;
 

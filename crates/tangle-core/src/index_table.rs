@@ -43,6 +43,11 @@ impl IndexTable {
         self.table.find(key.compute_hash(&self.hasher), |&index| get_key(index) == key).copied()
     }
 
+    /// Iterates over the indexes whose keys have the hash of `key`, and over a few others.
+    pub fn iterate_candidates(&self, key: &impl TableKey) -> impl Iterator<Item = u32> {
+        self.table.iter_hash(key.compute_hash(&self.hasher)).copied()
+    }
+
     /// Adds `index`, whose key must not be in the table.
     #[inline]
     pub fn insert_index<'a, K: TableKey + 'a>(&mut self, index: u32, get_key: impl Fn(u32) -> &'a K) {

@@ -19,10 +19,10 @@ mod verify;
 
 pub use authorization::{Action, Rejection};
 pub use base32::ParseError;
-pub use codec::{DecodeError, PostDecoder, PostEncoder, decode_posts, encode_posts};
+pub use codec::{DecodeError, Dictionary, PostDecoder, PostEncoder, decode_posts, encode_posts};
 pub use compose::{ComposeError, Composer, Composition};
 pub use graph::*;
-pub use id::{IdentityId, PostId, TangleId};
+pub use id::{IdPrefix, IdentityId, PostId, TangleId};
 pub use key::{PublicKey, SecretKey, Signature};
 pub use post::{
     FORMAT_VERSION, FormatError, Header, KeyLevel, Kind, Post, Role, VerifiedPost, create_identity_root,

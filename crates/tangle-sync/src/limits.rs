@@ -68,6 +68,11 @@ pub const MAX_DECODING_JOB_CHANNELS: usize = 128;
 pub const MAX_INBOX_BYTES: usize = 64 << 20;
 pub const MAX_LIVE_INBOX_CHUNKS: usize = 32;
 
+/// An opener's unconfirmed posts wait for the answer if the first [`MAX_EARLY_POSTS`], which fill its first window, have
+/// more authors than this.
+pub const MAX_EARLY_AUTHORS: usize = 8;
+pub const MAX_EARLY_POSTS: usize = 4096;
+
 /// The most post IDs in one `Fetch`.
 pub const MAX_FETCH_IDS: usize = 1024;
 

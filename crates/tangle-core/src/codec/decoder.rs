@@ -11,8 +11,8 @@ use crate::{FORMAT_VERSION, FormatError, Header, Post, PostId, PublicKey, Signat
 /// The receiving end of one post stream.
 #[derive(Default)]
 pub struct PostDecoder {
-    values: Window<[u8; 32], STREAM_VALUE_WINDOW>,
-    authors: Window<Author, STREAM_AUTHOR_WINDOW>,
+    pub(super) values: Window<[u8; 32], STREAM_VALUE_WINDOW>,
+    pub(super) authors: Window<Author, STREAM_AUTHOR_WINDOW>,
     previous_timestamp: u64,
 }
 

@@ -10,8 +10,8 @@ use crate::{FORMAT_VERSION, Header, Post};
 /// its output, in order, in chunks that each consist of whole posts.
 #[derive(Default)]
 pub struct PostEncoder {
-    values: IndexedWindow<[u8; 32], STREAM_VALUE_WINDOW>,
-    authors: IndexedWindow<Author, STREAM_AUTHOR_WINDOW>,
+    pub(super) values: IndexedWindow<[u8; 32], STREAM_VALUE_WINDOW>,
+    pub(super) authors: IndexedWindow<Author, STREAM_AUTHOR_WINDOW>,
     previous_timestamp: u64,
 }
 
@@ -43,8 +43,7 @@ impl PostEncoder {
     }
 
     fn write_author(&mut self, header: &Header, output: &mut Vec<u8>) {
-        let ids = [header.tangle, header.identity, header.key_proof, header.role_proof];
-        let author = Author { key: header.key, ids };
+        let author @ Author { ids, .. } = Author::from_header(header);
         let distance = self.authors.find_distance(&author);
         write_varint(distance.unwrap_or(LITERAL), output);
         if distance.is_none() {

@@ -5,6 +5,7 @@
 //! start empty and grow on demand, to at most 5 MB for a decoder and 6 MB for an encoder.
 
 mod decoder;
+mod dictionary;
 mod encoder;
 mod reader;
 mod window;
@@ -12,9 +13,10 @@ mod window;
 use bytes::Bytes;
 
 pub use decoder::PostDecoder;
+pub use dictionary::Dictionary;
 pub use encoder::PostEncoder;
 
-use crate::{FORMAT_VERSION, FormatError, Post, PostId, PublicKey};
+use crate::{FORMAT_VERSION, FormatError, Header, Post, PostId, PublicKey};
 
 /// The reference that announces an entry which follows in full and then enters its window.
 const LITERAL: usize = 0;
@@ -25,6 +27,12 @@ struct Author {
     key: PublicKey,
     /// `tangle`, `identity`, `key_proof` and `role_proof`.
     ids: [Option<PostId>; 4],
+}
+
+impl Author {
+    fn from_header(header: &Header) -> Self {
+        Self { key: header.key, ids: [header.tangle, header.identity, header.key_proof, header.role_proof] }
+    }
 }
 
 /// The reason that bytes are not a post stream.
@@ -38,6 +46,8 @@ pub enum DecodeError {
     IntegerOverflow,
     #[error("`{field}` has the invalid value {value}")]
     InvalidValue { field: &'static str, value: u64 },
+    #[error("a reference names no post that both ends have")]
+    UnknownReference,
     #[error("malformed post: {0}")]
     Format(#[from] FormatError),
 }

@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use super::Checkpoint;
-use crate::PostId;
 use crate::authorization::{ControlSet, NONE, Proofs};
 use crate::index_table::{IndexTable, get_allocated_bytes};
 use crate::segmented_vec::SegmentedVec;
+use crate::{IdPrefix, PostId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum EntryKind {
@@ -104,6 +104,15 @@ impl Log {
     #[inline]
     pub fn find_indexed(&self, id: &PostId) -> Option<u32> {
         self.table.find_index(id, |index| self.get_id(index))
+    }
+
+    /// Returns the one entry with `prefix` that `is_eligible`, or `None` if there is none or several.
+    pub fn find_by_prefix(&self, prefix: &IdPrefix, is_eligible: impl Fn(u32) -> bool) -> Option<u32> {
+        // The table hashes only the prefix.
+        let key = PostId(std::array::from_fn(|offset| prefix[offset % prefix.len()]));
+        let candidates = self.table.iterate_candidates(&key).chain(self.table.len() as u32..self.len());
+        let mut matches = candidates.filter(|&index| self.get_id(index).get_prefix() == *prefix && is_eligible(index));
+        matches.next().filter(|_| matches.next().is_none())
     }
 
     /// Like `find_index`, for an ID that is often the last entry's.
@@ -261,5 +270,30 @@ impl Log {
             + get_allocated_bytes(&self.head_candidates)
             + get_allocated_bytes(&self.non_content_indexes)
             + self.table.estimate_memory_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefix_names_an_entry_only_if_no_other_eligible_one_has_it() {
+        let mut log = Log::default();
+        // Entries 3 and 90 share a prefix, and only the first is in the table.
+        for number in 0..100 {
+            let mut id = PostId([number; 32]);
+            id.0[..8].fill(if number == 90 { 3 } else { number });
+            let (kind, proofs) = (EntryKind::Content, Proofs { key_grant: NONE, role_grant: NONE });
+            let history = ControlSet::EMPTY;
+            log.append_entry(NewEntry { id, kind, timestamp: 0, parents: &[], links: &[], history, proofs });
+        }
+        for _ in 0..2 {
+            assert_eq!(log.find_by_prefix(&[3; 8], |_| true), None);
+            assert_eq!(log.find_by_prefix(&[3; 8], |index| index < 90), Some(3));
+            assert_eq!(log.find_by_prefix(&[3; 8], |index| index > 3), Some(90));
+            assert_eq!(log.find_by_prefix(&[4; 8], |_| true), Some(4));
+            log.update_table();
+        }
     }
 }

@@ -145,6 +145,11 @@ impl Graph {
         self.log.find_index(id)
     }
 
+    /// Returns the entry whose ID starts with `prefix`, if exactly one of those is `is_eligible`.
+    pub fn find_by_prefix(&self, prefix: &crate::IdPrefix, is_eligible: impl Fn(u32) -> bool) -> Option<u32> {
+        self.log.find_by_prefix(prefix, is_eligible)
+    }
+
     pub fn get_id(&self, index: u32) -> PostId {
         *self.log.get_id(index)
     }
@@ -171,6 +176,12 @@ impl Graph {
         }
         let subject = self.authority.get_grant_subject(self.log.get_proofs(index).key_grant);
         (subject.get_tangle(), subject.get_key())
+    }
+
+    /// Returns the `key_proof` and `role_proof` of a `content` or `merge` post.
+    pub(crate) fn get_proof_ids(&self, index: u32) -> [PostId; 2] {
+        let Proofs { key_grant, role_grant } = self.log.get_proofs(index);
+        [key_grant, role_grant].map(|grant| self.authority.get_grant_control(grant).id)
     }
 
     pub fn is_control(&self, index: u32) -> bool {

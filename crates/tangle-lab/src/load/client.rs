@@ -182,7 +182,8 @@ impl Client {
                 }
             },
             ChannelMessage::Posts { is_last, data } => {
-                let posts = subscription.decoder.get_or_insert_default().decode(body.slice_ref(data))?;
+                let feed = &self.population.feeds[subscription.feed];
+                let posts = feed.decode_chunk(subscription.decoder.get_or_insert_default(), body.slice_ref(data))?;
                 subscription.decoder.take_if(|_| is_last);
                 subscription.received_bytes += data.len() as u64;
                 if !is_last || subscription.is_current {

@@ -1,5 +1,6 @@
 //! People, feeds and signed posts for the load generator.
 
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,8 +11,8 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 use rayon::prelude::*;
 use tangle_core::{
-    Checkpoint, Composer, Graph, IdentityId, KeyLevel, Kind, Post, PostId, Role, SecretKey, TangleId, VerifiedPost,
-    create_identity_root, encode_posts, sign_consent,
+    Checkpoint, Composer, Dictionary, Graph, IdentityId, KeyLevel, Kind, Post, PostDecoder, PostId, Role, SecretKey,
+    TangleId, VerifiedPost, create_identity_root, encode_posts, sign_consent,
 };
 use tangle_device::body::Body;
 
@@ -80,9 +81,22 @@ pub struct Feed {
     /// The root and the grants.
     pub setup_uploads: Vec<Upload>,
     pub setup_checkpoint: Checkpoint,
+    /// What a reader has at that checkpoint, to resolve the references of a backlog. `None` if no post is scheduled.
+    pub setup_graph: Option<Mutex<Graph>>,
     /// The scheduled posts, in order.
     pub uploads: Vec<Upload>,
     pub expected: Tally,
+}
+
+impl Feed {
+    /// Decodes the next chunk of a stream that continues the setup.
+    pub fn decode_chunk(&self, decoder: &mut PostDecoder, mut chunk: Bytes) -> Result<Vec<Post>> {
+        if let Some(graph) = self.setup_graph.as_ref().filter(|_| Dictionary::has_references(&chunk)) {
+            let graph = graph.lock().expect("resolving does not panic");
+            decoder.add_dictionary(Dictionary::resolve_references(&mut chunk, &graph, |_| true)?);
+        }
+        Ok(decoder.decode(chunk)?)
+    }
 }
 
 pub struct Population {
@@ -189,6 +203,7 @@ impl<'a> FeedBuilder<'a> {
             }
         }
         let setup_checkpoint = graph.get_checkpoint(graph.len());
+        let setup_graph = (!offsets.is_empty()).then(|| Mutex::new(graph.clone()));
 
         let writers = spec.writers.iter().filter(|_| !offsets.is_empty());
         let writers: Vec<_> = writers.map(|&index| (&people[index], people[index].create_graph())).collect();
@@ -203,7 +218,7 @@ impl<'a> FeedBuilder<'a> {
             }
             uploads.push(self.create_upload(&graph, &appended, offsets[offsets.len() - 1]));
         }
-        Ok(Feed { id: root.tangle, owner: spec.owner, setup_uploads, setup_checkpoint, uploads, expected })
+        Ok(Feed { id: root.tangle, owner: spec.owner, setup_uploads, setup_checkpoint, setup_graph, uploads, expected })
     }
 
     fn create_composer<'b>(&'b mut self, (person, identity_log): &'b (&Person, Graph)) -> Composer<'b> {

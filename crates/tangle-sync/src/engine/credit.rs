@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::Engine;
 use super::state::{Channel, ChannelKey, Connection, Delivery, Inbound};
 use super::window::NetworkWindow;
+use super::{ChannelError, Engine};
 use crate::limits::{
     INITIAL_UPLOAD_WINDOW_BYTES, MAX_UNCOMMITTED_BYTES, MAX_WINDOW_BUDGET_BYTES, MIN_WINDOW_BYTES, STREAM_CHUNK_BYTES,
     TRANSFER_WINDOW_BUDGET_BYTES, UNCOMMITTED_BYTES_PER_WORKER,
@@ -43,18 +43,28 @@ impl Engine {
         state.window.apply_sample(Duration::ZERO, round_trip);
     }
 
-    /// Counts a chunk against the channel's limit. Returns false if it is empty or exceeds the limit.
-    pub(super) fn record_chunk(&mut self, key: ChannelKey, byte_count: usize, is_last: bool) -> bool {
-        let Some(channel) = self.channels.get_mut(&key) else { return false };
+    /// Counts a chunk against the channel's limit. Returns false if the chunk is to be discarded.
+    pub(super) fn record_chunk(
+        &mut self,
+        key: ChannelKey,
+        byte_count: usize,
+        is_last: bool,
+    ) -> Result<bool, ChannelError> {
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(false) };
         let offset = channel.inbound.received_bytes;
         if byte_count == 0 || offset >= channel.inbound.limit_bytes {
-            return false;
+            return Err(ChannelError::from_violation("chunk is empty or exceeds the window"));
         }
         channel.inbound.received_bytes += byte_count as u64;
-        let Some(connection) = self.connections.get_mut(&channel.id.connection) else { return false };
+        if channel.id.is_opener && !channel.is_streaming() {
+            // It follows a tentative result that this end has rejected, so its references may name unknown posts.
+            channel.inbound.committed_bytes += byte_count as u64;
+            return Ok(false);
+        }
+        let Some(connection) = self.connections.get_mut(&channel.id.connection) else { return Ok(false) };
         if is_last {
             end_stream(channel, connection);
-            return true;
+            return Ok(true);
         }
         let credit = channel.inbound.credit.get_or_insert_with(|| {
             let window = (channel.delivery != Delivery::Direct).then(NetworkWindow::default);
@@ -63,7 +73,7 @@ impl Engine {
         });
         credit.last_chunk_offset = offset;
         self.unacknowledged_channels.insert(key);
-        true
+        Ok(true)
     }
 
     /// An acceptor acknowledges every commit, since the opener waits for that. An opener only keeps the window open,

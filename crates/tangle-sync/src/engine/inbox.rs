@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tangle_core::{DecodeError, Post, PostDecoder, decode_posts};
+use tangle_core::{DecodeError, Dictionary, Post, PostDecoder, decode_posts};
 use tangle_store::{Job, Priority};
 
 use super::state::ChannelKey;
@@ -21,7 +21,8 @@ use crate::node::Io;
 
 /// A message whose effect must follow that of the channel's earlier chunks.
 pub(super) enum Input {
-    Chunk { data: Bytes, is_last: bool },
+    /// `window_bytes` includes the references that `dictionary` replaces.
+    Chunk { dictionary: Option<Box<Dictionary>>, data: Bytes, is_last: bool, window_bytes: u32 },
     Broadcast(Bytes),
     Synced(SyncStatus),
 }
@@ -73,15 +74,22 @@ impl DecodingQueue {
 }
 
 impl Input {
-    fn get_size(&self) -> usize {
+    fn get_data_size(&self) -> usize {
         match self {
             Self::Chunk { data, .. } | Self::Broadcast(data) => size_of::<Self>() + data.len(),
             Self::Synced(_) => size_of::<Self>(),
         }
     }
 
+    fn get_size(&self) -> usize {
+        match self {
+            Self::Chunk { dictionary: Some(dictionary), .. } => self.get_data_size() + dictionary.get_memory_bytes(),
+            _ => self.get_data_size(),
+        }
+    }
+
     fn get_priority(&self) -> Priority {
-        if self.get_size() <= MAX_LIVE_CHUNK_BYTES { Priority::Live } else { Priority::Backlog }
+        if self.get_data_size() <= MAX_LIVE_CHUNK_BYTES { Priority::Live } else { Priority::Backlog }
     }
 }
 
@@ -92,13 +100,14 @@ impl Turn<Input> {
         let (mut outputs, mut is_stream_open) = (Vec::new(), decoder.is_some());
         for input in inputs {
             let result = match input {
-                Input::Chunk { data, is_last } => {
+                Input::Chunk { dictionary, data, is_last, window_bytes } => {
                     let decoder = decoder.get_or_insert_default();
                     if !std::mem::replace(&mut is_stream_open, !is_last) {
                         decoder.reset();
                     }
+                    dictionary.into_iter().for_each(|dictionary| decoder.add_dictionary(*dictionary));
                     let output = get_open_output(&mut outputs, data.len());
-                    (output.is_last, output.window_bytes) = (is_last, output.window_bytes + data.len() as u32);
+                    (output.is_last, output.window_bytes) = (is_last, output.window_bytes + window_bytes);
                     decoder.decode_into(&data, &mut output.posts)
                 }
                 Input::Broadcast(data) => decode_posts(data).map(|posts| {

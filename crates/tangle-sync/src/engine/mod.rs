@@ -14,6 +14,7 @@ mod ranges;
 mod receive;
 mod refill;
 mod send;
+mod shared;
 mod state;
 mod types;
 mod window;

@@ -3,6 +3,7 @@
 use tangle_core::{Graph, ReadAccess, TangleId};
 use tangle_store::{Store, StoreError};
 
+use super::shared::{SharedEntries, has_many_authors};
 use super::state::{Channel, ChannelKey, DeferredOpen, Delivery, Inbound, Outbound, Phase, Reconciliation, Snapshot};
 use super::types::{AcceptOptions, OpenOptions, Readiness};
 use super::{ChannelError, Engine};
@@ -83,6 +84,8 @@ impl Engine {
             true => with_prefix(&mut self.store, tangle, count, |set| reconcile::create_hint(set, salt))?,
             false => Vec::new(),
         };
+        let has_many_authors = (1..durable_count).contains(&count)
+            && with_prefix(&mut self.store, tangle, count, |set| has_many_authors(set.graph, count..durable_count))?;
         let window_bytes = OPEN_WINDOW_BUDGET_BYTES / options.batch_size.max(1) as u64;
         let window_log2 = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_FIRST_WINDOW_BYTES).ilog2() as u8;
         let will_send_synced = options.always_sends_synced || count < durable_count;
@@ -91,7 +94,7 @@ impl Engine {
 
         let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
         send_channel_message(io, channel.id, &ChannelMessage::Open(open));
-        channel.phase = Phase::Opening(Box::new(snapshot));
+        channel.phase = Phase::Opening { snapshot: Box::new(snapshot), sends_early: !has_many_authors };
         channel.inbound.limit_bytes = 1 << window_log2;
         let outbound = &mut channel.outbound;
         outbound.limit_bytes = INITIAL_UPLOAD_WINDOW_BYTES;
@@ -121,6 +124,7 @@ impl Engine {
         if offered.count <= count && get_short_digest(&mut self.store, &tangle, offered)? == open.digest {
             channel.inbound.has_peer_synced |= !open.will_send_synced;
             channel.outbound.queue.push(offered.count..count);
+            channel.shared = SharedEntries::new(offered.count, &[]);
             self.update_access(io, key)?;
             return self.start_streaming(key);
         }
@@ -139,13 +143,14 @@ impl Engine {
         data: &[u8],
     ) -> Result<(), ChannelError> {
         let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
-        if let Phase::Opening(snapshot) = &channel.phase {
+        if let Phase::Opening { snapshot, .. } = &channel.phase {
             let (reconciler, count) = (Reconciler::start_opener(&snapshot.salt), snapshot.count);
             channel.phase = Phase::Reconciling(Box::new(Reconciliation { reconciler, count, round_trips: 1 }));
             channel.outbound.is_synced_implied = false;
         } else if let Some(state) = channel.tentative_reconciliation.take() {
             channel.phase = Phase::Reconciling(state);
-            channel.outbound.announced = None;
+            // The opener has discarded what was sent on the rejected result.
+            (channel.outbound.announced, channel.outbound.encoder) = (None, None);
         }
         let Phase::Reconciling(state) = &mut channel.phase else { return Ok(()) };
         let count = state.count;
@@ -171,9 +176,10 @@ impl Engine {
             connection.statistics.round_trips = connection.statistics.round_trips.max(state.round_trips);
         }
         let Some(mut difference) = step.difference else { return Ok(()) };
+        channel.shared = SharedEntries::new(state.count, &difference);
         let outbound = &mut channel.outbound;
-        if outbound.sent_bytes > 0 && !difference.is_empty() {
-            // The unconfirmed posts went ahead of their ancestors, so the peer may have been unable to keep them.
+        if outbound.sent_bytes > 0 && (!difference.is_empty() || !channel.id.is_opener) {
+            // The posts went ahead of their ancestors or of a rejected result, so the peer may not have kept them.
             difference.push(state.count..outbound.cursor);
         }
         outbound.queue = std::mem::take(&mut outbound.queue).union(difference.into_iter().collect());
@@ -185,10 +191,10 @@ impl Engine {
 
     /// Takes an answer other than `Reconcile` as the acceptor's statement that the checkpoint matched.
     pub(super) fn confirm_checkpoint(&mut self, key: ChannelKey) -> Result<(), ChannelError> {
-        match self.channels.get(&key).map(|channel| &channel.phase) {
-            Some(Phase::Opening(_)) => self.start_streaming(key),
-            _ => Ok(()),
-        }
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        let Phase::Opening { snapshot, .. } = &channel.phase else { return Ok(()) };
+        channel.shared = SharedEntries::new(snapshot.count, &[]);
+        self.start_streaming(key)
     }
 
     fn start_streaming(&mut self, key: ChannelKey) -> Result<(), ChannelError> {
@@ -220,6 +226,7 @@ fn create_channel(id: ChannelId, tangle: TangleId, reader: Reader, readiness: Re
         readiness,
         phase: Phase::Streaming,
         tentative_reconciliation: None,
+        shared: SharedEntries::default(),
         delivery: Delivery::Direct,
         outbound: Outbound::default(),
         inbound: Inbound::default(),

@@ -67,17 +67,19 @@ impl Engine {
         &mut self,
         io: &mut dyn Io,
         key: ChannelKey,
-        data: Bytes,
+        mut data: Bytes,
         is_last: bool,
         admission: &mut Admission,
     ) -> Result<(), ChannelError> {
         if self.channels.get(&key).is_none_or(|channel| channel.inbound.is_refusing) {
             return Ok(());
         }
-        if !self.record_chunk(key, data.len(), is_last) {
-            return Err(ChannelError::from_violation("chunk is empty or exceeds the window"));
+        if !self.record_chunk(key, data.len(), is_last)? {
+            return Ok(());
         }
-        self.receive_input(io, key, Input::Chunk { data, is_last }, admission)
+        let window_bytes = data.len() as u32;
+        let dictionary = self.resolve_references(key, &mut data)?;
+        self.receive_input(io, key, Input::Chunk { dictionary, data, is_last, window_bytes }, admission)
     }
 
     pub(super) fn submit_posts(

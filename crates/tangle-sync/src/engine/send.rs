@@ -1,5 +1,7 @@
 //! Sending a channel's queue, within the peer's window and the connection's send queue.
 
+use std::ops::Range;
+
 use tangle_core::{Post, TangleId};
 use tangle_store::Store;
 
@@ -107,7 +109,7 @@ impl Engine {
 
 fn can_send_posts(channel: &Channel) -> bool {
     let outbound = &channel.outbound;
-    matches!(channel.phase, Phase::Opening(_) | Phase::Streaming)
+    matches!(channel.phase, Phase::Opening { sends_early: true, .. } | Phase::Streaming)
         && !outbound.is_refused
         && !outbound.queue.is_empty()
         && outbound.sent_bytes < outbound.limit_bytes
@@ -121,9 +123,17 @@ fn send_chunk(io: &mut dyn Io, store: &mut Store, channel: &mut Channel) -> Resu
         Ok(credit_bytes) if credit_bytes < STREAM_CHUNK_BYTES * 3 / 2 => credit_bytes + credit_bytes / 8,
         _ => STREAM_CHUNK_BYTES,
     };
-    let posts = take_posts(store, &channel.tangle, &mut outbound.queue, max_bytes)?;
+    let (posts, ranges) = take_posts(store, &channel.tangle, &mut outbound.queue, max_bytes)?;
     let encoder = outbound.encoder.get_or_insert_default();
     let mut data = Vec::with_capacity(posts.iter().map(estimate_size).sum::<usize>() + 512);
+    if let Some(graph) = store.get_loaded_graph(&channel.tangle).filter(|_| !channel.shared.is_empty()) {
+        encoder.encode_references(
+            graph,
+            ranges.into_iter().flatten(),
+            |index| channel.shared.contains(index),
+            &mut data,
+        );
+    }
     posts.iter().for_each(|post| encoder.encode(post, &mut data));
     let is_last = outbound.queue.is_empty();
     if is_last {
@@ -134,17 +144,18 @@ fn send_chunk(io: &mut dyn Io, store: &mut Store, channel: &mut Channel) -> Resu
     Ok(posts.len())
 }
 
-/// Reads at least one post from the front of `queue`, and more up to about `max_bytes`.
+/// Reads at least one post from the front of `queue`, and more up to about `max_bytes`. Also returns their indexes.
 fn take_posts(
     store: &mut Store,
     tangle: &TangleId,
     queue: &mut RangeQueue,
     max_bytes: usize,
-) -> Result<Vec<Post>, ChannelError> {
-    let (mut posts, mut size) = (Vec::new(), 0);
+) -> Result<(Vec<Post>, Vec<Range<u32>>), ChannelError> {
+    let (mut posts, mut ranges, mut size) = (Vec::new(), Vec::new(), 0);
     while let Some(range) = queue.get_front().filter(|_| size < max_bytes) {
         let read = read_range(store, tangle, range.clone(), max_bytes - size)?;
         queue.advance(read.len() as u32);
+        ranges.push(range.start..range.start + read.len() as u32);
         size += read.iter().map(estimate_size).sum::<usize>();
         let is_truncated = read.len() < range.len();
         posts.extend(read);
@@ -152,14 +163,14 @@ fn take_posts(
             break;
         }
     }
-    Ok(posts)
+    Ok((posts, ranges))
 }
 
 /// Reads at least one post of `range`.
 pub(super) fn read_range(
     store: &mut Store,
     tangle: &TangleId,
-    range: std::ops::Range<u32>,
+    range: Range<u32>,
     max_bytes: usize,
 ) -> Result<Vec<Post>, ChannelError> {
     let posts = store.read_posts(tangle, range, max_bytes)?;

@@ -10,6 +10,7 @@ use tangle_store::Source;
 use super::credit::StreamCredit;
 use super::inbox::Inbox;
 use super::ranges::RangeQueue;
+use super::shared::SharedEntries;
 use super::types::{ConnectionStatistics, Readiness};
 use super::window::NetworkWindow;
 use crate::message::{Access, ChannelId, Reader, ShortDigest, SyncStatus};
@@ -44,6 +45,7 @@ pub(super) struct Channel {
     pub phase: Phase,
     /// An acceptor's reconciliation whose result the opener has yet to check. It resumes if the check fails.
     pub tentative_reconciliation: Option<Box<Reconciliation>>,
+    pub shared: SharedEntries,
     pub delivery: Delivery,
     pub outbound: Outbound,
     pub inbound: Inbound,
@@ -51,8 +53,11 @@ pub(super) struct Channel {
 
 /// How far a channel is in finding its difference.
 pub(super) enum Phase {
-    /// The opener awaits the first answer, and sends its unconfirmed posts meanwhile.
-    Opening(Box<Snapshot>),
+    /// The opener awaits the first answer, and may send its unconfirmed posts meanwhile.
+    Opening {
+        snapshot: Box<Snapshot>,
+        sends_early: bool,
+    },
     /// The acceptor keeps the `Open` until its tangle is no longer [`Readiness::Syncing`], or until its turn to refill.
     Deferred(Box<DeferredOpen>),
     Reconciling(Box<Reconciliation>),

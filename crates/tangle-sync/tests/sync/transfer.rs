@@ -1,6 +1,6 @@
 //! What a sync between honest peers sends.
 
-use tangle_sync::limits::{SEND_QUEUE_BYTES, TRANSFER_WINDOW_BUDGET_BYTES};
+use tangle_sync::limits::{MAX_FIRST_WINDOW_BYTES, SEND_QUEUE_BYTES};
 use tangle_sync::{Access, OpenOptions, Readiness, SyncStatus};
 
 use crate::support::*;
@@ -88,7 +88,7 @@ fn backlog_respects_the_window_and_resumes_after_a_disconnect() {
     pair.opener.open_channel(pair.opener.create_open_options(feed));
     pair.run_round_trip();
     let first_count = get_received_post_count(&pair.opener);
-    assert!(get_received_bytes(&pair.opener) as u64 <= TRANSFER_WINDOW_BUDGET_BYTES + 4096);
+    assert!(get_received_bytes(&pair.opener) as u64 <= MAX_FIRST_WINDOW_BYTES * 17 / 16);
     assert_eq!(find_last_status(&pair.opener), None);
 
     disconnect(&mut pair);
@@ -125,5 +125,28 @@ fn acceptor_claims_to_be_current_only_when_it_is() {
         pair.run_until_idle();
         assert_converged(&mut pair, feed);
         assert_eq!(find_last_status(&pair.opener), Some(SyncStatus { is_current, ..CURRENT }));
+    }
+}
+
+#[test]
+fn backlog_with_one_post_from_each_of_many_keys_takes_at_most_110_bytes_a_post() {
+    let (mut owner, mut writers) = (Person::new(1), Vec::from_iter((2..102).map(Person::new)));
+    let mut pair = create_pair();
+    let feed = owner.create_feed(&mut pair.acceptor);
+    for writer in &mut writers {
+        owner.grant(&mut pair.acceptor, feed, writer);
+        writer.publish(&mut pair.acceptor, feed, 1);
+    }
+    connect(&mut pair, feed);
+    for (is_upload, is_unconfirmed) in [(false, false), (true, false), (true, true)] {
+        disconnect(&mut pair);
+        let first_unconfirmed_index = is_unconfirmed.then(|| get_count(&pair.opener, feed));
+        let sender = if is_upload { &mut pair.opener } else { &mut pair.acceptor };
+        writers.iter_mut().for_each(|writer| drop(writer.publish(sender, feed, 1)));
+        pair.opener.open_channel(OpenOptions { first_unconfirmed_index, ..pair.opener.create_open_options(feed) });
+        pair.run_until_idle();
+        assert_converged(&mut pair, feed);
+        let byte_count = get_received_bytes(if is_upload { &pair.acceptor } else { &pair.opener });
+        assert!(byte_count <= writers.len() * (200 + 110), "{is_upload}, {is_unconfirmed}: {byte_count} bytes");
     }
 }

@@ -6,5 +6,6 @@ mod held;
 mod log;
 mod properties;
 mod random_history;
+mod references;
 mod reports;
 mod support;
