@@ -11,7 +11,7 @@ use super::window::NetworkWindow;
 use super::{ChannelError, Engine};
 use crate::limits::{
     INITIAL_UPLOAD_WINDOW_BYTES, MAX_UNCOMMITTED_BYTES, MAX_WINDOW_BUDGET_BYTES, MIN_WINDOW_BYTES, STREAM_CHUNK_BYTES,
-    TRANSFER_WINDOW_BUDGET_BYTES, UNCOMMITTED_BYTES_PER_WORKER,
+    TARGET_QUEUE_DELAY, TRANSFER_WINDOW_BUDGET_BYTES, UNCOMMITTED_BYTES_PER_WORKER,
 };
 use crate::message::{ChannelMessage, send_channel_message};
 use crate::node::{ConnectionId, Io, Time};
@@ -40,7 +40,8 @@ impl Engine {
     pub fn enable_large_window(&mut self, connection: ConnectionId, round_trip: Duration) {
         let state = self.connections.entry(connection).or_default();
         state.has_large_window = true;
-        state.window.apply_sample(Duration::ZERO, round_trip);
+        // A chunk takes longer than a short message, and too low an estimate would cost throughput until a drain.
+        state.window.apply_sample(Duration::ZERO, round_trip + 2 * TARGET_QUEUE_DELAY);
     }
 
     /// Counts a chunk against the channel's limit. Returns false if the chunk is to be discarded.

@@ -12,6 +12,8 @@ use crate::limits::{
 /// A queue delays every sample, and jitter only some.
 const MIN_DELAYED_SAMPLES: u32 = 3;
 
+/// One growth queues at most this many times the target delay.
+const MAX_ALLOWANCE_TARGETS: u32 = 4;
 /// One in this many rounds with a queue is followed by a drain, which costs about 3% of the link's rate.
 const DRAIN_INTERVAL_ROUNDS: u32 = 6;
 const DRAIN_FACTOR: f64 = 0.75;
@@ -45,8 +47,8 @@ pub(super) struct NetworkWindow {
     base_round_trip: Duration,
     /// The queueing delay that the next growth may add. It doubles for as long as no queue forms.
     allowance: Duration,
-    /// The `Ack`s up to this time do not reflect the present size.
-    adjustment_time: Option<Duration>,
+    /// The `Ack`s up to this time do not reflect the present size, which each stream adopts with its next chunk.
+    settling_time: Duration,
     round: Option<Round>,
     queued_round_count: u32,
     drain: Option<Drain>,
@@ -61,7 +63,7 @@ impl Default for NetworkWindow {
             min_round_trip: Duration::MAX,
             base_round_trip: Duration::MAX,
             allowance: Duration::MAX,
-            adjustment_time: None,
+            settling_time: Duration::ZERO,
             round: None,
             queued_round_count: 0,
             drain: None,
@@ -79,7 +81,7 @@ impl NetworkWindow {
         if is_first_sample {
             return self.set_size(now, self.compute_bounded_product(INITIAL_WINDOW_RATE));
         }
-        if Some(ack_time) <= self.adjustment_time {
+        if ack_time <= self.settling_time {
             return;
         }
         let round =
@@ -90,7 +92,7 @@ impl NetworkWindow {
 
         let target = TARGET_QUEUE_DELAY.max(self.base_round_trip / 8);
         if self.drain.is_none() && round_trip - self.base_round_trip < target / 2 {
-            let allowance = self.allowance.min(self.base_round_trip).max(target);
+            let allowance = self.allowance.min(self.base_round_trip).clamp(target, MAX_ALLOWANCE_TARGETS * target);
             self.allowance = 2 * allowance;
             self.set_size(now, self.scale_size(self.size_bytes, round_trip, allowance));
         } else if sample_count >= MIN_DELAYED_SAMPLES && now >= first_sample_time + self.base_round_trip {
@@ -141,7 +143,8 @@ impl NetworkWindow {
 
     fn set_size(&mut self, now: Duration, size_bytes: u64) {
         self.size_bytes = size_bytes.clamp(self.compute_bounded_product(MIN_WINDOW_RATE), MAX_WINDOW_BUDGET_BYTES);
-        (self.adjustment_time, self.round, self.is_store_limited) = (Some(now), None, false);
+        self.settling_time = now + self.base_round_trip / 4;
+        (self.round, self.is_store_limited) = (None, false);
     }
 
     fn compute_bounded_product(&self, bytes_per_second: u64) -> u64 {
