@@ -7,4 +7,5 @@ mod connection;
 mod invites;
 mod keys;
 mod outbox;
+mod peer_limits;
 mod peers;

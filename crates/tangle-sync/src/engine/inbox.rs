@@ -22,7 +22,12 @@ use crate::node::Io;
 /// A message whose effect must follow that of the channel's earlier chunks.
 pub(super) enum Input {
     /// `window_bytes` includes the references that `dictionary` replaces.
-    Chunk { dictionary: Option<Box<Dictionary>>, data: Bytes, is_last: bool, window_bytes: u32 },
+    Chunk {
+        dictionary: Option<Box<Dictionary>>,
+        data: Bytes,
+        is_last: bool,
+        window_bytes: u32,
+    },
     Broadcast(Bytes),
     Synced(SyncStatus),
 }

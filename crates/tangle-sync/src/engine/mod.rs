@@ -191,10 +191,6 @@ impl Engine {
         self.channels.len()
     }
 
-    pub fn get_connection_channel_count(&self, connection: ConnectionId) -> usize {
-        self.connections.get(&connection).map_or(0, |state| state.channels.len())
-    }
-
     pub fn get_statistics(&self, connection: ConnectionId) -> ConnectionStatistics {
         self.connections.get(&connection).map(|state| state.statistics).unwrap_or_default()
     }

@@ -143,7 +143,8 @@ impl NetworkWindow {
 
     fn set_size(&mut self, now: Duration, size_bytes: u64) {
         self.size_bytes = size_bytes.clamp(self.compute_bounded_product(MIN_WINDOW_RATE), MAX_WINDOW_BUDGET_BYTES);
-        self.settling_time = now + self.base_round_trip / 4;
+        // The chunks of one among several streams may come in one burst for each round trip.
+        self.settling_time = now + self.base_round_trip / if self.stream_count > 1 { 1 } else { 4 };
         (self.round, self.is_store_limited) = (None, false);
     }
 

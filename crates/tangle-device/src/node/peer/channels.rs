@@ -6,7 +6,10 @@ use tangle_sync::{
     Time, blind_tangle_id, send_channel_message,
 };
 
+use super::authentication::Authentication;
 use super::{Mode, Peer};
+use crate::error::log_failure;
+use crate::limits::MAX_PEER_TANGLE_CHANNELS;
 use crate::node::DeviceNode;
 
 impl DeviceNode {
@@ -23,10 +26,15 @@ impl DeviceNode {
         if let Some(names) = names {
             peer.blinded_names = Some((generation, names));
         }
-        let (Some((_, names)), Some((_, reader))) = (&peer.blinded_names, &peer.authentication) else { return };
-        // Reopening overlaps a close at most briefly, so an honest peer stays below twice the number of tangles.
-        let has_capacity = self.engine.get_connection_channel_count(channel.connection) < 2 * names.len();
-        match names.get(&open.tangle).filter(|_| has_capacity) {
+        let (Some((_, names)), Some(Authentication { reader, .. })) = (&peer.blinded_names, &peer.authentication)
+        else {
+            return;
+        };
+        let has_capacity = |tangle: &&TangleId| {
+            let channels = self.engine.list_channels(tangle).into_iter();
+            channels.filter(|other| other.connection == channel.connection).count() < MAX_PEER_TANGLE_CHANNELS
+        };
+        match names.get(&open.tangle).filter(has_capacity) {
             Some(&tangle) => {
                 let options = AcceptOptions {
                     tangle,
@@ -48,7 +56,9 @@ impl DeviceNode {
         connection: ConnectionId,
         mut tangles: Vec<TangleId>,
     ) -> Vec<(TangleId, ChannelId)> {
-        let Some(Peer { authentication: Some((_, reader)), salt, .. }) = self.peers.connections.get(&connection) else {
+        let Some(Peer { authentication: Some(Authentication { reader, .. }), salt, .. }) =
+            self.peers.connections.get(&connection)
+        else {
             return Vec::new();
         };
         self.subscriptions.sort_by_activity(&mut tangles);
@@ -77,6 +87,9 @@ impl DeviceNode {
         connection: ConnectionId,
         event: EngineEvent,
     ) {
+        if let EngineEvent::Synced { tangle, .. } = &event {
+            log_failure("store a member's identity log", self.store_member_log(connection, tangle));
+        }
         let Some(peer) = self.peers.connections.get_mut(&connection) else { return };
         let result = match (&mut peer.mode, event) {
             (

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{PublicKey, TangleId, decode_ticket, encode_ticket};
 use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, EngineEvent, Io, Time};
 
+use super::authentication::Authentication;
 use super::{Mode, Peer, Token};
 use crate::node::DeviceNode;
 use crate::{Error, Result, SyncReport};
@@ -181,8 +182,9 @@ impl DeviceNode {
 
     /// Starts the next round if the present one is complete, or ends the sync.
     pub(super) fn advance_direct_sync(&mut self, now: Time, io: &mut dyn Io, connection: ConnectionId) {
-        let Some(Peer { mode: Mode::DirectOpener(sync), authentication: Some((identity, _)), .. }) =
-            self.peers.connections.get(&connection)
+        let Some(Peer {
+            mode: Mode::DirectOpener(sync), authentication: Some(Authentication { identity, .. }), ..
+        }) = self.peers.connections.get(&connection)
         else {
             return;
         };

@@ -5,29 +5,28 @@
 //! connecting device opens a channel for each tangle under a blinded name.
 
 mod addresses;
+mod authentication;
 mod channels;
 mod direct;
 mod live;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{IdentityId, PrincipalError, PublicKey, SecretKey, TangleId};
+use tangle_core::{PublicKey, SecretKey, TangleId};
 use tangle_sync::{
-    ChannelMessage, ConnectionId, ConnectionInfo, ControlMessage, Frame, FrameError, Io, Reader, Refusal, Salt, Time,
+    ChannelMessage, ConnectionId, ConnectionInfo, ControlMessage, Frame, FrameError, Io, Refusal, Salt, Time,
     admit_all, send_control_message,
 };
 
 pub(super) use self::direct::PeerTicket;
 pub use self::direct::SyncId;
+use super::DeviceNode;
 use super::invite::Route;
 use super::values::encode_record;
-use super::{DeviceNode, IMPORT_SOURCE};
-use crate::limits::{MAX_PEERS, PEER_KEEPALIVE};
-use crate::{Contact, Error, Result};
+use crate::limits::{MAX_PEER_QUEUE_BYTES, MAX_PEERS, PEER_KEEPALIVE};
+use crate::{Error, Result};
 
 /// A peer must state its purpose, and a direct peer its identity, within this time.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -59,7 +58,7 @@ struct Peer {
     /// Whether this end has sent `Hello`, which it does once the peer is no stranger.
     is_admitted: bool,
     /// The peer's identity, and what it may read, once its `Hello` has been checked.
-    authentication: Option<(IdentityId, Reader)>,
+    authentication: Option<authentication::Authentication>,
     handshake_deadline: Option<Duration>,
     /// The followed tangles by blinded name, with the feed list's generation that they were computed for.
     blinded_names: Option<(u64, BTreeMap<TangleId, TangleId>)>,
@@ -204,6 +203,10 @@ impl DeviceNode {
     ) {
         let Some(peer) = self.peers.connections.get(&connection) else { return };
         let result = match frame {
+            // Posts wait for room in the queue, but answers do not.
+            _ if io.get_queued_bytes(connection) > MAX_PEER_QUEUE_BYTES => {
+                return self.close_peer(now, io, connection, "the peer sends requests and does not read the answers");
+            }
             Ok(Frame::Control(ControlMessage::Refused(refusal))) => {
                 return self.close_peer(now, io, connection, &format!("the peer refused: {}", refusal.reason));
             }
@@ -257,48 +260,6 @@ impl DeviceNode {
             _ => return Err(create_violation()),
         }
         Ok(())
-    }
-
-    /// Merges the peer's identity log into this device's copy, so that a revocation seen once always applies.
-    fn authenticate_peer(&mut self, now: Time, connection: ConnectionId, identity_log: Bytes) -> Result<()> {
-        let Contact { identity, posts } = Contact::from_encoded_log(identity_log)?;
-        self.get_store_mut().insert_verified(identity, posts, IMPORT_SOURCE)?;
-        if identity == self.identity.id {
-            self.refresh_identity(now)?;
-        }
-        let Some(key) = self.peers.connections.get(&connection).map(|peer| peer.key) else { return Ok(()) };
-        let reader = self.find_reader(identity, key)?;
-        if let Some(peer) = self.peers.connections.get_mut(&connection) {
-            peer.authentication = Some((identity, reader));
-            peer.handshake_deadline = None;
-            if let Mode::Live(live) = &mut peer.mode {
-                live.refresh_time = Some(now.monotonic);
-                self.invites.refresh_time = Some(now.monotonic);
-            }
-        }
-        self.record_change();
-        Ok(())
-    }
-
-    fn find_reader(&mut self, identity: IdentityId, key: PublicKey) -> Result<Reader> {
-        match self.get_store_mut().get_graph(&identity)?.map(|log| log.get_principal(&key)) {
-            Some(Ok(principal)) => Ok(Reader::Key(Arc::new(principal))),
-            Some(Err(PrincipalError::Revoked)) => Ok(Reader::RevokedKey { identity, key }),
-            _ => Err(Error::Forbidden(format!("key {key} is not a key of identity {identity}"))),
-        }
-    }
-
-    /// Disconnects the peers whose rights a commit to their identity log `tangle` has changed.
-    pub(super) fn recheck_peers(&mut self, now: Time, io: &mut dyn Io, tangle: &TangleId) {
-        let peers = self.peers.connections.iter().filter_map(|(connection, peer)| {
-            let (_, reader) = peer.authentication.as_ref().filter(|(identity, _)| identity == tangle)?;
-            Some((*connection, peer.key, reader.clone()))
-        });
-        for (connection, key, reader) in peers.collect::<Vec<_>>() {
-            if self.find_reader(*tangle, key).ok() != Some(reader) {
-                self.refuse_peer(now, io, connection, &format!("key {key} has just been revoked"));
-            }
-        }
     }
 }
 
