@@ -34,6 +34,14 @@ pub(crate) struct IndexTable {
 }
 
 impl IndexTable {
+    pub fn with_capacity(capacity: usize) -> Self {
+        Self { table: HashTable::with_capacity(capacity), hasher: RandomState::default() }
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.table.capacity()
+    }
+
     pub fn len(&self) -> usize {
         self.table.len()
     }
@@ -60,8 +68,14 @@ impl IndexTable {
     pub fn grow_dense_table<'a, K: TableKey + 'a>(&mut self, capacity: usize, get_key: impl Fn(u32) -> &'a K) {
         if capacity > self.table.capacity() {
             let index_count = std::mem::replace(&mut self.table, HashTable::with_capacity(capacity)).len();
-            (0..index_count as u32).for_each(|index| self.insert_index(index, &get_key));
+            self.extend_dense_table(index_count, get_key);
         }
+    }
+
+    /// Adds the indexes `len..index_count` to a table of the indexes `0..len`.
+    #[inline]
+    pub fn extend_dense_table<'a, K: TableKey + 'a>(&mut self, index_count: usize, get_key: impl Fn(u32) -> &'a K) {
+        (self.len() as u32..index_count as u32).for_each(|index| self.insert_index(index, &get_key));
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {

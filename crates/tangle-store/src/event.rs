@@ -33,6 +33,8 @@ pub enum StoreEvent {
     Ingested { submission: SubmissionId, tangle: TangleId, source: Source, report: IngestReport },
     /// Everything that was inserted, put or deleted before the barrier was requested is durable.
     BarrierReached { barrier: BarrierId },
+    /// The job that `request_graph` started has ended.
+    Loaded { tangle: TangleId },
     /// A commit failed. Its contents stay in memory, and `retry_writes` tries again.
     WriteFailed { error: String },
     /// A commit succeeded after `WriteFailed`.

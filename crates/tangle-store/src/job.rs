@@ -14,6 +14,7 @@ use crate::log::scrub::{ScrubCursor, ScrubStep, scrub_records};
 use crate::log::snapshot::{encode_snapshot, write_snapshot};
 use crate::log::writer::LogWriter;
 use crate::operation::{Operation, ValueChange, build_frame};
+use crate::store::loading::{LoadRequest, LoadResult};
 use crate::verification::{Chunk, Priority, VerifiedChunk, verify_chunks};
 
 /// The kind of thread that a job belongs on.
@@ -36,6 +37,7 @@ pub(crate) enum Task {
     Verify(Priority, Vec<Chunk>),
     /// Does no work. Its round trip lets the owner serve other tangles before insertion into this one continues.
     Resume(TangleId),
+    Load(Box<LoadRequest>),
     Function(Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>),
     Disk {
         disk: Arc<dyn Disk>,
@@ -54,6 +56,7 @@ pub(crate) enum DiskTask {
 pub(crate) enum Outcome {
     Verified(Priority, Vec<VerifiedChunk>),
     Resumed(TangleId),
+    Loaded(Box<LoadResult>),
     Output(Box<dyn Any + Send>),
     Disk { writer: LogWriter, outcome: DiskOutcome },
 }
@@ -75,14 +78,14 @@ impl Job {
 
     pub fn lane(&self) -> Lane {
         match self.0 {
-            Task::Verify(..) | Task::Resume(_) | Task::Function(_) => Lane::Compute,
+            Task::Verify(..) | Task::Resume(_) | Task::Load(_) | Task::Function(_) => Lane::Compute,
             Task::Disk { .. } => Lane::Disk,
         }
     }
 
-    /// Returns whether the job verifies a backlog. A worker pool should run the other jobs first.
+    /// Returns whether the job verifies a backlog or loads a graph. A worker pool should run the other jobs first.
     pub fn is_backlog(&self) -> bool {
-        matches!(self.0, Task::Verify(Priority::Backlog, _))
+        matches!(self.0, Task::Verify(Priority::Backlog, _) | Task::Load(_))
     }
 
     /// Returns whether the job verifies so few posts that a hand-over to another thread would cost about as much.
@@ -103,6 +106,7 @@ impl Job {
         JobResult(match self.0 {
             Task::Verify(priority, chunks) => Outcome::Verified(priority, verify_chunks(chunks)),
             Task::Resume(tangle) => Outcome::Resumed(tangle),
+            Task::Load(request) => Outcome::Loaded(Box::new(request.run())),
             Task::Function(function) => Outcome::Output(function()),
             Task::Disk { disk, mut writer, task } => {
                 let outcome =

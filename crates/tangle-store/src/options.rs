@@ -4,6 +4,8 @@
 pub struct StoreOptions {
     /// Graphs are evicted, least recently used first, when together they exceed this size.
     pub max_graph_memory_bytes: usize,
+    /// `request_graph` loads a graph with more entries in a job.
+    pub max_inline_load_entries: u32,
     /// `submit` fails with `Busy` while this many bytes await verification or commit.
     pub max_pending_bytes: usize,
     /// Past this size a tangle's held posts are discarded without a verdict, those of unknown keys first.
@@ -26,6 +28,7 @@ impl StoreOptions {
     pub fn for_device() -> Self {
         Self {
             max_graph_memory_bytes: 192 << 20,
+            max_inline_load_entries: 8192,
             max_pending_bytes: 64 << 20,
             max_held_bytes_per_tangle: 128 << 20,
             max_held_bytes: 512 << 20,

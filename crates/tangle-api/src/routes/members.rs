@@ -19,7 +19,7 @@ use crate::types::*;
     responses((status = 200, body = MemberList))
 )]
 pub async fn list_members(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<MemberList>> {
-    let feed = caller.resolve_feed(&feed).await?;
+    let feed = caller.load_feed(&feed).await?;
     let members = caller.device.list_members(feed).await?;
     Ok(Json(MemberList { members: describe_members(&caller, feed, members).await? }))
 }
@@ -37,7 +37,7 @@ pub async fn grant_role(
     Path(feed): Path<String>,
     JsonBody(request): JsonBody<GrantRequest>,
 ) -> ApiResult<Json<IdResponse>> {
-    let feed = caller.resolve_feed(&feed).await?;
+    let feed = caller.load_feed(&feed).await?;
     let identities = caller.resolve_people(feed, request.identities).await?;
     Ok(Json(caller.device.grant_role(feed, identities, request.role.into()).await?.into()))
 }
@@ -55,7 +55,7 @@ pub async fn revoke_members(
     Path(feed): Path<String>,
     JsonBody(request): JsonBody<RevocationRequest>,
 ) -> ApiResult<Json<RevocationResponse>> {
-    let feed = caller.resolve_feed(&feed).await?;
+    let feed = caller.load_feed(&feed).await?;
     let identities = caller.resolve_people(feed, request.identities).await?;
     let report = caller.device.revoke_members(feed, identities).await?;
     let added_members = handle_added_members(&caller, feed, &report.added_members, request.cascade).await?;
@@ -70,7 +70,7 @@ pub async fn revoke_members(
     responses((status = 200, body = LapsedMemberList))
 )]
 pub async fn list_lapsed_members(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<LapsedMemberList>> {
-    let feed = caller.resolve_feed(&feed).await?;
+    let feed = caller.load_feed(&feed).await?;
     let members = caller.device.list_lapsed_members(feed).await?;
     Ok(Json(LapsedMemberList { members: describe_members(&caller, feed, members).await? }))
 }
@@ -88,7 +88,7 @@ pub async fn restore_members(
     Path(feed): Path<String>,
     JsonBody(request): JsonBody<RestorationRequest>,
 ) -> ApiResult<Json<MemberList>> {
-    let feed = caller.resolve_feed(&feed).await?;
+    let feed = caller.load_feed(&feed).await?;
     if request.identities.as_ref().is_some_and(Vec::is_empty) {
         return Err(ApiError::invalid_input("identities is empty; omit it to restore all lapsed members"));
     }

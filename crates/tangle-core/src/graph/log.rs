@@ -21,6 +21,9 @@ pub(super) enum EntryKind {
 
 /// Restored entries enter the hash index in groups of this size, so that their cache misses overlap.
 const INDEXING_GROUP_SIZE: usize = 64;
+/// From this size the hash index moves to a larger table in steps, so that no append takes milliseconds.
+const MIN_GRADUAL_GROWTH_ENTRIES: usize = 1 << 14;
+const ENTRIES_MOVED_PER_APPEND: usize = 32;
 
 /// What a child reads from its parent.
 #[derive(Clone)]
@@ -64,6 +67,8 @@ pub(super) struct Log {
     child_counts: Vec<u32>,
     /// Indexes a prefix of `ids` that lacks fewer than [`INDEXING_GROUP_SIZE`].
     table: IndexTable,
+    /// While a large `table` is nearly full: its successor, which indexes a growing prefix of `ids`.
+    next_table: Option<Box<IndexTable>>,
     /// Ascending: every entry without a child, and a bounded number of former heads.
     head_candidates: Vec<u32>,
     head_count: usize,
@@ -122,9 +127,21 @@ impl Log {
 
     /// Adds the remaining entries to the hash index, which makes lookups of absent IDs faster.
     pub fn update_table(&mut self) {
-        let get_id = |index: u32| &self.ids[index];
-        self.table.grow_dense_table(self.ids.len() as usize, get_id);
-        (self.table.len() as u32..self.ids.len()).for_each(|index| self.table.insert_index(index, get_id));
+        let (get_id, entry_count) = (|index: u32| &self.ids[index], self.ids.len() as usize);
+        if entry_count == self.table.len() {
+            return;
+        }
+        let free_count = self.table.capacity().saturating_sub(entry_count);
+        if entry_count >= MIN_GRADUAL_GROWTH_ENTRIES && free_count < entry_count / ENTRIES_MOVED_PER_APPEND {
+            let next_table =
+                self.next_table.get_or_insert_with(|| IndexTable::with_capacity(3 * entry_count / 2).into());
+            next_table.extend_dense_table(entry_count.saturating_sub(free_count * ENTRIES_MOVED_PER_APPEND), get_id);
+            if let Some(next_table) = self.next_table.take_if(|_| free_count == 0) {
+                self.table = *next_table;
+            }
+        }
+        self.table.grow_dense_table(entry_count, get_id);
+        self.table.extend_dense_table(entry_count, get_id);
     }
 
     /// Returns the parents and then the links.
@@ -155,6 +172,7 @@ impl Log {
     }
 
     pub fn reserve(&mut self, entry_count: usize) {
+        self.next_table = None;
         self.table.grow_dense_table(self.ids.len() as usize + entry_count, |index| &self.ids[index]);
     }
 
@@ -270,6 +288,29 @@ impl Log {
             + get_allocated_bytes(&self.head_candidates)
             + get_allocated_bytes(&self.non_content_indexes)
             + self.table.estimate_memory_bytes()
+            + self.next_table.as_ref().map_or(0, |table| table.estimate_memory_bytes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_hash_index_grows_in_small_steps_and_finds_every_entry() {
+        let (mut log, history, proofs) = (Log::default(), ControlSet::EMPTY, Proofs::ABSENT);
+        let create_id = |index: u32| PostId(blake3::hash(&index.to_le_bytes()).into());
+        for index in 0..4 * MIN_GRADUAL_GROWTH_ENTRIES as u32 {
+            let (capacity, moved_count) =
+                (log.table.capacity(), log.next_table.as_ref().map_or(0, |table| table.len()));
+            let (id, kind) = (create_id(index), EntryKind::Content);
+            log.append_entry(NewEntry { id, kind, timestamp: 0, parents: &[], links: &[], history, proofs });
+            log.update_table();
+            if capacity > MIN_GRADUAL_GROWTH_ENTRIES && log.table.capacity() > capacity {
+                assert!(log.table.len() - moved_count <= 2 * ENTRIES_MOVED_PER_APPEND);
+            }
+        }
+        assert!((0..log.len()).all(|index| log.find_index(&create_id(index)) == Some(index)));
     }
 }
 

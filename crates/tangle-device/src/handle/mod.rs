@@ -117,6 +117,16 @@ impl Device {
         }
     }
 
+    /// Waits until the graph of a large `feed` is in memory. A call that needs it earlier blocks the device's thread.
+    pub async fn load_feed(&self, feed: TangleId) -> Result<()> {
+        let request_graph = move |node: &mut DeviceNode| Ok(node.get_store_mut().request_graph(&feed));
+        self.0
+            .driver
+            .call_and_wait(move |node, _| request_graph(node), move |node, _| request_graph(node))
+            .await
+            .map(drop)
+    }
+
     /// Returns a receiver that changes after every commit, receipt and change of [`Status`]. It closes at shutdown.
     pub fn watch_changes(&self) -> watch::Receiver<u64> {
         self.0.driver.watch_changes()

@@ -100,6 +100,7 @@ impl DeviceNode {
                 tracing::error!(%error, "cannot write to the store");
                 self.commits.retry_time = Some(now.monotonic + WRITE_RETRY_INTERVAL);
             }
+            StoreEvent::Loaded { .. } => {}
             StoreEvent::WriteRecovered => self.feed_list.has_pending_follows = true,
             StoreEvent::Damaged { tangle } => {
                 self.discard_overviews();

@@ -65,6 +65,10 @@ impl Machine {
         if rng.random_ratio(1, 5) {
             store_options.max_graph_memory_bytes = 0;
         }
+        // Every graph loads in a job on half of the machines.
+        if address.bytes().map(usize::from).sum::<usize>().is_multiple_of(2) {
+            store_options.max_inline_load_entries = 0;
+        }
         if rng.random_ratio(1, 8) {
             store_options.max_pending_bytes = 10_000;
         }

@@ -110,6 +110,7 @@ impl Home {
                     tracing::warn!(%tangle, %error, "cannot copy key revocations to their identity logs");
                 }
             }
+            StoreEvent::Loaded { tangle } => self.receipts.check_loaded_tangle(context, tangle),
             StoreEvent::Ingested { submission, source: HOME_SOURCE, .. } => {
                 self.authenticator.finish_merge(context, replication, *submission);
             }

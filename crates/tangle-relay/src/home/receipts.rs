@@ -27,6 +27,16 @@ struct Generation {
     request_count: usize,
 }
 
+impl Generation {
+    fn fulfill_request(&mut self, request: &(TangleId, PostId), due_posts: &mut BTreeMap<Client, Vec<PostId>>) {
+        for client in self.requests.remove(request).into_iter().flatten() {
+            due_posts.entry(client).or_default().push(request.1);
+            self.client_counts.entry(client).and_modify(|count| *count -= 1);
+            self.request_count -= 1;
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ReceiptIssuer {
     /// The present generation, then the previous one.
@@ -43,7 +53,8 @@ impl ReceiptIssuer {
             if index.is_multiple_of(PREFETCHED_REQUESTS) {
                 context.engine.get_store().prefetch_posts(&posts[index..posts.len().min(index + PREFETCHED_REQUESTS)]);
             }
-            if is_durable(context.engine.get_store_mut(), &tangle, &post) {
+            let store = context.engine.get_store_mut();
+            if store.request_graph(&tangle) && is_durable(store, &tangle, &post) {
                 self.due_posts.entry(client).or_default().push(post);
                 continue;
             }
@@ -72,11 +83,19 @@ impl ReceiptIssuer {
             let end = range.end.min(store.get_durable_count(tangle));
             let Some(graph) = store.get_loaded_graph(tangle) else { return };
             for post in (range.start..end).map(|index| graph.get_id(index)) {
-                for client in generation.requests.remove(&(*tangle, post)).into_iter().flatten() {
-                    self.due_posts.entry(client).or_default().push(post);
-                    generation.client_counts.entry(client).and_modify(|count| *count -= 1);
-                    generation.request_count -= 1;
-                }
+                generation.fulfill_request(&(*tangle, post), &mut self.due_posts);
+            }
+        }
+    }
+
+    /// Checks the requests that arrived while the graph of `tangle` was loading.
+    pub fn check_loaded_tangle(&mut self, context: &mut Context, tangle: &TangleId) {
+        for generation in &mut self.generations {
+            let mut requests: Vec<_> = generation.requests.keys().filter(|key| key.0 == *tangle).copied().collect();
+            requests.sort_unstable();
+            for request in requests.iter().filter(|(_, post)| is_durable(context.engine.get_store_mut(), tangle, post))
+            {
+                generation.fulfill_request(request, &mut self.due_posts);
             }
         }
     }

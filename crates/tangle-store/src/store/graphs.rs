@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use foldhash::HashMap;
 use tangle_core::{Checkpoint, Graph, IdentityId, Kind, PostId, Principal, ReadAccess, TangleId};
 
 use super::Store;
@@ -26,6 +27,9 @@ pub(super) struct LoadedGraph {
 pub(super) struct GraphCache {
     pub tangles: BTreeSet<TangleId>,
     pub memory_bytes: usize,
+    /// The unloaded tangles that are slow to load, each with the number of its load if one is in flight.
+    pub large_tangles: HashMap<TangleId, Option<u64>>,
+    pub load_count: u64,
     use_count: u64,
 }
 
@@ -77,12 +81,17 @@ impl Store {
 
     /// Returns what `principal` may read. For a member, it does not load a graph that was evicted.
     pub fn get_read_access(&mut self, tangle: &TangleId, principal: &Principal) -> Result<ReadAccess> {
-        let readers = self.tangles.get(tangle).and_then(|state| state.readers.as_ref());
-        if readers.is_some_and(|readers| readers.has_full_access(tangle, principal)) {
+        if self.was_reader_at_eviction(tangle, principal) {
             return Ok(ReadAccess::Full);
         }
         // An unknown tangle has nothing to leak.
         Ok(self.get_graph(tangle)?.map_or(ReadAccess::Full, |graph| graph.get_read_access(principal)))
+    }
+
+    /// Returns whether the tangle's graph is evicted and gives `principal` full access.
+    pub fn was_reader_at_eviction(&self, tangle: &TangleId, principal: &Principal) -> bool {
+        let readers = self.tangles.get(tangle).and_then(|state| state.readers.as_ref());
+        readers.is_some_and(|readers| readers.has_full_access(tangle, principal))
     }
 
     /// Tells whether a grant to `identity` is in the graph and not yet on disk.
@@ -109,7 +118,7 @@ impl Store {
     }
 
     /// Returns the durable checkpoint if it is cached or the graph is loaded.
-    pub(super) fn refresh_checkpoint(&mut self, tangle: &TangleId) -> Option<Checkpoint> {
+    pub fn refresh_checkpoint(&mut self, tangle: &TangleId) -> Option<Checkpoint> {
         let count = self.get_durable_count(tangle);
         let state = self.tangles.get_mut(tangle)?;
         state.durable_count = self.commits.is_durable(state.last_commit).then_some(count);
@@ -150,6 +159,7 @@ impl Store {
         let appended = loaded.graph.insert(held.posts).appended;
         self.graph_cache.record_use(&mut loaded);
         self.graph_cache.tangles.insert(*tangle);
+        self.graph_cache.large_tangles.remove(tangle);
         let state = self.tangles.entry(*tangle).or_default();
         (state.loaded, state.readers, state.id_prefixes) = (Some(loaded), None, None);
         self.queue_entries(tangle, appended, |_| Source::NONE);
@@ -181,6 +191,7 @@ impl Store {
                 let readers = self.get_loaded_graph(&tangle).map(|graph| Box::new(graph.create_reader_set()));
                 self.unload_graph(&tangle);
                 self.tangles.entry(tangle).or_default().readers = readers;
+                self.mark_unloaded(&tangle);
             }
         }
     }

@@ -6,6 +6,7 @@ use foldhash::HashSet;
 use tangle_core::{Graph, Post, PostId, TangleId, Verdict, VerifiedPost};
 
 use super::Store;
+use crate::job::Task;
 use crate::limits::{MAX_INSERTION_STEPS, MAX_REPORTED_MISSING, MAX_SMALL_SUBMISSION_POSTS};
 use crate::operation::estimate_post_bytes;
 use crate::verification::{CHUNK_POSTS, Chunk, ChunkKey, Priority, VerificationQueue, VerifiedChunk};
@@ -241,7 +242,7 @@ impl Store {
                 if step_budget == 0 {
                     submission.chunks[0] = Some(chunk);
                     queue.is_paused = true;
-                    self.paused_tangles.push_back(*tangle);
+                    self.ready_tasks.push_back(Task::Resume(*tangle));
                     break;
                 }
                 submission.chunks.pop_front();

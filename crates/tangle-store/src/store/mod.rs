@@ -4,6 +4,7 @@ mod commit;
 mod graphs;
 mod held;
 mod ingest;
+pub(crate) mod loading;
 mod maintenance;
 mod read;
 mod repair;
@@ -49,8 +50,8 @@ pub struct Store {
     next_tangle_number: TangleNumber,
     graph_cache: GraphCache,
     verification: VerificationQueue,
-    /// The tangles that need a `Task::Resume`.
-    paused_tangles: VecDeque<TangleId>,
+    /// The loads and resumptions that `poll_job` has yet to return.
+    ready_tasks: VecDeque<Task>,
     /// The size of the submissions that are not yet in their graphs.
     submitted_bytes: usize,
     submission_count: u64,
@@ -104,7 +105,7 @@ impl Store {
             tangles: index.tangles.iter().filter_map(get_state).collect(),
             next_tangle_number: index.next_tangle_number,
             graph_cache: GraphCache::default(),
-            paused_tangles: VecDeque::new(),
+            ready_tasks: VecDeque::new(),
             verification: VerificationQueue::new(options.verification_concurrency),
             submitted_bytes: 0,
             submission_count: 0,
@@ -117,6 +118,10 @@ impl Store {
             index: Arc::new(index),
             options,
         };
+        let is_large = |indexed: &&IndexedTangle| indexed.get_count() > store.options.max_inline_load_entries;
+        let large_tangles =
+            store.index.tangles.values().filter(is_large).filter_map(|indexed| Some((indexed.id?, None)));
+        store.graph_cache.large_tangles = large_tangles.collect();
         store.repair_gaps()?;
         Ok(store)
     }
@@ -135,7 +140,7 @@ impl Store {
     pub fn poll_job(&mut self) -> Option<Job> {
         let verification = self.verification.start_batch().map(|(priority, chunks)| Task::Verify(priority, chunks));
         let task = verification.or_else(|| self.start_disk_task());
-        task.or_else(|| self.paused_tangles.pop_front().map(Task::Resume)).map(Job)
+        task.or_else(|| self.ready_tasks.pop_front()).map(Job)
     }
 
     pub fn complete_job(&mut self, result: JobResult) {
@@ -144,6 +149,7 @@ impl Store {
                 self.verification.finish_batch(priority);
                 chunks.into_iter().for_each(|chunk| self.receive_verified_chunk(chunk));
             }
+            Outcome::Loaded(result) => self.finish_load(*result),
             Outcome::Resumed(tangle) => self.resume_submissions(&tangle),
             Outcome::Output(_) => panic!("the output of `Job::from_function` belongs to the store's owner"),
             Outcome::Disk { writer, outcome } => self.finish_disk_task(writer, outcome),
@@ -227,6 +233,7 @@ impl Store {
 
     fn remove_tangle_state(&mut self, tangle: &TangleId) {
         self.unload_graph(tangle);
+        self.graph_cache.large_tangles.remove(tangle);
         self.damaged_tangles.remove(tangle);
         self.tangles.remove(tangle);
     }

@@ -5,6 +5,7 @@ mod damage;
 mod files;
 mod held;
 mod ingest;
+mod loading;
 mod space;
 mod support;
 mod unsynced;

@@ -26,6 +26,7 @@ impl Engine {
                     self.run_or_abort(io, key, |engine, io| engine.handle_ingested(io, key, report));
                 }
                 StoreEvent::Damaged { tangle, .. } => self.close_tangle(io, tangle, CloseReason::Resync),
+                StoreEvent::Loaded { tangle } => self.parked.loaded_tangles.push(*tangle),
                 _ => {}
             }
             self.events.push_back(EngineEvent::Store(event));

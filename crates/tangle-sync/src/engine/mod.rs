@@ -9,6 +9,7 @@ mod commit;
 mod credit;
 mod error;
 mod inbox;
+mod loading;
 mod open;
 mod ranges;
 mod receive;
@@ -28,6 +29,7 @@ use tangle_store::{JobResult, Store};
 
 use self::error::ChannelError;
 use self::inbox::DecodingQueue;
+use self::loading::ParkedMessages;
 use self::refill::Refills;
 use self::state::{Channel, ChannelKey, Connection, Delivery, Subscribers};
 pub use self::types::{
@@ -67,6 +69,7 @@ pub struct Engine {
     scan_budget: ScanBudget,
     refills: Refills,
     decoding: DecodingQueue,
+    parked: ParkedMessages,
     events: VecDeque<EngineEvent>,
 }
 
@@ -85,6 +88,7 @@ impl Engine {
             scan_budget: ScanBudget::default(),
             refills: Refills::default(),
             decoding: DecodingQueue::default(),
+            parked: ParkedMessages::default(),
             events: VecDeque::new(),
         }
     }
@@ -108,6 +112,7 @@ impl Engine {
             Err(result) => self.store.complete_job(result),
         }
         self.handle_store_events(io);
+        self.resume_loaded_tangles(io, admission);
     }
 
     /// Sends what is due, starts the store's jobs and closes stalled channels.

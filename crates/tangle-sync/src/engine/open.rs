@@ -3,6 +3,7 @@
 use tangle_core::{Graph, ReadAccess, TangleId};
 use tangle_store::{Store, StoreError};
 
+use super::loading::prepare_answer;
 use super::shared::{SharedEntries, has_many_authors};
 use super::state::{Channel, ChannelKey, DeferredOpen, Delivery, Inbound, Outbound, Phase, Reconciliation, Snapshot};
 use super::types::{AcceptOptions, OpenOptions, Readiness};
@@ -80,7 +81,7 @@ impl Engine {
         let count = options.first_unconfirmed_index.map_or(durable_count, |index| index.min(durable_count));
         let snapshot = Snapshot { count, salt: *salt };
         let digest = get_short_digest(&mut self.store, tangle, snapshot)?;
-        let hint = match options.has_hint && count > 0 {
+        let hint = match options.has_hint && count > 0 && !self.store.is_slow_to_load(tangle) {
             true => with_prefix(&mut self.store, tangle, count, |set| reconcile::create_hint(set, salt))?,
             false => Vec::new(),
         };
@@ -105,12 +106,15 @@ impl Engine {
         self.filter_queue(key)
     }
 
-    /// Answers a deferred `Open`, unless the tangle is still syncing or the opener must wait for its turn to refill it.
+    /// Answers a deferred `Open`, unless the tangle is syncing or loading, or the opener awaits its turn to refill it.
     pub(super) fn answer_open(&mut self, io: &mut dyn Io, key: ChannelKey) -> Result<(), ChannelError> {
         let Some(channel) = self.channels.get_mut(&key).filter(|channel| channel.readiness != Readiness::Syncing)
         else {
             return Ok(());
         };
+        if !prepare_answer(&mut self.store, channel) {
+            return Ok(());
+        }
         let Phase::Deferred(open) = &mut channel.phase else { return Ok(()) };
         let (tangle, count) = (channel.tangle, self.store.get_durable_count(&channel.tangle));
         let is_refill =

@@ -18,11 +18,14 @@ impl Engine {
     /// unknown channel is ignored, since it may have crossed a `Close`.
     pub fn handle_message(&mut self, io: &mut dyn Io, channel: ChannelId, body: &Bytes, admission: &mut Admission) {
         if let Some(key) = self.find_channel(channel) {
-            self.run_or_abort(io, key, |engine, io| engine.dispatch_message(io, key, body, admission));
+            self.run_or_abort(io, key, |engine, io| match engine.park_message(key, body)? {
+                true => Ok(()),
+                false => engine.dispatch_message(io, key, body, admission),
+            });
         }
     }
 
-    fn dispatch_message(
+    pub(super) fn dispatch_message(
         &mut self,
         io: &mut dyn Io,
         key: ChannelKey,

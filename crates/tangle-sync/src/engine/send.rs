@@ -65,6 +65,10 @@ impl Engine {
     pub(super) fn send_channel_turn(&mut self, io: &mut dyn Io, key: ChannelKey) -> Result<(), ChannelError> {
         let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
         channel.outbound.is_scheduled = false;
+        // The end of the load schedules the channel again.
+        if can_send_posts(channel) && !self.store.request_graph(&channel.tangle) {
+            return Ok(());
+        }
         let post_count = if can_send_posts(channel) { send_chunk(io, &mut self.store, channel)? } else { 0 };
         let has_announced = announce_status(io, channel);
         let has_more = can_send_posts(channel);

@@ -1,9 +1,11 @@
-//! Chunks that wait in a channel's inbox and are decoded by jobs.
+//! Chunks that wait in a channel's inbox and are decoded by jobs, and messages that wait for a graph to load.
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tangle_core::{Post, TangleId, encode_posts};
+use tangle_store::{MemoryDisk, Store, StoreEvent, StoreOptions};
 use tangle_sync::limits::MAX_INLINE_CHUNKS;
 use tangle_sync::pair::Pair;
 use tangle_sync::{Access, ChannelId, ChannelMessage, CloseReason, EngineEvent, SyncStatus, send_channel_message};
@@ -42,8 +44,7 @@ fn burst_of_frames_shares_one_admission_and_precedes_a_later_synced() {
 
     assert_converged(&mut pair, feed);
     assert_eq!(counts.get(), (MAX_INLINE_CHUNKS + 1, POST_COUNT));
-    let is_commit =
-        |event: &EngineEvent| matches!(event, EngineEvent::Store(tangle_store::StoreEvent::Committed { .. }));
+    let is_commit = |event: &EngineEvent| matches!(event, EngineEvent::Store(StoreEvent::Committed { .. }));
     let synced_index = pair.acceptor.events.iter().position(|event| matches!(event, EngineEvent::Synced { .. }));
     assert!(synced_index > pair.acceptor.events.iter().rposition(is_commit));
 }
@@ -73,5 +74,34 @@ fn job_of_a_closed_channel_stores_nothing_and_blocks_no_other_channel() {
     assert_eq!(get_count(&pair.acceptor, feed), expected_count);
 
     connect(&mut pair, feed);
+    assert_converged(&mut pair, feed);
+}
+
+#[test]
+fn diverged_ends_converge_without_loading_a_graph_outside_a_job() {
+    let (mut owner, mut writer) = (Person::new(1), Person::new(2));
+    let disks = [(); 2].map(|()| Arc::new(MemoryDisk::new()));
+    let options = StoreOptions { max_inline_load_entries: 0, snapshot_interval_bytes: 1, ..StoreOptions::for_device() };
+    let open_pair = || {
+        let [opener, acceptor] = disks.clone().map(|disk| Store::open(disk, options.clone()).unwrap());
+        Pair::new(opener, acceptor, [7; 32])
+    };
+    let mut pair = open_pair();
+    let feed = owner.create_feed(&mut pair.acceptor);
+    owner.grant(&mut pair.acceptor, feed, &writer);
+    connect(&mut pair, feed);
+    disconnect(&mut pair);
+    owner.publish(&mut pair.acceptor, feed, 50);
+    writer.publish(&mut pair.opener, feed, 60);
+
+    let mut pair = open_pair();
+    pair.opener.open_channel(pair.opener.create_open_options(feed));
+    for (sender, receiver) in [(0, 1), (1, 0)] {
+        let ends = [&mut pair.opener, &mut pair.acceptor];
+        ends[sender].run_until_idle();
+        std::mem::take(&mut ends[sender].io.frames).into_iter().for_each(|frame| ends[receiver].receive_frame(frame));
+        assert!(ends[receiver].engine.get_store().is_slow_to_load(&feed));
+    }
+    pair.run_until_idle();
     assert_converged(&mut pair, feed);
 }
