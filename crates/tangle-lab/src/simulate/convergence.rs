@@ -74,7 +74,8 @@ impl World {
         loop {
             self.run_for(POLL_INTERVAL)?;
             let (fleet_posts, elapsed) = (self.list_fleet_posts(), self.network.get_elapsed() - start);
-            match self.check_homes(&fleet_posts).and_then(|()| self.check_devices(&fleet_posts)) {
+            let result = self.check_links().and_then(|()| self.check_homes(&fleet_posts));
+            match result.and_then(|()| self.check_devices(&fleet_posts)) {
                 Ok(()) => {
                     self.outcome.max_convergence_time = self.outcome.max_convergence_time.max(elapsed);
                     tracing::info!("{:.3?} converged", self.network.get_elapsed());
@@ -109,6 +110,16 @@ impl World {
             }
         }
         posts
+    }
+
+    /// Until its last link has healed, a substitute may not know that the homes no longer send it their posts.
+    fn check_links(&mut self) -> Result<()> {
+        for host in self.list_hosts(Machine::is_awake_relay) {
+            let count = self.network.get_node::<RelayNode>(host).get_linked_relay_count();
+            let (address, expected_count) = (&self.machines[host.0].address, self.roster.roster.relays.len());
+            ensure!(count == expected_count, "{address} has links to {count} of the {expected_count} relays");
+        }
+        Ok(())
     }
 
     fn check_homes(&self, fleet_posts: &BTreeMap<TangleId, History>) -> Result<()> {

@@ -125,6 +125,11 @@ impl RelayNode {
         self.roles.replication.is_current(&self.mesh, tangle)
     }
 
+    /// Returns the number of relays that this one has a link to, including itself.
+    pub fn get_linked_relay_count(&self) -> usize {
+        self.mesh.get_link_count()
+    }
+
     /// Returns the relay's gauges and counters. It visits every stored tangle.
     pub fn get_status(&mut self) -> RelayStatus {
         self.roles.get_status(&self.mesh, &self.engine, self.counters)
