@@ -1,7 +1,7 @@
 //! The checks that run after every step of a machine.
 
 use anyhow::{Context, Result, bail, ensure};
-use tangle_core::Verdict;
+use tangle_core::{TangleId, Verdict};
 use tangle_device::DeviceNode;
 use tangle_relay::RelayNode;
 use tangle_virtual::HostId;
@@ -116,6 +116,7 @@ impl World {
         if self.may_mislead_relays() || self.machines[host.0].is_dishonest_device {
             return Ok(());
         }
+        let mut wrong_claims = Vec::new();
         for (feed, settled) in &self.round.settled_posts {
             let ids = self.ledger.get_ids(host, feed);
             if !self.network.get_node::<DeviceNode>(host).is_tangle_current(feed) || settled.is_subset(ids) {
@@ -127,13 +128,30 @@ impl World {
             let revocations = self.ledger.model.iterate_valid_posts().filter(|post| post.kind().is_revocation());
             let history = settled_posts.into_iter().chain(revocations.map(|post| post.id())).collect();
             if self.can_read(host, *feed, &all_posts, &history) {
-                bail!(
-                    "tangle {feed} is called current, but lacks {} posts that all homes had",
-                    settled.difference(ids).count()
-                );
+                wrong_claims.push((*feed, settled.difference(ids).count()));
+            }
+        }
+        for (feed, missing_count) in wrong_claims {
+            // The model learns of a revocation once it is on some disk, and a relay ends the reading before that. The
+            // claim is judged again at the device's next step.
+            let identity = self.machines[host.0].person.map(|person| self.people[person].identity);
+            if identity.into_iter().chain([feed]).any(|tangle| self.has_uncommitted_control_post(&tangle)) {
+                self.machines[host.0].observed_counts.1 = u64::MAX;
+            } else {
+                bail!("tangle {feed} is called current, but lacks {missing_count} posts that all homes had");
             }
         }
         Ok(())
+    }
+
+    fn has_uncommitted_control_post(&mut self, tangle: &TangleId) -> bool {
+        self.list_hosts(|machine, network| machine.is_relay() && machine.is_running(network)).into_iter().any(|host| {
+            let store = self.machines[host.0].get_store(&mut self.network);
+            let durable_count = store.get_durable_count(tangle);
+            store
+                .get_loaded_graph(tangle)
+                .is_some_and(|graph| (durable_count..graph.len()).any(|index| graph.is_control(index)))
+        })
     }
 
     /// Checks promises 3 and 4 for the posts of dishonest devices, once the store has nothing pending.
