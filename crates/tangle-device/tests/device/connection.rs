@@ -175,11 +175,33 @@ fn a_large_clock_offset_corrects_timestamps_also_offline_after_a_restart() {
 }
 
 #[test]
-fn an_idle_device_sets_no_timer() {
+fn an_idle_device_sets_no_timer_before_its_session_expires() {
     let mut world = World::start();
     let phone = world.add_person();
     (0..50).for_each(|_| _ = world.create_feed(phone));
     world.network.run_for(Duration::from_secs(60));
     assert!(world.get_status(phone).is_current);
-    assert_eq!(tangle_sync::Node::get_next_timeout(world.get_node(phone)), None);
+    assert!(tangle_sync::Node::get_next_timeout(world.get_node(phone)) >= Some(Duration::from_secs(6 * 3600)));
+}
+
+/// A relay that keeps a newer roster from its devices looks like an honest one, so no device stays with one relay.
+#[test]
+fn a_device_leaves_a_working_gateway_within_12_hours_if_another_answers() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let mut world = World::start();
+    let phone = world.add_person();
+    let first_gateway = world.find_gateway(phone);
+    let others: Vec<_> = world.relays.iter().copied().filter(|&relay| relay != first_gateway).collect();
+    world.network.cut_links(others.iter().map(|&relay| (phone, relay)));
+    world.network.run_for(13 * HOUR);
+    assert_eq!(world.find_gateway(phone), first_gateway);
+    assert!(world.get_status(phone).is_current);
+
+    world.network.heal_links();
+    let has_moved = (0..12).any(|_| {
+        world.network.run_for(HOUR);
+        world.wait_until_settled(phone);
+        world.find_gateway(phone) != first_gateway
+    });
+    assert!(has_moved);
 }

@@ -27,6 +27,9 @@ const WELCOME_TIMEOUT: Duration = Duration::from_millis(750);
 const MAX_STALL_DOUBLINGS: u32 = 3;
 /// A relay that refused the connection is avoided for its retry time, up to this long.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
+/// A gateway is replaced after one to two times this long, if another relay answers. One that was removed from the
+/// roster would otherwise keep its devices for good, by not telling them.
+const SESSION_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 
 pub(super) struct Gateway {
     pub is_online: bool,
@@ -55,6 +58,8 @@ pub(super) struct Session {
     /// The latest refusal of the connection or of a request.
     pub refusal: Option<Refusal>,
     is_stalled: bool,
+    /// `None` once the session's lifetime is over.
+    expiry_time: Option<Duration>,
     /// Whether the owner went offline, even if it has gone online again since.
     is_obsolete: bool,
 }
@@ -85,7 +90,8 @@ impl Gateway {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.stall_time.into_iter().chain(self.dialer.next_attempt_time).min()
+        let expiry_time = self.session.as_ref().and_then(|session| session.expiry_time);
+        [self.stall_time, self.dialer.next_attempt_time, expiry_time].into_iter().flatten().min()
     }
 
     fn record_progress(&mut self) {
@@ -129,12 +135,18 @@ impl DeviceNode {
         let is_waiting = self.is_waiting_for_gateway();
         let uses_relays = self.uses_relays();
         let gateway = &mut self.gateway;
+        if let Some(session) = &mut gateway.session {
+            super::take_due_timer(&mut session.expiry_time, now);
+            if session.expiry_time.is_none() && gateway.dialer.has_failed() {
+                session.expiry_time = Some(now.monotonic + SESSION_LIFETIME);
+            }
+        }
         match &mut gateway.session {
             None if uses_relays => {
                 gateway.stall_time = None;
                 gateway.dialer.dial(now, io, None);
             }
-            Some(session) if io.is_silent(session.connection) => {
+            Some(session) if io.is_silent(session.connection) || session.expiry_time.is_none() => {
                 gateway.stall_time = None;
                 gateway.dialer.dial(now, io, Some(&session.address));
             }
@@ -190,6 +202,7 @@ impl DeviceNode {
                 *count += 1;
                 self.close_session(now, io, "the relay made no progress");
             }
+            Some(session) if session.expiry_time.is_none() => self.close_session(now, io, "the session has expired"),
             // The gateway has recovered since the attempt began.
             Some(session) if !session.is_obsolete => return io.close(connection),
             _ => self.close_session(now, io, "the device went offline"),
@@ -197,6 +210,8 @@ impl DeviceNode {
         io.set_keepalive(connection, DEVICE_KEEPALIVE);
         io.watch_silence(connection, GATEWAY_SILENCE);
         send_control_message(io, connection, &self.create_hello());
+        // The salt is random, so devices that connected together do not move together.
+        let jitter = SESSION_LIFETIME * u32::from(u16::from_le_bytes([info.salt[0], info.salt[1]])) / (1 << 16);
         self.gateway.session = Some(Session {
             connection,
             address,
@@ -207,6 +222,7 @@ impl DeviceNode {
             key_status: None,
             refusal: None,
             is_stalled: false,
+            expiry_time: Some(now.monotonic + SESSION_LIFETIME + jitter),
             is_obsolete: !self.gateway.is_online,
         });
         self.gateway.stall_time = None;
