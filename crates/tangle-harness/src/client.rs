@@ -1,11 +1,14 @@
 //! A blocking client of a device's HTTP API.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use ureq::http;
+use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
+use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 
 use crate::error::{get_string, parse_json};
 use crate::{DeviceEntry, Error, EventStream, Feed, FeedEntry, Member, Post, PostPage, Result, Status, SyncReport};
@@ -21,6 +24,26 @@ pub struct ApiClient {
     /// For a whole request, except an event stream.
     pub timeout: Duration,
     agent: ureq::Agent,
+}
+
+/// Parses an IP address without a lookup. The default resolver starts a thread for each request that has a timeout.
+#[derive(Debug)]
+struct AddressResolver;
+
+impl Resolver for AddressResolver {
+    fn resolve(
+        &self,
+        uri: &http::Uri,
+        config: &ureq::config::Config,
+        timeout: NextTimeout,
+    ) -> std::result::Result<ResolvedSocketAddrs, ureq::Error> {
+        let Some(address) = uri.authority().and_then(|authority| authority.as_str().parse::<SocketAddr>().ok()) else {
+            return DefaultResolver::default().resolve(uri, config, timeout);
+        };
+        let mut addresses = self.empty();
+        addresses.push(address);
+        Ok(addresses)
+    }
 }
 
 /// A response of any status.
@@ -45,7 +68,8 @@ impl Response {
 impl ApiClient {
     pub fn new(url: &str, token: &str) -> Self {
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0);
-        let agent = config.max_idle_connections(64).max_idle_connections_per_host(64).build().into();
+        let config = config.max_idle_connections(64).max_idle_connections_per_host(64).build();
+        let agent = ureq::Agent::with_parts(config, DefaultConnector::default(), AddressResolver);
         Self { url: url.trim_end_matches('/').to_owned(), token: token.to_owned(), timeout: DEFAULT_TIMEOUT, agent }
     }
 

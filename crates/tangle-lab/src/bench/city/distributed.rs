@@ -26,6 +26,11 @@ use crate::processes::create_harness;
 /// Setup must end this long before the load, so that the event streams are open in time.
 const SETUP_MARGIN_S: f64 = 1.0;
 
+/// The first relays' hosts bootstrap the network at these times, in case a relay is late or missing.
+const BOOTSTRAP_TIMES_S: [f64; 2] = [-20.0, -10.0];
+const BOOTSTRAP_HOST_COUNT: u32 = 3;
+const BOOTSTRAP_TIMEOUT_S: f64 = 5.0;
+
 /// A host whose devices start after the load has begun skips its actions until this much later, while they connect.
 const LATE_START_DELAY_S: f64 = 5.0;
 
@@ -161,6 +166,15 @@ impl Host<'_> {
         if clock.get_time_s() > 0.0 {
             let details = format_args!("the relay started {:.1} s into the load", clock.get_time_s());
             result.measurements.record_failure("late_host", details);
+        }
+        for time_s in BOOTSTRAP_TIMES_S.into_iter().filter(|_| args.host_index < BOOTSTRAP_HOST_COUNT) {
+            // A relay that is wiped during the load must not be told that the network is new.
+            if clock.get_time_s() < time_s + BOOTSTRAP_TIMEOUT_S {
+                clock.sleep_until(time_s);
+                if let Err(error) = network.bootstrap_relays(self.harness) {
+                    result.measurements.record_failure("failed_bootstrap", format_args!("{error:#}"));
+                }
+            }
         }
         let end_s = workload.get_deadline_s() + RELAY_MARGIN_S;
         result.measurements.merge(&network.supervise_relays(&mut [relay], clock, || clock.get_time_s() >= end_s));

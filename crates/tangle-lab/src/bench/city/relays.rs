@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tangle_core::{NetworkTicket, RelayInfo, Roster, SecretKey, SignedRoster};
 use tangle_harness::{Harness, Relay};
+use tangle_relay::operator::NetworkDirectory;
 
 use super::clock::LoadClock;
 use super::measurements::Measurements;
@@ -25,6 +26,10 @@ fn derive_relay_key(workload: &Workload, index: u32) -> SecretKey {
     SecretKey::from_bytes(workload.derive_seed("relay", index))
 }
 
+fn derive_operator_key(workload: &Workload) -> SecretKey {
+    SecretKey::from_bytes(workload.derive_seed("operator", 0))
+}
+
 impl<'a> CityNetwork<'a> {
     pub fn new(workload: &'a Workload, addresses: &[String]) -> anyhow::Result<Self> {
         let create_info = |(index, address): (u32, &String)| RelayInfo {
@@ -34,7 +39,7 @@ impl<'a> CityNetwork<'a> {
             is_draining: false,
         };
         let roster = Roster { version: 1, relays: (0..).zip(addresses).map(create_info).collect() };
-        let roster = SignedRoster::sign(roster, &SecretKey::from_bytes(workload.derive_seed("operator", 0)))?;
+        let roster = SignedRoster::sign(roster, &derive_operator_key(workload))?;
         Ok(Self { workload, roster, link_timeout_ms: None })
     }
 
@@ -44,6 +49,22 @@ impl<'a> CityNetwork<'a> {
             relays.iter().cycle().skip(device as usize % relays.len()).take(TICKET_ADDRESS_COUNT.min(relays.len()));
         let addresses = chosen.map(|relay| relay.address.clone()).collect();
         NetworkTicket { operator_key: self.roster.operator_key, addresses }
+    }
+
+    /// Does what `tangle network bootstrap` does, so that feeds become current even if one of their homes never starts.
+    pub fn bootstrap_relays(&self, harness: &Harness) -> anyhow::Result<()> {
+        #[derive(serde::Serialize)]
+        struct OperatorFile<'a> {
+            format_version: u32,
+            secret_key: SecretKey,
+            signed_roster: &'a SignedRoster,
+        }
+        let (directory, secret_key) = (harness.allocate_path("network"), derive_operator_key(self.workload));
+        let text = toml::to_string(&OperatorFile { format_version: 1, secret_key, signed_roster: &self.roster })?;
+        std::fs::create_dir(&directory)?;
+        ["operator.key", "roster.toml"].iter().try_for_each(|name| std::fs::write(directory.join(name), &text))?;
+        NetworkDirectory::open(&directory)?.bootstrap_relays()?;
+        Ok(())
     }
 
     /// Starts relay `index`, and returns once it listens. It dials other relays at `peer_addresses`, in roster order,
