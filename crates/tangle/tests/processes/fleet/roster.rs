@@ -34,6 +34,10 @@ fn adding_a_relay_moves_only_its_share() -> Result<()> {
     let mut scenario = Scenario::start(4)?;
     scenario.create_public_feeds(40, 5)?;
     scenario.stop_devices();
+    // The status does not wait for third copies that are being committed, but after a start it compares every tangle.
+    scenario.fleet.network.relays.iter_mut().for_each(|relay| relay.process.kill());
+    scenario.fleet.network.start_relays()?;
+    scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;
     scenario.wait_until("every tangle is on its homes alone", || {
         Ok(scenario.sum_metric("substitute_tangles")? == 0 && scenario.sum_metric("tangles")? % 3 == 0)
     })?;
