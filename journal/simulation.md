@@ -24,8 +24,14 @@ that crosses a rollback, a handoff during a roster change. We needed 100,000 run
 | A relay signed a receipt in a tangle that it knew to be damaged | 1 of 100,000 | Between finding a damaged record and truncating the log, the durable count still covered the lost posts. | No receipt while a repair is pending. With only this change the failing seed passes. |
 | A home never fetched a tangle from one relay again | 1 of 100,000 | A dishonest relay opened a channel with a number in use. The engine ignored it, but replication recorded it, and that record outlived the link. | Replication ignores it too. |
 | A device got a members-only feed before its grant existed on disk | 1 of 200,000 | The read check uses the graph, which runs ahead of the disk. A channel that opened between the grant's insertion and its commit got the feed, although a crash could undo the grant. | Access rises only with the commit, and `Synced` waits for it. |
+| Two relays never linked again | 1 of 200,000 (127207) | A relay that wakes from a pause closes all its attempts, while it holds the event that woke it. That was the answer on one of them, and it became a link on a closed connection, which no timeout or event ever ends. With the lower key, the relay then refused every attempt of the other. | Only the present attempt becomes a link. |
+| A home whose disk had recovered got no posts | 1 of 200,000 (150102) | Its `LinkHello` said that it could not write. It recovered before the answer came, and changes of health go only to links. The others kept it unavailable, and sent it empty inventories, so it also called itself caught up. | The dialling end repeats its health when the link is up. |
 
-For the second, letting any key name a replacement list would have let a stolen key redirect a recovery, and sending
+Neither symptom pointed at the mesh: we had suspected handoff for the first and offers for the second. Logging every frame
+showed each cause within minutes, so that stays, at the level `trace`. The tests in `tangle-relay/tests/fleet/links.rs` inject
+each event after every step of a handshake. A failing seed is no regression test, since any change of the code changes its trace.
+
+For the feed list, letting any key name a replacement list would have let a stolen key redirect a recovery, and sending
 the root with a link would not have helped a recovery.
 
 ## The large runs
@@ -34,18 +40,16 @@ the root with a link would not have helped a recovery.
 | --- | --- | --- |
 | 0a8eaa4 | 0 to 99,999 | 64943: the third bug above |
 | bee7c80, with narrower exemptions | 0 to 99,999 | 12338: the fourth |
-| 5706804 | 0 to 199,999 | 107351: the fifth; 127207, 148807 and 150102: open |
-| fdbc5d3 | 0 to 99,999 | 20268: open, with the symptom and timing of 148807 |
+| 5706804 | 0 to 199,999 | 107351: the fifth; 127207 and 150102: the last two; 148807: not reproduced since, with the symptom of 20268 |
+| fdbc5d3 | 0 to 99,999 | 20268: the check |
+| a78118e | 200,000 to 299,999 | None |
+| ab2344f, with probes of relays | 300,000 to 399,999 | 306250, 344429 and 396464: the checks |
 
-A clean first 100,000 said less than it seemed to: the next 100,000 had four failures. What the traces show of the open ones:
+A clean first 100,000 said less than it seemed to: the next 100,000 had four failures.
 
-- **127207.** After a relay is added, a device loses 5 s on a gateway that does not answer. The next relay serves one of
-  its tangles as stale. It syncs with one other relay, which is stale too, and the tangle never becomes current in time.
-- **150102.** A home whose disk was full, and which was cut off one way, lacks one post 10 s after healing. It opens no
-  channel for that tangle. Another relay was wiped and then dishonest in that round.
-- **148807.** The round is judged converged while a live post is still on its way to a device, and the next round counts
-  that post as settled. This may be a fault of the check, which is unchanged. The seed passes at fdbc5d3, probably only
-  because its trace changed.
+Devices rarely lack a settled post, so their claims test few of the relays' claims: 300,000 seeds never showed that new homes
+called a feed current while the former ones were down. Now relays are asked directly, and a fault kills and replaces up to three.
+With the rule for former homes disabled, 3 of the first 3,000 seeds fail.
 
 ## Bugs in the checks
 
@@ -60,6 +64,11 @@ other causes were inferred from the log of actions, and those failures have not 
 | "A person without a role received a post" | A dishonest home withheld the `Close` that takes a channel out of a broadcast group. | Not a violation in a round with a dishonest relay, which can read the feed anyway. |
 | The checker's own read failed with `Damaged` | Injected damage was first found when the checker loaded an evicted graph, and the store rightly refused the read. | That graph is skipped on a machine with injected damage. |
 | "Current, but lacks posts" on a dishonest device | The device had corrupted its own messages. | Not checked on that device in that round. |
+| "Current, but lacks posts" 22 ms after convergence (20268) | The device synced an unfollowed feed for a key notice, and a live post was on its way. Convergence covered only followed feeds. | Stricter: it covers every tangle that a device calls current. |
+| A substitute was current without posts that all homes had (306250) | The round ended while its link to one home was still down. The homes had stopped sending to it 100 ms earlier, and it was cut off before it could know. No rule can see that. | Stricter: convergence needs all links. |
+| "Current, but lacks posts" on a revoked device (344429, 396464) | The revocation came in a `Hello`, and the relay ended the reading before any disk, and so the model, had it. | The claim is judged again once no relay has an uncommitted control post of the feed or identity. |
+
+Each of the last four seeds passes on its own commit with only the check changed.
 
 ## Review of those changes
 

@@ -24,7 +24,8 @@ use crate::process_usage::get_own_cpu_time;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The seed, or the first of `--count` seeds. `TANGLE_LOG=info` logs the actions, and `debug` the nodes too.
+    /// The seed, or the first of `--count` seeds. `TANGLE_LOG=info` logs the actions, `debug` the nodes too, and
+    /// `trace` every frame.
     #[arg(long)]
     seed: u64,
     #[arg(long, default_value_t = 1)]
@@ -126,14 +127,6 @@ mod tests {
         assert_eq!(report.failed_seeds, [0; 0]);
         for name in ["saved_posts", "dishonest_rejected_posts", "wipe", "rollback", "remove_relay", "weeks_offline"] {
             assert!(report.counts.contains_key(name), "the sample has no `{name}`");
-        }
-    }
-
-    /// 12338 reuses a channel number on a link, and 107351 opens a channel while the reader's grant awaits its commit.
-    #[test]
-    fn seeds_that_found_rare_bugs_keep_the_promises() {
-        for seed in [12_338, 107_351] {
-            simulate_seed(seed).unwrap();
         }
     }
 
