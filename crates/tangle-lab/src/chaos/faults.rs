@@ -10,7 +10,9 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tangle_harness::Process;
 
+use super::disk_faults::limit_file_size;
 use super::namespaces::Cuts;
+use super::roster::RosterChanger;
 use super::setup::{Cluster, map_in_parallel};
 use super::worker::SharedState;
 use crate::check::record::Operation;
@@ -29,6 +31,7 @@ enum Node {
 enum Fault {
     Killed,
     Paused,
+    FullDisk,
     /// A device that was told to close its relay connection.
     Offline,
 }
@@ -43,12 +46,14 @@ pub struct FaultInjector {
     hidden_laptops: BTreeSet<usize>,
     /// A saved post may now exist only on its author's device.
     were_two_relays_wiped: bool,
+    pub roster: RosterChanger,
 }
 
 impl FaultInjector {
     pub fn new(cluster: Cluster, state: &Arc<SharedState>, rng: ChaCha8Rng) -> Self {
         let (faults, wiped_devices, hidden_laptops) = Default::default();
-        Self { cluster, state: state.clone(), rng, faults, wiped_devices, hidden_laptops, were_two_relays_wiped: false }
+        let (state, roster) = (state.clone(), RosterChanger::default());
+        Self { cluster, state, rng, faults, wiped_devices, hidden_laptops, were_two_relays_wiped: false, roster }
     }
 
     fn record_fault(&self, description: String) {
@@ -64,7 +69,7 @@ impl FaultInjector {
     }
 
     fn list_relays(&self) -> Vec<Node> {
-        (0..self.cluster.fleet.network.relays.len()).map(Node::Relay).collect()
+        self.roster.list_relays(&self.cluster).into_iter().map(Node::Relay).collect()
     }
 
     /// Returns the devices that are online whenever the network is healed.
@@ -85,7 +90,7 @@ impl FaultInjector {
         let devices: Vec<_> = self.iterate_connected_devices().map(Node::Device).collect();
         let device_count = devices.len().div_ceil(DEVICE_FAULT_DIVISOR);
         let some_devices: Vec<_> = devices.choose_multiple(&mut self.rng, device_count).copied().collect();
-        match self.rng.random_range(0..40) {
+        match self.rng.random_range(0..44) {
             0..10 => self.cut_network(),
             10..12 => self.heal_network(),
             12..16 => self.apply_fault(&some_relays, Fault::Killed),
@@ -98,13 +103,15 @@ impl FaultInjector {
             25..27 => self.apply_fault(&some_devices, Fault::Paused),
             27..30 => self.apply_fault(&some_devices, Fault::Offline),
             30..36 => self.end_faults(|node| matches!(node, Node::Relay(_))),
-            _ => self.end_faults(|node| matches!(node, Node::Device(_))),
+            36..40 => self.end_faults(|node| matches!(node, Node::Device(_))),
+            40..43 => self.apply_fault(&some_relays, Fault::FullDisk),
+            _ => self.apply_fault(&some_devices, Fault::FullDisk),
         }
     }
 
     /// Replaces the cuts with a partition, a one-way partition, or cuts between random pairs.
     fn cut_network(&mut self) -> Result<()> {
-        let (host_count, relay_count) = (self.cluster.host_count, self.list_relays().len());
+        let (host_count, relay_count) = (self.cluster.host_count, self.cluster.relay_host_count);
         let pairs = (0..host_count).flat_map(|from| (0..host_count).map(move |to| (from, to)));
         let mut sides: Vec<_> = (0..host_count).map(|host| host % 2).collect();
         let (kind, cuts): (_, Cuts) = match self.rng.random_range(0..6) {
@@ -140,8 +147,9 @@ impl FaultInjector {
         self.record_fault(format!("{fault:?}: {nodes:?}"));
         for &node in nodes {
             match (fault, self.faults.get(&node), node) {
-                (Fault::Killed, None | Some(Fault::Paused), _) => self.get_process(node).kill(),
+                (Fault::Killed, None | Some(Fault::Paused | Fault::FullDisk), _) => self.get_process(node).kill(),
                 (Fault::Paused, None, _) => self.get_process(node).pause()?,
+                (Fault::FullDisk, None, _) => limit_file_size(self.get_process(node), Some(0))?,
                 (Fault::Offline, None, Node::Device(index)) => self.cluster.devices[index].api.set_online(false)?,
                 _ => continue,
             }
@@ -158,16 +166,18 @@ impl FaultInjector {
         let relays = relays.filter_map(|(index, relay)| Some((relay, ended.get(&Node::Relay(index))?)));
         map_in_parallel(relays, |(relay, fault)| match fault {
             Fault::Paused => Ok(relay.process.resume()?),
+            Fault::FullDisk => limit_file_size(&relay.process, None),
             _ => Ok(relay.start().map(drop)?),
         })?;
         let devices = cluster.devices.iter_mut().enumerate();
         let devices = devices.filter_map(|(index, device)| Some((device, ended.get(&Node::Device(index))?)));
         map_in_parallel(devices, |(device, fault)| {
-            if *fault != Fault::Paused {
+            if matches!(fault, Fault::Killed | Fault::Offline) {
                 recorder.record_instant(&device.name, Operation::Disconnected);
             }
             match fault {
                 Fault::Paused => Ok(device.process.resume()?),
+                Fault::FullDisk => limit_file_size(&device.process, None),
                 Fault::Killed => Ok(device.start().map(drop)?),
                 Fault::Offline => Ok(device.api.set_online(true)?),
             }
@@ -202,17 +212,24 @@ impl FaultInjector {
 
     /// Destroys two disks: two homes of a feed, or a home and a laptop. That is the loss that promise 1 covers, so the
     /// network must have been fully replicated since the previous call. Returns the name of a wiped device.
-    pub fn wipe_disks(&mut self) -> Result<Option<String>> {
+    ///
+    /// In a round that changes the roster only one home is lost, because a new home counts as a second empty one. That
+    /// home may be restored from its backup.
+    pub fn wipe_disks(&mut self, is_roster_round: bool) -> Result<Option<String>> {
         let feed = self.state.population.feeds.choose(&mut self.rng).context("there are no feeds")?;
         let mut homes = self.cluster.fleet.list_homes(&feed.id)?;
         homes.shuffle(&mut self.rng);
         let laptop = if self.rng.random_bool(0.4) { self.choose_laptop() } else { None };
-        self.were_two_relays_wiped = laptop.is_none();
-        homes.truncate(if laptop.is_some() { 1 } else { 2 });
-        self.record_fault(format!("wipe relays {homes:?} and device {laptop:?}"));
+        self.were_two_relays_wiped = laptop.is_none() && !is_roster_round;
+        homes.truncate(if self.were_two_relays_wiped { 2 } else { 1 });
+        let is_restored = is_roster_round && self.rng.random_bool(0.5);
+        self.record_fault(format!("wipe relays {homes:?} and device {laptop:?}; restore a backup: {is_restored}"));
         for &index in &homes {
             self.cluster.fleet.network.relays[index].wipe()?;
             self.faults.insert(Node::Relay(index), Fault::Killed);
+            if is_restored {
+                self.roster.restore_relay(&mut self.cluster, index)?;
+            }
         }
         if let Some(index) = laptop {
             self.cluster.devices[index].wipe()?;
@@ -222,6 +239,12 @@ impl FaultInjector {
             self.end_faults(|node| homes.iter().any(|&index| node == Node::Relay(index)))?;
         }
         Ok(laptop.map(|index| self.cluster.devices[index].name.clone()))
+    }
+
+    pub fn start_roster_change(&mut self) -> Result<()> {
+        let description = self.roster.start_change(&mut self.cluster, &mut self.rng)?;
+        self.record_fault(description);
+        Ok(())
     }
 
     /// Ends all faults. Stolen laptops may stay offline, unless they may have the last copy of a saved post.

@@ -33,22 +33,24 @@ pub fn read_namespace_id() -> Result<PathBuf> {
 pub fn find_unshare_options() -> Result<&'static [&'static str]> {
     let mut last_error = None;
     for options in [&["--net"][..], &["--net", "--map-root-user"]] {
-        let script =
-            "ip link add name probe0 type veth peer name probe1 && nft add table ip probe && nsenter --version";
+        let script = "ip link add name probe0 type veth peer name probe1 && nft add table ip probe && nsenter --version \
+             && strace -o /dev/null true";
         match run_program(Command::new("unshare").args(options).args(["sh", "-c", script]), "") {
             Ok(()) => return Ok(options),
             Err(error) => last_error = Some(error),
         }
     }
     Err(last_error.context("no options were tried")?).context(
-        "chaos needs the privilege to create network namespaces, and the programs unshare, nsenter, ip and nft",
+        "chaos needs the privilege to create network namespaces, and the programs unshare, nsenter, ip, nft and strace",
     )
 }
 
 /// Replaces this process with the same command line in a new network namespace. It returns only an error.
 pub fn restart_in_new_namespace(unshare_options: &[&str]) -> Result<()> {
     let mut command = Command::new("unshare");
-    command.args(unshare_options).arg(std::env::current_exe()?).args(std::env::args_os().skip(1));
+    // All descendants inherit that SIGXFSZ is ignored, so a write past a file size limit returns an error.
+    command.args(unshare_options).args(["sh", "-c", "trap '' XFSZ; exec \"$@\"", "sh"]);
+    command.arg(std::env::current_exe()?).args(std::env::args_os().skip(1));
     Err(command.arg("--outer-namespace").arg(read_namespace_id()?).exec()).context("cannot execute unshare")
 }
 

@@ -11,6 +11,7 @@ use rand::seq::SliceRandom;
 use tangle_harness::{Device, Fleet, Harness};
 
 use super::Args;
+use super::followers::Followers;
 use super::namespaces::{Router, get_host_ip};
 use crate::check::record::Operation;
 use crate::recording::{Recorder, RecordingClient};
@@ -57,6 +58,15 @@ impl FeedPlan {
     pub fn get_contested_members(&self) -> &[usize] {
         &self.members[1..6]
     }
+
+    /// The member whom the owner removes for good. A small feed keeps that member instead.
+    pub fn get_removed_member(&self) -> Option<usize> {
+        (self.members.len() > 7).then(|| self.members[6])
+    }
+
+    fn is_permanent_member(&self, person: usize) -> bool {
+        !self.get_contested_members().contains(&person) && self.get_removed_member() != Some(person)
+    }
 }
 
 /// What the workers know about the run.
@@ -76,11 +86,12 @@ impl Population {
 pub struct Cluster {
     pub fleet: Fleet,
     pub router: Router,
-    /// Relay `r` is host `r`, and the devices share the others.
+    /// Relay `r` is host `r`, also a relay that is added later.
+    pub relay_host_count: usize,
+    /// The devices share the hosts that follow the relays'.
     pub host_count: usize,
     pub devices: Vec<Device>,
-    /// Readers of every feed that have never run.
-    pub unused_followers: Vec<Device>,
+    pub followers: Followers,
 }
 
 /// Runs `action` on all `items` at once.
@@ -94,15 +105,20 @@ pub fn map_in_parallel<T: Send, R: Send>(
     })
 }
 
+pub fn get_relay_address(host: usize) -> String {
+    format!("{}:{RELAY_PORT}", get_host_ip(host))
+}
+
 pub fn start_cluster(
     harness: &Harness,
     args: &Args,
     outer_namespace: &std::path::Path,
     rng: &mut impl Rng,
 ) -> Result<Cluster> {
-    let host_count = args.relays + args.devices.div_ceil(DEVICES_PER_HOST).max(MIN_DEVICE_HOST_COUNT);
+    let relay_host_count = args.relays + args.roster_rounds.div_ceil(2);
+    let host_count = relay_host_count + args.devices.div_ceil(DEVICES_PER_HOST).max(MIN_DEVICE_HOST_COUNT);
     let router = Router::create(harness, host_count, outer_namespace)?;
-    let addresses: Vec<_> = (0..args.relays).map(|host| format!("{}:{RELAY_PORT}", get_host_ip(host))).collect();
+    let addresses: Vec<_> = (0..args.relays).map(get_relay_address).collect();
     let mut network = harness.create_network_at(&addresses)?;
     for (host, relay) in network.relays.iter_mut().enumerate() {
         relay.process.invocation.prefix = router.create_prefix(host);
@@ -110,7 +126,7 @@ pub fn start_cluster(
     network.start_relays()?;
 
     let mut create_device = |name: String| {
-        let (mut device, host) = (harness.create_device(&name), rng.random_range(args.relays..host_count));
+        let (mut device, host) = (harness.create_device(&name), rng.random_range(relay_host_count..host_count));
         device.process.invocation.prefix = router.create_prefix(host);
         device.api_address = format!("{}:0", get_host_ip(host));
         device.listen_address.clone_from(&device.api_address);
@@ -118,8 +134,9 @@ pub fn start_cluster(
     };
     let names = (0..args.devices / 2).flat_map(|person| [format!("phone-{person}"), format!("laptop-{person}")]);
     let mut devices: Vec<_> = names.map(&mut create_device).collect();
-    let follower_names = (0..=args.rounds * FOLLOWERS_PER_ROUND).map(|index| format!("follower-{index}"));
-    let mut unused_followers: Vec<_> = follower_names.map(&mut create_device).collect();
+    let follower_names =
+        (0..=(args.rounds + args.roster_rounds) * FOLLOWERS_PER_ROUND).map(|index| format!("follower-{index}"));
+    let followers = Followers::create(follower_names.map(&mut create_device).collect(), &network)?;
     map_in_parallel(devices.chunks_mut(2), |pair| {
         let name = pair[0].name.clone();
         pair[0].init_identity(&name, Some(&network))?;
@@ -128,11 +145,16 @@ pub fn start_cluster(
         pair[1].init(&["--link", &ticket], "")?;
         Ok(pair[1].start()?)
     })?;
-    map_in_parallel(&mut unused_followers, |follower| {
-        let name = follower.name.clone();
-        Ok(follower.init(&["--offline", "--name", &name, "--network", &network.ticket], "")?)
-    })?;
-    Ok(Cluster { fleet: Fleet::new(harness, network), router, host_count, devices, unused_followers })
+    Ok(Cluster { fleet: Fleet::new(harness, network), router, relay_host_count, host_count, devices, followers })
+}
+
+/// `rank` is the index in [`FeedPlan::members`] of anyone but the owner.
+fn get_initial_role(rank: usize) -> &'static str {
+    match rank {
+        ..3 => "admin",
+        _ if rank % 10 == 9 => "reader",
+        _ => "writer",
+    }
 }
 
 /// Every third feed is public. Each feed has one follower without a role, and the first feeds have the most members.
@@ -141,10 +163,6 @@ pub fn create_population(cluster: &Cluster, recorder: &Arc<Recorder>, rng: &mut 
         let (status, laptop_key) = (pair[0].api.get_status()?, pair[1].account.key.clone());
         let (identity, contact) = (status.identity, status.contact);
         Ok(Person { identity, contact, feeds: Vec::new(), laptop_key, is_laptop_stolen: AtomicBool::new(false) })
-    })?;
-    let followers = map_in_parallel(&cluster.unused_followers, |follower| {
-        let contact = follower.run_json(&["--offline", "contact"])?["contact"].as_str().unwrap_or_default().to_owned();
-        Ok((follower.account.identity.clone(), contact))
     })?;
     let create_client = |device: &Device| RecordingClient::new(&device.name, &device.data_directory, recorder);
 
@@ -156,22 +174,11 @@ pub fn create_population(cluster: &Cluster, recorder: &Arc<Recorder>, rng: &mut 
         members.truncate(MAX_MEMBER_COUNT * if index == 0 { 2 } else { 1 });
         let mut owner = create_client(&cluster.devices[2 * members[0]]);
         let feed = FeedPlan { id: owner.create_feed(&format!("feed-{index}"), index % 3 == 1)?, members };
-        let member_grants = feed.members.iter().enumerate().skip(1).map(|(rank, &member)| {
-            let role = if rank < 3 {
-                "admin"
-            } else if rank % 10 == 9 {
-                "reader"
-            } else {
-                "writer"
-            };
-            (&people[member].identity, &people[member].contact, role, !feed.get_contested_members().contains(&member))
-        });
-        let follower_grants = followers.iter().map(|(identity, contact)| (identity, contact, "reader", true));
-        for (identity, contact, role, is_permanent) in member_grants.chain(follower_grants) {
-            let request = Operation::GrantRequest { feed: feed.id.clone(), identity: identity.clone(), is_permanent };
-            recorder.record_instant(&owner.name, request);
-            owner.call(|api| api.grant_role(&feed.id, &[contact], role))?;
+        for (rank, &member) in feed.members.iter().enumerate().skip(1) {
+            let subject = (people[member].identity.as_str(), people[member].contact.as_str());
+            owner.grant_role(&feed.id, subject, get_initial_role(rank), feed.is_permanent_member(member))?;
         }
+        cluster.followers.grant_reading(&mut owner, &feed.id)?;
         feed.members.iter().chain([&outsider]).for_each(|&person| people[person].feeds.push(feed.id.clone()));
         feeds.push(feed);
     }
@@ -190,6 +197,13 @@ pub fn create_population(cluster: &Cluster, recorder: &Arc<Recorder>, rng: &mut 
         Ok(())
     })?;
     cluster.fleet.wait_until_replicated(SETUP_TIMEOUT)?;
+    for feed in &feeds {
+        let writers = feed.members.iter().enumerate().filter(|(rank, _)| get_initial_role(*rank) != "reader");
+        for (_, &person) in writers.filter(|(_, person)| feed.is_permanent_member(**person)) {
+            recorder
+                .record_instant(&cluster.devices[2 * person].name, Operation::WriteAccess { feed: feed.id.clone() });
+        }
+    }
     let devices = cluster.devices.iter().map(|device| (device.name.clone(), device.data_directory.clone())).collect();
     Ok(Population { people, feeds, devices })
 }

@@ -15,11 +15,14 @@ use tangle_core::SecretKey;
 use tangle_harness::ApiClient;
 
 use super::setup::{FeedPlan, Population};
-use crate::check::record::Operation;
-use crate::recording::{Forgery, Recorder, RecordingClient, get_unix_time_us};
+use crate::recording::{Forgery, Recorder, RecordingClient};
 
 const MEAN_STEP_INTERVAL_MS: u64 = 200;
 const PUBLISH_PROBABILITY: f64 = 0.15;
+const BATCH_PROBABILITY: f64 = 0.005;
+const BATCH_POST_COUNT: std::ops::Range<usize> = 2..10;
+const DELETION_PROBABILITY: f64 = 0.01;
+const REMOVAL_PROBABILITY: f64 = 0.05;
 const TIMELINE_PROBABILITY: f64 = 0.06;
 const ROLE_CHANGE_PROBABILITY: f64 = 0.06;
 const IMPORT_PROBABILITY: f64 = 0.015;
@@ -84,6 +87,8 @@ struct Worker {
     feeds: Vec<String>,
     current_feeds: HashSet<String>,
     is_laptop_revoked: bool,
+    /// The feeds in which this owner has tried to remove the removed member.
+    removal_feeds: HashSet<String>,
 }
 
 pub fn start_worker(
@@ -105,6 +110,7 @@ pub fn start_worker(
         feeds,
         current_feeds: HashSet::new(),
         is_laptop_revoked: false,
+        removal_feeds: HashSet::new(),
     };
     WorkerHandle { device_name, progress, thread: std::thread::spawn(|| worker.run()) }
 }
@@ -156,6 +162,7 @@ impl Worker {
 
     fn read_snapshot(&mut self) -> Result<()> {
         self.feeds.iter().try_for_each(|feed| self.client.read_timeline(feed, false))?;
+        self.client.read_outbox()?;
         let mut owned_feeds =
             self.state.population.feeds.iter().filter(|feed| Some(2 * feed.get_owner()) == self.device_index);
         owned_feeds.try_for_each(|feed| self.client.read_members(&feed.id))
@@ -178,10 +185,7 @@ impl Worker {
         }
         self.client.retry_publishes()?;
         if is_laptop_stolen && !is_laptop && !self.is_laptop_revoked {
-            let (key, start_us) = (person.laptop_key.clone(), get_unix_time_us());
-            self.client.record(start_us, Operation::KeyRevocationRequest { key: key.clone() });
-            self.client.call(|api| api.revoke_device(&key))?;
-            self.client.record(start_us, Operation::KeyRevoked { key });
+            self.client.revoke_key(&person.laptop_key)?;
             self.is_laptop_revoked = true;
             return Ok(());
         }
@@ -195,6 +199,17 @@ impl Worker {
             self.client.publish_post(&feed.id, self.rng.random_bool(0.5).then_some(SAVED_TIMEOUT_S))
         } else if feed.get_admins().contains(&person_index) && self.rng.random_bool(ROLE_CHANGE_PROBABILITY) {
             self.change_role(feed)
+        } else if let Some(member) = feed.get_removed_member()
+            && device_index == 2 * feed.get_owner()
+            && self.rng.random_bool(REMOVAL_PROBABILITY)
+            && self.removal_feeds.insert(feed.id.clone())
+        {
+            self.client.remove_member(&feed.id, &state.population.people[member].identity)
+        } else if self.rng.random_bool(BATCH_PROBABILITY) {
+            self.client.publish_batch(&feed.id, self.rng.random_range(BATCH_POST_COUNT))
+        } else if !is_laptop && self.rng.random_bool(DELETION_PROBABILITY) {
+            // A laptop's deletion would be void if it raced with that laptop's revocation.
+            self.client.delete_newest_post()
         } else if self.rng.random_bool(TIMELINE_PROBABILITY) {
             self.client.read_timeline(&feed.id, false)
         } else if may_use_peer && self.rng.random_bool(IMPORT_PROBABILITY) {
@@ -224,16 +239,8 @@ impl Worker {
         let subject = feed.get_contested_members().choose(&mut self.rng).context("no contested members")?;
         let subject = &self.state.population.people[*subject];
         match ["revoked", "revoked", "reader", "writer", "writer", "admin", "admin"][self.rng.random_range(0..7)] {
-            "revoked" => self.client.call(|api| api.revoke_members(&feed.id, &[&subject.identity]))?,
-            role => {
-                let (feed_id, identity) = (feed.id.clone(), subject.identity.clone());
-                self.client.record(
-                    get_unix_time_us(),
-                    Operation::GrantRequest { feed: feed_id, identity, is_permanent: false },
-                );
-                self.client.call(|api| api.grant_role(&feed.id, &[&subject.contact], role))?
-            }
-        };
-        Ok(())
+            "revoked" => Ok(self.client.call(|api| api.revoke_members(&feed.id, &[&subject.identity])).map(drop)?),
+            role => self.client.grant_role(&feed.id, (&subject.identity, &subject.contact), role, false),
+        }
     }
 }

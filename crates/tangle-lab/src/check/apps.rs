@@ -9,6 +9,7 @@ use super::{Promise, Report};
 const STATUS_OK: u16 = 200;
 const STATUS_UNAUTHORIZED: u16 = 401;
 const STATUS_FORBIDDEN: u16 = 403;
+const STATUS_NOT_FOUND: u16 = 404;
 
 pub fn check_apps(history: &History, report: &mut Report) {
     let (mut scopes, mut revoked_since) = (HashMap::new(), HashMap::new());
@@ -22,6 +23,8 @@ pub fn check_apps(history: &History, report: &mut Report) {
                 let expected: &[_] = match (is_revoked, feed.as_ref().is_some_and(is_in_scope)) {
                     (true, _) => &[STATUS_UNAUTHORIZED, STATUS_FORBIDDEN],
                     (false, true) => &[STATUS_OK],
+                    // An app does not learn whether a post of another feed exists.
+                    (false, false) if request.contains("/v1/posts/") => &[STATUS_FORBIDDEN, STATUS_NOT_FOUND],
                     (false, false) => &[STATUS_FORBIDDEN],
                 };
                 report.assert(Promise::AppScope, record, expected.contains(status), || {

@@ -13,7 +13,7 @@ pub fn check_convergence(history: &History, report: &mut Report) {
         let devices = interval.devices.iter().filter_map(|device| accounts.get_key_value(device.as_str()));
         let live_devices = devices.filter(|(_, account)| !history.is_key_revocation_requested(account.key, end_us));
         let live_devices: BTreeMap<_, _> = live_devices.map(|(device, account)| (*device, account)).collect();
-        let mut last_change_us = start_us;
+        let mut last_change_us = None;
         for (feed, (is_public, _)) in history.collect_feeds() {
             let records = history.iterate_feed_operations(feed).map(|(record, _)| record);
             let records: Vec<_> = records.filter(|record| (start_us..=end_us).contains(&record.end_us)).collect();
@@ -38,7 +38,7 @@ pub fn check_convergence(history: &History, report: &mut Report) {
             check_feed(history, &interval, feed, &readers, &summaries, report);
             // A poll is recorded only if it differs from the previous one.
             let polls = summaries.iter().filter(|(record, _)| matches!(record.operation, Operation::Summary(_)));
-            last_change_us = polls.map(|(record, _)| record.end_us).fold(last_change_us, u64::max);
+            last_change_us = polls.map(|(record, _)| record.end_us).chain(last_change_us).max();
         }
         for record in history.records.iter().filter(|record| interval.is_after_limit(record) && !interval.has_writes) {
             if let Operation::Outbox { unsaved_count } = record.operation
@@ -52,8 +52,10 @@ pub fn check_convergence(history: &History, report: &mut Report) {
                 });
             }
         }
-        report.convergence_ms.push((last_change_us - start_us) / 1000);
-        report.load_averages.push(interval.load_average);
+        if let Some(last_change_us) = last_change_us {
+            report.convergence_ms.push((last_change_us - start_us) / 1000);
+            report.load_averages.push(interval.load_average);
+        }
     }
 }
 

@@ -58,7 +58,7 @@ pub struct Violation {
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     pub counts: BTreeMap<&'static str, usize>,
-    /// For each healed interval, the time until the last poll that saw a reader's feed change.
+    /// For each healed interval with polls, the time until the last poll that saw a reader's feed change.
     pub convergence_ms: Vec<u64>,
     pub load_averages: Vec<f64>,
     /// A promise that is absent had nothing to judge in this history.

@@ -100,6 +100,11 @@ impl RecordingClient {
         Ok(result)
     }
 
+    /// Makes the next call read the daemon's address and token again.
+    pub fn reset_connection(&mut self) {
+        (self.api, self.events) = (None, None);
+    }
+
     pub fn record_account(&mut self, feeds: &[String]) -> Result<()> {
         let status = self.call(ApiClient::get_status)?;
         let operation = Operation::Device { identity: status.identity, key: status.key, feeds: feeds.to_vec() };

@@ -46,7 +46,7 @@ fn detects_an_app_outside_its_scope_or_after_its_revocation() {
     for (builder, kept, violated) in [
         (&app, response(Some("in"), 200), response(Some("in"), 403)),
         (&app, response(Some("out"), 403), response(Some("out"), 200)),
-        (&app, response(None, 403), response(None, 200)),
+        (&app, response(None, 403), response(None, 404)),
         (&app, feeds(&["in"]), feeds(&["in", "out"])),
         (&revoked_app, response(Some("in"), 401), response(Some("in"), 200)),
         (&revoked_app, feeds(&[]), feeds(&["in"])),

@@ -1,0 +1,108 @@
+//! What an operator does to a running network.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use tangle_harness::{Fleet, Harness, Invocation, Process, Relay};
+
+use super::setup::{Cluster, get_relay_address};
+
+/// Adds and removes relays in turn, during faults.
+#[derive(Default)]
+pub struct RosterChanger {
+    change_count: usize,
+    is_addition_pending: bool,
+    /// The index of a draining relay, and the command that removes it.
+    removal: Option<(usize, Process)>,
+    removed_relays: BTreeSet<usize>,
+    backups: BTreeMap<usize, PathBuf>,
+}
+
+impl RosterChanger {
+    pub fn list_relays(&self, cluster: &Cluster) -> Vec<usize> {
+        (0..cluster.fleet.network.relays.len()).filter(|index| !self.removed_relays.contains(index)).collect()
+    }
+
+    pub fn back_up_relays(&mut self, cluster: &Cluster) -> Result<()> {
+        for index in self.list_relays(cluster) {
+            self.backups.insert(index, create_backup(&cluster.fleet.harness, &cluster.fleet.network.relays[index])?);
+        }
+        Ok(())
+    }
+
+    /// A relay that was added since the backups stays empty.
+    pub fn restore_relay(&self, cluster: &mut Cluster, index: usize) -> Result<()> {
+        let Fleet { harness, network, .. } = &mut cluster.fleet;
+        self.backups.get(&index).map_or(Ok(()), |backup| restore_backup(harness, &mut network.relays[index], backup))
+    }
+
+    /// Returns a description of the change. Its command may fail, because the faults can stop all relays.
+    pub fn start_change(&mut self, cluster: &mut Cluster, rng: &mut impl Rng) -> Result<String> {
+        self.change_count += 1;
+        if self.change_count % 2 == 1 {
+            let result = start_new_relay(cluster);
+            self.is_addition_pending = result.is_err();
+            return Ok(format!("add a relay: {result:?}"));
+        }
+        let index = *self.list_relays(cluster).choose(rng).context("there are no relays")?;
+        self.removal = Some((index, start_relay_removal(&cluster.fleet, index)?));
+        Ok(format!("remove relay {index}"))
+    }
+
+    /// Repeats a failed command, now without faults, and destroys a removed relay.
+    pub fn finish_change(&mut self, cluster: &mut Cluster) -> Result<()> {
+        if std::mem::take(&mut self.is_addition_pending) {
+            start_new_relay(cluster)?;
+        }
+        let Some((index, mut command)) = self.removal.take() else { return Ok(()) };
+        if !command.wait_for_exit()?.status.success() {
+            start_relay_removal(&cluster.fleet, index)?.wait_for_exit()?.into_stdout()?;
+        }
+        self.removed_relays.insert(index);
+        Ok(cluster.fleet.network.relays[index].wipe()?)
+    }
+}
+
+fn start_new_relay(cluster: &mut Cluster) -> Result<()> {
+    let host = cluster.fleet.network.relays.len();
+    add_relay(&mut cluster.fleet, &get_relay_address(host))?;
+    let relay = &mut cluster.fleet.network.relays[host];
+    relay.process.invocation.prefix = cluster.router.create_prefix(host);
+    Ok(relay.start().map(drop)?)
+}
+
+/// Adds a relay to the roster and to `fleet`, does not start it, and returns its index.
+pub fn add_relay(fleet: &mut Fleet, address: &str) -> Result<usize> {
+    let result = fleet.run_network_command(&["add-relay", address])?;
+    let config_path = Path::new(result["config"].as_str().context("`network add-relay` printed no config")?);
+    fleet.network.relays.push(fleet.harness.create_relay(address, config_path));
+    Ok(fleet.network.relays.len() - 1)
+}
+
+/// Starts the command that drains relay `index` and then removes it from the roster.
+pub fn start_relay_removal(fleet: &Fleet, index: usize) -> Result<Process> {
+    let invocation =
+        Invocation::new(["network", "remove-relay", &fleet.network.relays[index].address, "--network-dir"]);
+    Ok(fleet.harness.spawn_process("remove-relay", invocation.with_arguments([&fleet.network.directory]))?)
+}
+
+fn copy_store(harness: &Harness, source: &Path, destination: &Path) -> Result<()> {
+    let paths = [Path::new("--data-dir"), source, Path::new("--output-dir"), destination];
+    harness.run_command(Invocation::new(["relay", "backup"]).with_arguments(paths))?.into_stdout()?;
+    Ok(())
+}
+
+pub fn create_backup(harness: &Harness, relay: &Relay) -> Result<PathBuf> {
+    let directory = harness.allocate_path("backup");
+    copy_store(harness, &relay.data_directory, &directory)?;
+    Ok(directory)
+}
+
+/// Kills `relay`, and replaces its data with `backup`.
+pub fn restore_backup(harness: &Harness, relay: &mut Relay, backup: &Path) -> Result<()> {
+    relay.wipe()?;
+    copy_store(harness, backup, &relay.data_directory)
+}

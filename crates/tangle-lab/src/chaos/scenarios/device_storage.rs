@@ -1,0 +1,102 @@
+//! What a device keeps across crashes, and what it takes from archives.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::Rng;
+use tangle_core::SecretKey;
+
+use super::{Scenario, User, read_final_states};
+use crate::chaos::disk_faults::{FsyncStall, limit_file_size};
+use crate::check::record::Operation;
+use crate::recording::{ArchiveDamage, Forgery, get_unix_time_us};
+
+const BATCH_POST_COUNT: usize = 300;
+/// Less than a stored post takes.
+const MIN_POST_SIZE: u64 = 100;
+const KILLED_BATCH_COUNT: usize = 5;
+const TORN_BATCH_COUNT: usize = 3;
+/// About the time that a batch takes.
+const MAX_KILL_DELAY: Duration = Duration::from_millis(40);
+const STALL_DURATION: Duration = Duration::from_secs(1);
+const DAMAGED_ARCHIVE_COUNT: usize = 8;
+/// The length and checksum of an archive's last, empty record.
+const END_MARK_LENGTH: usize = 36;
+
+/// Publishes a batch, kills the daemon `delay` after the start of the call, and reads what it has kept.
+fn interrupt_batch(author: &mut User, feed: &str, delay: Duration) -> Result<()> {
+    std::thread::scope(|scope| {
+        // The outcome may be unknown, and the history then says so.
+        scope.spawn(|| drop(author.client.publish_batch(feed, BATCH_POST_COUNT)));
+        std::thread::sleep(delay);
+        author.device.process.kill();
+    });
+    author.restart_with(&[])?;
+    author.client.read_timeline(feed, false)
+}
+
+fn read_largest_file_size(author: &User) -> Result<u64> {
+    let entries = std::fs::read_dir(author.device.data_directory.join("store"))?;
+    Ok(entries.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).max().unwrap_or_default())
+}
+
+/// Batches are interrupted by SIGKILL and by a disk that fills within their write. Then `fsync` stalls.
+pub fn run_batches(scenario: &mut Scenario) -> Result<()> {
+    let mut author = scenario.start_person("author")?;
+    for _ in 0..KILLED_BATCH_COUNT {
+        let feed = scenario.create_feed(&mut author)?;
+        interrupt_batch(&mut author, &feed, scenario.rng.random_range(Duration::ZERO..MAX_KILL_DELAY))?;
+    }
+    for _ in 0..TORN_BATCH_COUNT {
+        let feed = scenario.create_feed(&mut author)?;
+        let free_bytes = scenario.rng.random_range(0..MIN_POST_SIZE * BATCH_POST_COUNT as u64 / 2);
+        limit_file_size(&author.device.process, Some(read_largest_file_size(&author)? + free_bytes))?;
+        interrupt_batch(&mut author, &feed, 10 * MAX_KILL_DELAY)?;
+    }
+
+    let feed = scenario.create_feed(&mut author)?;
+    let stall = FsyncStall::start(&scenario.fleet.harness, &author.device.process)?;
+    let (start_us, name) = (get_unix_time_us(), author.device.name.clone());
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(STALL_DURATION);
+            scenario.recorder.record(&name, start_us, Operation::StorageUnavailable);
+            drop(stall);
+        });
+        std::thread::sleep(STALL_DURATION / 10);
+        author.client.publish_post(&feed, None)
+    })?;
+    scenario.wait_until_replicated(&[&author])?;
+    read_final_states(&mut [&mut author])
+}
+
+/// An offline member imports damaged archives, forged posts, and a post without its ancestors, and is then killed.
+pub fn run_archives(scenario: &mut Scenario) -> Result<()> {
+    let mut owner = scenario.start_person("owner")?;
+    let feed = scenario.create_feed(&mut owner)?;
+    let mut member = scenario.add_writer(&mut owner, &feed, "member", true)?;
+    member.restart_with(&["--offline"])?;
+    owner.client.publish_batch(&feed, 3)?;
+
+    // This archive has several records, because it also has the owner's other feeds.
+    let archive = owner.device.api.get_bytes("/v1/export")?;
+    let mut offsets: Vec<_> = (0..DAMAGED_ARCHIVE_COUNT).map(|_| scenario.rng.random_range(0..archive.len())).collect();
+    offsets.extend([archive.len() - END_MARK_LENGTH, archive.len() - 1]);
+    for offset in offsets {
+        member.client.import_damaged_archive(&archive, ArchiveDamage::FlippedBit { offset })?;
+        member.client.import_damaged_archive(&archive, ArchiveDamage::Truncation { length: offset })?;
+    }
+
+    let stranger = Box::new(SecretKey::from_bytes(scenario.rng.random()));
+    for forgery in [None, Some(Forgery::Child(stranger)), Some(Forgery::ChangedBody)] {
+        member.client.import_newest_post(&mut owner.client, &feed, forgery)?;
+    }
+    member.restart_with(&["--offline"])?;
+    member.client.poll_watched_posts(&mut scenario.rng)?;
+    member.read_timelines()?;
+    member.device.api.set_online(true)?;
+    scenario.observe_convergence(&mut [&mut owner, &mut member])?;
+    member.client.poll_watched_posts(&mut scenario.rng)?;
+    member.client.import_newest_post(&mut owner.client, &feed, Some(Forgery::ChangedBody))?;
+    read_final_states(&mut [&mut owner, &mut member])
+}
