@@ -59,16 +59,16 @@ pub fn read_process_usage(process_id: u32) -> anyhow::Result<ProcessUsage> {
     })
 }
 
-/// Reads the CPU time of the first thread named `thread_name` in the running process `process_id`.
+/// Reads the CPU time of the first thread named `thread_name` in the running process `process_id`, or else of its
+/// main thread.
 pub fn read_thread_cpu_time(process_id: u32, thread_name: &str) -> anyhow::Result<Duration> {
-    for entry in std::fs::read_dir(format!("/proc/{process_id}/task"))? {
-        let directory = entry?.path();
-        if std::fs::read_to_string(directory.join("comm")).is_ok_and(|name| name.trim_end() == thread_name) {
-            let statistics = std::fs::read_to_string(directory.join("schedstat"))?;
-            return Ok(Duration::from_nanos(statistics.split(' ').next().unwrap_or_default().parse()?));
-        }
-    }
-    anyhow::bail!("process {process_id} has no thread named {thread_name}")
+    let root = std::path::PathBuf::from(format!("/proc/{process_id}/task"));
+    let mut directories = std::fs::read_dir(&root)?.flatten().map(|entry| entry.path());
+    let directory = directories
+        .find(|path| std::fs::read_to_string(path.join("comm")).is_ok_and(|name| name.trim_end() == thread_name))
+        .unwrap_or_else(|| root.join(process_id.to_string()));
+    let statistics = std::fs::read_to_string(directory.join("schedstat"))?;
+    Ok(Duration::from_nanos(statistics.split(' ').next().unwrap_or_default().parse()?))
 }
 
 #[cfg(all(test, target_os = "linux"))]

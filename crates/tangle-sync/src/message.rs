@@ -149,11 +149,12 @@ pub enum ChannelMessage<'a> {
     /// A chunk of a post stream, which counts against the window. After `is_last`, both ends reset their codecs.
     Posts {
         is_last: bool,
+        #[serde(serialize_with = "serialize_slice")]
         data: &'a [u8],
     },
     /// Self-contained live posts from a [`Frame::Broadcast`], which do not count against the window.
-    BroadcastPosts(&'a [u8]),
-    Reconcile(&'a [u8]),
+    BroadcastPosts(#[serde(serialize_with = "serialize_slice")] &'a [u8]),
+    Reconcile(#[serde(serialize_with = "serialize_slice")] &'a [u8]),
     /// The sender has sent every post that it held when the channel's difference was known and that `access` permits.
     /// It is repeated when a field changes.
     Synced(SyncStatus),
@@ -258,6 +259,11 @@ pub fn shorten_digest(digest: &[u8; 32], salt: &Salt) -> ShortDigest {
 
 fn hash_with_salt(salt: &Salt, domain: &[u8], value: &[u8; 32]) -> [u8; 32] {
     blake3::Hasher::new_keyed(salt).update(domain).update(value).finalize().into()
+}
+
+/// Copies `bytes` at once. The derived code gives the same encoding, byte by byte.
+fn serialize_slice<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {

@@ -47,7 +47,7 @@ impl Dictionary {
                 .map(|prefix| graph.find_by_prefix(prefix, &is_shared).ok_or(DecodeError::UnknownReference))
                 .collect()
         };
-        let authors = read_indexes()?.into_iter().map(|index| get_author(graph, index)).collect();
+        let authors = read_indexes()?.into_iter().map(|index| Author::from_entry(graph, index)).collect();
         let values = read_indexes()?.into_iter().flat_map(|index| list_values(graph, index)).collect();
         *chunk = chunk.slice_ref(reader.remaining);
         Ok(Self { authors, values })
@@ -82,9 +82,10 @@ impl PostEncoder {
             // After an unshared predecessor, the author is in the window already.
             let predecessor = graph.get_chain_predecessor(index);
             if predecessor.is_none_or(&is_shared) {
-                let author = get_author(graph, index);
+                let author = Author::from_entry(graph, index);
                 if self.authors.find_distance(&author).is_none() {
-                    match predecessor.filter(|&other| get_author(graph, other) == author).and_then(find_prefix) {
+                    match predecessor.filter(|&other| Author::from_entry(graph, other) == author).and_then(find_prefix)
+                    {
                         Some(prefix) => {
                             authors.push(prefix);
                             self.authors.push(author);
@@ -107,14 +108,6 @@ impl PostEncoder {
             postcard::to_io(&(REFERENCES_MARKER, authors, values), output).expect("writing to a Vec cannot fail");
         }
     }
-}
-
-fn get_author(graph: &Graph, index: u32) -> Author {
-    if let Some(post) = graph.get_control_post(index) {
-        return Author::from_header(post.header());
-    }
-    let ((identity, key), [key_proof, role_proof]) = (graph.get_author(index), graph.get_proof_ids(index));
-    Author { key, ids: [graph.tangle(), identity, key_proof, role_proof].map(Some) }
 }
 
 /// Lists the entry's ID and, for an `add_key`, its identity and the key that it adds.

@@ -1,10 +1,14 @@
 //! Writes posts to a stream.
 
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+
 use super::window::IndexedWindow;
 use super::{Author, LITERAL};
 use crate::limits::{STREAM_AUTHOR_WINDOW, STREAM_VALUE_WINDOW};
 use crate::post::write_kind_fields;
-use crate::{FORMAT_VERSION, Header, Post};
+use crate::{FORMAT_VERSION, Graph, Kind, Post, PostId, Signature};
 
 /// The sending end of one post stream. One [`PostDecoder`](super::PostDecoder) must receive all of
 /// its output, in order, in chunks that each consist of whole posts.
@@ -13,6 +17,10 @@ pub struct PostEncoder {
     pub(super) values: IndexedWindow<[u8; 32], STREAM_VALUE_WINDOW>,
     pub(super) authors: IndexedWindow<Author, STREAM_AUTHOR_WINDOW>,
     previous_timestamp: u64,
+    /// The log indexes that `encode_entry` has written and that may still be in `values`, with their positions there.
+    entry_positions: VecDeque<(u32, u64)>,
+    /// By the log indexes of an entry's proofs: the position of its author in `authors`.
+    author_positions: HashMap<(u32, u32), u64>,
 }
 
 impl PostEncoder {
@@ -23,47 +31,118 @@ impl PostEncoder {
 
     /// Appends `post` to `output`.
     pub fn encode(&mut self, post: &Post, output: &mut Vec<u8>) {
+        self.write_post(post, output, |encoder, id| encoder.values.find_distance(&id.0));
+    }
+
+    /// Appends entry `index` of `graph`, which has `signature` and `body`. It finds authors and ancestors by their log
+    /// indexes, which is several times faster than [`encode`](Self::encode). All entries of a stream must be of one log.
+    pub fn encode_entry(
+        &mut self,
+        graph: &Graph,
+        index: u32,
+        signature: &Signature,
+        body: &[u8],
+        output: &mut Vec<u8>,
+    ) {
+        if let Some(post) = graph.get_control_post(index) {
+            self.write_post(post, output, |encoder, id| encoder.find_entry(graph, graph.get_index(id)?));
+        } else {
+            let kind = if graph.is_content(index) { Kind::Content } else { Kind::Merge };
+            output.extend_from_slice(&[FORMAT_VERSION, kind.tag()]);
+            self.write_entry_author(graph, index, output);
+            self.write_timestamp(graph.get_timestamp(index), output);
+            for list in [graph.get_parents(index), graph.get_links(index)] {
+                write_varint(list.len(), output);
+                for &ancestor in list {
+                    self.write_value(self.find_entry(graph, ancestor), || graph.get_id(ancestor).0, output);
+                }
+            }
+            write_payload(body, signature, output);
+            self.values.push_placeholder();
+        }
+        if self.entry_positions.len() == STREAM_VALUE_WINDOW {
+            self.entry_positions.pop_front();
+        }
+        self.entry_positions.push_back((index, self.values.get_position(1)));
+    }
+
+    /// Returns the distance of the ID of entry `index` in `values`.
+    fn find_entry(&self, graph: &Graph, index: u32) -> Option<usize> {
+        let positions = &self.entry_positions;
+        // A backlog has consecutive indexes, and any other stream mostly ascending ones.
+        let guess =
+            positions.back().and_then(|last| (positions.len() - 1).checked_sub(last.0.checked_sub(index)? as usize));
+        let slot = guess.filter(|&slot| positions[slot].0 == index);
+        let slot = slot.or_else(|| positions.binary_search_by_key(&index, |entry| entry.0).ok());
+        let distance = slot.and_then(|slot| self.values.get_distance(positions[slot].1));
+        distance.or_else(|| self.values.find_distance(&graph.get_id(index).0))
+    }
+
+    fn write_post(&mut self, post: &Post, output: &mut Vec<u8>, find_id: impl Fn(&Self, &PostId) -> Option<usize>) {
         let header = post.header();
         output.reserve(post.body().len() + 128);
         output.extend_from_slice(&[FORMAT_VERSION, header.kind.tag()]);
-        self.write_author(header, output);
-        write_varint(header.timestamp.wrapping_sub(self.previous_timestamp).cast_signed(), output);
-        self.previous_timestamp = header.timestamp;
+        self.write_author(Author::from_header(header), output);
+        self.write_timestamp(header.timestamp, output);
         for list in [&header.parents, &header.links] {
             write_varint(list.len(), output);
             for id in list {
-                self.write_value(&id.0, output);
+                self.write_value(find_id(self, id), || id.0, output);
             }
         }
         write_kind_fields(&header.kind, &mut |bytes| output.extend_from_slice(bytes));
-        write_varint(post.body().len(), output);
-        output.extend_from_slice(post.body());
-        output.extend_from_slice(&post.signature().0);
+        write_payload(post.body(), &post.signature(), output);
         self.values.push(post.id().0);
     }
 
-    fn write_author(&mut self, header: &Header, output: &mut Vec<u8>) {
-        let author @ Author { ids, .. } = Author::from_header(header);
+    fn write_timestamp(&mut self, timestamp: u64, output: &mut Vec<u8>) {
+        write_varint(timestamp.wrapping_sub(self.previous_timestamp).cast_signed(), output);
+        self.previous_timestamp = timestamp;
+    }
+
+    fn write_entry_author(&mut self, graph: &Graph, index: u32, output: &mut Vec<u8>) {
+        let proofs = graph.get_proof_indexes(index);
+        if let Some(distance) =
+            self.author_positions.get(&proofs).and_then(|&position| self.authors.get_distance(position))
+        {
+            return write_varint(distance, output);
+        }
+        if self.author_positions.len() == STREAM_AUTHOR_WINDOW {
+            self.author_positions.clear();
+        }
+        let distance = self.write_author(Author::from_entry(graph, index), output);
+        self.author_positions.insert(proofs, self.authors.get_position(distance));
+    }
+
+    /// Returns the author's distance afterwards.
+    fn write_author(&mut self, author: Author, output: &mut Vec<u8>) -> usize {
         let distance = self.authors.find_distance(&author);
         write_varint(distance.unwrap_or(LITERAL), output);
         if distance.is_none() {
-            output.push(ids.iter().rfold(0, |mask, id| mask << 1 | u8::from(id.is_some())));
-            self.write_value(&author.key.0, output);
-            for id in ids.iter().flatten() {
-                self.write_value(&id.0, output);
+            output.push(author.ids.iter().rfold(0, |mask, id| mask << 1 | u8::from(id.is_some())));
+            for value in [author.key.0].into_iter().chain(author.ids.iter().flatten().map(|id| id.0)) {
+                self.write_value(self.values.find_distance(&value), || value, output);
             }
             self.authors.push(author);
         }
+        distance.unwrap_or(1)
     }
 
-    fn write_value(&mut self, value: &[u8; 32], output: &mut Vec<u8>) {
-        let distance = self.values.find_distance(value);
+    /// Writes a reference to the value at `distance`, or else the value itself.
+    fn write_value(&mut self, distance: Option<usize>, get_value: impl FnOnce() -> [u8; 32], output: &mut Vec<u8>) {
         write_varint(distance.unwrap_or(LITERAL), output);
         if distance.is_none() {
-            output.extend_from_slice(value);
-            self.values.push(*value);
+            let value = get_value();
+            output.extend_from_slice(&value);
+            self.values.push(value);
         }
     }
+}
+
+fn write_payload(body: &[u8], signature: &Signature, output: &mut Vec<u8>) {
+    write_varint(body.len(), output);
+    output.extend_from_slice(body);
+    output.extend_from_slice(&signature.0);
 }
 
 /// Writes LEB128, after zigzag encoding if `integer` is signed.

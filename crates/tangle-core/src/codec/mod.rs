@@ -2,7 +2,7 @@
 //!
 //! Both ends keep two sliding windows: recent 32-byte values (post IDs and keys), and recent
 //! authors. A repeated entry is sent as its distance from the end of its window. The windows
-//! start empty and grow on demand, to at most 5 MB for a decoder and 6 MB for an encoder.
+//! start empty and grow on demand, to at most 5 MB for a decoder and 8 MB for an encoder.
 
 mod decoder;
 mod dictionary;
@@ -16,7 +16,7 @@ pub use decoder::PostDecoder;
 pub use dictionary::Dictionary;
 pub use encoder::PostEncoder;
 
-use crate::{FORMAT_VERSION, FormatError, Header, Post, PostId, PublicKey};
+use crate::{FORMAT_VERSION, FormatError, Graph, Header, Post, PostId, PublicKey};
 
 /// The reference that announces an entry which follows in full and then enters its window.
 const LITERAL: usize = 0;
@@ -30,6 +30,14 @@ struct Author {
 }
 
 impl Author {
+    fn from_entry(graph: &Graph, index: u32) -> Self {
+        if let Some(post) = graph.get_control_post(index) {
+            return Self::from_header(post.header());
+        }
+        let ((identity, key), (key_proof, role_proof)) = (graph.get_author(index), graph.get_proof_indexes(index));
+        Self { key, ids: [graph.tangle(), identity, graph.get_id(key_proof), graph.get_id(role_proof)].map(Some) }
+    }
+
     fn from_header(header: &Header) -> Self {
         Self { key: header.key, ids: [header.tangle, header.identity, header.key_proof, header.role_proof] }
     }

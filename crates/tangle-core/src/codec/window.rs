@@ -40,7 +40,9 @@ impl<T, const CAPACITY: usize> Window<T, CAPACITY> {
 
 /// A [`Window`] that can be searched by entry.
 pub(super) struct IndexedWindow<T, const CAPACITY: usize> {
-    window: Window<T, CAPACITY>,
+    /// `None` stands for an entry that the owner finds by its position.
+    window: Window<Option<T>, CAPACITY>,
+    push_count: u64,
     /// The newest slot of each distinct entry.
     slots: HashTable<u32>,
     hasher: RandomState,
@@ -48,29 +50,49 @@ pub(super) struct IndexedWindow<T, const CAPACITY: usize> {
 
 impl<T, const CAPACITY: usize> Default for IndexedWindow<T, CAPACITY> {
     fn default() -> Self {
-        Self { window: Window::default(), slots: HashTable::new(), hasher: RandomState::default() }
+        Self { window: Window::default(), push_count: 0, slots: HashTable::new(), hasher: RandomState::default() }
     }
 }
 
 impl<T: Hash + Eq, const CAPACITY: usize> IndexedWindow<T, CAPACITY> {
     pub fn push(&mut self, entry: T) {
-        let Self { window, slots, hasher } = self;
-        let new_slot = window.next_slot as u32;
-        if let Some(oldest) = window.entries.get(window.next_slot)
-            && let Ok(stale) = slots.find_entry(hasher.hash_one(oldest), |&slot| slot == new_slot)
+        let (new_slot, hash) = (self.window.next_slot, self.hasher.hash_one(Some(&entry)));
+        self.push_placeholder();
+        let Self { window, slots, hasher, .. } = self;
+        let get_entry = |slot: &u32| window.entries[*slot as usize].as_ref();
+        let rehash = |slot: &u32| hasher.hash_one(get_entry(slot));
+        slots.entry(hash, |slot| get_entry(slot) == Some(&entry), rehash).insert(new_slot as u32);
+        window.entries[new_slot] = Some(entry);
+    }
+
+    /// Advances the window by an entry that `find_distance` does not find.
+    pub fn push_placeholder(&mut self) {
+        let Self { window, slots, hasher, .. } = self;
+        if let Some(Some(oldest)) = window.entries.get(window.next_slot)
+            && let Ok(stale) =
+                slots.find_entry(hasher.hash_one(Some(oldest)), |&slot| slot as usize == window.next_slot)
         {
             stale.remove();
         }
-        let get_entry = |slot: &u32| &window.entries[*slot as usize];
-        let is_equal = |slot: &u32| *get_entry(slot) == entry;
-        let rehash = |slot: &u32| hasher.hash_one(get_entry(slot));
-        slots.entry(hasher.hash_one(&entry), is_equal, rehash).insert(new_slot);
-        window.push(entry);
+        window.push(None);
+        self.push_count += 1;
+    }
+
+    /// Returns the number of pushes before that of the entry at `distance`.
+    pub fn get_position(&self, distance: usize) -> u64 {
+        self.push_count - distance as u64
+    }
+
+    /// Inverts `get_position`. Returns `None` if the entry has left the window.
+    pub fn get_distance(&self, position: u64) -> Option<usize> {
+        Some(self.push_count - position)
+            .filter(|&distance| distance <= CAPACITY as u64)
+            .map(|distance| distance as usize)
     }
 
     pub fn find_distance(&self, entry: &T) -> Option<usize> {
-        let is_equal = |slot: &u32| self.window.entries[*slot as usize] == *entry;
-        let slot = *self.slots.find(self.hasher.hash_one(entry), is_equal)? as usize;
+        let is_equal = |slot: &u32| self.window.entries[*slot as usize].as_ref() == Some(entry);
+        let slot = *self.slots.find(self.hasher.hash_one(Some(entry)), is_equal)? as usize;
         Some((self.window.next_slot + CAPACITY - 1 - slot) % CAPACITY + 1)
     }
 }
@@ -95,7 +117,7 @@ mod tests {
                 let index = newest_first.iter().position(|&entry| entry == probe);
                 assert_eq!(indexed.find_distance(&probe), index.map(|index| index + 1));
                 let expected = newest_first.get(usize::from(probe));
-                assert_eq!(indexed.window.get(u64::from(probe) + 1), expected);
+                assert_eq!(indexed.window.get(u64::from(probe) + 1).and_then(Option::as_ref), expected);
             }
             assert_eq!(indexed.window.get(0), None);
             assert!(indexed.slots.len() <= 8);

@@ -52,6 +52,8 @@ pub(super) struct HeldPool {
     missing: HashSet<PostId>,
     /// The slots of the graph's own posts whose ancestors are all available.
     ready_slots: VecDeque<u32>,
+    /// The stack of the available identity posts that are being judged. It is empty unless an insertion is paused.
+    pub pending_identity_slots: Vec<u32>,
     byte_count: usize,
 }
 
@@ -66,6 +68,13 @@ impl HeldPool {
 
     pub fn find_post(&self, id: &PostId) -> Option<&HeldPost> {
         self.get_slot(self.find_slot(id)?)
+    }
+
+    /// Returns the held parents of the post in `slot` that belong to its tangle.
+    pub fn list_parents_in_same_log(&self, slot: u32) -> SlotList {
+        let Some(HeldPost { post, .. }) = self.get_slot(slot) else { return SlotList::new() };
+        let is_same_log = |&parent: &u32| self.get_slot(parent).is_some_and(|held| held.post.tangle() == post.tangle());
+        post.header().parents.iter().filter_map(|parent| self.find_slot(parent)).filter(is_same_log).collect()
     }
 
     /// Holds `post`, whose ancestors `unjudged` have no verdict yet.

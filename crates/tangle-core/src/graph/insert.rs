@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::append::{Edges, iterate_ancestors};
-use super::held::{HeldPost, SlotList};
+use super::held::HeldPost;
 use super::log::{EntryKind, NewEntry};
 use super::prefetch::PREFETCH_GROUP_SIZE;
 use super::{Graph, InsertOutcome};
@@ -18,6 +18,20 @@ const STEPS_PER_LOOKUP: usize = 32;
 struct Insertion {
     outcome: InsertOutcome,
     held_ids: Vec<PostId>,
+    step_limit: u64,
+}
+
+/// Why a post is not appended.
+enum Failure {
+    Rejected(Rejection),
+    /// The step limit was reached among the identity posts that it links.
+    Paused,
+}
+
+impl From<Rejection> for Failure {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(rejection)
+    }
 }
 
 impl Graph {
@@ -32,12 +46,15 @@ impl Graph {
     /// continues with both. A step takes about 10 ns, and the count is deterministic.
     pub fn insert_within_budget(&mut self, posts: &mut Vec<VerifiedPost>, step_budget: &mut u64) -> InsertOutcome {
         let step_limit = self.authority.sets.get_step_count().saturating_add(*step_budget);
-        let mut insertion = Insertion::default();
+        let mut insertion = Insertion { step_limit, ..Insertion::default() };
         insertion.outcome.appended.reserve(posts.len());
         let mut input = std::mem::take(posts).into_iter();
         let mut unfetched_count = input.len();
         while self.authority.sets.get_step_count() < step_limit {
             self.log.update_table();
+            if self.judge_pending_identity_posts(&mut insertion).is_err() {
+                break;
+            }
             if let Some(post) = self.held.take_ready_post() {
                 let edges = self.resolve_edges(&post);
                 self.judge_own_post(post, edges, &mut insertion);
@@ -124,13 +141,17 @@ impl Graph {
     fn judge_own_post(&mut self, post: VerifiedPost, edges: Option<Edges>, insertion: &mut Insertion) {
         self.count_post_steps(&post);
         let judgement = match edges {
-            Some(edges) => self.judge_with_logged_links(&post, edges),
+            Some(edges) => self.judge_with_logged_links(&post, edges).map_err(Failure::from),
             None => self.judge_with_new_links(&post, insertion),
         };
         let id = post.id();
         let (edges, history, proofs) = match judgement {
             Ok(judgement) => judgement,
-            Err(rejection) => return self.reject_post(id, rejection, insertion),
+            Err(Failure::Rejected(rejection)) => return self.reject_post(id, rejection, insertion),
+            Err(Failure::Paused) => {
+                insertion.held_ids.push(id);
+                return self.hold_post(post, insertion);
+            }
         };
         if post.kind().is_control() {
             let control = self.authority.add_control(&post, history, proofs);
@@ -170,7 +191,7 @@ impl Graph {
         &mut self,
         post: &Post,
         insertion: &mut Insertion,
-    ) -> Result<(Edges, ControlSet, Proofs), Rejection> {
+    ) -> Result<(Edges, ControlSet, Proofs), Failure> {
         let header = post.header();
         let mut edges = Edges::new();
         for parent in &header.parents {
@@ -181,13 +202,15 @@ impl Graph {
         self.authenticate_author(post, insertion)?;
         let mut links = Vec::with_capacity(header.links.len());
         for link in &header.links {
-            self.judge_identity_posts(link, insertion);
+            self.judge_identity_posts(link, insertion)?;
             let is_identity_post =
                 |&control: &u32| self.authority.get_control(control).post.kind().is_in_identity_log();
             match self.authority.find_control(link).filter(is_identity_post) {
                 Some(control) => links.push(control),
-                None if self.log.find_index(link).is_some() => return Err(Rejection::InvalidLink { link: *link }),
-                None => return Err(Rejection::RejectedAncestor { ancestor: *link }),
+                None if self.log.find_index(link).is_some() => {
+                    return Err(Rejection::InvalidLink { link: *link }.into());
+                }
+                None => return Err(Rejection::RejectedAncestor { ancestor: *link }.into()),
             }
         }
         let link_histories = links.iter().map(|&control| self.authority.get_control(control).history);
@@ -205,38 +228,40 @@ impl Graph {
     }
 
     /// Checks that a member's key signed `post`, judging only posts of that member's identity log.
-    fn authenticate_author(&mut self, post: &Post, insertion: &mut Insertion) -> Result<(), Rejection> {
+    fn authenticate_author(&mut self, post: &Post, insertion: &mut Insertion) -> Result<(), Failure> {
         let (header, identity) = (post.header(), post.identity());
         if header.role_proof.is_some_and(|proof| self.authority.find_role_grant(&proof, &identity).is_none()) {
-            return Err(Rejection::for_missing_role(post.kind(), identity));
+            return Err(Rejection::for_missing_role(post.kind(), identity).into());
         }
         if let Some(proof) = &header.key_proof
             && self.held.find_post(proof).is_some_and(|held| held.post.tangle() == identity)
         {
-            self.judge_identity_posts(proof, insertion);
+            self.judge_identity_posts(proof, insertion)?;
         }
-        self.authority.resolve_proofs(post).map(drop)
+        Ok(self.authority.resolve_proofs(post).map(drop)?)
     }
 
     /// Judges the held identity post `id`, if it is available, and its held ancestors.
-    fn judge_identity_posts(&mut self, id: &PostId, insertion: &mut Insertion) {
-        if !self.is_available_identity_post(id) {
-            return;
+    fn judge_identity_posts(&mut self, id: &PostId, insertion: &mut Insertion) -> Result<(), Failure> {
+        if self.is_available_identity_post(id) {
+            self.held.pending_identity_slots.extend(self.held.find_slot(id));
         }
-        let mut stack: SlotList = self.held.find_slot(id).into_iter().collect();
-        while let Some(&slot) = stack.last() {
-            let stack_size = stack.len();
-            if let Some(held) = self.held.get_slot(slot) {
-                let is_same_log = |&parent: &u32| {
-                    self.held.get_slot(parent).is_some_and(|parent| parent.post.tangle() == held.post.tangle())
-                };
-                let parents = held.post.header().parents.iter().filter_map(|parent| self.held.find_slot(parent));
-                stack.extend(parents.filter(is_same_log));
+        self.judge_pending_identity_posts(insertion)
+    }
+
+    /// Continues the traversal of `judge_identity_posts` up to the step limit.
+    fn judge_pending_identity_posts(&mut self, insertion: &mut Insertion) -> Result<(), Failure> {
+        while let Some(&slot) = self.held.pending_identity_slots.last() {
+            if self.authority.sets.get_step_count() >= insertion.step_limit {
+                return Err(Failure::Paused);
             }
-            if stack.len() > stack_size {
+            self.authority.sets.add_steps(STEPS_PER_LOOKUP);
+            let parents = self.held.list_parents_in_same_log(slot);
+            if !parents.is_empty() {
+                self.held.pending_identity_slots.extend(parents);
                 continue;
             }
-            stack.pop();
+            self.held.pending_identity_slots.pop();
             let Some(post) = self.held.remove_post(slot) else { continue };
             self.count_post_steps(&post);
             match self.judge_linked_post(&post) {
@@ -247,6 +272,7 @@ impl Graph {
                 Err(rejection) => self.reject_post(post.id(), rejection, insertion),
             }
         }
+        Ok(())
     }
 
     fn judge_linked_post(&self, post: &Post) -> Result<(ControlSet, Proofs), Rejection> {

@@ -178,12 +178,6 @@ impl Graph {
         (subject.get_tangle(), subject.get_key())
     }
 
-    /// Returns the `key_proof` and `role_proof` of a `content` or `merge` post.
-    pub(crate) fn get_proof_ids(&self, index: u32) -> [PostId; 2] {
-        let Proofs { key_grant, role_grant } = self.log.get_proofs(index);
-        [key_grant, role_grant].map(|grant| self.authority.get_grant_control(grant).id)
-    }
-
     pub fn is_control(&self, index: u32) -> bool {
         matches!(self.log.get_entry(index).kind, EntryKind::Control | EntryKind::Linked)
     }

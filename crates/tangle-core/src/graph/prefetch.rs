@@ -30,6 +30,12 @@ fn sum_all(values: impl Iterator<Item = u32>) {
 }
 
 impl Graph {
+    /// Makes the next lookups of the IDs of `posts` faster.
+    pub fn prefetch_ids(&self, posts: &[Post]) {
+        sum_all(posts.iter().map(|post| touch_header(post).into()));
+        sum_all(posts.iter().filter_map(|post| self.log.find_indexed(&post.id())));
+    }
+
     pub(super) fn prefetch_for_insertion(&self, posts: &[VerifiedPost]) {
         if posts.len() < 2 {
             return;

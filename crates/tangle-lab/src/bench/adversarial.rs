@@ -5,12 +5,13 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use serde::Serialize;
 use tangle_core::{Graph, PageFilter};
+use tangle_store::limits::MAX_INSERTION_STEPS;
 
 use crate::history::{ADVERSARIAL_CASES, AdversarialHistory, trust_drafts};
 use crate::output::Output;
 use crate::process_usage::measure_thread_cpu;
 
-/// The posts of one insertion. Other feeds wait for at most one insertion.
+/// The posts of one submission. Other feeds wait for at most one step budget of it.
 const BATCH_SIZE: usize = 256;
 /// Far below a thread's default, and too little for a frame per post.
 const STACK_BYTES: usize = 128 * 1024;
@@ -58,10 +59,14 @@ pub fn measure_cases(size: usize, seed: u64) -> anyhow::Result<Report> {
 fn measure_case(name: &'static str, history: &AdversarialHistory) -> anyhow::Result<CaseReport> {
     let (mut graph, post_count) = (Graph::new(history.feed), history.drafts.len());
     let (mut total, mut slowest, mut rejected_count) = (Duration::ZERO, Duration::ZERO, 0);
-    for batch in history.drafts.chunks(BATCH_SIZE).map(trust_drafts) {
-        let (cpu_time, outcome) = measure_thread_cpu(|| graph.insert(batch));
-        (total, slowest) = (total + cpu_time, slowest.max(cpu_time));
-        rejected_count += outcome.rejected.len();
+    for mut batch in history.drafts.chunks(BATCH_SIZE).map(trust_drafts) {
+        let mut step_budget = 0;
+        while step_budget == 0 {
+            step_budget = MAX_INSERTION_STEPS;
+            let (cpu_time, outcome) = measure_thread_cpu(|| graph.insert_within_budget(&mut batch, &mut step_budget));
+            (total, slowest) = (total + cpu_time, slowest.max(cpu_time));
+            rejected_count += outcome.rejected.len();
+        }
     }
     let actual = (graph.len() as usize, rejected_count, graph.get_held_count());
     let expected =

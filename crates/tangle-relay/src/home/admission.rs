@@ -42,6 +42,7 @@ impl Admission {
         let tangle = upload.tangle;
         let convert_error = |error| Refusal { reason: format!("{error}"), retry_after: OVERLOAD_RETRY_DELAY };
         let graph = store.get_graph(tangle).map_err(convert_error)?;
+        graph.inspect(|graph| graph.prefetch_ids(upload.posts));
         let new_posts = upload.posts.iter().filter(|post| graph.is_none_or(|graph| !graph.contains(&post.id())));
         // Bare revocations pass a full quota, so that a thief cannot prevent them by filling it.
         let byte_count = new_posts.filter(|post| !is_bare_revocation(post)).map(estimate_stored_bytes).sum::<usize>();

@@ -130,6 +130,7 @@ impl Store {
         let submission = queue.submissions.back_mut().expect("the queue has a submission");
         let (id, previous_bytes) = (submission.id, submission.bytes);
         submission.post_count += posts.len();
+        graph.prefetch_ids(&posts);
         queue.verifying.reserve(posts.len());
         posts.retain(|post| {
             if submission.count_if_known(graph, post.id()) {

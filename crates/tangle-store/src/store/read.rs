@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tangle_core::{Graph, Post, TangleId};
+use tangle_core::{Graph, Post, Signature, TangleId};
 
 use super::Store;
 use crate::entry::{Entry, EntryDecoder};
@@ -17,12 +17,17 @@ const POST_STREAM_BYTES: usize = 110;
 
 /// What a read returns for each entry.
 trait EntryValue: Sized {
-    fn build(entry: Entry, index: u32, payload: Option<&Bytes>, graph: &Graph) -> Option<Self>;
+    /// Whether `build` recomputes the ID.
+    const CHECKS_ID: bool = false;
+
+    fn build(entry: &Entry, index: u32, payload: Option<&Bytes>, graph: &Graph) -> Option<Self>;
     fn get_body_length(&self) -> usize;
 }
 
 impl EntryValue for Post {
-    fn build(entry: Entry, index: u32, payload: Option<&Bytes>, graph: &Graph) -> Option<Self> {
+    const CHECKS_ID: bool = true;
+
+    fn build(entry: &Entry, index: u32, payload: Option<&Bytes>, graph: &Graph) -> Option<Self> {
         match entry {
             Entry::Control(_) => graph.get_control_post(index).map(|post| Post::clone(post)),
             Entry::Content(_) => entry.build_post(graph.tangle(), payload, graph),
@@ -34,16 +39,16 @@ impl EntryValue for Post {
     }
 }
 
-impl EntryValue for Bytes {
-    fn build(entry: Entry, index: u32, payload: Option<&Bytes>, graph: &Graph) -> Option<Self> {
+impl EntryValue for (Signature, Bytes) {
+    fn build(entry: &Entry, index: u32, payload: Option<&Bytes>, graph: &Graph) -> Option<Self> {
         match entry {
-            Entry::Control(_) => graph.get_control_post(index).map(|post| post.body().clone()),
-            Entry::Content(entry) => Some(entry.split_payload(payload?)?.1),
+            Entry::Control(_) => graph.get_control_post(index).map(|post| (post.signature(), post.body().clone())),
+            Entry::Content(entry) => entry.split_payload(payload?),
         }
     }
 
     fn get_body_length(&self) -> usize {
-        self.len()
+        self.1.len()
     }
 }
 
@@ -53,6 +58,20 @@ impl Store {
     pub fn read_posts(&mut self, tangle: &TangleId, range: Range<u32>, max_bytes: usize) -> Result<Vec<Post>> {
         let range = range.start..range.end.min(self.get_durable_count(tangle));
         self.read_ascending::<Post>(tangle, range, max_bytes)
+    }
+
+    /// Like [`read_posts`](Self::read_posts), but returns only what the graph lacks: each signature and body.
+    ///
+    /// It checks checksums, and recomputes only the first ID. Damage that passes a checksum makes the receiver refuse
+    /// that post, so its next transfer starts there, and this check finds the damage.
+    pub fn read_payloads(
+        &mut self,
+        tangle: &TangleId,
+        range: Range<u32>,
+        max_bytes: usize,
+    ) -> Result<Vec<(Signature, Bytes)>> {
+        let range = range.start..range.end.min(self.get_durable_count(tangle));
+        self.read_ascending(tangle, range, max_bytes)
     }
 
     /// Reads the entries at `indexes`, in that order, skipping those that are not durable. Each record is read once.
@@ -65,10 +84,12 @@ impl Store {
         Ok(indexes.iter().filter_map(|index| Some(posts[sorted.binary_search(index).ok()?].clone())).collect())
     }
 
-    /// Reads the bodies of the durable entries at the ascending `indexes`. It checks checksums, and recomputes no ID.
+    /// Reads the bodies of the durable entries at the ascending `indexes`. It checks checksums, and the first ID.
     pub fn read_bodies(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<Vec<Bytes>> {
         let durable_count = self.get_durable_count(tangle);
-        self.read_ascending(tangle, indexes.iter().copied().take_while(|index| *index < durable_count), usize::MAX)
+        let indexes = indexes.iter().copied().take_while(|index| *index < durable_count);
+        let payloads = self.read_ascending::<(Signature, Bytes)>(tangle, indexes, usize::MAX)?;
+        Ok(payloads.into_iter().map(|(_, body)| body).collect())
     }
 
     /// Returns the arrival sequence number of the last durable entry of any tangle, or 0.
@@ -144,7 +165,10 @@ fn read_indexes<T: EntryValue>(
             if index != selected[posts.len()] {
                 continue;
             }
-            let Some(post) = T::build(entry, index, payload, graph) else { return Ok(None) };
+            if posts.is_empty() && !T::CHECKS_ID && Post::build(&entry, index, payload, graph).is_none() {
+                return Ok(None);
+            }
+            let Some(post) = T::build(&entry, index, payload, graph) else { return Ok(None) };
             byte_count += POST_STREAM_BYTES + post.get_body_length();
             posts.push(post);
             if byte_count >= max_bytes || posts.len() == selected.len() {

@@ -7,7 +7,6 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use tangle_core::{ReadAccess, TangleId, encode_posts};
 
-use super::send::read_range;
 use super::state::{BroadcastGroup, ChannelKey, Delivery, Subscribers};
 use super::{ChannelError, Engine};
 use crate::limits::{MAX_BROADCAST_QUEUE_RANGES, STREAM_CHUNK_BYTES};
@@ -125,7 +124,10 @@ impl Engine {
         let (post_count, body) = match cache.entry((tangle, range.clone())) {
             std::collections::hash_map::Entry::Occupied(entry) => entry.into_mut(),
             std::collections::hash_map::Entry::Vacant(entry) => {
-                let posts = read_range(&mut self.store, &tangle, range.clone(), STREAM_CHUNK_BYTES)?;
+                let posts = self.store.read_posts(&tangle, range.clone(), STREAM_CHUNK_BYTES)?;
+                if posts.is_empty() {
+                    return Err(ChannelError::LogChanged);
+                }
                 let body = encode_value(&ChannelMessage::BroadcastPosts(&encode_posts(&posts)));
                 entry.insert((posts.len() as u32, body))
             }

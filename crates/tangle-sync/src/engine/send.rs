@@ -1,8 +1,7 @@
 //! Sending a channel's queue, within the peer's window and the connection's send queue.
 
-use std::ops::Range;
-
-use tangle_core::{Post, TangleId};
+use bytes::Bytes;
+use tangle_core::{Signature, TangleId};
 use tangle_store::Store;
 
 use super::broadcast::BroadcastCache;
@@ -14,7 +13,7 @@ use crate::message::{ChannelMessage, send_channel_message};
 use crate::node::{ConnectionId, Io};
 
 /// The most bytes by which a typical post exceeds its body in a chunk. It only sizes chunks.
-const POST_OVERHEAD_BYTES: usize = 100;
+const POST_OVERHEAD_BYTES: usize = 132;
 
 impl Engine {
     /// Gives the channel a turn. A channel that has finished its first transfer overtakes the backlogs.
@@ -127,63 +126,55 @@ fn send_chunk(io: &mut dyn Io, store: &mut Store, channel: &mut Channel) -> Resu
         Ok(credit_bytes) if credit_bytes < STREAM_CHUNK_BYTES * 3 / 2 => credit_bytes + credit_bytes / 8,
         _ => STREAM_CHUNK_BYTES,
     };
-    let (posts, ranges) = take_posts(store, &channel.tangle, &mut outbound.queue, max_bytes)?;
+    let entries = take_entries(store, &channel.tangle, &mut outbound.queue, max_bytes)?;
+    let graph = store.get_loaded_graph(&channel.tangle).ok_or(ChannelError::LogChanged)?;
     let encoder = outbound.encoder.get_or_insert_default();
-    let mut data = Vec::with_capacity(posts.iter().map(estimate_size).sum::<usize>() + 512);
-    if let Some(graph) = store.get_loaded_graph(&channel.tangle).filter(|_| !channel.shared.is_empty()) {
-        encoder.encode_references(
-            graph,
-            ranges.into_iter().flatten(),
-            |index| channel.shared.contains(index),
-            &mut data,
-        );
+    let mut data = Vec::with_capacity(entries.iter().map(estimate_size).sum::<usize>() + 512);
+    if !channel.shared.is_empty() {
+        let indexes = entries.iter().map(|(index, _)| *index);
+        encoder.encode_references(graph, indexes, |index| channel.shared.contains(index), &mut data);
     }
-    posts.iter().for_each(|post| encoder.encode(post, &mut data));
+    for (index, (signature, body)) in &entries {
+        encoder.encode_entry(graph, *index, signature, body, &mut data);
+    }
     let is_last = outbound.queue.is_empty();
     if is_last {
         outbound.encoder = None;
     }
     outbound.sent_bytes += data.len() as u64;
     send_channel_message(io, channel.id, &ChannelMessage::Posts { is_last, data: &data });
-    Ok(posts.len())
+    Ok(entries.len())
 }
 
-/// Reads at least one post from the front of `queue`, and more up to about `max_bytes`. Also returns their indexes.
-fn take_posts(
+/// A log index, with the signature and the body of its post.
+type Entry = (u32, (Signature, Bytes));
+
+/// Reads at least one entry from the front of `queue`, and more up to about `max_bytes`.
+fn take_entries(
     store: &mut Store,
     tangle: &TangleId,
     queue: &mut RangeQueue,
     max_bytes: usize,
-) -> Result<(Vec<Post>, Vec<Range<u32>>), ChannelError> {
-    let (mut posts, mut ranges, mut size) = (Vec::new(), Vec::new(), 0);
+) -> Result<Vec<Entry>, ChannelError> {
+    let (mut entries, mut size) = (Vec::new(), 0);
     while let Some(range) = queue.get_front().filter(|_| size < max_bytes) {
-        let read = read_range(store, tangle, range.clone(), max_bytes - size)?;
-        queue.advance(read.len() as u32);
-        ranges.push(range.start..range.start + read.len() as u32);
-        size += read.iter().map(estimate_size).sum::<usize>();
-        let is_truncated = read.len() < range.len();
-        posts.extend(read);
-        if is_truncated {
+        let payloads = store.read_payloads(tangle, range.clone(), max_bytes - size)?;
+        let (start, count) = (entries.len(), payloads.len());
+        if count == 0 {
+            return Err(ChannelError::LogChanged);
+        }
+        queue.advance(count as u32);
+        entries.extend(range.clone().zip(payloads));
+        size += entries[start..].iter().map(estimate_size).sum::<usize>();
+        if count < range.len() {
             break;
         }
     }
-    Ok((posts, ranges))
+    Ok(entries)
 }
 
-/// Reads at least one post of `range`.
-pub(super) fn read_range(
-    store: &mut Store,
-    tangle: &TangleId,
-    range: Range<u32>,
-    max_bytes: usize,
-) -> Result<Vec<Post>, ChannelError> {
-    let posts = store.read_posts(tangle, range, max_bytes)?;
-    if posts.is_empty() { Err(ChannelError::LogChanged) } else { Ok(posts) }
-}
-
-fn estimate_size(post: &Post) -> usize {
-    let header = post.header();
-    POST_OVERHEAD_BYTES + post.body().len() + 32 * (header.parents.len() + header.links.len())
+fn estimate_size((_, (_, body)): &Entry) -> usize {
+    POST_OVERHEAD_BYTES + body.len()
 }
 
 /// Sends `Synced` if it is due, and tells whether it was.

@@ -72,3 +72,22 @@ fn memory_is_small_for_a_tiny_graph_and_for_each_content_post() {
     let bytes_per_post = (peer.feed.estimate_memory_bytes() - initial_bytes) / 3500;
     assert!((80..120).contains(&bytes_per_post), "{bytes_per_post}");
 }
+
+#[test]
+fn entries_encode_by_index_to_the_same_bytes_as_their_posts() {
+    let peer = generate_peer();
+    let find_post = |index| peer.posts.iter().find(|post| post.id() == peer.feed.get_id(index)).unwrap();
+    let all: Vec<u32> = (0..peer.feed.len()).collect();
+    let scattered: Vec<u32> = all.iter().copied().filter(|index| index % 3 > 0).collect();
+    // The repetition moves the first entries out of the window, and makes the indexes descend.
+    let repeated = [&all[..], &all[all.len() - 1..].repeat(limits::STREAM_VALUE_WINDOW), &scattered, &all].concat();
+    for (indexes, is_ascending) in [(all, true), (scattered, true), (repeated, false)] {
+        let posts: Vec<Post> = indexes.iter().map(|&index| Post::clone(find_post(index))).collect();
+        let (mut encoder, mut output) = (PostEncoder::new(), Vec::new());
+        for (&index, post) in indexes.iter().zip(&posts) {
+            encoder.encode_entry(&peer.feed, index, &post.signature(), post.body(), &mut output);
+        }
+        assert!(!is_ascending || output == encode_posts(&posts));
+        assert!(decode_posts(output.into()).unwrap() == posts);
+    }
+}
