@@ -86,5 +86,5 @@ pub const MAX_DISCOVERED_SERVICES: usize = 256;
 /// The most addresses taken from one announcement.
 pub const MAX_ADDRESSES_PER_SERVICE: usize = 4;
 
-/// The compute threads beyond one for each core. They start on demand, for live posts and for encoding and decoding.
-pub const EXTRA_COMPUTE_THREADS: usize = 4;
+/// The threads that decode chunks: one for each job that an engine may have in flight. They start on demand.
+pub const MAX_DECODING_THREADS: usize = 2 * tangle_sync::limits::MAX_DECODING_JOBS;

@@ -88,6 +88,11 @@ impl Job {
         matches!(self.0, Task::Verify(Priority::Backlog, _) | Task::Load(_))
     }
 
+    /// Returns whether the job is from [`Job::from_function`].
+    pub fn is_function(&self) -> bool {
+        matches!(self.0, Task::Function(_))
+    }
+
     /// Returns whether the job verifies so few posts that a hand-over to another thread would cost about as much.
     pub fn is_small(&self) -> bool {
         matches!(&self.0, Task::Verify(_, chunks) if chunks.iter().map(|chunk| chunk.posts.len()).sum::<usize>() <= 4)

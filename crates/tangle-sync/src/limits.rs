@@ -60,7 +60,7 @@ pub const MAX_INLINE_CHUNKS: usize = 64;
 pub const MAX_DECODING_JOBS: usize = 2;
 
 /// The size of a decoding job, which bounds how long the event loop takes to admit its posts.
-pub const MAX_DECODING_JOB_BYTES: usize = 2 << 20;
+pub const MAX_DECODING_JOB_BYTES: usize = 1 << 20;
 pub const MAX_DECODING_JOB_CHANNELS: usize = 128;
 
 /// While this many bytes await decoding, a channel that adds more is closed. A channel with fewer than

@@ -312,11 +312,6 @@ mod tests {
         }
         assert!((0..log.len()).all(|index| log.find_index(&create_id(index)) == Some(index)));
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
 
     #[test]
     fn prefix_names_an_entry_only_if_no_other_eligible_one_has_it() {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tangle_store::{Job, JobResult, Lane};
 
 use crate::handle::{LoopSender, Notification};
-use crate::limits::{EXTRA_COMPUTE_THREADS, MAX_INLINE_COMMIT_TIME};
+use crate::limits::{MAX_DECODING_THREADS, MAX_INLINE_COMMIT_TIME};
 use crate::pool::{Priority, ThreadPool};
 
 pub(crate) struct FinishedJob {
@@ -25,6 +25,7 @@ impl FinishedJob {
 
 pub(crate) struct JobRunner {
     compute_pool: ThreadPool,
+    decoding_pool: ThreadPool,
     disk_pool: ThreadPool,
     notifier: LoopSender<Notification>,
     running_count: usize,
@@ -39,8 +40,10 @@ impl JobRunner {
     pub fn new(notifier: LoopSender<Notification>, commits_inline: bool) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         Self {
-            // Backlog batches occupy one thread for each core, so no other job waits for a batch to end.
-            compute_pool: ThreadPool::new("tangle-compute", core_count + EXTRA_COMPUTE_THREADS, core_count),
+            // Backlog batches occupy one thread for each core, so a live post never waits for a batch to end.
+            compute_pool: ThreadPool::new("tangle-compute", core_count + 1, core_count),
+            // Posts are freed on other threads, and the allocator keeps that memory for the thread that decoded them.
+            decoding_pool: ThreadPool::new("tangle-decode", MAX_DECODING_THREADS, 0),
             disk_pool: ThreadPool::new("tangle-disk", 1, 0),
             notifier,
             running_count: 0,
@@ -64,6 +67,7 @@ impl JobRunner {
     pub fn spawn_job(&mut self, job: Job) -> Option<JobResult> {
         let pool = match job.lane() {
             Lane::Compute if job.is_small() && std::mem::take(&mut self.may_run_inline) => return Some(job.run()),
+            Lane::Compute if job.is_function() => &self.decoding_pool,
             Lane::Compute => &self.compute_pool,
             Lane::Disk if self.commits_inline && !self.is_disk_slow && job.is_small_commit() => {
                 self.running_count += 1;
