@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{IdentityId, PostId, PublicKey, Receipt, SignedRoster, TangleId};
+use tangle_core::{IdentityId, PostId, PublicKey, Receipt, RelayInfo, SignedRoster, TangleId};
 use tangle_sync::{MailboxId, Reader, Refusal};
 
 use crate::status::RelayStatus;
@@ -133,6 +133,8 @@ pub(crate) enum RepairMessage {
     InventoryEnd {
         number: u64,
         claim: DiskClaim,
+        /// The relays that left the roster without a handoff, as far as that still matters to the sender.
+        removed_relays: Vec<RelayInfo>,
     },
     Confirm(Vec<TangleId>),
     Progress(DiskProgress),

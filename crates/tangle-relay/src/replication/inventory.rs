@@ -7,6 +7,7 @@ use tangle_store::Store;
 use tangle_sync::Readiness;
 
 use super::Replication;
+use super::former_homes::list_removed_relays;
 use super::state::PeerState;
 use crate::context::Context;
 use crate::limits::{BATCH_TANGLES, OFFER_DELAY, OFFER_QUEUE_BYTES};
@@ -40,7 +41,14 @@ impl Replication {
             RepairMessage::Offers { offers, is_inventory } => {
                 offers.into_iter().for_each(|offer| self.handle_offer(context, relay, offer, is_inventory));
             }
-            RepairMessage::InventoryEnd { number, claim } if number == peer.request_number => {
+            RepairMessage::InventoryEnd { number, claim, removed_relays } if number == peer.request_number => {
+                if !self.disk.has_kept_disk {
+                    self.former_homes.merge_removed_relays(
+                        context.engine.get_store_mut(),
+                        context.mesh,
+                        removed_relays,
+                    );
+                }
                 self.record_claim(context.mesh, relay, claim);
                 (self.scan.is_due, self.is_progress_stale) = (true, true);
             }
@@ -165,7 +173,8 @@ impl Replication {
             }
             if let Some(number) = peer.inventory_end.take() {
                 peer.inventory.shrink_to_fit();
-                let end = RepairMessage::InventoryEnd { number, claim: self.disk };
+                let removed_relays = list_removed_relays(context.engine.get_store());
+                let end = RepairMessage::InventoryEnd { number, claim: self.disk, removed_relays };
                 context.send_to_relay(relay, &RelayMessage::Repair(end));
             }
             if peer.offers.is_empty() {

@@ -1,6 +1,8 @@
-//! Events in the middle of a link's handshake. Each test repeats with its event after every step of that handshake.
+//! Links between relays: events in the middle of a handshake, and frames that no honest relay sends.
 
 use std::time::Duration;
+
+use tangle_sync::{ChannelMessage, ConnectionId, Event, Open};
 
 use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet, create_posts, get_tangle};
 
@@ -53,4 +55,30 @@ fn a_relay_whose_disk_recovers_during_a_handshake_gets_its_posts() {
             fleet.wait_until(|fleet| fleet.get_post_count(index, &get_tangle(0)) == 2);
         },
     );
+}
+
+/// The engine ignores an `Open` whose number is in use, so it never reports the end of that channel.
+#[test]
+fn an_open_with_a_number_in_use_does_not_block_later_repairs() {
+    const OPENER_TAG: u8 = 2;
+    let mut fleet = Fleet::start(3);
+    // The relay ignores the frames on every connection but its two links.
+    for (connection, index) in (2..100).map(ConnectionId).flat_map(|id| [(id, 0), (id, 2)]) {
+        let open = Open {
+            tangle: get_tangle(index),
+            count: 0,
+            digest: [0; 8],
+            window_log2: 16,
+            will_send_synced: true,
+            hint: &[],
+        };
+        let frame = postcard::to_stdvec(&(OPENER_TAG, 1000_u64, ChannelMessage::Open(open))).unwrap().into();
+        fleet.network.deliver_event(fleet.hosts[0], Event::Frame { connection, frame });
+    }
+    assert_eq!(fleet.get_status(0).channel_count, 2);
+    fleet.partition_relays(&[0]);
+    fleet.network.run_for(Duration::from_secs(5));
+    fleet.save_posts(&[1, 2], create_posts(2, &[1]));
+    fleet.network.heal_links();
+    fleet.wait_until(|fleet| fleet.get_post_count(0, &get_tangle(2)) == 2);
 }

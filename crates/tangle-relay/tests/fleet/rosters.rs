@@ -94,3 +94,22 @@ fn a_fleet_grows_while_unrelated_relays_stay_down() {
     }
     assert!(moved_count > 0);
 }
+
+/// The added relays never had a roster with the two removed homes, and they displace the third.
+#[test]
+fn added_homes_learn_of_earlier_removals_from_the_other_relays() {
+    let mut fleet = Fleet::start(6);
+    let is_held = |&index: &usize| fleet.rank_relays(&get_tangle(index))[..3].iter().all(|&home| home < 3);
+    let indexes: Vec<_> = (0..1000).filter(is_held).collect();
+    indexes.iter().for_each(|&index| fleet.insert_posts(0, create_posts(index, &[1])));
+    fleet.network.run_for(Duration::from_secs(2));
+    (0..3).for_each(|index| fleet.kill_relay(index));
+    (0..2).for_each(|index| remove_relay(&mut fleet, index));
+    (6..10).for_each(|index| assert_eq!(fleet.add_relay(), index));
+    let is_moved = |tangle: &TangleId| fleet.rank_relays(tangle)[..3].iter().all(|&home| home >= 6);
+    let tangle = indexes.into_iter().map(get_tangle).find(is_moved).unwrap();
+    fleet.assert_never_current(&[6, 7, 8, 9], &tangle);
+    fleet.start_relay(2);
+    let home = fleet.rank_relays(&tangle)[0];
+    fleet.wait_until_current(home, &tangle, 2);
+}

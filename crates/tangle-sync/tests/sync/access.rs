@@ -72,3 +72,24 @@ fn opener_withholds_its_posts_from_a_stranger() {
     assert_eq!(get_received_post_count(&pair.acceptor), 0);
     assert_eq!(find_last_status(&pair.acceptor).unwrap().access, Access::None);
 }
+
+/// The graph runs ahead of the disk, and a crash could still undo the grant.
+#[test]
+fn channel_that_opens_before_the_grant_is_durable_gets_nothing_until_then() {
+    let (mut pair, mut elsewhere, mut owner, member) = (create_pair(), create_pair(), Person::new(1), Person::new(2));
+    let feed = owner.create_feed(&mut elsewhere.acceptor);
+    owner.grant(&mut elsewhere.acceptor, feed, &member);
+    let posts = elsewhere.acceptor.engine.get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap();
+    assert_eq!(Person::new(1).create_feed(&mut pair.acceptor), feed);
+    let (posts, _) = tangle_core::verify_posts(posts);
+    pair.acceptor.engine.get_store_mut().insert_verified(feed, posts, tangle_store::Source(0)).unwrap();
+
+    pair.acceptor.peer = member.to_reader();
+    pair.opener.open_channel(pair.opener.create_open_options(feed));
+    std::mem::take(&mut pair.opener.io.frames).into_iter().for_each(|frame| pair.acceptor.receive_frame(frame));
+    pair.acceptor.engine.flush(pair.acceptor.now, &mut pair.acceptor.io);
+    assert!(pair.acceptor.io.frames.is_empty());
+    pair.acceptor.run_until_idle();
+    pair.run_until_idle();
+    assert_converged(&mut pair, feed);
+}
