@@ -8,8 +8,8 @@ use foldhash::HashMap;
 
 use crate::PublicKey;
 
-/// What a hash table of 8,192 buckets holds, in 1.6 MB. The cache is emptied when it would exceed this.
-const MAX_CACHED_KEYS: usize = 7168;
+/// What a hash table of 16,384 buckets holds, in 3.2 MB. The cache is emptied when it would exceed this.
+const MAX_CACHED_KEYS: usize = 14_336;
 /// Batches with fewer keys add none, so that a device with only live traffic keeps no cache.
 const MIN_INSERTED_KEYS: usize = 16;
 
