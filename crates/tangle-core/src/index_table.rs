@@ -11,10 +11,17 @@ pub(crate) trait TableKey: Eq {
     fn compute_hash(&self, hasher: &RandomState) -> u64;
 }
 
-/// Only the IDs of real posts are inserted, and nobody can find many hashes with one 64-bit prefix.
+impl PostId {
+    pub(crate) fn get_hashed_prefix(&self) -> u64 {
+        u64::from_be_bytes(self.get_prefix()) >> 16
+    }
+}
+
+/// Only the IDs of real posts are inserted, and nobody can find many hashes with one 48-bit prefix. The short IDs
+/// that users see cover that prefix, so the table finds them too.
 impl TableKey for PostId {
     fn compute_hash(&self, hasher: &RandomState) -> u64 {
-        hasher.hash_one(u64::from_le_bytes(self.0.as_chunks().0[0]))
+        hasher.hash_one(self.get_hashed_prefix())
     }
 }
 

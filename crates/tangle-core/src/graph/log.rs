@@ -111,11 +111,15 @@ impl Log {
         self.table.find_index(id, |index| self.get_id(index))
     }
 
+    /// Iterates over the entries that share the hashed prefix of `id`, and over a few others.
+    pub fn iterate_candidates(&self, id: &PostId) -> impl Iterator<Item = u32> {
+        self.table.iterate_candidates(id).chain(self.table.len() as u32..self.len())
+    }
+
     /// Returns the one entry with `prefix` that `is_eligible`, or `None` if there is none or several.
     pub fn find_by_prefix(&self, prefix: &IdPrefix, is_eligible: impl Fn(u32) -> bool) -> Option<u32> {
-        // The table hashes only the prefix.
         let key = PostId(std::array::from_fn(|offset| prefix[offset % prefix.len()]));
-        let candidates = self.table.iterate_candidates(&key).chain(self.table.len() as u32..self.len());
+        let candidates = self.iterate_candidates(&key);
         let mut matches = candidates.filter(|&index| self.get_id(index).get_prefix() == *prefix && is_eligible(index));
         matches.next().filter(|_| matches.next().is_none())
     }

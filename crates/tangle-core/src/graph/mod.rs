@@ -131,11 +131,16 @@ impl Graph {
         }
     }
 
-    /// Returns the valid, held and rejected posts with an ID in `ids`. It visits every post.
+    /// Returns the valid, held and rejected posts with an ID in `ids`. It visits every post, unless all of `ids`
+    /// share their first 6 bytes.
     pub fn list_known_ids(&self, ids: &std::ops::RangeInclusive<PostId>) -> Vec<PostId> {
-        let get_prefix = |id: &PostId| u64::from_be_bytes(id.0.as_chunks().0[0]);
-        let prefixes = get_prefix(ids.start())..=get_prefix(ids.end());
-        let valid = (0..self.len()).map(|index| self.log.get_id(index)).filter(|id| prefixes.contains(&get_prefix(id)));
+        let prefixes = ids.start().get_hashed_prefix()..=ids.end().get_hashed_prefix();
+        let is_match = |index: &u32| prefixes.contains(&self.log.get_id(*index).get_hashed_prefix());
+        let indexes: Vec<u32> = match prefixes.start() == prefixes.end() {
+            true => self.log.iterate_candidates(ids.start()).filter(is_match).collect(),
+            false => (0..self.len()).filter(is_match).collect(),
+        };
+        let valid = indexes.into_iter().map(|index| self.log.get_id(index));
         let held = self.list_held_posts().into_iter().map(|post| post.id());
         let rejected = self.list_rejected().into_iter().map(|(id, _)| id);
         valid.copied().chain(held).chain(rejected).filter(|id| ids.contains(id)).collect()
