@@ -1,10 +1,13 @@
 //! The commands and API calls that `bench operations` times, with placeholders for their arguments.
 //!
-//! Left out are those that run until interrupted, that need a second participant, that do not use a device's store, or
-//! whose output is the whole store.
+//! Left out are those that run until interrupted or do not open a device's existing store. `bench new-device` times the
+//! transfer that follows `init --link` and `init --recover`.
+
+use std::cell::Cell;
 
 use anyhow::{Context, Result, bail};
 use tangle_core::PostId;
+use tangle_harness::Device;
 
 use super::fixture::Fixture;
 
@@ -49,6 +52,13 @@ pub const COMMANDS: &[&str] = &[
     "import $ARCHIVE",
     "app add bot --feed $SMALL_FEED",
     "app list",
+    "app revoke $NEW_APP",
+    "device revoke $NEW_DEVICE",
+    "connect $NETWORK",
+    "feed join $NEW_TICKET",
+    "feed leave $NEW_JOINED_FEED",
+    "sync $PEER",
+    "export $ARCHIVE --force",
 ];
 
 /// A method, a path and an optional body.
@@ -90,6 +100,12 @@ pub const CALLS: &[&str] = &[
     r#"PUT /v1/posts/$NEW_POST/visibility {"is_hidden":true}"#,
     r#"POST /v1/apps {"name":"bot","feeds":["$SMALL_FEED"]}"#,
     "GET /v1/apps",
+    "DELETE /v1/apps/$NEW_APP",
+    "DELETE /v1/devices/$NEW_DEVICE",
+    r#"PUT /v1/network {"is_online":true,"ticket":"$NETWORK"}"#,
+    r#"POST /v1/joins {"ticket":"$NEW_TICKET"}"#,
+    "POST /v1/feeds/$NEW_JOINED_FEED/leave",
+    r#"POST /v1/sync {"peer":"$PEER"}"#,
 ];
 
 /// The length of an ID as `tangle log` prints it.
@@ -100,6 +116,8 @@ pub struct Placeholders<'a> {
     pub fixture: &'a Fixture,
     /// A post from the middle of the generated feed.
     pub post: PostId,
+    /// How many of the fixture's new devices have been handed out.
+    pub used_device_count: &'a Cell<usize>,
 }
 
 impl Placeholders<'_> {
@@ -114,10 +132,12 @@ impl Placeholders<'_> {
         if let Some(placeholder) = placeholder.strip_suffix("_PREFIX") {
             return Ok(self.create_value(placeholder)?[..PREFIX_LENGTH].to_owned());
         }
-        let Fixture { harness, device, neighbor, feed, small_feeds, .. } = self.fixture;
-        let create_id = |arguments: &[&str]| {
-            device.run_json(arguments)?["id"].as_str().map(str::to_owned).context("the command printed no id")
+        let Fixture { harness, device, neighbor, feed, small_feeds, network, new_devices, .. } = self.fixture;
+        let read_field = |device: &Device, arguments: &[&str], field: &str| {
+            let value = device.run_json(arguments)?[field].as_str().map(str::to_owned);
+            value.with_context(|| format!("`{}` printed no {field}", arguments.join(" ")))
         };
+        let create_id = |arguments: &[&str]| read_field(device, arguments, "id");
         Ok(match placeholder {
             "$FEED" => feed.clone(),
             "$SMALL_FEED" => small_feeds[0].clone(),
@@ -130,6 +150,16 @@ impl Placeholders<'_> {
             "$NEW_POST" => create_id(&["post", feed, "text"])?,
             "$NEW_SMALL_POST" => create_id(&["post", &small_feeds[0], "text"])?,
             "$NEW_INVITE" => create_id(&["feed", "invite", feed])?,
+            "$NETWORK" => network.ticket.clone(),
+            "$PEER" => read_field(neighbor, &["status"], "peer_ticket")?,
+            "$NEW_APP" => read_field(device, &["app", "add", "bot", "--feed", &small_feeds[0]], "key")?,
+            "$NEW_DEVICE" => {
+                new_devices[self.used_device_count.replace(self.used_device_count.get() + 1)].account.key.clone()
+            }
+            "$NEW_TICKET" => {
+                read_field(neighbor, &["feed", "invite", &neighbor.api.create_feed("Shed", false)?], "ticket")?
+            }
+            "$NEW_JOINED_FEED" => read_field(device, &["feed", "join", &self.create_value("$NEW_TICKET")?], "feed")?,
             "$NEW_MEMBER" => {
                 create_id(&["feed", "grant", feed, &self.create_value("$CONTACT")?])?;
                 neighbor.account.identity.clone()

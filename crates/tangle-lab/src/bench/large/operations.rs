@@ -1,5 +1,6 @@
 //! The time of each command and API call on a small and on a large store, and of a reconnect with no change.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -93,7 +94,8 @@ fn list_operations() -> impl Iterator<Item = (Mode, &'static str)> {
 }
 
 fn measure_store(shape: StoreShape, args: &Args) -> Result<(Reconnect, Vec<LatencySummary>)> {
-    let (mut fixture, posts) = Fixture::start(shape, 0, args.seed)?;
+    let revocation_count = list_operations().filter(|(_, operation)| operation.contains("$NEW_DEVICE")).count();
+    let (mut fixture, posts) = Fixture::start(shape, revocation_count * args.run_count as usize, args.seed)?;
     let post = posts[posts.len() - shape.post_count.div_ceil(2)].id();
     drop(posts);
     // After the restart, no graph is loaded until an operation needs it.
@@ -102,12 +104,12 @@ fn measure_store(shape: StoreShape, args: &Args) -> Result<(Reconnect, Vec<Laten
     fixture.wait_until_settled(&fixture.device)?;
     let reconnect = measure_reconnect(&fixture, args.run_count)?;
 
-    let mut times = Vec::new();
+    let (mut times, used_device_count) = (Vec::new(), Cell::new(0));
     for (mode, operation) in list_operations() {
         if matches!(mode, Mode::NoDaemon) && fixture.device.process.is_running() {
             fixture.device.process.terminate()?;
         }
-        let placeholders = Placeholders { fixture: &fixture, post };
+        let placeholders = Placeholders { fixture: &fixture, post, used_device_count: &used_device_count };
         let samples = (0..args.run_count).map(|_| time_operation(&placeholders, mode, operation));
         times.push(LatencySummary::from_samples(&mut samples.collect::<Result<Vec<_>>>()?));
     }
@@ -117,6 +119,10 @@ fn measure_store(shape: StoreShape, args: &Args) -> Result<(Reconnect, Vec<Laten
 fn time_operation(placeholders: &Placeholders, mode: Mode, operation: &str) -> Result<f64> {
     let words = operation.split(' ').map(|word| placeholders.expand_word(word)).collect::<Result<Vec<_>>>()?;
     let Fixture { harness, device, .. } = placeholders.fixture;
+    if !matches!(mode, Mode::NoDaemon) {
+        // The background work of the previous operation must not count towards this one.
+        placeholders.fixture.wait_until_settled(device)?;
+    }
     let start = Instant::now();
     let (is_success, message) = if matches!(mode, Mode::Api) {
         let body = words.get(2).map_or("", String::as_str);
