@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use axum::Json;
 use tangle_core::NetworkTicket;
-use tangle_device::{Error, PublishRequest};
 
 use crate::caller::Caller;
 use crate::convert::convert_all;
@@ -12,9 +11,6 @@ use crate::error::{ApiError, ApiResult};
 use crate::extract::{JsonBody, Query};
 use crate::limits::DEFAULT_CURRENT_TIMEOUT;
 use crate::types::*;
-
-/// Bounds how long a change of the display name occupies the device's thread at a time.
-const RENAMED_FEEDS_PER_COMMIT: usize = 64;
 
 /// Returns the device's state. An app gets no tickets and no figures about other feeds.
 #[utoipa::path(get, path = "/v1/status", params(StatusQuery), responses((status = 200, body = Status)))]
@@ -49,29 +45,10 @@ pub async fn set_network(caller: Caller, JsonBody(request): JsonBody<NetworkRequ
     get_status(caller, Query(StatusQuery::default())).await
 }
 
-/// Changes the person's display name in all feeds.
+/// Changes the person's display name in all feeds. Beyond 64 feeds, and in large ones, it follows in the background.
 #[utoipa::path(put, path = "/v1/profile", request_body = NameRequest, responses((status = 200, body = IdResponse)))]
 pub async fn set_profile(caller: Caller, JsonBody(request): JsonBody<NameRequest>) -> ApiResult<Json<IdResponse>> {
-    let id = caller.device.set_display_name(request.name).await?;
-    // A feed knows only the identity posts that it links, and an empty `merge` links the new name.
-    for feeds in caller.device.call(|node, _| Ok(node.list_followed_feeds())).await?.chunks(RENAMED_FEEDS_PER_COMMIT) {
-        let feeds = feeds.to_vec();
-        let link_name = move |node: &mut tangle_device::DeviceNode, now| {
-            for feed in feeds {
-                let request =
-                    PublishRequest { bodies: vec![Default::default()], is_merge: true, ..PublishRequest::default() };
-                if node.is_feed_followed(&feed) && node.read_overview(feed)?.role.is_some() {
-                    match node.publish(now, feed, request) {
-                        Ok(_) | Err(Error::Forbidden(_)) => {}
-                        Err(error) => return Err(error),
-                    }
-                }
-            }
-            Ok(())
-        };
-        caller.device.call_and_commit(link_name).await?;
-    }
-    Ok(Json(id.into()))
+    Ok(Json(caller.device.set_display_name(request.name).await?.into()))
 }
 
 /// Syncs directly with another device, and returns once both have committed.

@@ -181,10 +181,12 @@ impl DeviceNode {
         let is_late_unfollow = |graph: &tangle_core::Graph, index: u32, entry: &Entry| {
             !entry.is_followed && graph.is_concurrent_with_revocation(index)
         };
-        let unread: Vec<u32> =
+        let mut unread: Vec<u32> =
             indexes.iter().copied().filter(|&index| !entries.contains_key(&graph.get_id(index))).collect();
-        entries.extend(store.read_posts_at(&list, &unread)?.iter().map(|post| (post.id(), Entry::decode(post.body()))));
+        unread.sort_unstable();
+        let bodies = store.read_bodies(&list, &unread)?;
         let Some(graph) = store.get_graph(&list)? else { return Ok(()) };
+        entries.extend(unread.iter().zip(bodies).map(|(&index, body)| (graph.get_id(index), Entry::decode(&body))));
         indexes.retain(|&index| index < graph.len());
         output.extend(indexes.into_iter().filter_map(|index| {
             (*entries.get(&graph.get_id(index))?).filter(|entry| !is_late_unfollow(graph, index, entry))

@@ -98,12 +98,6 @@ impl DeviceNode {
         *key == self.key || self.apps.contains_key(key) || self.identity.local_recovery_key == Some(*key)
     }
 
-    /// Publishes a new display name. A feed shows it once any later post of the person there links it.
-    pub fn set_display_name(&mut self, now: Time, name: &str) -> Result<PostId> {
-        let body = ProfileRecord::with_name(Some(super::publish::check_name("display name", name)?)).encode();
-        self.post_to_identity_log(now, Kind::IdentityMerge, body)
-    }
-
     pub(super) fn post_to_identity_log(&mut self, now: Time, kind: Kind, body: Bytes) -> Result<PostId> {
         let ids =
             self.sign_posts(now, self.identity.id, None, |composer, _| composer.compose_identity_post(kind, body))?;

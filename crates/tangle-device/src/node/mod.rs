@@ -21,6 +21,7 @@ pub(crate) mod overview;
 mod peer;
 mod publish;
 mod recovery;
+mod rename;
 mod setup;
 mod status;
 mod subscriptions;
@@ -72,6 +73,7 @@ pub struct DeviceNode {
     outbox: outbox::Outbox,
     idempotency: idempotency::IdempotencyKeys,
     notices: notices::Notices,
+    rename: Option<rename::Rename>,
     gateway: gateway::Gateway,
     peers: peer::Peers,
     invites: invite::Invites,
@@ -171,6 +173,7 @@ impl Node for DeviceNode {
             self.retry_failed_writes(now);
             self.post_pending_follows(now);
             self.post_due_notices(now);
+            self.continue_rename(now);
             self.update_gateway(now, io);
             self.update_subscriptions(now, io);
             self.request_receipts(now, io);

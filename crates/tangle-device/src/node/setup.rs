@@ -180,6 +180,7 @@ impl DeviceNode {
             outbox: Default::default(),
             idempotency: idempotency::IdempotencyKeys::load(&store),
             notices: Default::default(),
+            rename: super::rename::Rename::load(&store),
             gateway: gateway::Gateway::load(&store, options.is_online, &mut rng),
             peers: peer::Peers::new(&secret_key, options.listen_addresses),
             invites: invite::Invites::load(&store),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tangle_core::{Receipt, SecretKey};
-use tangle_device::{DeliveryProblemCause, Error, OwnPostState, PublishRequest};
+use tangle_device::{DeliveryProblemCause, DeviceNode, Error, OwnPostState, PublishRequest};
 use tangle_sync::{ConnectionId, ControlMessage, Event, Io, Keepalive, Node, send_control_message};
 use tangle_virtual::Stop;
 
@@ -53,6 +53,31 @@ fn a_saved_post_takes_one_commit_and_stays_saved_after_a_kill() {
     world.start_device(phone, false);
     assert_eq!(world.get_status(phone).unsaved_count, 1);
     assert!(!world.get_node(phone).get_own_post_state(&feed, &unsaved_id).unwrap().is_saved);
+}
+
+#[test]
+fn a_rename_reaches_every_feed_once_across_a_power_loss() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    world.set_online(phone, false);
+    let feeds: Vec<_> = (0..200).map(|_| world.create_feed(phone)).collect();
+    world.network.run_for(Duration::from_secs(1));
+    let list_counts =
+        |node: &mut DeviceNode| Vec::from_iter(feeds.iter().map(|feed| node.get_store().get_durable_count(feed)));
+    let initial_counts = list_counts(world.get_node(phone));
+    world.call(phone, |node, now| node.set_display_name(now, "renamed")).unwrap();
+    world.wait_until(phone, |node| list_counts(node) != initial_counts);
+    world.restart_device(phone, false);
+    assert!(world.get_node(phone).is_renaming());
+    world.network.run_for(Duration::from_secs(1));
+    let node = world.get_node(phone);
+    assert!(!node.is_renaming());
+    let identity = node.get_identity();
+    for feed in &feeds {
+        assert_eq!(node.list_names(*feed, &[identity]).unwrap(), ["renamed"]);
+    }
+    // The name's post and one `merge`.
+    assert_eq!(list_counts(node), Vec::from_iter(initial_counts.iter().map(|count| count + 2)));
 }
 
 /// Keeps the last frame that is sent.
