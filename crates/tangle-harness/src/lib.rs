@@ -34,7 +34,7 @@ pub use error::{Error, Result};
 pub use events::{Event, EventStream};
 pub use fleet::Fleet;
 pub use harness::Harness;
-pub use namespace::rerun_test_in_namespace;
+pub use namespace::{LanHost, rerun_test_in_namespace};
 pub use network::{Network, Relay};
 pub use port::ReservedPort;
 pub use process::{CommandOutput, Invocation, Process};
