@@ -114,6 +114,10 @@ pub const RECONCILE_FRAGMENT_BYTES: usize = 512 << 10;
 /// The tables that one end sizes, at each granularity of a reconciliation, before it sends its whole list.
 pub const MAX_SIZED_TABLES: u32 = 2;
 
+/// The newest posts that an opener names in a reconciliation, and the keys among them. They take about 240 bytes.
+pub const MAX_RECENT_POSTS: usize = 64;
+pub const MAX_RECENT_CHAINS: usize = 16;
+
 /// The offers that one end accepts at each granularity: one for each sized table, one before its list, and the list.
 pub const MAX_RECONCILE_OFFERS: u32 = MAX_SIZED_TABLES + 2;
 

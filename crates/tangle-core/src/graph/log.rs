@@ -172,7 +172,7 @@ impl Log {
     }
 
     pub fn iterate_heads(&self) -> impl Iterator<Item = u32> {
-        self.head_candidates.iter().copied().filter(|&index| self.get_entry(index).first_child == NONE)
+        self.head_candidates.iter().copied().filter(|&index| self.child_counts[index as usize] == 0)
     }
 
     pub fn reserve(&mut self, entry_count: usize) {
@@ -253,9 +253,15 @@ impl Log {
     }
 
     fn hash_heads(&self, heads: Vec<u32>) -> [u8; 32] {
-        let mut heads: Vec<[u8; 32]> = heads.into_iter().map(|index| self.get_id(index).0).collect();
-        heads.sort_unstable_by_key(|&id| PostId(id));
-        blake3::hash(heads.as_flattened()).into()
+        let ids: Vec<[u8; 32]> = heads.into_iter().map(|index| self.get_id(index).0).collect();
+        // Sorting integers that start with the IDs' first bytes is faster than sorting the IDs.
+        let create_key =
+            |(id, position): (&[u8; 32], u64)| u64::from_be_bytes(id.as_chunks().0[0]) >> 32 << 32 | position;
+        let mut keys: Vec<u64> = ids.iter().zip(0..).map(create_key).collect();
+        keys.sort_unstable();
+        let mut sorted: Vec<[u8; 32]> = keys.into_iter().map(|key| ids[key as u32 as usize]).collect();
+        sorted.chunk_by_mut(|left, right| left[..4] == right[..4]).for_each(<[_]>::sort_unstable);
+        blake3::hash(sorted.as_flattened()).into()
     }
 
     /// Returns the entries below `count` that have no child below `count`, scanning the shorter side.
@@ -265,9 +271,10 @@ impl Log {
             return (0..count).filter(is_head).collect();
         }
         let later_edges = (count..self.len()).flat_map(|index| self.get_edges(index));
-        let mut heads: Vec<u32> = self.head_candidates.iter().chain(later_edges).copied().filter(is_head).collect();
+        let mut heads: Vec<u32> = later_edges.copied().filter(is_head).collect();
         heads.sort_unstable();
         heads.dedup();
+        heads.extend(self.iterate_heads().take_while(|&index| index < count));
         heads
     }
 

@@ -184,7 +184,8 @@ impl Roles {
                     let reader = self.last_reader.clone();
                     let readiness = self.replication.prepare_to_serve(context, &open.tangle);
                     let options = AcceptOptions { tangle: open.tangle, reader, salt, is_proxied: true, readiness };
-                    return context.engine.accept_channel(context.io, channel, &open, options);
+                    context.engine.accept_channel(context.io, channel, &open, options);
+                    return;
                 }
                 _ => {}
             }

@@ -71,24 +71,24 @@ impl Replication {
     /// Answers another relay's `Open`.
     pub fn accept_channel(&mut self, context: &mut Context, relay: RelayId, channel: ChannelId, open: &Open) {
         let Some(&link) = context.mesh.get_link(relay).filter(|_| relay != RelayId::LOCAL) else { return };
-        // The engine ignores a number that is in use, and would never report the end of such a channel.
-        if context.engine.get_tangle(channel).is_some() {
-            return;
-        }
         let tangle = open.tangle;
         let state = self.tangles.entry(tangle).or_default();
         state.demand_time = context.now.monotonic;
-        if let Some(existing) = state.get_channel(relay) {
-            // When both ends open at once, both keep the channel of the lower key.
-            if existing.is_opener && context.mesh.get_key(RelayId::LOCAL) < context.mesh.get_key(relay) {
-                return send_channel_message(context.io, channel, &ChannelMessage::Close(CloseReason::Finished));
-            }
-            context.engine.close_channel(context.io, existing, CloseReason::Finished);
+        let existing = state.get_channel(relay);
+        // When both ends open at once, both keep the channel of the lower key.
+        if existing.is_some_and(|existing| existing.is_opener)
+            && context.mesh.get_key(RelayId::LOCAL) < context.mesh.get_key(relay)
+        {
+            return send_channel_message(context.io, channel, &ChannelMessage::Close(CloseReason::Finished));
         }
         let readiness = self.get_replica_readiness(context, &tangle);
         let options = AcceptOptions { tangle, reader: Reader::Relay, salt: link.salt, is_proxied: false, readiness };
-        context.engine.accept_channel(context.io, channel, open, options);
-        self.record_channel(context, &tangle, relay, channel);
+        if context.engine.accept_channel(context.io, channel, open, options) {
+            if let Some(existing) = existing {
+                context.engine.close_channel(context.io, existing, CloseReason::Finished);
+            }
+            self.record_channel(context, &tangle, relay, channel);
+        }
     }
 
     /// Two relays that wait for each other would never finish, so a replica channel is at least `Stale`.

@@ -27,10 +27,11 @@ impl Engine {
         id
     }
 
-    /// Answers the peer's `Open` or `ProxiedOpen`. A channel number that is in use is ignored.
-    pub fn accept_channel(&mut self, io: &mut dyn Io, id: ChannelId, open: &Open, options: AcceptOptions) {
+    /// Answers the peer's `Open` or `ProxiedOpen`. Returns false, and does nothing, if the channel number is in use.
+    /// After true, the end of the channel is reported like that of any other.
+    pub fn accept_channel(&mut self, io: &mut dyn Io, id: ChannelId, open: &Open, options: AcceptOptions) -> bool {
         if id.is_opener || self.find_channel(id).is_some() {
-            return;
+            return false;
         }
         let mut channel = create_channel(id, options.tangle, options.reader, options.readiness);
         channel.phase = Phase::Deferred(Box::new(DeferredOpen {
@@ -57,6 +58,7 @@ impl Engine {
             engine.schedule_channel(key);
             Ok(())
         });
+        true
     }
 
     /// Raises the readiness of the channels of `tangle`. It never lowers one: a peer that was told `is_current` stays
@@ -133,7 +135,7 @@ impl Engine {
             return self.start_streaming(key);
         }
         let summary = OpenerSummary { count: open.count, digest: open.digest, hint: &hint };
-        let start = |set: LogPrefix| Reconciler::start_acceptor(set, &offered.salt, &summary, &mut self.scan_budget);
+        let start = |set: LogPrefix| Reconciler::start_acceptor(set, &offered.salt, &summary);
         let (reconciler, step) = with_prefix(&mut self.store, &tangle, count, start)??;
         channel.phase = Phase::Reconciling(Box::new(Reconciliation { reconciler, count, round_trips: 1 }));
         self.update_access(io, key)?;

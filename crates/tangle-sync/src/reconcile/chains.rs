@@ -28,8 +28,18 @@ pub(super) struct Chain {
 
 impl Chain {
     /// Returns the chain's name on the wire. `tag_bits` is 1 to 64.
+    #[inline]
     pub fn get_tag(&self, tag_bits: u8) -> u64 {
         self.hash >> (64 - tag_bits)
+    }
+
+    /// Returns the part of the chain that is in `prefix`.
+    #[inline]
+    pub fn truncate(mut self, prefix: LogPrefix) -> Self {
+        while self.length > 0 && self.tip >= prefix.count {
+            self.pop_post(prefix.graph);
+        }
+        self
     }
 
     /// Removes the last post of a non-empty chain and returns its log index.
@@ -45,20 +55,21 @@ impl Chain {
 
 /// Dietzfelbinger's vector multiply-shift hash. It is strongly universal: two IDs chosen without the salt share their
 /// top `n` hash bits with probability 2^-n. The peer knows the salt, but can only spoil its own reconciliation.
-struct NameHasher {
+pub(super) struct NameHasher {
     multipliers: [u128; 4],
     offset: u128,
 }
 
 impl NameHasher {
-    fn new(salt: &Salt) -> Self {
+    pub fn new(salt: &Salt) -> Self {
         let mut key = [[0; 16]; 5];
         blake3::Hasher::new_keyed(salt).update(b"reconciliation").finalize_xof().fill(key.as_flattened_mut());
         let [multipliers @ .., offset] = key.map(u128::from_le_bytes);
         Self { multipliers, offset }
     }
 
-    fn hash_id(&self, id: &PostId) -> u64 {
+    #[inline]
+    pub fn hash_id(&self, id: &PostId) -> u64 {
         let words = id.0.as_chunks().0.iter().map(|word| u128::from(u64::from_le_bytes(*word)));
         let products = words.zip(self.multipliers).map(|(word, multiplier)| word.wrapping_mul(multiplier));
         (products.fold(self.offset, u128::wrapping_add) >> 64) as u64
@@ -66,8 +77,7 @@ impl NameHasher {
 }
 
 /// Returns the non-empty chains of `set`.
-pub(super) fn list_chains(set: LogPrefix, granularity: Granularity, salt: &Salt) -> Vec<Chain> {
-    let hasher = NameHasher::new(salt);
+pub(super) fn list_chains(set: LogPrefix, granularity: Granularity, hasher: &NameHasher) -> Vec<Chain> {
     let hash_post = |index| hasher.hash_id(&set.graph.get_id(index));
     match granularity {
         Granularity::Posts => (0..set.count).map(|tip| Chain { hash: hash_post(tip), length: 1, tip }).collect(),
@@ -76,33 +86,21 @@ pub(super) fn list_chains(set: LogPrefix, granularity: Granularity, salt: &Salt)
                 let hash = hasher.hash_id(&chain.key_proof);
                 Chain { hash: if chain.is_linked { !hash } else { hash }, length: chain.length, tip: chain.tip }
             };
-            let mut chains = truncate_by_arrival(set.graph.list_chains().iter().map(convert).collect(), set);
+            let mut chains: Vec<_> = set.graph.list_chains().iter().map(|chain| convert(chain).truncate(set)).collect();
             chains.retain(|chain| chain.length > 0);
             chains
         }
     }
 }
 
-/// Shortens `chains` to the posts in `prefix`.
-pub(super) fn truncate_by_arrival(mut chains: Vec<Chain>, prefix: LogPrefix) -> Vec<Chain> {
-    for chain in &mut chains {
-        while chain.length > 0 && chain.tip >= prefix.count {
-            chain.pop_post(prefix.graph);
-        }
-    }
-    chains
-}
-
-/// Shortens the non-empty `chains` by `removed_count` posts in all, each time by the tip with the latest timestamp.
-pub(super) fn truncate_by_time(mut chains: Vec<Chain>, graph: &Graph, removed_count: u32) -> Vec<Chain> {
-    let mut tips: BinaryHeap<_> = chains.iter().map(|chain| graph.get_timestamp(chain.tip)).zip(0..).collect();
-    for _ in 0..removed_count {
-        let Some((_, index)) = tips.pop() else { break };
-        let chain: &mut Chain = &mut chains[index];
-        chain.pop_post(graph);
-        if chain.length > 0 {
-            tips.push((graph.get_timestamp(chain.tip), index));
-        }
-    }
-    chains
+/// Takes posts off the ends of the non-empty `chains`, each time the one with the latest timestamp. Yields the index
+/// of its chain and its log index.
+pub(super) fn iterate_newest_posts(graph: &Graph, chains: &[Chain]) -> impl Iterator<Item = (usize, u32)> {
+    let create_entry = |chain_index: u32, index: u32| (graph.get_timestamp(index), chain_index, index);
+    let mut tips: BinaryHeap<_> = chains.iter().zip(0..).map(|(chain, index)| create_entry(index, chain.tip)).collect();
+    std::iter::from_fn(move || {
+        let (_, chain_index, index) = tips.pop()?;
+        tips.extend(graph.get_chain_predecessor(index).map(|predecessor| create_entry(chain_index, predecessor)));
+        Some((chain_index as usize, index))
+    })
 }

@@ -1,10 +1,12 @@
 //! Derives the posts that each end lacks from the peer's sketch or request.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use foldhash::HashMap;
 
-use super::chains::{Chain, truncate_by_arrival, truncate_by_time};
+use super::chains::{Chain, iterate_newest_posts};
+use super::forks::Fork;
 use super::sketch::{Sketch, TagList};
 use super::table::{Layout, Table};
 use super::{LogPrefix, ReconcileError};
@@ -15,6 +17,27 @@ pub(super) struct Difference {
     pub surplus: Vec<u32>,
     /// The chains that are longer at the peer, and by how much.
     pub requested: TagList,
+}
+
+impl Difference {
+    /// Adds this end's branch of each fork to the surplus, and requests the peer's.
+    pub fn add_forks(&mut self, forks: Vec<Fork>) {
+        if forks.is_empty() {
+            return;
+        }
+        let tag_bits = self.requested.tag_bits;
+        let mut requested: BTreeMap<_, _> = self.requested.iterate_entries().collect();
+        requested.extend(forks.iter().map(|fork| (fork.chain.get_tag(tag_bits), fork.peer_post_count)));
+        self.requested = TagList::new(tag_bits, requested.into_iter().collect());
+        merge_indexes(&mut self.surplus, forks.into_iter().flat_map(|fork| fork.own_indexes));
+    }
+}
+
+/// Adds `others` to the ascending `indexes`.
+pub(super) fn merge_indexes(indexes: &mut Vec<u32>, others: impl IntoIterator<Item = u32>) {
+    indexes.extend(others);
+    indexes.sort_unstable();
+    indexes.dedup();
 }
 
 pub(super) enum Decoding {
@@ -44,18 +67,26 @@ pub(super) fn decode_sketch(
         }
     };
     chains.iter().for_each(|chain| table.add_entry(chain.get_tag(tag_bits), -i64::from(chain.length)));
-    let decode_against = |baseline: &[Chain]| {
+    // `removed_counts` has the posts of each chain that the peer is presumed to lack.
+    let decode_without = |removed_counts: &[u32]| {
         let mut table = table.clone();
-        for (chain, truncated) in chains.iter().zip(baseline).filter(|(chain, other)| chain.length != other.length) {
-            table.add_entry(chain.get_tag(tag_bits), i64::from(chain.length - truncated.length));
+        for (chain, &count) in chains.iter().zip(removed_counts).filter(|(_, count)| **count > 0) {
+            table.add_entry(chain.get_tag(tag_bits), count.into());
         }
         let weights = table.decode()?;
-        Some(compare_lengths(set, chains, baseline.iter().map(|chain| chain.length), tag_bits, weights))
+        let counts = removed_counts.iter().chain(std::iter::repeat(&0));
+        let baseline = chains.iter().zip(counts).map(|(chain, count)| chain.length - count);
+        Some(compare_lengths(set, chains, baseline, tag_bits, weights))
     };
-    let decoding = decode_against(chains).or_else(|| {
+    let decoding = decode_without(&[]).or_else(|| {
         let count = peer_count.filter(|&count| count < set.count)?;
-        decode_against(&truncate_by_arrival(chains.to_vec(), LogPrefix { count, ..set }))
-            .or_else(|| decode_against(&truncate_by_time(chains.to_vec(), set.graph, set.count - count)))
+        let by_arrival = chains.iter().map(|chain| chain.length - chain.truncate(LogPrefix { count, ..set }).length);
+        decode_without(&by_arrival.collect::<Vec<_>>()).or_else(|| {
+            let mut by_time = vec![0; chains.len()];
+            let newest = iterate_newest_posts(set.graph, chains).take((set.count - count) as usize);
+            newest.for_each(|(chain_index, _)| by_time[chain_index] += 1);
+            decode_without(&by_time)
+        })
     });
     Ok(decoding.unwrap_or(Decoding::Overloaded(table.get_cell_count())))
 }
@@ -90,11 +121,11 @@ fn compare_lengths(
 /// Returns the ascending log indexes of the `requested` posts, or `None` if this end does not have them all.
 pub(super) fn resolve_request(
     set: LogPrefix,
-    chains: Vec<Chain>,
+    chains: &[Chain],
     requested: &TagList,
 ) -> Result<Option<Vec<u32>>, ReconcileError> {
     let (mut counts, mut indexes) = (requested.to_map()?, Vec::new());
-    for mut chain in chains {
+    for mut chain in chains.iter().copied() {
         let count = counts.remove(&chain.get_tag(requested.tag_bits)).unwrap_or(0);
         if count > chain.length.into() {
             return Ok(None);

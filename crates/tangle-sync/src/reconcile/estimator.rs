@@ -26,3 +26,15 @@ pub(super) fn estimate_difference(chains: &[Chain], peer_counters: &[u8]) -> u64
         |(own, peer): (u8, &u8)| u64::from(own.wrapping_sub(*peer).cast_signed().unsigned_abs()).pow(2);
     build_estimator(chains).into_iter().zip(peer_counters).map(square_difference).sum::<u64>() / 2
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The example in `docs/reconciliation.md`.
+    #[test]
+    fn estimator_has_its_pinned_counters() {
+        let counters = build_estimator(&[Chain { hash: 0x1234, length: 3, tip: 0 }]).into_iter().enumerate();
+        assert_eq!(Vec::from_iter(counters.filter(|(_, counter)| *counter != 0)), [(136, 255), (166, 255)]);
+    }
+}

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ReconcileError;
 use super::chains::Granularity;
+use super::forks::RecentChain;
 use super::sketch::{Sketch, TagList};
 use crate::limits::{MAX_RECONCILE_BASE_BYTES, MAX_RECONCILE_BYTES_PER_POST, RECONCILE_FRAGMENT_BYTES};
 use crate::message::ShortDigest;
@@ -16,8 +17,13 @@ pub(super) enum Message {
         requested: TagList,
         intersection_digest: ShortDigest,
     },
-    /// The acceptor has checked the opener's `Result`.
-    Confirmation,
+    /// An opener's result that only the acceptor can check. Its `Result` in answer requests only branches of forks.
+    Proposal {
+        requested: TagList,
+        /// `None` if the supposed intersection is not causally closed.
+        intersection_digest: Option<ShortDigest>,
+        recent: Vec<RecentChain>,
+    },
 }
 
 /// Describes the sender's set. The receiver decodes it, or answers with a larger offer of its own.
@@ -31,6 +37,8 @@ pub(super) struct Offer {
     pub sketch: Sketch,
     /// Empty unless `sketch` is a table that was sized without an estimate.
     pub estimator: Vec<u8>,
+    /// Empty unless an opener sends it at [`Granularity::Keys`].
+    pub recent: Vec<RecentChain>,
 }
 
 /// Returns the size of the largest message that an end with `post_count` posts accepts. Its list always fits the

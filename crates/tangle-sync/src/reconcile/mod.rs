@@ -2,13 +2,15 @@
 //! log. The engine carries the messages without reading them. `docs/reconciliation.md` specifies them.
 //!
 //! An honest key's posts form a chain, so a set is a vector of chain lengths. The ends exchange sketches of their
-//! vectors until one of them decodes the difference. A digest of the intersection checks the result. If a forked
-//! chain makes it fail, the same procedure runs again with every post as a chain of its own.
+//! vectors until one of them decodes the difference. A digest of the intersection checks the result. Hashes of the
+//! opener's newest posts reveal a fork among them. If another fork makes the check fail, the same procedure runs again
+//! with every post as a chain of its own.
 
 mod budget;
 mod chains;
 mod difference;
 mod estimator;
+mod forks;
 mod message;
 mod reconciler;
 mod sketch;
@@ -60,6 +62,7 @@ pub enum ReconcileError {
 }
 
 /// The SplitMix64 output function. Its inputs derive from keyed hashes, so it needs no key of its own.
+#[inline]
 fn hash_word(value: u64) -> u64 {
     crate::mix_bits(value.wrapping_add(0x9e37_79b9_7f4a_7c15))
 }

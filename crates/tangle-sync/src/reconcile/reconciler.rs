@@ -1,10 +1,9 @@
 //! The state machine of one end.
 
-use std::ops::Range;
-
-use super::chains::{Chain, Granularity, list_chains};
-use super::difference::{Decoding, Difference, decode_sketch, group_into_ranges, resolve_request};
+use super::chains::{Chain, Granularity, NameHasher, list_chains};
+use super::difference::{Decoding, Difference, decode_sketch, group_into_ranges, merge_indexes, resolve_request};
 use super::estimator::{COUNTER_COUNT, build_estimator, estimate_difference};
+use super::forks::{RecentChain, find_forks, list_recent_chains};
 use super::message::{Message, Offer, Reassembler, decode_message, encode_message, get_message_limit, split_message};
 use super::sketch::{Capacity, Sketch, TagList, get_table_capacity};
 use super::{LogPrefix, OpenerSummary, ReconcileError, ScanBudget, Step};
@@ -20,7 +19,7 @@ const MIN_SIZED_DIFFERENCE: u64 = 48;
 
 /// Returns the `hint` of an `Open` for a recently active tangle: a sketch of at most about 170 bytes.
 pub fn create_hint(set: LogPrefix, salt: &Salt) -> Vec<u8> {
-    encode_message(&build_probe(&list_chains(set, Granularity::Keys, salt), Granularity::Keys, 0))
+    encode_message(&build_probe(&list_chains(set, Granularity::Keys, &NameHasher::new(salt)), Granularity::Keys, 0))
 }
 
 /// Builds a sketch while nothing is known about the peer's chains, except that they are likely to be about as many.
@@ -44,20 +43,15 @@ pub struct Reconciler {
     offer_count: u32,
     /// The tables that this end has sized for an offer at this granularity.
     sized_table_count: u32,
-    /// The opener's difference while it awaits the `Confirmation`.
-    unconfirmed_difference: Option<Vec<Range<u32>>>,
+    /// The opener's surplus and digest while it awaits the answer to its `Proposal`.
+    proposal: Option<(Vec<u32>, Option<ShortDigest>)>,
 }
 
 impl Reconciler {
     /// Starts the acceptor's end. The opener's set may be larger, and `set` may be empty or a prefix of it.
-    pub fn start_acceptor(
-        set: LogPrefix,
-        salt: &Salt,
-        opener: &OpenerSummary,
-        budget: &mut ScanBudget,
-    ) -> Result<(Self, Step), ReconcileError> {
-        let mut reconciler = Self::new(salt, false, Granularity::Keys);
-        let chains = list_chains(set, Granularity::Keys, salt);
+    pub fn start_acceptor(set: LogPrefix, salt: &Salt, opener: &OpenerSummary) -> Result<(Self, Step), ReconcileError> {
+        let reconciler = Self::new(salt, false, Granularity::Keys);
+        let chains = reconciler.list_chains(set);
         let decoding = match opener.hint {
             [] => None,
             hint if hint.len() > get_message_limit(0) => {
@@ -65,12 +59,11 @@ impl Reconciler {
             }
             hint => Some(decode_sketch(set, &chains, &decode_message(hint)?, Some(opener.count))?),
         };
-        let step = match decoding {
-            Some(Decoding::Decoded(difference)) => {
-                reconciler.finish_reconciliation(set, difference, opener.digest, budget)?
-            }
-            _ => reconciler.send_probe(set, &chains),
+        let result = match decoding {
+            Some(Decoding::Decoded(difference)) => reconciler.send_result(set, difference, Some(opener.digest)),
+            _ => None,
         };
+        let step = result.unwrap_or_else(|| reconciler.send_probe(set, &chains));
         Ok((reconciler, step))
     }
 
@@ -87,7 +80,7 @@ impl Reconciler {
             reassembler: Reassembler::default(),
             offer_count: 0,
             sized_table_count: 0,
-            unconfirmed_difference: None,
+            proposal: None,
         }
     }
 
@@ -97,20 +90,26 @@ impl Reconciler {
         message: &[u8],
         budget: &mut ScanBudget,
     ) -> Result<Step, ReconcileError> {
-        match self.reassembler.add_fragment(message, set.count)? {
-            None => Ok(Step::default()),
-            Some(Message::Offer(offer)) => self.handle_offer(set, &offer, budget),
+        let step = match self.reassembler.add_fragment(message, set.count)? {
+            None => Some(Step::default()),
+            Some(Message::Offer(offer)) => self.handle_offer(set, &offer, budget)?,
             Some(Message::Result { requested, intersection_digest }) => {
-                self.handle_result(set, &requested, intersection_digest, budget)
+                self.handle_result(set, &requested, intersection_digest)?
             }
-            Some(Message::Confirmation) => match self.unconfirmed_difference.take() {
-                None => Err(ReconcileError::Violation("no result awaits a confirmation")),
-                difference => Ok(Step { difference, ..Step::default() }),
-            },
-        }
+            Some(Message::Proposal { requested, intersection_digest, recent }) => {
+                self.handle_proposal(set, &requested, intersection_digest, &recent)?
+            }
+        };
+        step.map_or_else(|| self.restart_by_post(set, budget), Ok)
     }
 
-    fn handle_offer(&mut self, set: LogPrefix, offer: &Offer, budget: &mut ScanBudget) -> Result<Step, ReconcileError> {
+    /// Like the other handlers, returns `None` if the chains cannot explain the difference.
+    fn handle_offer(
+        &mut self,
+        set: LogPrefix,
+        offer: &Offer,
+        budget: &mut ScanBudget,
+    ) -> Result<Option<Step>, ReconcileError> {
         if offer.granularity > self.granularity {
             self.switch_to_posts(set, budget)?;
         }
@@ -127,37 +126,62 @@ impl Reconciler {
         if is_far_behind && self.get_prefix_digest(LogPrefix { count: offer.count, ..set }) == offer.digest {
             let message = Message::Result { requested: TagList::new(64, vec![]), intersection_digest: offer.digest };
             let suffix = offer.count..set.count;
-            return Ok(Step { difference: Some(vec![suffix]), ..send_message(&message) });
+            return Ok(Some(Step { difference: Some(vec![suffix]), ..send_message(&message) }));
         }
-        let chains = list_chains(set, self.granularity, &self.salt);
-        match decode_sketch(set, &chains, &offer.sketch, is_behind.then_some(offer.count))? {
-            Decoding::Decoded(difference) => self.finish_reconciliation(set, difference, offer.digest, budget),
-            Decoding::Overloaded(cell_count) => Ok(self.send_sized_offer(set, &chains, offer, cell_count)),
-            Decoding::Inconsistent => self.restart_by_post(set, budget),
+        let chains = self.list_chains(set);
+        let mut difference = match decode_sketch(set, &chains, &offer.sketch, is_behind.then_some(offer.count))? {
+            Decoding::Decoded(difference) => difference,
+            Decoding::Overloaded(cell_count) => {
+                return Ok(Some(self.send_sized_offer(set, &chains, offer, cell_count)));
+            }
+            Decoding::Inconsistent => return Ok(None),
+        };
+        if !self.is_opener || self.granularity == Granularity::Posts {
+            difference.add_forks(find_forks(set.graph, &chains, &NameHasher::new(&self.salt), &offer.recent)?);
+            return Ok(self.send_result(set, difference, Some(offer.digest)));
         }
+        let Difference { surplus, requested } = difference;
+        let digest = self.get_intersection_digest(set, &surplus);
+        if requested.is_empty() && digest == Some(offer.digest) {
+            let step = send_message(&Message::Result { requested, intersection_digest: offer.digest });
+            return Ok(Some(Step { difference: Some(group_into_ranges(&surplus)), ..step }));
+        }
+        self.proposal = Some((surplus, digest));
+        let recent = self.list_recent_chains(set, &chains);
+        Ok(Some(send_message(&Message::Proposal { requested, intersection_digest: digest, recent })))
     }
 
-    /// Reports a decoded difference. If the peer has no posts of its own, its set must be the intersection, which this
-    /// end checks. Otherwise only the peer can check the result.
-    fn finish_reconciliation(
-        &mut self,
+    /// Reports a difference. If it requests nothing, this end checks that the intersection has `expected_digest`.
+    /// Otherwise only the peer can check it, and a fork could make it wrong.
+    fn send_result(
+        &self,
         set: LogPrefix,
-        Difference { surplus, requested }: Difference,
-        peer_digest: ShortDigest,
-        budget: &mut ScanBudget,
-    ) -> Result<Step, ReconcileError> {
+        difference: Difference,
+        expected_digest: Option<ShortDigest>,
+    ) -> Option<Step> {
+        let Difference { surplus, requested } = difference;
         let digest = self.get_intersection_digest(set, &surplus);
-        let Some(intersection_digest) = digest.filter(|digest| !requested.is_empty() || *digest == peer_digest) else {
-            return self.restart_by_post(set, budget);
-        };
-        let needs_check = self.needs_check(&requested);
+        let intersection_digest = digest.filter(|_| !requested.is_empty() || digest == expected_digest)?;
+        let is_tentative = self.granularity == Granularity::Keys && !requested.is_empty();
         let step = send_message(&Message::Result { requested, intersection_digest });
-        let difference = Some(group_into_ranges(&surplus));
-        if needs_check && self.is_opener {
-            self.unconfirmed_difference = difference;
-            return Ok(step);
+        Some(Step { difference: Some(group_into_ranges(&surplus)), is_tentative, ..step })
+    }
+
+    fn handle_proposal(
+        &self,
+        set: LogPrefix,
+        requested: &TagList,
+        intersection_digest: Option<ShortDigest>,
+        recent: &[RecentChain],
+    ) -> Result<Option<Step>, ReconcileError> {
+        if self.is_opener || self.granularity == Granularity::Posts {
+            return Err(ReconcileError::Violation("only an opener that compares keys may send a proposal"));
         }
-        Ok(Step { difference, is_tentative: needs_check, ..step })
+        let chains = self.list_chains(set);
+        let Some(surplus) = resolve_request(set, &chains, requested)? else { return Ok(None) };
+        let mut difference = Difference { surplus, requested: TagList::new(requested.tag_bits, Vec::new()) };
+        difference.add_forks(find_forks(set.graph, &chains, &NameHasher::new(&self.salt), recent)?);
+        Ok(self.send_result(set, difference, intersection_digest))
     }
 
     fn handle_result(
@@ -165,21 +189,26 @@ impl Reconciler {
         set: LogPrefix,
         requested: &TagList,
         intersection_digest: ShortDigest,
-        budget: &mut ScanBudget,
-    ) -> Result<Step, ReconcileError> {
-        let chains = if requested.is_empty() { Vec::new() } else { list_chains(set, self.granularity, &self.salt) };
-        let is_correct = |surplus: &Vec<u32>| self.get_intersection_digest(set, surplus) == Some(intersection_digest);
-        let Some(surplus) = resolve_request(set, chains, requested)?.filter(is_correct) else {
-            return self.restart_by_post(set, budget);
-        };
-        let needs_confirmation = !self.is_opener && self.needs_check(requested);
-        let step = if needs_confirmation { send_message(&Message::Confirmation) } else { Step::default() };
-        Ok(Step { difference: Some(group_into_ranges(&surplus)), ..step })
+    ) -> Result<Option<Step>, ReconcileError> {
+        let chains = if requested.is_empty() { Vec::new() } else { self.list_chains(set) };
+        let Some(mut surplus) = resolve_request(set, &chains, requested)? else { return Ok(None) };
+        let (proposed_surplus, proposed_digest) = self.proposal.take().unwrap_or_default();
+        merge_indexes(&mut surplus, proposed_surplus);
+        let known_digest = proposed_digest.filter(|_| requested.is_empty());
+        let digest = known_digest.or_else(|| self.get_intersection_digest(set, &surplus));
+        let step = Step { difference: Some(group_into_ranges(&surplus)), ..Step::default() };
+        Ok((digest == Some(intersection_digest)).then_some(step))
     }
 
-    /// Tells whether a fork could make the result wrong without its sender noticing.
-    fn needs_check(&self, requested: &TagList) -> bool {
-        self.granularity == Granularity::Keys && !requested.is_empty()
+    fn list_chains(&self, set: LogPrefix) -> Vec<Chain> {
+        list_chains(set, self.granularity, &NameHasher::new(&self.salt))
+    }
+
+    fn list_recent_chains(&self, set: LogPrefix, chains: &[Chain]) -> Vec<RecentChain> {
+        match self.is_opener && self.granularity == Granularity::Keys {
+            true => list_recent_chains(set.graph, chains, &NameHasher::new(&self.salt)),
+            false => Vec::new(),
+        }
     }
 
     fn restart_by_post(&mut self, set: LogPrefix, budget: &mut ScanBudget) -> Result<Step, ReconcileError> {
@@ -188,7 +217,7 @@ impl Reconciler {
         }
         tracing::debug!(tangle = %set.graph.tangle(), "chain lengths do not explain the difference; comparing post IDs");
         self.switch_to_posts(set, budget)?;
-        Ok(self.send_probe(set, &list_chains(set, self.granularity, &self.salt)))
+        Ok(self.send_probe(set, &self.list_chains(set)))
     }
 
     fn switch_to_posts(&mut self, set: LogPrefix, budget: &mut ScanBudget) -> Result<(), ReconcileError> {
@@ -234,6 +263,7 @@ impl Reconciler {
             max_chain_length: get_max_length(chains),
             sketch,
             estimator,
+            recent: self.list_recent_chains(set, chains),
         }
     }
 

@@ -45,12 +45,15 @@ impl TagList {
         if !(1..=64).contains(&self.tag_bits) {
             return Err(ReconcileError::Violation("`tag_bits` must be 1 to 64"));
         }
-        let mut tag = 0u64;
-        let read_entry = |&(increment, count): &(u64, u32)| {
-            tag = tag.wrapping_add(increment);
-            (tag, i64::from(count))
-        };
-        Ok(self.entries.iter().map(read_entry).collect())
+        Ok(self.iterate_entries().map(|(tag, count)| (tag, count.into())).collect())
+    }
+
+    /// Iterates over the tags and their counts.
+    pub fn iterate_entries(&self) -> impl Iterator<Item = (u64, u32)> {
+        self.entries.iter().scan(0u64, |tag, &(increment, count)| {
+            *tag = tag.wrapping_add(increment);
+            Some((*tag, count))
+        })
     }
 }
 

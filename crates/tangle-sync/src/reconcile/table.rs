@@ -25,6 +25,7 @@ impl Layout {
         usize::from(self.weight_bits + self.tag_bits + self.weight_bits.max(MIN_CHECKSUM_BITS)).div_ceil(8)
     }
 
+    #[inline]
     fn encode_entry(self, tag: u64, weight: i64) -> u128 {
         let checksum = u128::from(hash_word(!tag));
         let codeword = (checksum << self.tag_bits | u128::from(tag)) << self.weight_bits | 1;
@@ -86,6 +87,7 @@ impl Table {
         self.cells.len()
     }
 
+    #[inline]
     pub fn add_entry(&mut self, tag: u64, weight: i64) {
         let entry = self.layout.encode_entry(tag, weight);
         for index in self.list_cell_indexes(tag) {
@@ -113,6 +115,7 @@ impl Table {
         self.cells.iter().all(|&cell| self.layout.is_zero(cell)).then_some(weights)
     }
 
+    #[inline]
     fn list_cell_indexes(&self, tag: u64) -> [usize; PARTITION_COUNT] {
         let size = self.cells.len() / PARTITION_COUNT;
         let first = hash_word(tag);
@@ -139,6 +142,18 @@ mod tests {
                 assert_eq!(received.decode(), Some(expected), "{weight_bits} weight bits, {tag_bits} tag bits");
             }
         }
+    }
+
+    /// The example in `docs/reconciliation.md`.
+    #[test]
+    fn table_has_its_pinned_bytes() {
+        let mut table = Table::new(Layout { weight_bits: 4, tag_bits: 16 }, 8);
+        table.add_entry(0x1234, 3);
+        table.add_entry(0xabcd, 6);
+        assert_eq!(
+            data_encoding::HEXLOWER.encode(&table.to_bytes()),
+            "e66cc0eec369a30ba9d663fa00000000e66cc0eec369a30b00000000a9d663fa"
+        );
     }
 
     #[test]

@@ -10,7 +10,9 @@ use tangle_core::{
     Graph, Header, KeyLevel, Kind, Post, PostId, SecretKey, Signature, VerifiedPost, create_identity_root,
     sign_consent, sign_post,
 };
-use tangle_sync::limits::{MAX_RECONCILE_OFFERS, RECONCILE_FRAGMENT_BYTES, SCAN_BURST_POSTS};
+use tangle_sync::limits::{
+    MAX_RECENT_CHAINS, MAX_RECENT_POSTS, MAX_RECONCILE_OFFERS, RECONCILE_FRAGMENT_BYTES, SCAN_BURST_POSTS,
+};
 use tangle_sync::message::shorten_digest;
 use tangle_sync::reconcile::{LogPrefix, OpenerSummary, ReconcileError, Reconciler, ScanBudget, Step, create_hint};
 use tangle_sync::{EngineEvent, Salt};
@@ -24,6 +26,8 @@ struct Replica {
     posts: Vec<VerifiedPost>,
     /// The header of each key's next post.
     next_headers: Vec<Header>,
+    /// New posts have random timestamps from this one on.
+    min_timestamp: u64,
 }
 
 impl Replica {
@@ -58,14 +62,15 @@ impl Replica {
         }
         let mut graph = Graph::new(feed.unwrap());
         let posts = graph.insert(posts).appended;
-        Self { graph, posts, next_headers }
+        Self { graph, posts, next_headers, min_timestamp: 0 }
     }
 
     /// Adds `count` posts by random keys of `keys`. Each follows its key's previous post, and often a recent post.
     fn publish(&mut self, count: usize, keys: std::ops::Range<usize>, rng: &mut ChaCha8Rng) {
         for _ in 0..count {
             let next_header = &mut self.next_headers[rng.random_range(keys.clone())];
-            let mut header = Header { timestamp: rng.random(), ..next_header.clone() };
+            let mut header =
+                Header { timestamp: self.min_timestamp + (rng.random::<u64>() >> 32), ..next_header.clone() };
             let recent = self.posts[self.posts.len().saturating_sub(20)..].choose(rng).unwrap();
             if rng.random() && !recent.kind().is_control() && recent.id() != header.parents[0] {
                 header.parents.push(recent.id());
@@ -86,7 +91,7 @@ impl Replica {
         }
         // Identity posts that no post links yet stay available.
         graph.insert(self.graph.list_held_posts());
-        Self { graph, posts, next_headers: self.next_headers.clone() }
+        Self { graph, posts, next_headers: self.next_headers.clone(), ..*self }
     }
 
     fn get_set(&self) -> LogPrefix<'_> {
@@ -114,7 +119,7 @@ fn run_reconciliation(
     let digest = shorten_digest(&sets[0].graph.get_checkpoint(sets[0].count).digest, salt);
     let summary = OpenerSummary { count: sets[0].count, digest, hint: &hint };
     let budget = &mut ScanBudget::default();
-    let (acceptor, mut step) = Reconciler::start_acceptor(sets[1], salt, &summary, budget)?;
+    let (acceptor, mut step) = Reconciler::start_acceptor(sets[1], salt, &summary)?;
     let mut ends = [Reconciler::start_opener(salt), acceptor];
     let (mut transcript, mut is_finished) = (Transcript { round_trips: 1, ..Transcript::default() }, [false; 2]);
     for sender in [1, 0].into_iter().cycle() {
@@ -226,6 +231,22 @@ fn engine_converges_after_a_fork_and_reports_synced_only_then() {
     }
 }
 
+/// As above, with as many keys and posts as the opener names.
+#[test]
+fn fork_among_the_openers_newest_posts_takes_two_round_trips_and_no_comparison_by_post() {
+    for (base_key_count, seed) in [20, 600].into_iter().flat_map(|count| (0..20).map(move |seed| (count, seed))) {
+        let (rng, base) = (&mut ChaCha8Rng::seed_from_u64(seed), create_replica(base_key_count, 1500));
+        let [mut opener, mut acceptor] = [base.clone(), base];
+        (opener.min_timestamp, acceptor.min_timestamp) = (1 << 32, 1 << 32);
+        let forked_keys = 0..*[1, MAX_RECENT_CHAINS].choose(rng).unwrap();
+        opener.publish(rng.random_range(1..=MAX_RECENT_POSTS), forked_keys.clone(), rng);
+        acceptor.publish(rng.random_range(1..200), forked_keys, rng);
+        acceptor.publish(*[0, 500].choose(rng).unwrap(), 0..base_key_count, rng);
+        let transcript = assert_exact_difference([opener.get_set(), acceptor.get_set()], false, seed);
+        assert_eq!(transcript.round_trips, 2, "seed {seed}");
+    }
+}
+
 #[test]
 fn large_fork_is_sent_in_fragments_by_the_end_that_the_limit_permits() {
     let rng = &mut ChaCha8Rng::seed_from_u64(3);
@@ -293,8 +314,13 @@ fn peer_that_never_finishes_is_refused() {
 fn repeated_false_summaries_exhaust_the_scan_budget() {
     let (replica, salt, budget) = (create_replica(2, 100_000), [1; 32], &mut ScanBudget::default());
     let set = replica.get_set();
-    let summary = OpenerSummary { count: set.count, digest: [0; 8], hint: &create_hint(set, &salt) };
-    let mut results = (0..100).map(|_| Reconciler::start_acceptor(set, &salt, &summary, budget).map(drop));
+    let summary = OpenerSummary { count: set.count, digest: [0; 8], hint: &[] };
+    // A `Result` that requests nothing and has a false digest.
+    let false_result = [&[1, 64, 0][..], &[0; 8]].concat();
+    let mut results = (0..100).map(|_| {
+        let (mut acceptor, _) = Reconciler::start_acceptor(set, &salt, &summary)?;
+        acceptor.handle_message(set, &false_result, budget)
+    });
     let admitted_count = results.position(|result| matches!(result, Err(ReconcileError::Overloaded { .. })));
     assert_eq!(admitted_count, Some(SCAN_BURST_POSTS.div_ceil(set.count) as usize));
 }
