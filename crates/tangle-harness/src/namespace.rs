@@ -28,7 +28,10 @@ pub fn rerun_test_in_namespace(test_name: &str) -> bool {
     };
     if !create_command(NAMESPACE_SETUP).status().is_ok_and(|status| status.success()) {
         // The test runner would hide the output of `eprintln!`.
-        let _ = writeln!(std::io::stderr(), "skipped {test_name}: it needs `unshare`, `nsenter`, `ip` and unprivileged network namespaces");
+        let _ = writeln!(
+            std::io::stderr(),
+            "skipped {test_name}: it needs `unshare`, `nsenter`, `ip` and unprivileged network namespaces"
+        );
         return true;
     }
     let mut command = create_command(&format!("{NAMESPACE_SETUP} && exec \"$0\" --exact {test_name}"));

@@ -7,3 +7,4 @@ mod inbox;
 mod reconciliation;
 mod support;
 mod transfer;
+mod vectors;

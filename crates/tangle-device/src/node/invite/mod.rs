@@ -8,6 +8,8 @@ mod feed;
 mod join;
 mod link;
 mod ticket;
+#[cfg(test)]
+mod vectors;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -25,9 +25,9 @@ pub struct SyncId(u64);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::node) struct PeerTicket {
-    key: PublicKey,
-    token: Token,
-    addresses: Vec<String>,
+    pub key: PublicKey,
+    pub token: Token,
+    pub addresses: Vec<String>,
 }
 
 impl PeerTicket {
