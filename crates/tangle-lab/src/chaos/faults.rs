@@ -212,17 +212,15 @@ impl FaultInjector {
 
     /// Destroys two disks: two homes of a feed, or a home and a laptop. That is the loss that promise 1 covers, so the
     /// network must have been fully replicated since the previous call. Returns the name of a wiped device.
-    ///
-    /// In a round that changes the roster only one home is lost, because a new home counts as a second empty one. That
-    /// home may be restored from its backup.
-    pub fn wipe_disks(&mut self, is_roster_round: bool) -> Result<Option<String>> {
+    /// With `has_backups`, the homes may be restored from the start of the round.
+    pub fn wipe_disks(&mut self, has_backups: bool) -> Result<Option<String>> {
         let feed = self.state.population.feeds.choose(&mut self.rng).context("there are no feeds")?;
         let mut homes = self.cluster.fleet.list_homes(&feed.id)?;
         homes.shuffle(&mut self.rng);
         let laptop = if self.rng.random_bool(0.4) { self.choose_laptop() } else { None };
-        self.were_two_relays_wiped = laptop.is_none() && !is_roster_round;
+        self.were_two_relays_wiped = laptop.is_none();
         homes.truncate(if self.were_two_relays_wiped { 2 } else { 1 });
-        let is_restored = is_roster_round && self.rng.random_bool(0.5);
+        let is_restored = has_backups && self.rng.random_bool(0.5);
         self.record_fault(format!("wipe relays {homes:?} and device {laptop:?}; restore a backup: {is_restored}"));
         for &index in &homes {
             self.cluster.fleet.network.relays[index].wipe()?;
