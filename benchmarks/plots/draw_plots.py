@@ -1,7 +1,15 @@
-"""Draws the plots of docs/performance.md from the CSV files in this directory."""
+"""Draws the plots of docs/performance.md from the files in this directory.
+
+Each NAME.json is a report of `tangle-lab bench city --json`. It gives NAME-timeline.svg, and NAME-load.svg if it has
+rate steps.
+"""
 
 import csv
+import json
+import math
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import matplotlib.pyplot as plt
 from matplotlib.axes import Axes
@@ -15,6 +23,16 @@ PEAK_POSTS_PER_S = 25
 Fault = tuple[int, int, str]
 RELAY_FAULTS: list[Fault] = [(40, 50, "kill 2"), (54, 64, "freeze 2"), (68, 70, "wipe 1"), (80, 91, "backlog")]
 PARTITION_FAULTS: list[Fault] = [(59, 71, "partition")]
+
+# A JSON object of a report: the whole, a second or a phase.
+Entry = dict[str, Any]
+# The label and the target in milliseconds of each latency of a report.
+LATENCIES = {
+    "reconnect_to_current": ("reconnect", 500),
+    "publish_to_saved": ("saved", 100),
+    "publish_to_shown": ("shown", 150),
+}
+HOST_GROUPS = {"relay_host_cpu_percent": "relay hosts", "device_host_cpu_percent": "device hosts"}
 
 
 def read_columns(file_name: str) -> dict[str, list[float]]:
@@ -55,10 +73,64 @@ def draw_timeline() -> Figure:
     return figure
 
 
+def draw_entries(entries: list[Entry], positions: list[float], x_label: str, marker: str) -> Figure:
+    """Draws the p99 latencies of `entries` against `positions`, above the CPU use of the hosts."""
+    figure, (latency_axes, cpu_axes) = plt.subplots(
+        2, sharex=True, height_ratios=(2, 1), figsize=(9, 4.5), layout="constrained"
+    )
+    for field, (label, target_ms) in LATENCIES.items():
+        values = [entry[field]["p99_ms"] or math.nan for entry in entries]
+        (line,) = latency_axes.plot(positions, values, linewidth=1, marker=marker, label=label)
+        latency_axes.axhline(target_ms, color=line.get_color(), linewidth=0.7, linestyle=":")
+        # A percentile of null with samples is infinite. It is marked at the top edge.
+        for position, entry in zip(positions, entries, strict=True):
+            if entry[field]["count"] and entry[field]["p99_ms"] is None:
+                transform = latency_axes.get_xaxis_transform()
+                latency_axes.plot(position, 1, "^", color=line.get_color(), transform=transform, clip_on=False)
+    for (field, label), color in zip(HOST_GROUPS.items(), ("C3", "C4"), strict=True):
+        for statistic, linestyle in (("mean", "-"), ("max", ":")):
+            values = [entry[field][statistic] for entry in entries]
+            cpu_axes.plot(positions, values, linestyle, color=color, linewidth=1, label=f"{label}, {statistic}")
+    latency_axes.set(yscale="log", ylabel="p99 (ms); targets dotted")
+    cpu_axes.set(xlabel=x_label, ylabel="CPU (%)", ylim=(0, 105))
+    figure.legend(loc="outside lower center", ncols=7, fontsize=8, frameon=False)
+    return figure
+
+
+def draw_report_timeline(report: Entry) -> Figure:
+    seconds = report["timeline"][: report["workload"]["duration_s"]]
+    figure = draw_entries(seconds, [entry["second"] for entry in seconds], "Scheduled time of the operation (s)", "")
+    latency_axes = figure.axes[0]
+    for fault in report["workload"]["faults"]:
+        latency_axes.axvspan(fault["start_s"], fault["start_s"] + fault["duration_s"], color="0.9")
+    phases = [phase for phase in report["phases"] if not phase["name"].startswith("after_")]
+    names = [phase["name"].replace("_", " ") for phase in phases]
+    phase_axis = latency_axes.secondary_xaxis("top")
+    phase_axis.set_ticks([phase["start_s"] for phase in phases], names, fontsize=8, horizontalalignment="left")
+    return figure
+
+
+def draw_report_load(report: Entry) -> Figure:
+    phases = [phase for phase in report["phases"] if phase["name"] == "normal" or phase["name"].startswith("rate_")]
+    peak_posts_per_s = PEAK_POSTS_PER_S * report["relays"]["process_count"]
+    loads = [phase["posts_per_s"] / peak_posts_per_s for phase in phases]
+    return draw_entries(phases, loads, "Posts for each relay, as a multiple of its share of the peak", "o")
+
+
+def draw_figures() -> Iterator[tuple[str, Figure]]:
+    yield "latency-by-load", draw_load()
+    yield "city-timeline", draw_timeline()
+    for path in sorted(DATA_DIRECTORY.glob("*.json")):
+        report = json.loads(path.read_text())
+        yield f"{path.stem}-timeline", draw_report_timeline(report)
+        if report["workload"]["rate_steps"]:
+            yield f"{path.stem}-load", draw_report_load(report)
+
+
 def main() -> None:
     # A fixed salt and no date make the output reproducible.
     plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "tangle"})
-    for name, figure in (("latency-by-load", draw_load()), ("city-timeline", draw_timeline())):
+    for name, figure in draw_figures():
         figure.savefig(IMAGE_DIRECTORY / f"{name}.svg", metadata={"Date": None})
 
 

@@ -4,6 +4,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::Context;
+use rayon::prelude::*;
 use tangle_harness::{EventStream, Harness};
 
 use super::clock::LoadClock;
@@ -30,15 +31,16 @@ pub const RELAY_MARGIN_S: f64 = 6.0;
 
 /// Waits until every device has all of its feeds, or until `deadline` reaches 0.
 pub fn wait_until_ready(devices: &HostDevices, deadline: LoadClock) -> anyhow::Result<()> {
-    for device in devices.members.iter().chain(devices.laptops.iter().map(|(_, laptop)| laptop)) {
+    let laptops = devices.laptops.par_iter().map(|(_, laptop)| laptop);
+    devices.members.par_iter().chain(laptops).try_for_each(|device| {
         while let Err(error) = device.read_settled_digests() {
             if deadline.get_time_s() >= 0.0 {
                 return Err(error.context("setup did not finish in time"));
             }
             std::thread::sleep(POLL_INTERVAL);
         }
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 pub struct DeviceHost<'a> {

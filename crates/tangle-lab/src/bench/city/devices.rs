@@ -6,12 +6,14 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use anyhow::Context;
+use rayon::prelude::*;
 use tangle_device::DeviceOptions;
 use tangle_harness::Harness;
 
 use super::founder::{Founder, derive_device_seed};
 use super::history::Sample;
 use super::measurements::Measurements;
+use super::network_switch::NetworkSwitch;
 use super::plan::Plan;
 use super::relays::CityNetwork;
 use crate::processes::get_core_count;
@@ -19,11 +21,24 @@ use crate::processes::get_core_count;
 /// Setup also waits for disks and child processes, so it runs in parallel on one core too.
 const MIN_SETUP_THREAD_COUNT: usize = 4;
 
+/// The fields of its status that explain why a device is not settled.
+const STATUS_FIELDS: [&str; 8] = [
+    "is_current",
+    "is_online",
+    "is_connected",
+    "relay_address",
+    "current_feed_count",
+    "feed_count",
+    "unsaved_count",
+    "delivery_problem",
+];
+
 pub struct CityDevice {
     pub index: u32,
     pub daemon: tangle_harness::Device,
     /// The ID of each followed feed, by feed index.
     pub feeds: BTreeMap<u32, String>,
+    pub network_switch: NetworkSwitch,
 }
 
 /// The devices of one host.
@@ -60,17 +75,19 @@ pub fn start_devices(
             let mut daemon = harness.create_device(&format!("device-{index}"));
             let creation = create_data_directory(&daemon, index, &feeds, plan, &founder, network);
             let feeds = runtime.block_on(creation).with_context(|| format!("cannot create device {index}"))?;
+            let create_device =
+                |daemon| CityDevice { index, daemon, feeds: feeds.clone(), network_switch: NetworkSwitch::default() };
             if sample.read_back_devices.contains(&index) {
                 let backup = harness.create_device(&format!("backup-{index}"));
                 copy_directory(&daemon.data_directory, &backup.data_directory)?;
-                lock_devices().backups.push(CityDevice { index, daemon: backup, feeds: feeds.clone() });
+                lock_devices().backups.push(create_device(backup));
             }
             daemon.start()?;
             if let Some(laptop) = plan.thefts.iter().position(|theft| theft.owner == index) {
                 let daemon = harness.link_device(&format!("laptop-{laptop}"), &daemon, "standard")?;
-                lock_devices().laptops.push((laptop, CityDevice { index, daemon, feeds: feeds.clone() }));
+                lock_devices().laptops.push((laptop, create_device(daemon)));
             }
-            lock_devices().members.push(CityDevice { index, daemon, feeds });
+            lock_devices().members.push(create_device(daemon));
         }
         Ok(())
     };
@@ -132,8 +149,11 @@ impl CityDevice {
     pub fn read_settled_digests(&self) -> anyhow::Result<Vec<(u32, u32)>> {
         let (api, index) = (&self.daemon.api, self.index);
         let status = api.get_status()?;
-        anyhow::ensure!(status.is_current, "device {index} is not current");
-        anyhow::ensure!(status.unsaved_count == 0, "device {index} has {} unsaved posts", status.unsaved_count);
+        if !status.is_current || status.unsaved_count > 0 {
+            let status = serde_json::to_value(status)?;
+            let fields = STATUS_FIELDS.map(|name| format!("{name} {}", status[name]));
+            anyhow::bail!("device {index} has {}", fields.join(", "));
+        }
         let read_digest = |(&feed_index, id): (&u32, &String)| {
             let feed = api.get_feed(id)?;
             anyhow::ensure!(feed.role.is_some(), "device {index} has no role in feed {feed_index}: {feed:?}");
@@ -148,8 +168,8 @@ impl CityDevice {
 /// Returns the digests of all `devices`, with a failure for each one that is not settled and each divergent feed.
 pub fn check_devices(devices: &[CityDevice]) -> Measurements {
     let mut measurements = Measurements::default();
-    for device in devices {
-        match device.read_settled_digests() {
+    for result in devices.par_iter().map(CityDevice::read_settled_digests).collect::<Vec<_>>() {
+        match result {
             Ok(digests) => digests.into_iter().for_each(|(feed, digest)| measurements.record_digest(feed, digest)),
             Err(error) => measurements.record_failure("unsettled_device", error),
         }

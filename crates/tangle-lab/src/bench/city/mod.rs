@@ -17,6 +17,7 @@ mod local;
 mod measurements;
 mod merge;
 mod network;
+mod network_switch;
 mod phases;
 mod plan;
 mod relays;

@@ -60,9 +60,9 @@ impl Phases {
             let started = disturbances.iter().filter(|(_, start_s, _)| *start_s <= second + IN_FLIGHT_S);
             let active = started.clone().filter(|(_, _, end_s)| second < end_s + CONVERGENCE_S);
             // A disturbance that has not ended shares the phase of a later one, and one that is healing yields to it.
-            let mut names = Vec::from_iter(active.clone().filter(|(_, _, end_s)| second < *end_s));
-            names.extend(active.clone().next_back().filter(|latest| !names.contains(latest)));
-            let mut names = Vec::from_iter(names.into_iter().map(|(name, ..)| name.clone()));
+            let latest_start_s = active.clone().map(|(_, start_s, _)| *start_s).max();
+            let named = active.filter(|(_, start_s, end_s)| second < *end_s || Some(*start_s) == latest_start_s);
+            let mut names = Vec::from_iter(named.map(|(name, ..)| name.clone()));
             let step = workload.rate_steps.iter().rfind(|step| step.start_s <= second);
             names.extend(step.map(|step| format!("rate_{}", step.posts_per_second)));
             let name = match started.clone().next_back() {
@@ -90,13 +90,13 @@ mod tests {
 
     #[test]
     fn phases_cover_the_load_and_end_ten_seconds_after_a_healing() {
-        let flags = "--duration-s 100 --fault kill:20:5:1 --fault partition:30:12:0.2 --fault freeze:35:2:1 \
+        let flags = "--duration-s 100 --fault kill:20:5:1 --fault wipe:20:2:1 --fault partition:30:12:0.2 --fault freeze:35:2:1 \
             --backlog-posts 9 --backlog-return-s 60 --rate-step 90:700";
         let phases = Phases::new(&Workload::parse_flags(flags));
         let listed = Vec::from_iter(phases.phases.iter().map(|phase| (phase.name.as_str(), phase.seconds.clone())));
         let expected = [
             ("normal", 0..19),
-            ("kill", 19..29),
+            ("kill+wipe", 19..29),
             ("partition", 29..34),
             ("partition+freeze", 34..42),
             ("freeze", 42..47),
@@ -108,6 +108,6 @@ mod tests {
         ];
         assert_eq!(listed, expected);
         assert_eq!([0.0, 18.9, 19.0, 120.0].map(|time_s| phases.find_phase(time_s)), [0, 0, 1, 9]);
-        assert_eq!(Vec::from_iter(phases.healings.iter().map(|healing| healing.time_s)), [25, 37, 42, 60]);
+        assert_eq!(Vec::from_iter(phases.healings.iter().map(|healing| healing.time_s)), [22, 25, 37, 42, 60]);
     }
 }

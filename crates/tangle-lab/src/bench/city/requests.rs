@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::de::IgnoredAny;
 use serde_json::json;
-use tangle_harness::{ApiClient, Status};
+use tangle_harness::ApiClient;
 
 use super::availability::measure_latency;
 use super::clock::LoadClock;
@@ -108,7 +108,7 @@ impl LoadGenerator<'_> {
     fn run_action(&self, time_s: f64, device: &CityDevice, action: &Action) -> anyhow::Result<()> {
         let workload = &self.plan.workload;
         // A request may wait until the run ends.
-        let timeout_s = (workload.get_deadline_s() - time_s).ceil() as u64;
+        let timeout_s = (workload.get_deadline_s() - self.clock.get_time_s()).ceil() as u64;
         let mut api = device.daemon.api.clone();
         api.timeout = Duration::from_secs(timeout_s + RESPONSE_MARGIN_S);
         let get_identity = |member| derive_member_identity(workload, member).to_string();
@@ -118,14 +118,10 @@ impl LoadGenerator<'_> {
                 let texts: Vec<_> = posts.clone().map(|post| self.plan.create_post_text(post)).collect();
                 api.publish_batch(&device.feeds[&self.plan.posts[posts.start as usize].feed], &texts)?;
             }
-            Action::Disconnect => {
-                api.set_online(false)?;
-                self.history.record_disconnection(device);
-            }
-            Action::Reconnect => {
-                self.reconnect_device(&api, device, time_s, timeout_s)?;
-                self.history.read_timelines(device)?;
-            }
+            Action::Disconnect => device.network_switch.set_online(time_s, false, || {
+                api.set_online(false).map(|()| self.history.record_disconnection(device))
+            })?,
+            Action::Reconnect => self.reconnect_device(&api, device, time_s)?,
             Action::ReadTimelines => self.history.read_timelines(device)?,
             Action::RevokeAndRestore { feed, member } => {
                 api.revoke_members(&device.feeds[&feed], &[&get_identity(member)])?;
@@ -183,27 +179,20 @@ impl LoadGenerator<'_> {
     }
 
     /// A reconnect that the next offline period interrupts lasts until the device is current after that period.
-    fn reconnect_device(
-        &self,
-        api: &ApiClient,
-        device: &CityDevice,
-        time_s: f64,
-        timeout_s: u64,
-    ) -> anyhow::Result<()> {
-        let wait_until_current = || {
-            api.set_online(true)?;
-            let end_s = time_s + timeout_s as f64;
-            while !api.get::<Status>("/v1/status?wait=current&timeout_s=1")?.is_current {
-                anyhow::ensure!(self.clock.get_time_s() < end_s, "the device never became current");
-                std::thread::sleep(Duration::from_millis(10));
-            }
-            Ok(())
+    fn reconnect_device(&self, api: &ApiClient, device: &CityDevice, time_s: f64) -> anyhow::Result<()> {
+        let (switch, deadline_s) = (&device.network_switch, self.plan.workload.get_deadline_s());
+        let request = switch.set_online(time_s, true, || api.set_online(true)).map_err(anyhow::Error::from);
+        let result = match request.and_then(|()| switch.wait_until_current(api, time_s, self.clock, deadline_s)) {
+            Ok(false) => return Ok(()),
+            result => result.map(drop),
         };
-        let result = wait_until_current();
-        let (completed_s, mut measurements) = (self.get_completion_time_s(&result), self.lock_measurements());
-        measurements.record_latency(&self.plan.phases, Metric::Reconnect, time_s, completed_s - time_s);
-        let route = [&self.plan.availability[device.index as usize]];
-        record_recovery(self.plan, Metric::Reconnect, time_s..completed_s, &route, false, &mut measurements);
-        result
+        let (completed_s, route) =
+            (self.get_completion_time_s(&result), [&self.plan.availability[device.index as usize]]);
+        for scheduled_s in switch.take_pending_times(time_s) {
+            let mut measurements = self.lock_measurements();
+            measurements.record_latency(&self.plan.phases, Metric::Reconnect, scheduled_s, completed_s - scheduled_s);
+            record_recovery(self.plan, Metric::Reconnect, scheduled_s..completed_s, &route, false, &mut measurements);
+        }
+        result.and_then(|()| self.history.read_timelines(device))
     }
 }
