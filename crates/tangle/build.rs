@@ -10,6 +10,7 @@ const ORDER_FILE: &str = "function-order.txt";
 
 fn main() -> std::io::Result<()> {
     println!("cargo::rerun-if-changed={ORDER_FILE}");
+    println!(r#"cargo::rustc-check-cfg=cfg(curve25519_dalek_backend, values("avx512"))"#);
     let get_variable = |name| env::var(name).unwrap_or_default();
     // The default linkers, LLD and GNU ld, know `INSERT`. Others, such as mold, refuse the script.
     let has_default_linker =

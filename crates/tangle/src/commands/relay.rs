@@ -66,6 +66,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 
 async fn run_relay(args: &Args, data_directory: &Path, context: &Context) -> anyhow::Result<()> {
     crate::allocator::restart_with_huge_pages();
+    warn_of_missing_signature_backend();
     let config_path = args.config.as_deref().expect("clap requires --config without a subcommand");
     let mut config =
         RelayConfig::load(config_path).with_hint("use a file from `tangle network init` or `add-relay`")?;
@@ -91,6 +92,17 @@ async fn run_relay(args: &Args, data_directory: &Path, context: &Context) -> any
         }
     }
     Ok(server.shut_down()?)
+}
+
+/// `cargo install --git` and `RUSTFLAGS` bypass `.cargo/config.toml`, and nothing else can select that backend.
+fn warn_of_missing_signature_backend() {
+    #[cfg(all(target_arch = "x86_64", not(any(curve25519_dalek_backend = "avx512", target_feature = "avx512ifma"))))]
+    if is_x86_feature_detected!("avx512ifma") {
+        tracing::warn!(
+            "this build verifies signatures without this CPU's AVX-512 IFMA; for faster ingest, build with \
+             RUSTFLAGS='--cfg curve25519_dalek_backend=\"avx512\"'"
+        );
+    }
 }
 
 fn run_check(data_directory: &Path, context: &Context) -> anyhow::Result<()> {
