@@ -43,7 +43,7 @@ pub const WRITE_CHUNK_BYTES: usize = 128 << 10;
 pub const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
 
 /// The most memory kept in unused send queues, and the largest queue that is kept.
-pub const MAX_POOLED_BYTES: usize = 64 << 20;
+pub const MAX_POOLED_BYTES: usize = 16 << 20;
 pub const MAX_POOLED_BUFFER_BYTES: usize = 128 << 10;
 
 /// The least time that one loop iteration may spend on each of: outside calls, reads, and handshakes.

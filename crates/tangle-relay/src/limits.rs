@@ -87,7 +87,7 @@ pub const MAX_OUTBOX_BROADCASTS: usize = 4096;
 pub const MAX_OUTBOX_BYTES: usize = 16 << 20;
 pub const MAX_UNREAD_LIVE_BYTES: usize = 256 << 10;
 /// The size from which a write of bulk broadcasts ends.
-pub const BULK_WRITE_BYTES: usize = 32 << 10;
+pub const BULK_WRITE_BYTES: usize = 60 << 10;
 /// Bulk broadcasts wait while a device's send queue has this size, and check it again after the delay.
 pub const BLOCKED_QUEUE_BYTES: usize = 4 << 10;
 pub const BLOCKED_RETRY_DELAY: Duration = Duration::from_millis(4);

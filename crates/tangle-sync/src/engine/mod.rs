@@ -8,6 +8,7 @@ mod broadcast;
 mod commit;
 mod credit;
 mod error;
+mod idle;
 mod inbox;
 mod loading;
 mod open;
@@ -56,6 +57,7 @@ use crate::reconcile::ScanBudget;
 pub struct Engine {
     store: Store,
     channels: HashMap<ChannelKey, Box<Channel>>,
+    idle_channels: HashMap<ChannelKey, Box<idle::IdleChannel>>,
     connections: HashMap<ConnectionId, Connection>,
     subscribers: HashMap<TangleId, Subscribers>,
     next_channel_key: ChannelKey,
@@ -78,6 +80,7 @@ impl Engine {
         Self {
             store,
             channels: HashMap::default(),
+            idle_channels: HashMap::default(),
             connections: HashMap::default(),
             subscribers: HashMap::default(),
             next_channel_key: ChannelKey::FIRST,
@@ -176,12 +179,12 @@ impl Engine {
 
     /// Returns the tangle of an open channel.
     pub fn get_tangle(&self, channel: ChannelId) -> Option<TangleId> {
-        self.find_channel(channel).map(|key| self.channels[&key].tangle)
+        self.find_channel(channel).map(|key| self.identify_channel(key).1)
     }
 
     /// Tells whether the peer has committed all that this end, the channel's opener, has for it.
     pub fn is_delivered(&self, channel: ChannelId) -> bool {
-        self.find_channel(channel).is_some_and(|key| self.channels[&key].is_delivered())
+        self.find_channel(channel).and_then(|key| self.channels.get(&key)).is_some_and(|found| found.is_delivered())
     }
 
     pub fn has_channels(&self, tangle: &TangleId) -> bool {
@@ -189,11 +192,11 @@ impl Engine {
     }
 
     pub fn list_channels(&self, tangle: &TangleId) -> Vec<ChannelId> {
-        self.list_channel_keys(tangle).iter().map(|key| self.channels[key].id).collect()
+        self.list_channel_keys(tangle).iter().map(|key| self.identify_channel(*key).0).collect()
     }
 
     pub fn get_channel_count(&self) -> usize {
-        self.channels.len()
+        self.channels.len() + self.idle_channels.len()
     }
 
     pub fn get_statistics(&self, connection: ConnectionId) -> ConnectionStatistics {
@@ -222,6 +225,7 @@ impl Engine {
     }
 
     fn remove_channel(&mut self, key: ChannelKey) -> Option<Box<Channel>> {
+        self.expand_channel(key);
         let mut channel = self.channels.remove(&key)?;
         self.decoding.discard_inbox(channel.inbound.inbox.take());
         if let Some(connection) = self.connections.get_mut(&channel.id.connection) {
@@ -256,8 +260,10 @@ impl Engine {
         key: ChannelKey,
         action: impl FnOnce(&mut Self, &mut dyn Io) -> Result<(), ChannelError>,
     ) {
-        if let Err(error) = action(self, io) {
-            self.abort_channel(io, key, error.into());
+        self.expand_channel(key);
+        match action(self, io) {
+            Ok(()) => self.compact_channel(key),
+            Err(error) => self.abort_channel(io, key, error.into()),
         }
     }
 

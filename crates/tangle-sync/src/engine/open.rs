@@ -222,7 +222,7 @@ impl Engine {
     }
 }
 
-fn create_channel(id: ChannelId, tangle: TangleId, reader: Reader, readiness: Readiness) -> Channel {
+pub(super) fn create_channel(id: ChannelId, tangle: TangleId, reader: Reader, readiness: Readiness) -> Channel {
     Channel {
         id,
         tangle,

@@ -39,6 +39,21 @@ fn channels_on_one_link_share_one_broadcast() {
 }
 
 #[test]
+fn an_idle_channel_is_listed_and_can_still_upload() {
+    let (mut owner, mut member) = (Person::new(1), Person::new(2));
+    let (mut pair, feed) = create_home(&mut owner, &member);
+    owner.publish(&mut pair.acceptor, feed, 2000);
+    let channel = connect(&mut pair, feed);
+    let accepted = tangle_sync::ChannelId { is_opener: false, ..channel };
+    assert_eq!(pair.acceptor.engine.list_channels(&feed), [accepted]);
+    assert_eq!((pair.acceptor.engine.get_tangle(accepted), pair.acceptor.engine.get_channel_count()), (Some(feed), 1));
+    member.publish(&mut pair.opener, feed, 2000);
+    pair.run_until_idle();
+    assert_converged(&mut pair, feed);
+    assert!(pair.opener.engine.is_delivered(channel));
+}
+
+#[test]
 fn uploader_is_not_sent_its_own_posts() {
     let (mut owner, mut member) = (Person::new(1), Person::new(2));
     let (mut pair, feed) = create_home(&mut owner, &member);
