@@ -56,9 +56,9 @@ fn compute_residual(items: &[Item], transcript: &mut Transcript) -> Option<Edwar
     let (mut scalars, mut points) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
     let mut key_scalars = HashMap::<PublicKey, Scalar>::with_capacity(items.len());
     let mut base_scalar = Scalar::ZERO;
-    for item in items {
+    for (item, number) in items.iter().zip(transcript.generate_numbers(items.len())) {
         let (commitment, response, challenge) = item.parse_signature()?;
-        let coefficient = Scalar::from(transcript.generate_number());
+        let coefficient = Scalar::from(number);
         base_scalar -= coefficient * response;
         let key_term = coefficient * challenge;
         key_scalars.entry(item.key).and_modify(|sum| *sum += key_term).or_insert(key_term);
@@ -85,10 +85,10 @@ impl Transcript {
         Self(blake3::Hasher::new_derive_key("tangle batch verification v1").update(&input).finalize_xof())
     }
 
-    pub fn generate_number(&mut self) -> u128 {
-        let mut bytes = [0; 16];
-        self.0.fill(&mut bytes);
-        u128::from_le_bytes(bytes)
+    pub fn generate_numbers(&mut self, count: usize) -> Vec<u128> {
+        let mut bytes = vec![[0; 16]; count];
+        self.0.fill(bytes.as_flattened_mut());
+        bytes.into_iter().map(u128::from_le_bytes).collect()
     }
 }
 

@@ -37,7 +37,7 @@ fn verify_signatures(posts: &[Post]) -> Vec<bool> {
     }
     let mut transcript = Transcript::new(&items);
     let is_probe_valid = items.len() < MIN_PROBED_BATCH_SIZE
-        || items[(transcript.generate_number() % items.len() as u128) as usize].verify();
+        || items[(transcript.generate_numbers(1)[0] % items.len() as u128) as usize].verify();
     if is_probe_valid && verify_batch(&items, &mut transcript) {
         vec![true; items.len()]
     } else {
