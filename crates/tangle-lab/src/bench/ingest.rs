@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use tangle_core::{Post, decode_posts};
+use tangle_core::{Post, PostDecoder};
 use tangle_store::limits::MAX_BATCH_POSTS;
 
 use super::verification::{measure_parallel_verification, measure_verification};
@@ -139,9 +139,12 @@ fn measure_rate(population: &Arc<Population>, posts: &[Post], core_count: usize)
 }
 
 fn list_shuffled_posts(population: &Population, rng: &mut ChaCha8Rng) -> Result<Vec<Post>> {
-    let mut posts = Vec::new();
+    let (mut posts, mut decoder) = (Vec::new(), PostDecoder::new());
     for upload in population.feeds.iter().flat_map(|feed| &feed.uploads) {
-        posts.extend(decode_posts(upload.chunk.clone())?);
+        decoder.decode_into(&upload.chunk, &mut posts)?;
+        if upload.is_last {
+            decoder.reset();
+        }
     }
     posts.shuffle(rng);
     Ok(posts)

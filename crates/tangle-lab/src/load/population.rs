@@ -11,8 +11,8 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 use rayon::prelude::*;
 use tangle_core::{
-    Checkpoint, Composer, Dictionary, Graph, IdentityId, KeyLevel, Kind, Post, PostDecoder, PostId, Role, SecretKey,
-    TangleId, VerifiedPost, create_identity_root, encode_posts, sign_consent,
+    Checkpoint, Composer, Dictionary, Graph, IdentityId, KeyLevel, Kind, Post, PostDecoder, PostEncoder, PostId, Role,
+    SecretKey, TangleId, VerifiedPost, create_identity_root, encode_posts, sign_consent,
 };
 use tangle_device::body::Body;
 
@@ -41,7 +41,8 @@ pub struct FeedSpec {
     pub writers: Vec<usize>,
     pub readers: Vec<usize>,
     pub is_public: bool,
-    /// Whether consecutive posts share chunks, as in an engine's backlog. Otherwise each post has its own frame.
+    /// Whether the posts form one stream of chunks, as an engine's backlog does. Such an upload cannot resume on
+    /// another channel. Otherwise each post has a self-contained frame.
     pub is_chunked: bool,
 }
 
@@ -52,13 +53,15 @@ pub struct ScheduledPost {
     pub offset: Duration,
 }
 
-/// A self-contained chunk of posts, and the post whose receipt covers it.
+/// A chunk of posts, and the post whose receipt covers it.
 #[derive(Clone)]
 pub struct Upload {
     pub feed: usize,
     pub offset: Duration,
     pub id: PostId,
     pub chunk: Bytes,
+    /// Whether the chunk ends its stream.
+    pub is_last: bool,
 }
 
 /// The count and an order-independent checksum of some posts.
@@ -208,7 +211,9 @@ impl<'a> FeedBuilder<'a> {
         let writers = spec.writers.iter().filter(|_| !offsets.is_empty());
         let writers: Vec<_> = writers.map(|&index| (&people[index], people[index].create_graph())).collect();
         let (mut uploads, mut expected) = (Vec::new(), Tally::default());
-        for offsets in offsets.chunks(if spec.is_chunked { CHUNK_POST_COUNT } else { 1 }) {
+        let (mut encoder, mut chunks) =
+            (PostEncoder::new(), offsets.chunks(if spec.is_chunked { CHUNK_POST_COUNT } else { 1 }));
+        while let Some(offsets) = chunks.next() {
             let mut appended = Vec::new();
             for &offset in offsets {
                 let (author, body) = (writers.choose(&mut self.rng).unwrap_or(&owner), self.create_body(offset));
@@ -216,7 +221,13 @@ impl<'a> FeedBuilder<'a> {
                 content.posts.iter().for_each(|post| expected.add_post(&post.id()));
                 appended.extend(graph.insert(content.posts).appended);
             }
-            uploads.push(self.create_upload(&graph, &appended, offsets[offsets.len() - 1]));
+            let mut upload = self.create_upload(&graph, &appended, offsets[offsets.len() - 1]);
+            if spec.is_chunked {
+                let mut chunk = Vec::new();
+                appended.iter().for_each(|post| encoder.encode(post, &mut chunk));
+                (upload.chunk, upload.is_last) = (chunk.into(), chunks.len() == 0);
+            }
+            uploads.push(upload);
         }
         Ok(Feed { id: root.tangle, owner: spec.owner, setup_uploads, setup_checkpoint, setup_graph, uploads, expected })
     }
@@ -232,7 +243,13 @@ impl<'a> FeedBuilder<'a> {
     }
 
     fn create_upload(&self, graph: &Graph, appended: &[VerifiedPost], offset: Duration) -> Upload {
-        Upload { feed: self.index, offset, id: graph.get_id(graph.len() - 1), chunk: encode_chunk(appended) }
+        Upload {
+            feed: self.index,
+            offset,
+            id: graph.get_id(graph.len() - 1),
+            chunk: encode_chunk(appended),
+            is_last: true,
+        }
     }
 
     /// Returns a text body of [`BODY_BYTES`] that ends with `offset`.

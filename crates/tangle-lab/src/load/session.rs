@@ -144,7 +144,7 @@ impl Session {
                 break;
             };
             subscription.sent_bytes += upload.chunk.len() as u64;
-            send_channel_message(io, channel, &ChannelMessage::Posts { is_last: true, data: &upload.chunk });
+            send_channel_message(io, channel, &ChannelMessage::Posts { is_last: upload.is_last, data: &upload.chunk });
             requests.push((population.feeds[upload.feed].id, upload.id));
             self.sent_count += 1;
             self.unsaved
