@@ -63,10 +63,11 @@ pub const MAX_DECODING_JOBS: usize = 2;
 pub const MAX_DECODING_JOB_BYTES: usize = 1 << 20;
 pub const MAX_DECODING_JOB_CHANNELS: usize = 128;
 
-/// While this many bytes await decoding, a channel that adds more is closed. A channel with fewer than
-/// [`MAX_LIVE_INBOX_CHUNKS`] waiting chunks may add live ones up to twice the limit.
+/// The waiting live chunks of a channel count as a backlog beyond this size.
+pub const MAX_LIVE_INBOX_BYTES: usize = 32 << 10;
+
+/// While this many bytes await decoding, a channel that adds to a backlog is closed. Live chunks get twice as much.
 pub const MAX_INBOX_BYTES: usize = 64 << 20;
-pub const MAX_LIVE_INBOX_CHUNKS: usize = 32;
 
 /// An opener's unconfirmed posts wait for the answer if the first [`MAX_EARLY_POSTS`], which fill its first window, have
 /// more authors than this.

@@ -14,7 +14,7 @@ use super::types::Admission;
 use super::{ChannelError, Engine};
 use crate::limits::{
     MAX_DECODING_JOB_BYTES, MAX_DECODING_JOB_CHANNELS, MAX_DECODING_JOBS, MAX_INBOX_BYTES, MAX_INLINE_CHUNKS,
-    MAX_LIVE_CHUNK_BYTES, MAX_LIVE_INBOX_CHUNKS, STREAM_CHUNK_BYTES,
+    MAX_LIVE_CHUNK_BYTES, MAX_LIVE_INBOX_BYTES, STREAM_CHUNK_BYTES,
 };
 use crate::message::SyncStatus;
 use crate::node::Io;
@@ -47,7 +47,19 @@ enum DecodedInput {
 
 /// The waiting inputs of a channel. It exists while the channel waits for its turn or has a job in flight.
 #[derive(Default)]
-pub(super) struct Inbox(VecDeque<Input>);
+pub(super) struct Inbox {
+    inputs: VecDeque<Input>,
+    byte_count: usize,
+    has_job: bool,
+}
+
+impl Inbox {
+    /// A large inbox gains nothing from waiting among the live ones, and its sender may have used up its window.
+    fn get_priority(&self) -> Option<Priority> {
+        let first = self.inputs.front()?;
+        Some(if self.byte_count > MAX_LIVE_INBOX_BYTES { Priority::Backlog } else { first.get_priority() })
+    }
+}
 
 /// One channel's part of a job, before and after it runs.
 pub(super) struct Turn<T> {
@@ -63,7 +75,8 @@ pub(super) struct DecodingResult {
 
 #[derive(Default)]
 pub(super) struct DecodingQueue {
-    /// By priority: the channels that wait for a turn, and the number of jobs in flight.
+    /// By priority: the channels that wait for a turn, and the number of jobs in flight. A channel whose priority has
+    /// changed is also in its former queue.
     waiting: [VecDeque<ChannelKey>; 2],
     job_counts: [usize; 2],
     /// The memory of all inboxes.
@@ -74,7 +87,7 @@ pub(super) struct DecodingQueue {
 
 impl DecodingQueue {
     pub fn discard_inbox(&mut self, inbox: Option<Box<Inbox>>) {
-        self.byte_count -= inbox.map_or(0, |inbox| inbox.0.iter().map(Input::get_size).sum());
+        self.byte_count -= inbox.map_or(0, |inbox| inbox.byte_count);
     }
 }
 
@@ -166,16 +179,20 @@ impl Engine {
                 let turn = Turn { key, decoder: inbound.decoder.take(), inputs: vec![input] };
                 return self.apply_turn(io, turn.decode_inputs(), admission);
             }
-            queue.waiting[priority as usize].push_back(key);
         }
+        let inbox = inbound.inbox.get_or_insert_default();
         // Live posts have headroom of their own, so that backlogs cannot lock them out.
-        let has_headroom = priority == Priority::Live
-            && inbound.inbox.as_ref().is_none_or(|inbox| inbox.0.len() < MAX_LIVE_INBOX_CHUNKS);
+        let has_headroom = priority == Priority::Live && inbox.byte_count <= MAX_LIVE_INBOX_BYTES;
         if queue.byte_count >= MAX_INBOX_BYTES * if has_headroom { 2 } else { 1 } {
             return Err(ChannelError::InboxLimit(queue.byte_count));
         }
+        let previous_priority = inbox.get_priority();
         queue.byte_count += input.get_size();
-        inbound.inbox.get_or_insert_default().0.push_back(input);
+        inbox.byte_count += input.get_size();
+        inbox.inputs.push_back(input);
+        if let Some(priority) = inbox.get_priority().filter(|&new| !inbox.has_job && Some(new) != previous_priority) {
+            queue.waiting[priority as usize].push_back(key);
+        }
         Ok(())
     }
 
@@ -205,14 +222,15 @@ impl Engine {
             && let Some(key) = self.decoding.waiting[priority as usize].pop_front()
         {
             let Some(inbound) = self.channels.get_mut(&key).map(|channel| &mut channel.inbound) else { continue };
-            let Some(inbox) = &mut inbound.inbox else { continue };
-            let fits_job = |input: &&Input| {
-                let has_room = byte_count < MAX_DECODING_JOB_BYTES;
-                byte_count += if has_room { input.get_size() } else { 0 };
-                has_room
-            };
-            let input_count = inbox.0.iter().take_while(fits_job).count();
-            turns.push(Turn { key, decoder: inbound.decoder.take(), inputs: inbox.0.drain(..input_count).collect() });
+            let Some(inbox) = inbound.inbox.as_mut().filter(|inbox| !inbox.has_job) else { continue };
+            let mut inputs = Vec::with_capacity(inbox.inputs.len());
+            while let Some(input) = inbox.inputs.pop_front_if(|_| byte_count < MAX_DECODING_JOB_BYTES) {
+                byte_count += input.get_size();
+                inbox.byte_count -= input.get_size();
+                inputs.push(input);
+            }
+            inbox.has_job = true;
+            turns.push(Turn { key, decoder: inbound.decoder.take(), inputs });
         }
         self.decoding.byte_count -= byte_count;
         turns
@@ -235,9 +253,13 @@ impl Engine {
     ) -> Result<(), ChannelError> {
         let Some(inbound) = self.channels.get_mut(&key).map(|channel| &mut channel.inbound) else { return Ok(()) };
         inbound.decoder = decoder;
-        match inbound.inbox.as_ref().and_then(|inbox| inbox.0.front()) {
-            Some(next) => self.decoding.waiting[next.get_priority() as usize].push_back(key),
-            None => inbound.inbox = None,
+        inbound.inbox.take_if(|inbox| inbox.inputs.is_empty());
+        if let Some(inbox) = &mut inbound.inbox {
+            inbox.has_job = false;
+            inbox
+                .get_priority()
+                .into_iter()
+                .for_each(|priority| self.decoding.waiting[priority as usize].push_back(key));
         }
         inputs.into_iter().try_for_each(|input| match input {
             DecodedInput::Posts(posts) => self.submit_posts(io, key, posts, admission),
