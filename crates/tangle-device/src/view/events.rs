@@ -14,9 +14,17 @@ impl DeviceNode {
     /// Lists the next events after `after_sequence`, in `feeds` or else in all feeds. 0 is the start of the history.
     pub fn list_events(&mut self, after_sequence: u64, feeds: Option<&[TangleId]>) -> Result<EventBatch> {
         let mut batch = EventBatch { sequence: after_sequence, ..EventBatch::default() };
-        for arrival in self.get_store().list_arrivals(after_sequence, READ_CHUNK_POST_COUNT) {
+        let mut remaining_count = READ_CHUNK_POST_COUNT;
+        while remaining_count > 0
+            && let Some(mut arrival) = { self.get_store().iterate_arrivals(batch.sequence).next() }
+        {
             if feeds.is_none_or(|feeds| feeds.contains(&arrival.tangle)) && self.has_messages(&arrival.tangle)? {
+                arrival.range.end = arrival.range.end.min(arrival.range.start + remaining_count as u32);
+                remaining_count -= arrival.range.len();
                 self.read_feed(arrival.tangle, |reader| reader.append_events(&arrival, &mut batch.events))?;
+            } else {
+                // A run of any length is skipped in one step, so that a backlog does not delay another feed's events.
+                remaining_count -= 1;
             }
             batch.sequence = arrival.first_sequence + arrival.range.len() as u64 - 1;
             batch.has_more = batch.sequence < self.get_store().get_last_sequence();

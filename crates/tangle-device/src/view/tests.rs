@@ -183,6 +183,19 @@ async fn a_post_is_not_shown_before_it_is_durable() {
 }
 
 #[tokio::test]
+async fn one_batch_of_events_gets_past_a_backlog_in_another_feed() {
+    let Peer { device, feed, _directory } = &Peer::create("Wu Lin", None).await;
+    let (live_feed, other_feed) = (*feed, device.create_feed("Archive".to_owned(), false).await.unwrap());
+    let mut ids = Vec::new();
+    for (feed, count) in [(other_feed, 1000), (live_feed, 1)] {
+        let request = PublishRequest { bodies: vec![Body::from_text("a").encode(); count], ..PublishRequest::default() };
+        ids = device.call_and_commit(move |node, now| node.publish(now, feed, request)).await.unwrap();
+    }
+    let batch = device.call(move |node, _| node.list_events(0, Some(&[live_feed]))).await.unwrap();
+    assert_eq!((batch.events.iter().map(|event| event.post.id).collect::<Vec<_>>(), batch.has_more), (ids, false));
+}
+
+#[tokio::test]
 async fn a_read_returns_only_what_is_durable_and_misses_no_post_that_awaits_its_commit() {
     let Peer { device, feed, _directory } = &Peer::create("Wu Lin", None).await;
     let (feed, published) = (*feed, std::sync::Arc::new(std::sync::OnceLock::new()));

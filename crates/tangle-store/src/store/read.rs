@@ -100,23 +100,26 @@ impl Store {
     /// Lists up to `max_entry_count` durable entries with sequence numbers above `after_sequence`, in arrival order.
     /// Numbers survive restarts. The list is empty unless `StoreOptions::tracks_arrivals` is set.
     pub fn list_arrivals(&self, after_sequence: u64, max_entry_count: usize) -> Vec<Arrival> {
+        let mut remaining_count = max_entry_count;
+        let truncate = |arrival: Arrival| {
+            let count = arrival.range.len().min(Some(remaining_count).filter(|&count| count > 0)?);
+            remaining_count -= count;
+            Some(Arrival { range: arrival.range.start..arrival.range.start + count as u32, ..arrival })
+        };
+        self.iterate_arrivals(after_sequence).map_while(truncate).collect()
+    }
+
+    /// Like [`list_arrivals`](Self::list_arrivals) without a limit. Each item is a whole run of one tangle's entries.
+    pub fn iterate_arrivals(&self, after_sequence: u64) -> impl Iterator<Item = Arrival> {
         let runs = self.index.arrivals.as_deref().unwrap_or_default();
         let start = runs.partition_point(|run| run.first_sequence + run.range.len() as u64 - 1 <= after_sequence);
-        let (mut arrivals, mut remaining_count) = (Vec::new(), max_entry_count);
-        for run in &runs[start..] {
-            if remaining_count == 0 {
-                break;
-            }
-            let id = self.index.tangles.get(&run.tangle).and_then(|indexed| indexed.id);
+        runs[start..].iter().filter_map(move |run| {
             let is_present = |id: &TangleId| self.tangles.get(id).is_some_and(|state| state.number == Some(run.tangle));
-            let Some(tangle) = id.filter(is_present) else { continue };
+            let tangle = self.index.tangles.get(&run.tangle)?.id.filter(is_present)?;
             let first_sequence = run.first_sequence.max(after_sequence + 1);
             let first_index = run.range.start + (first_sequence - run.first_sequence) as u32;
-            let count = remaining_count.min((run.range.end - first_index) as usize);
-            remaining_count -= count;
-            arrivals.push(Arrival { first_sequence, tangle, range: first_index..first_index + count as u32 });
-        }
-        arrivals
+            Some(Arrival { first_sequence, tangle, range: first_index..run.range.end })
+        })
     }
 
     fn read_ascending<T: EntryValue>(
