@@ -1,5 +1,6 @@
 //! The event loop. Each iteration polls, runs timers, handles input within time budgets, flushes the node and writes.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use tangle_sync::{ConnectionId, Event, Node, Time};
 use crate::clock::{get_monotonic_time, get_time};
 use crate::handle::{Notification, Request};
 use crate::limits::{ACCEPT_BATCH_COUNT, ACCEPT_RETRY_DELAY, LOAD_WINDOW, MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT};
-use crate::network::{Network, ReadQueue};
+use crate::network::{FinishedJob, Network, ReadQueue};
 use crate::runtime_waiter::RuntimeWaiter;
 
 /// Connection IDs, which are the other tokens, count up from 1 and never reach these.
@@ -32,6 +33,9 @@ pub(crate) struct EventLoop<N> {
     /// The time of the next `accept`, while the listener may have pending connections.
     accept_time: Option<Duration>,
     has_pending_requests: bool,
+    /// They are applied after the output, so that a live post's next job starts first.
+    bulk_results: VecDeque<FinishedJob>,
+    needs_flush: bool,
     is_stopping: bool,
 }
 
@@ -55,6 +59,8 @@ impl<N: Node> EventLoop<N> {
             load: LoadMeter::default(),
             accept_time: None,
             has_pending_requests: false,
+            bulk_results: VecDeque::new(),
+            needs_flush: false,
             is_stopping: false,
         }
     }
@@ -89,6 +95,7 @@ impl<N: Node> EventLoop<N> {
     /// Flushes the node and writes. Returns the time budget of the next input phase.
     fn run_output_phase(&mut self) -> Duration {
         let start_time = self.update_time();
+        self.needs_flush = false;
         self.flush_node();
         self.network.write_scheduled();
         // With thousands of writes in an iteration, a fixed budget would leave input a vanishing share.
@@ -102,6 +109,10 @@ impl<N: Node> EventLoop<N> {
             self.network.write_scheduled();
             self.update_time();
         }
+        if !self.bulk_results.is_empty() {
+            self.apply_bulk_results(budget / 4);
+            self.needs_flush = true;
+        }
         budget
     }
 
@@ -111,12 +122,26 @@ impl<N: Node> EventLoop<N> {
             self.deliver_events();
         }
         while let Ok(notification) = self.notifications.try_recv() {
-            self.handle_notification(notification);
+            match notification {
+                Notification::JobDone(job) if job.is_bulk() => self.bulk_results.push_back(job),
+                notification => self.handle_notification(notification),
+            }
         }
         self.read_connections(ReadQueue::Established, budget);
         self.accept_connections();
         self.read_connections(ReadQueue::Handshaking, budget);
         self.run_requests(budget);
+    }
+
+    /// Applies at least one waiting result of a backlog, and more until `budget` is spent.
+    fn apply_bulk_results(&mut self, budget: Duration) {
+        let end_time = self.now.monotonic.saturating_add(budget);
+        while let Some(job) = self.bulk_results.pop_front() {
+            self.handle_notification(Notification::JobDone(job));
+            if self.update_time() >= end_time {
+                break;
+            }
+        }
     }
 
     fn update_time(&mut self) -> Duration {
@@ -142,7 +167,7 @@ impl<N: Node> EventLoop<N> {
     }
 
     fn get_wake_time(&self) -> Option<Duration> {
-        if self.has_pending_requests || self.network.jobs.has_inline_commit() {
+        if self.has_pending_requests || self.needs_flush || self.network.jobs.has_inline_commit() {
             return Some(Duration::ZERO);
         }
         [self.node.get_next_timeout(), self.network.get_next_timeout(), self.accept_time].into_iter().flatten().min()
@@ -236,6 +261,7 @@ impl<N: Node> EventLoop<N> {
     /// Completes the running jobs and, for up to [`SHUTDOWN_TIMEOUT`], those that follow from them.
     fn finish_jobs(&mut self) {
         self.listener = None;
+        self.apply_bulk_results(Duration::MAX);
         let end_time = self.update_time() + SHUTDOWN_TIMEOUT;
         loop {
             if self.update_time() < end_time {

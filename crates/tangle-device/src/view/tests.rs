@@ -188,7 +188,8 @@ async fn one_batch_of_events_gets_past_a_backlog_in_another_feed() {
     let (live_feed, other_feed) = (*feed, device.create_feed("Archive".to_owned(), false).await.unwrap());
     let mut ids = Vec::new();
     for (feed, count) in [(other_feed, 1000), (live_feed, 1)] {
-        let request = PublishRequest { bodies: vec![Body::from_text("a").encode(); count], ..PublishRequest::default() };
+        let request =
+            PublishRequest { bodies: vec![Body::from_text("a").encode(); count], ..PublishRequest::default() };
         ids = device.call_and_commit(move |node, now| node.publish(now, feed, request)).await.unwrap();
     }
     let batch = device.call(move |node, _| node.list_events(0, Some(&[live_feed]))).await.unwrap();

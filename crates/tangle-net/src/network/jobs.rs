@@ -7,19 +7,24 @@ use std::time::{Duration, Instant};
 use tangle_store::{Job, JobResult, Lane};
 
 use crate::handle::{LoopSender, Notification};
-use crate::limits::{MAX_DECODING_THREADS, MAX_INLINE_COMMIT_TIME};
+use crate::limits::{MAX_DECODING_THREADS, MAX_INLINE_COMMIT_TIME, MIN_BULK_JOB_TIME};
 use crate::pool::{Priority, ThreadPool};
 
 pub(crate) struct FinishedJob {
     result: std::thread::Result<JobResult>,
-    /// The duration of a disk job.
-    disk_time: Option<Duration>,
+    lane: Lane,
+    duration: Duration,
 }
 
 impl FinishedJob {
     fn from_job(job: Job) -> Self {
-        let start_time = (job.lane() == Lane::Disk).then(Instant::now);
-        Self { result: catch_unwind(AssertUnwindSafe(|| job.run())), disk_time: start_time.map(|time| time.elapsed()) }
+        let (lane, start_time) = (job.lane(), Instant::now());
+        Self { result: catch_unwind(AssertUnwindSafe(|| job.run())), lane, duration: start_time.elapsed() }
+    }
+
+    /// Tells whether the job worked on so many posts that the loop needs long to take its result.
+    pub fn is_bulk(&self) -> bool {
+        self.lane == Lane::Compute && self.duration >= MIN_BULK_JOB_TIME
     }
 }
 
@@ -97,7 +102,9 @@ impl JobRunner {
     /// Passes on a job's panic, since the store would wait for that job's result forever.
     pub fn finish_job(&mut self, job: FinishedJob) -> JobResult {
         self.running_count -= 1;
-        self.is_disk_slow = job.disk_time.map_or(self.is_disk_slow, |time| time > MAX_INLINE_COMMIT_TIME);
+        if job.lane == Lane::Disk {
+            self.is_disk_slow = job.duration > MAX_INLINE_COMMIT_TIME;
+        }
         job.result.unwrap_or_else(|panic| resume_unwind(panic))
     }
 }
