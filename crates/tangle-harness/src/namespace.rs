@@ -21,6 +21,7 @@ pub fn rerun_test_in_namespace(test_name: &str) -> bool {
     if std::env::var_os(NAMESPACE_VARIABLE).is_some() {
         return false;
     }
+    let setup = format!("{NAMESPACE_SETUP} && {}", create_link_wait("lan0"));
     let create_command = |script: &str| {
         let mut command = Command::new("unshare");
         command.args(["--map-root-user", "--net", "sh", "-c", script]);
@@ -34,12 +35,17 @@ pub fn rerun_test_in_namespace(test_name: &str) -> bool {
         );
         return true;
     }
-    let mut command = create_command(&format!("{NAMESPACE_SETUP} && exec \"$0\" --exact {test_name}"));
+    let mut command = create_command(&format!("{setup} && exec \"$0\" --exact {test_name}"));
     command.arg(std::env::current_exe().expect("the test binary has a path")).env(NAMESPACE_VARIABLE, "1");
     let output = command.output().expect("`unshare` has run before");
     let stdout = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success() && stdout.contains("1 passed"), "{stdout}");
     true
+}
+
+/// Returns a shell command that waits for `interface`, which the kernel reports as up as much as a second late.
+fn create_link_wait(interface: &str) -> String {
+    format!("for _ in $(seq 200); do ip link show {interface} | grep -q state.UP && break; sleep 0.05; done")
 }
 
 /// A further network namespace, whose one interface is on the bridge of [`rerun_test_in_namespace`].
@@ -62,9 +68,10 @@ impl LanHost {
         holder.stdout.take().expect("stdout is piped").read_exact(&mut [0])?;
         let host = Self { holder, ip_address: format!("192.0.2.{number}") };
         let (pid, prefix, address) = (host.holder.id(), host.get_command_prefix().join(" "), &host.ip_address);
+        let wait = create_link_wait("eth0");
         let script = format!(
             "ip link add port{number} type veth peer name eth0 netns {pid} && ip link set port{number} master lan0 up \
-             && {prefix} sh -c 'ip link set lo up && ip address add {address}/24 dev eth0 && ip link set eth0 up'"
+             && {prefix} sh -c 'ip link set lo up && ip address add {address}/24 dev eth0 && ip link set eth0 up && {wait}'"
         );
         match Command::new("sh").args(["-c", &script]).status()? {
             status if status.success() => Ok(host),

@@ -39,10 +39,12 @@ impl Discovery {
         // A new name for each run: neither the host name nor a key lets an observer recognize the device.
         let name = format!("{:032x}", rand::random::<u128>());
         let (ip, port) = (listen_address.ip(), listen_address.port());
-        let ips = if ip.is_unspecified() { &[][..] } else { &[ip] };
-        let mut service = ServiceInfo::new(SERVICE_TYPE, &name, &format!("{name}.local."), ips, port, HashMap::new())?;
-        if ip.is_unspecified() {
-            service = service.enable_addr_auto();
+        // mdns-sd announces a fixed address only on the interfaces that are up at the start.
+        let host_name = format!("{name}.local.");
+        let mut service =
+            ServiceInfo::new(SERVICE_TYPE, &name, &host_name, (), port, HashMap::new())?.enable_addr_auto();
+        if !ip.is_unspecified() {
+            service.set_interfaces(vec![IfKind::Addr(ip)]);
         }
         // 128 random bits do not collide, and probing would delay the first announcement by 750 ms.
         service.set_requires_probe(false);

@@ -1,6 +1,7 @@
 //! Runs in a private network namespace, so that nothing is announced on the machine's real interfaces.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::process::Command;
 use std::time::Duration;
 
 use socket2::{Domain, Socket, Type};
@@ -13,6 +14,13 @@ use crate::support::{Peer, create_options};
 fn start_discovering_peer(listen_address: &str) -> Peer {
     let listen_address = Some(listen_address.to_owned());
     Peer::start_with(TransportOptions { listen_address, is_discovery_enabled: true, ..create_options() })
+}
+
+fn assert_mutual_discovery(first: &Peer, second: &Peer) {
+    for (peer, other) in [(first, second), (second, first)] {
+        let Event::Discovered { address } = peer.receive_event() else { panic!("expected Discovered") };
+        assert_eq!(address, other.address.replace("0.0.0.0", "192.0.2.1"));
+    }
 }
 
 fn open_capture_socket() -> UdpSocket {
@@ -45,10 +53,7 @@ fn devices_find_each_other_and_announce_no_key() {
     assert_eq!(read_captured_bytes(&capture_socket), b"", "a loopback listener sent mDNS packets");
 
     let (first, second) = (start_discovering_peer("0.0.0.0:0"), start_discovering_peer("192.0.2.1:0"));
-    for (peer, other) in [(&first, &second), (&second, &first)] {
-        let Event::Discovered { address } = peer.receive_event() else { panic!("expected Discovered") };
-        assert_eq!(address, other.address.replace("0.0.0.0", "192.0.2.1"));
-    }
+    assert_mutual_discovery(&first, &second);
     let captured = read_captured_bytes(&capture_socket);
     let contains = |bytes: &[u8]| captured.windows(bytes.len()).any(|window| window == bytes);
     assert!(contains(b"_tangle"));
@@ -56,4 +61,17 @@ fn devices_find_each_other_and_announce_no_key() {
         assert!(!contains(&key.as_bytes()[..8]) && !contains(&key.to_string().as_bytes()[..12]));
     }
     assert!(loopback_peer.events.try_recv().is_err());
+}
+
+#[test]
+fn devices_find_each_other_on_a_link_that_comes_up_later() {
+    if rerun_test_in_namespace("discovery::devices_find_each_other_on_a_link_that_comes_up_later") {
+        return;
+    }
+    let set_link = |state| assert!(Command::new("ip").args(["link", "set", "lan0", state]).status().unwrap().success());
+    set_link("down");
+    let (first, second) = (start_discovering_peer("0.0.0.0:0"), start_discovering_peer("192.0.2.1:0"));
+    assert!(first.events.recv_timeout(Duration::from_millis(500)).is_err());
+    set_link("up");
+    assert_mutual_discovery(&first, &second);
 }
