@@ -25,6 +25,26 @@ to 240), which narrows the window of both bugs, but seeds 21, 22, 24 and 25 hit 
   once after healing, and reported 0 ms. It then reported 10.1 and 12.0 s, because a new follower's `is_current` was
   false in one read between two polls, and the snapshot counted as a change. It now uses the polls alone.
 
+## Review of the checker
+
+A second model, which had not written the checker, read it and its history against the documentation. No commit had
+loosened a verdict: the two changes to the convergence time affect only the report. These gaps were closed:
+
+| Gap | Now |
+| --- | --- |
+| A run passed if one saved post was read back, even if other checks had nothing to judge. | Every check must have an assertion. |
+| The owner's member list decided who had to converge, and nothing checked that list. An empty one exempted everybody. | Permanent members always count, and lists are compared with the reference rules. |
+| A device that never got receipts, or refused every publish, violated nothing. | `own_posts_get_saved`, `authorized_writes_are_accepted` |
+| A revoked key could read until the end of the next healed interval, 10 to 25 s. | It may never get a post with its revocation in the past. |
+| An outsider's control posts were not looked at. | Its export must be empty. |
+| Authors were alive after each wipe and uploaded again, which hid missing copies. | Scenarios destroy the author first ([planted-bugs.md](planted-bugs.md)). |
+| No forged post had a bad signature or a revoked key. | Imports have both. |
+| The shown posts of a feed that nobody exported were not counted as unjudged. | They are. |
+
+Ten documented promises had no check, and now have one. Two first drafts were wrong, not the product: an app gets a 404,
+not a 403, for a post outside its scope, which hides more; and a stolen key's post on top of the thief's own late post is
+valid, so the forgery must descend from the new key's post.
+
 ## Decisions
 
 - **Signed posts come from exports.** `GET /v1/posts/{id}` has neither proofs nor subjects, so the reference rules cannot
@@ -33,12 +53,16 @@ to 240), which narrows the window of both bugs, but seeds 21, 22, 24 and 25 hit 
   produce any.
 - **`is_current` is checked only for posts saved before an earlier healed interval.** "Every post saved before the
   reconnect" is not promised: two homes can sign receipts while the third, which answers, has not got the post yet.
+- **A full disk is a file size limit**, set with `prlimit` on the running process. Unlike a small tmpfs, it keeps real
+  `fsync` calls, needs no mount, and also fails writes into the segment's preallocated end.
+- **`strace` stalls `fsync`.** A relay that cannot write soon stops being asked for receipts, so failed writes do not
+  reveal an early receipt. A stalled one stays healthy. Of the scenario's four outages, one caught that planted bug.
 - **Namespaces have no names.** Each belongs to a child process, so no cleanup code has to survive SIGKILL. After a
   SIGKILL of the command, none of a run's 8 namespaces had a process left.
 - **Read-backs can fail.** Replacing all three relays' data with backups from 3 s before a kill violated
   `saved_posts_survive` in all 16 feeds.
 
-## Open
+## A limit that the runs found
 
-In a new network of three relays whose third had never started, the other two saved and served posts. After both were
-killed and restarted, no feed became current within 10 s.
+In a new network of three relays whose third had never started, the other two saved and served posts, but called no feed
+current. Two empty relays cannot tell that from the loss of both disks. `tangle network bootstrap` now tells them.

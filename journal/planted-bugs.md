@@ -33,11 +33,37 @@ Six more ran against the simulator alone.
 | Ignoring a key's revocation | 0: a post that the rules reject is stored |
 | A members-only feed served to anyone | 13: a person without a role received a post |
 
+## Chaos with scenarios
+
+The column `chaos` above is the run with random faults alone. It caught two of nine, because a post with too few copies
+looks saved until exactly those copies are lost, before replication or its device adds the others. Scripted scenarios now
+run beside it and arrange just that. The same short run, once for each bug, at b78e7ff plus the scenarios:
+
+| Bug | Where | Violated checks |
+| --- | --- | --- |
+| A receipt before fsync | `too-few-relays` | `saved_needs_disks` |
+| Saved after one receipt | `too-few-relays` | `saved_needs_disks` |
+| Two receipts from one relay | `too-few-relays` | `saved_needs_disks` |
+| A receipt without ancestors | missed | |
+| Judging by current membership | rounds, `removal`, `drain-window`, `recovery` | `convergence`, `own_posts_get_saved`, `drain_window` |
+| Dropping held posts | rounds, `archives` | `held_posts_are_kept` |
+| Order by arrival | rounds, `removal` | `timelines_agree`, `order_is_stable`, `reference_order`, `labels` |
+| A wiped relay that calls itself current | `two-losses` | `current_is_complete` |
+| A copy dropped before handoff | `handoff` | `saved_posts_survive` |
+| A commit without fsync | `too-few-relays`, `handoff`, `batches` | `saved_posts_survive`, `saved_needs_disks` |
+| Dropping held posts when a graph is loaded | `archives` | `held_posts_are_kept` |
+| No repair from inventories | rounds and four scenarios | none: they time out waiting for three copies |
+| Skipping signature verification | rounds, `archives` | `shown_posts_are_valid`, `exactly_once` |
+| Ignoring a key's revocation | `removal`, `recovery` | `shown_posts_are_valid`, `exactly_once`, `labels`, `recovery_is_final` |
+| A members-only feed served to anyone | rounds, `removal` | `read_access`, `removed_members_stop_reading` |
+
+`tests/power-loss` also catches the commit without fsync: its read-backs had no post at all.
+
 ## What it shows
 
 - The simulator catches all 15, within the 100 seeds that `cargo test` runs. It reads every disk after every step, so it
   sees a false claim at once.
-- A short chaos run catches two of nine. It sees only what clients see, and a post with too few copies looks saved until
-  exactly those copies are lost, before replication adds the others. A passing chaos run is therefore weak evidence for
-  durability. The same goes for held posts: the run with that bug counted none.
-- Three bugs are caught by the simulator alone, so its sample must stay in CI.
+- A short chaos run catches eight of the nine, and all six others. The random rounds alone catch none of the bugs about
+  copies, so their passing is weak evidence for durability; the scenarios are the evidence.
+- An unmodified device uploads ancestors first, so its relays hold none of its posts, and no call of the HTTP API reveals a
+  receipt without ancestors. That bug needs the simulator or a modified client, so the simulator's sample must stay in CI.
