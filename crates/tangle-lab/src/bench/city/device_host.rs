@@ -57,9 +57,10 @@ pub struct DeviceHost<'a> {
 impl DeviceHost<'_> {
     /// Runs the load, waits until the devices have every post and agree or for the drain timeout, and stops them.
     pub fn run_load(&self, devices: HostDevices) -> anyhow::Result<Measurements> {
-        let HostDevices { members, laptops, backups } = devices;
-        let mut measurements = self.drive_devices(&members, &laptops)?;
-        drop((members, laptops));
+        let HostDevices { members, event_streams, laptops, backups } = devices;
+        let mut measurements = self.drive_devices(&members, event_streams, &laptops)?;
+        members.into_par_iter().for_each(drop);
+        drop(laptops);
         if !backups.is_empty() {
             self.clock.sleep_until(f64::from(self.plan.workload.duration_s) + READ_BACK_DELAY_S);
         }
@@ -72,12 +73,17 @@ impl DeviceHost<'_> {
         Ok(measurements)
     }
 
-    fn drive_devices(&self, members: &[CityDevice], laptops: &[(usize, CityDevice)]) -> anyhow::Result<Measurements> {
+    fn drive_devices(
+        &self,
+        members: &[CityDevice],
+        event_streams: Vec<EventStream>,
+        laptops: &[(usize, CityDevice)],
+    ) -> anyhow::Result<Measurements> {
         let Self { plan, history, clock, first_action_s, .. } = *self;
         let all_devices = || members.iter().chain(laptops.iter().map(|(_, laptop)| laptop));
         all_devices().try_for_each(|device| history.record_account(device))?;
-        let mut readers =
-            members.iter().map(|device| EventReader::open(plan, device)).collect::<Result<Vec<_>, _>>()?;
+        let create_reader = |(device, stream)| EventReader::new(plan, device, stream);
+        let mut readers = Vec::from_iter(members.iter().zip(event_streams).map(create_reader));
         let generator =
             LoadGenerator { plan, devices: members, clock, first_action_s, history, measurements: Mutex::default() };
         let mut measurements = Measurements::default();
@@ -162,9 +168,9 @@ struct EventReader<'a> {
 }
 
 impl<'a> EventReader<'a> {
-    fn open(plan: &'a Plan, device: &'a CityDevice) -> tangle_harness::Result<Self> {
+    fn new(plan: &'a Plan, device: &'a CityDevice, stream: EventStream) -> Self {
         let log = DeliveryLog::new(plan, device.index, &Vec::from_iter(device.feeds.keys().copied()));
-        Ok(Self { device, stream: device.daemon.api.open_events(None)?, log })
+        Self { device, stream, log }
     }
 
     fn read_events(&mut self, host: &DeviceHost<'_>, measurements: &mut Measurements) {

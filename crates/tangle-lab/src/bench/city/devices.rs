@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use anyhow::Context;
 use rayon::prelude::*;
 use tangle_device::DeviceOptions;
-use tangle_harness::Harness;
+use tangle_harness::{EventStream, Harness};
 
 use super::founder::{Founder, derive_device_seed};
 use super::history::Sample;
@@ -46,6 +46,8 @@ pub struct CityDevice {
 pub struct HostDevices {
     /// Consecutive devices, which run the planned load.
     pub members: Vec<CityDevice>,
+    /// One for each member. They are opened during setup, because a device first replays its history.
+    pub event_streams: Vec<EventStream>,
     /// The index of each laptop among the thefts, and the laptop, which has its owner's `index`.
     pub laptops: Vec<(usize, CityDevice)>,
     /// Copies of members from before the load. They are started after it, to read the feeds back.
@@ -98,6 +100,8 @@ pub fn start_devices(
     })?;
     let mut devices = devices.into_inner().expect("no holder panics");
     devices.members.sort_by_key(|device| device.index);
+    let event_streams = devices.members.par_iter().map(|device| device.daemon.api.open_events(None));
+    devices.event_streams = event_streams.collect::<Result<_, _>>()?;
     Ok(devices)
 }
 

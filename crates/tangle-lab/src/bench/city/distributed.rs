@@ -23,7 +23,7 @@ use super::relays::CityNetwork;
 use super::workload::Workload;
 use crate::processes::create_harness;
 
-/// Setup must end this long before the load, so that the event streams are open in time.
+/// Setup must end this long before the load, so that the schedule is computed in time.
 const SETUP_MARGIN_S: f64 = 1.0;
 
 /// The first relays' hosts bootstrap the network at these times, in case a relay is late or missing.

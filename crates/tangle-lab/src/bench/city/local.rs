@@ -18,9 +18,8 @@ use crate::processes::create_harness;
 
 const SETUP_TIMEOUT_S: f64 = 120.0;
 
-/// The time between the end of setup and the load, in which the event streams are opened.
+/// The time between the end of setup and the load, in which the schedule is computed.
 const START_DELAY_S: f64 = 1.0;
-const START_DELAY_PER_DEVICE_S: f64 = 0.005;
 
 #[derive(clap::Args)]
 pub struct LocalArgs {
@@ -66,7 +65,7 @@ pub fn run_locally(args: LocalArgs) -> anyhow::Result<Report> {
     wait_until_ready(&devices, LoadClock::start_after(SETUP_TIMEOUT_S)).with_context(|| harness.format_logs())?;
     let setup_s = setup_start.elapsed().as_secs_f64();
 
-    let clock = LoadClock::start_after(START_DELAY_S + START_DELAY_PER_DEVICE_S * indexes.len() as f64);
+    let clock = LoadClock::start_after(START_DELAY_S);
     let host = DeviceHost { harness: &harness, plan: &plan, history, clock, first_action_s: 0.0, min_drain_s: 0.0 };
     let mut measurements = std::thread::scope(|scope| {
         let load = scope.spawn(|| host.run_load(devices));
