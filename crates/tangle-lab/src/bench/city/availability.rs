@@ -32,6 +32,11 @@ pub fn sample_exponential(rng: &mut impl Rng, mean: f64) -> f64 {
 }
 
 impl Availability {
+    /// It is 0 for every device but the one with the backlog.
+    pub fn get_first_online_s(&self) -> f64 {
+        self.offline_periods.first().filter(|period| period.start == 0.0).map_or(0.0, |period| period.end)
+    }
+
     /// Returns whether no offline period overlaps `interval`.
     pub fn is_online_during(&self, interval: &Range<f64>) -> bool {
         self.offline_periods.iter().all(|period| period.end <= interval.start || period.start >= interval.end)

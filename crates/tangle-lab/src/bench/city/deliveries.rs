@@ -154,7 +154,8 @@ pub fn record_delivery(
 }
 
 /// For each healing at which an operation was `pending`, records the time from the healing to its completion, without
-/// the time for which a device of `route` was offline. The backlog's posts count only for the return of their author.
+/// the time for which a device of `route` was offline. The backlog's posts count only for the return of their author,
+/// and that device takes no part in earlier healings.
 pub fn record_recovery(
     plan: &Plan,
     metric: Metric,
@@ -164,8 +165,12 @@ pub fn record_recovery(
     measurements: &mut Measurements,
 ) {
     for (index, healing) in plan.phases.healings.iter().enumerate() {
-        if healing.is_backlog == is_backlog && pending.contains(&healing.time_s.into()) {
-            let latency = measure_latency(healing.time_s.into(), pending.end, route);
+        let time_s = f64::from(healing.time_s);
+        if healing.is_backlog == is_backlog
+            && pending.contains(&time_s)
+            && route.iter().all(|device| device.get_first_online_s() <= time_s)
+        {
+            let latency = measure_latency(time_s, pending.end, route);
             get_or_grow(&mut measurements.healings, index).record(metric, latency.seconds);
         }
     }
@@ -209,6 +214,8 @@ mod tests {
         let plan = Plan::generate(Workload::parse_flags("--fault partition:5:5:0.2")).unwrap();
         let (online, absent) = (Availability::default(), Availability { offline_periods: vec![9.0..20.0, 25.0..26.0] });
         let mut measurements = Measurements::default();
+        let backlog_author = Availability { offline_periods: vec![0.0..15.0, 25.0..26.0] };
+        record_recovery(&plan, Metric::Shown, 6.0..24.0, &[&backlog_author], false, &mut measurements);
         for (pending, device) in
             [(6.0..13.0, &online), (6.0..9.0, &online), (11.0..29.0, &online), (6.0..21.0, &absent)]
         {
