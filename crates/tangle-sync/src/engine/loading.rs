@@ -72,7 +72,7 @@ impl Engine {
             }
             for (key, body) in self.parked.messages.remove(&tangle).unwrap_or_default() {
                 self.parked.byte_count -= get_size(&body);
-                if self.channels.contains_key(&key) {
+                if self.channels.contains_key(&key) || self.idle_channels.contains_key(&key) {
                     self.run_or_abort(io, key, |engine, io| engine.dispatch_message(io, key, &body, admission));
                 }
             }
