@@ -68,10 +68,12 @@ struct Report {
     reconnect_cpu_us: Option<f64>,
     publish_to_saved: LatencySummary,
     publish_to_delivered: LatencySummary,
+    flood_publish_to_saved: Option<LatencySummary>,
     /// From the fault until every device is current on another relay, detection included.
     failover_s: Option<f64>,
-    /// The next three are those of the last relay.
+    /// The next four are those of the last relay.
     cpu_share: f64,
+    deliveries_per_cpu_s: Option<f64>,
     peak_rss_mb: f64,
     /// From `kill -9` until a restarted relay has made a device current.
     restart_s: f64,
@@ -114,6 +116,8 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     std::thread::sleep(duration.saturating_sub(start.elapsed()));
     let saved = uploaders.wait_until("every post is saved", Progress::is_complete)?;
     let delivered = load.wait_until("every follower has every post", Progress::is_complete)?;
+    let wait_for_flood = |[_, uploader]: &[Load; 2]| uploader.wait_until("the flood is saved", Progress::is_complete);
+    let flood_progress = flood.as_ref().map(wait_for_flood).transpose()?;
     let usage = read_usage(&network.relays[last].process)?;
     let cpu_share = (usage.cpu_time - start_cpu_time).div_duration_f64(start.elapsed());
     drop((load, uploaders, flood));
@@ -137,8 +141,11 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         reconnect_cpu_us,
         publish_to_saved: saved.saved.summarize(),
         publish_to_delivered: delivered.delivered.summarize(),
+        flood_publish_to_saved: flood_progress.map(|progress| progress.saved.summarize()),
         failover_s,
         cpu_share,
+        deliveries_per_cpu_s: (args.relay_count == 1 && args.flood_posts_per_s == 0)
+            .then(|| delivered.delivered.get_count() as f64 / (usage.cpu_time - start_cpu_time).as_secs_f64()),
         peak_rss_mb: usage.peak_rss_bytes as f64 / 1e6,
         restart_s: start.elapsed().as_secs_f64(),
         disconnect_count: delivered.disconnect_count,

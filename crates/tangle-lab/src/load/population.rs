@@ -11,10 +11,12 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 use rayon::prelude::*;
 use tangle_core::{
-    Checkpoint, Composer, Dictionary, Graph, IdentityId, KeyLevel, Kind, Post, PostDecoder, PostEncoder, PostId, Role,
-    SecretKey, TangleId, VerifiedPost, create_identity_root, encode_posts, sign_consent,
+    Checkpoint, Composer, Dictionary, Graph, IdentityId, Post, PostDecoder, PostEncoder, PostId, Role, SecretKey,
+    TangleId, VerifiedPost, encode_posts,
 };
 use tangle_device::body::Body;
+
+use crate::history::{self, Draft, START_TIME_MS};
 
 pub const BODY_BYTES: usize = 200;
 /// The length of the decimal microsecond offset that ends each body.
@@ -53,7 +55,7 @@ pub struct ScheduledPost {
     pub offset: Duration,
 }
 
-/// A chunk of posts, and the post whose receipt covers it.
+/// A chunk of posts, which may be empty, and the post whose receipt is requested with it.
 #[derive(Clone)]
 pub struct Upload {
     pub feed: usize,
@@ -136,36 +138,27 @@ impl Population {
             rng.set_stream(stream as u64);
             rng
         };
-        let people: Vec<_> =
-            (0..person_count).into_par_iter().map(|index| Person::create(create_rng(index))).collect::<Result<_>>()?;
+        let create_person = |index| Person::from(&history::Person::generate(1, &mut create_rng(index)));
+        let people: Vec<_> = (0..person_count).into_par_iter().map(create_person).collect();
         let mut offsets = vec![Vec::new(); specs.len()];
         schedule.iter().for_each(|post| offsets[post.feed].push(post.offset));
         let create_feed = |(index, spec)| {
             let rng = create_rng(person_count + index);
-            FeedBuilder { people: &people, index, spec, rng, timestamp: START_TIMESTAMP }.build(&offsets[index])
+            FeedBuilder { people: &people, index, spec, rng, timestamp: START_TIME_MS }.build(&offsets[index])
         };
         let feeds = specs.par_iter().enumerate().with_max_len(8).map(create_feed).collect::<Result<_>>()?;
         Ok(Self { people, feeds })
     }
 }
 
-const START_TIMESTAMP: u64 = 1_790_000_000_000;
+impl From<&history::Person> for Person {
+    fn from(person: &history::Person) -> Self {
+        let key = SecretKey::clone(&person.devices[0].secret_key);
+        Self { key, identity: person.identity, log: person.log.iter().map(Draft::sign).collect() }
+    }
+}
 
 impl Person {
-    fn create(mut rng: ChaCha8Rng) -> Result<Self> {
-        let (recovery_key, key) = (SecretKey::generate(&mut rng), SecretKey::generate(&mut rng));
-        let root = create_identity_root(&recovery_key);
-        let identity = root.id();
-        let consent = sign_consent(&key, &identity, &recovery_key.public_key(), KeyLevel::Manage, &[]);
-        let kind = Kind::AddKey { key: key.public_key(), level: KeyLevel::Manage, scope: Vec::new(), consent };
-        let mut person = Self { key, identity, log: vec![root] };
-        let identity_log = &person.create_graph();
-        let mut composer =
-            Composer { secret_key: &recovery_key, identity_log, timestamp: START_TIMESTAMP, rng: &mut rng };
-        person.log.extend(composer.compose_identity_post(kind, Bytes::new())?.posts);
-        Ok(person)
-    }
-
     fn create_graph(&self) -> Graph {
         let mut graph = Graph::new(self.identity);
         graph.insert(self.log.clone());

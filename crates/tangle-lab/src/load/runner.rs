@@ -15,7 +15,7 @@ use super::population::{Population, Upload};
 use super::session::Session;
 use crate::histogram::Histogram;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Clone)]
@@ -118,12 +118,16 @@ impl Load {
 
     /// Connects `specs`, and waits until all of their subscriptions are current.
     pub fn connect(population: &Arc<Population>, options: &LoadOptions, specs: Vec<SessionSpec>) -> Result<Self> {
+        let load = Self::start(population, options, specs)?;
+        load.wait_until("all subscriptions are current", |progress| progress.stale_count == 0)?;
+        Ok(load)
+    }
+
+    pub(super) fn start(population: &Arc<Population>, options: &LoadOptions, specs: Vec<SessionSpec>) -> Result<Self> {
         raise_open_file_limit();
         let start_thread =
             |index| start_client(population, options, specs.iter().skip(index).step_by(options.thread_count));
-        let load = Self { nodes: (0..options.thread_count).map(start_thread).collect::<Result<_>>()? };
-        load.wait_until("all subscriptions are current", |progress| progress.stale_count == 0)?;
-        Ok(load)
+        Ok(Self { nodes: (0..options.thread_count).map(start_thread).collect::<Result<_>>()? })
     }
 
     pub fn start_schedule(&self) -> Result<()> {

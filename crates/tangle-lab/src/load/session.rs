@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tangle_core::{Graph, PostDecoder, PostId, PublicKey};
+use tangle_core::{Graph, PostDecoder, PostEncoder, PostId, PublicKey};
 use tangle_sync::limits::{INITIAL_UPLOAD_WINDOW_BYTES, MAX_RECEIPT_REQUEST_IDS, TRANSFER_WINDOW_BUDGET_BYTES};
 use tangle_sync::message::shorten_digest;
 use tangle_sync::{
@@ -144,7 +144,13 @@ impl Session {
                 break;
             };
             subscription.sent_bytes += upload.chunk.len() as u64;
-            send_channel_message(io, channel, &ChannelMessage::Posts { is_last: upload.is_last, data: &upload.chunk });
+            if !upload.chunk.is_empty() {
+                send_channel_message(
+                    io,
+                    channel,
+                    &ChannelMessage::Posts { is_last: upload.is_last, data: &upload.chunk },
+                );
+            }
             requests.push((population.feeds[upload.feed].id, upload.id));
             self.sent_count += 1;
             self.unsaved

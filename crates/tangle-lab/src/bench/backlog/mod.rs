@@ -2,7 +2,6 @@
 
 mod cpu;
 mod relays;
-pub(super) mod uploader;
 mod variant;
 
 use std::time::Duration;

@@ -9,9 +9,9 @@ use serde::Serialize;
 use tangle_core::{Graph, Kind, PostId, Role};
 use tangle_harness::{Device, Harness, Network};
 
-use super::uploader::Upload;
 use super::{Args, History, Variant};
 use crate::history::{Draft, FeedShape, START_TIME_MS, sign_drafts};
+use crate::load::upload_posts;
 use crate::processes::create_harness;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -78,10 +78,10 @@ impl Setup {
     /// Returns the time at which the upload started, once it is saved.
     fn upload_posts(&mut self, drafts: &[Draft]) -> Result<Instant> {
         let (History { generator, graph }, posts) = (&mut self.history, sign_drafts(drafts));
-        let upload = Upload::new(generator.feed, graph.get_checkpoint(graph.len()), &posts);
-        graph.insert(posts);
+        let checkpoint = graph.get_checkpoint(graph.len());
+        graph.insert(posts.clone());
         self.content_count = graph.get_content_count().into();
-        upload.send_until_saved(&self.network.relays[0].address, &generator.owner, TIMEOUT)
+        upload_posts(&self.network, &generator.owner, (generator.feed, checkpoint), &posts)
     }
 
     fn wait_until_mirrored(&self, device: &Device) -> Result<()> {

@@ -8,8 +8,8 @@ use rayon::prelude::*;
 use tangle_core::{Checkpoint, Graph, Kind, PostId, Role, VerifiedPost};
 use tangle_harness::{Device, Harness, Network};
 
-use crate::bench::backlog::uploader::Upload;
 use crate::history::{FeedGenerator, FeedShape, START_TIME_MS, sign_drafts};
+use crate::load::upload_posts;
 use crate::processes::create_harness;
 
 pub const TIMEOUT: Duration = Duration::from_secs(300);
@@ -66,8 +66,7 @@ impl Fixture {
         let mut graph = Graph::new(generator.feed);
         graph.insert(posts.clone());
         let (feed, digest) = (generator.feed.to_string(), PostId(graph.get_checkpoint(u32::MAX).digest).to_string());
-        let upload = Upload::new(generator.feed, Checkpoint::default(), &posts);
-        upload.send_until_saved(&network.relays[0].address, &generator.owner, TIMEOUT)?;
+        upload_posts(&network, &generator.owner, (generator.feed, Checkpoint::default()), &posts)?;
 
         device.api.follow_feed(&feed)?;
         let api = &device.api;

@@ -59,6 +59,24 @@ fn default_limits_pass_2000_feeds_and_a_backlog_of_40000_posts() -> Result<()> {
 }
 
 #[test]
+fn a_frozen_follower_of_a_flood_takes_no_growing_queue_and_catches_up_later() -> Result<()> {
+    let mut scenario = Scenario::start(3)?;
+    scenario.exchange_posts()?;
+    let post_count = scenario.wait_until_converged()?.len() as u64 + 800;
+    scenario.member.process.pause()?;
+    // 40 MB exceed the kernel's buffers and the gateway's 16 MiB together.
+    let Scenario { owner, feed, .. } = &scenario;
+    (0..8).try_for_each(|_| owner.api.publish_batch(feed, &vec!["x".repeat(50_000); 100]).map(drop))?;
+    scenario.fleet.harness.wait_until_saved(owner, REPAIR_TIMEOUT)?;
+    scenario.wait_until("the gateway has dropped the follower's posts", || {
+        Ok(scenario.sum_metric("slow_consumers_total")? > 0 && scenario.sum_metric("send_queue_bytes")? < 1 << 20)
+    })?;
+    scenario.member.process.resume()?;
+    let Scenario { member, feed, .. } = &scenario;
+    scenario.wait_until("the follower has the flood", || Ok(member.api.get_feed(feed)?.post_count == post_count))
+}
+
+#[test]
 fn uploads_past_a_rate_or_storage_limit_are_refused_and_kept() -> Result<()> {
     let mut scenario = Scenario::start(3)?;
     let cases = [

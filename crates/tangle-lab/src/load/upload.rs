@@ -1,0 +1,62 @@
+//! Uploads given posts in a given order, which a device cannot be made to do.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use tangle_core::{Checkpoint, PostEncoder, PostId, TangleId, VerifiedPost};
+use tangle_harness::Network;
+
+use super::population::{Feed, Person, Tally, Upload};
+use super::{Load, LoadOptions, Population, Progress, SessionSpec};
+use crate::history;
+
+const CHUNK_BYTES: usize = 48 << 10;
+
+/// Sends `posts` as the first device of `person` to the first relay. The relays hold `checkpoint` of `feed` before.
+/// Returns the time at which it began to connect, once every post is saved.
+pub fn upload_posts(
+    network: &Network,
+    person: &history::Person,
+    (feed, checkpoint): (TangleId, Checkpoint),
+    posts: &[VerifiedPost],
+) -> Result<Instant> {
+    let feed = Feed {
+        id: feed,
+        owner: 0,
+        setup_uploads: Vec::new(),
+        setup_checkpoint: checkpoint,
+        setup_graph: None,
+        uploads: list_uploads(posts),
+        expected: Tally::default(),
+    };
+    let population = Arc::new(Population { people: vec![Person::from(person)], feeds: vec![feed] });
+    // Unlike the load, this takes the proxies in front of the relays.
+    let addresses = network.relays.iter().map(|relay| relay.address.clone()).collect();
+    let (options, start) = (LoadOptions { addresses, ..LoadOptions::new(network, 1) }, Instant::now());
+    let load = Load::start(&population, &options, SessionSpec::list_uploaders(&population, 0..1, 0))?;
+    load.start_schedule()?;
+    load.wait_until("the upload is saved", Progress::is_complete)?;
+    Ok(start)
+}
+
+/// Returns the chunks, and then a receipt request for each post that no other descends from.
+fn list_uploads(posts: &[VerifiedPost]) -> Vec<Upload> {
+    let create_upload = |id, chunk| Upload { feed: 0, offset: Duration::ZERO, id, chunk, is_last: true };
+    let (mut uploads, mut encoder, mut chunk) = (Vec::new(), PostEncoder::new(), Vec::new());
+    let ancestors: BTreeSet<&PostId> =
+        posts.iter().flat_map(|post| post.header().parents.iter().chain(&post.header().links)).collect();
+    let mut heads = Vec::new();
+    for (index, post) in posts.iter().enumerate() {
+        encoder.encode(post, &mut chunk);
+        if chunk.len() >= CHUNK_BYTES || index + 1 == posts.len() {
+            uploads.push(create_upload(post.id(), std::mem::take(&mut chunk).into()));
+            encoder = PostEncoder::new();
+        } else if !ancestors.contains(&post.id()) {
+            heads.push(create_upload(post.id(), Bytes::new()));
+        }
+    }
+    [uploads, heads].concat()
+}
