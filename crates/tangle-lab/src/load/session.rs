@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tangle_core::{Graph, PostDecoder, PostEncoder, PostId, PublicKey};
+use tangle_core::{Graph, PostDecoder, PostId, PublicKey};
 use tangle_sync::limits::{INITIAL_UPLOAD_WINDOW_BYTES, MAX_RECEIPT_REQUEST_IDS, TRANSFER_WINDOW_BUDGET_BYTES};
 use tangle_sync::message::shorten_digest;
 use tangle_sync::{
