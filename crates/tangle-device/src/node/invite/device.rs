@@ -9,6 +9,7 @@ use super::{IssuedInvite, LinkGrant, Route};
 use crate::limits::DEVICE_INVITE_LIFETIME;
 use crate::node::DeviceNode;
 use crate::node::publish::check_name;
+use crate::node::values::Table;
 use crate::profile::ProfileRecord;
 use crate::{Error, Result};
 
@@ -18,6 +19,25 @@ pub(super) struct DeviceInvite {
     linked_key: Option<PublicKey>,
     /// The name for the new key.
     name: Option<String>,
+}
+
+/// By request mailbox.
+pub(super) const ACCEPTANCES: Table<AcceptanceBackoff> = Table::new("link-acceptance/1/");
+
+/// A request stays in its mailbox, and every watch delivers it again. The acceptance, which has the whole identity log,
+/// is sent again in case it was lost, after 1 s, 2 s, 4 s and so on.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct AcceptanceBackoff {
+    sent_time_ms: u64,
+    delay_ms: u64,
+}
+
+impl AcceptanceBackoff {
+    /// Returns the state after sending at `now_ms`, or `None` if that is too early.
+    fn try_send(&self, now_ms: u64) -> Option<Self> {
+        let delay_ms = self.delay_ms.saturating_mul(2).max(1000);
+        (now_ms.abs_diff(self.sent_time_ms) >= self.delay_ms).then_some(Self { sent_time_ms: now_ms, delay_ms })
+    }
 }
 
 impl DeviceNode {
@@ -105,6 +125,12 @@ impl DeviceNode {
             None => self.link_key(now, ticket.clone(), key, consent, name),
         };
         let is_direct = matches!(route, Route::Peer(_));
+        if result.is_ok() && !is_direct {
+            let (mailbox, store) = (ticket.rendezvous.get_request_mailbox(), self.get_store_mut());
+            let backoff = ACCEPTANCES.get(store, &mailbox).unwrap_or_default().try_send(now.unix_ms);
+            let Some(backoff) = backoff else { return Ok(()) };
+            ACCEPTANCES.put(store, &mailbox, &backoff);
+        }
         let reply = match result {
             Ok(()) => InviteMessage::LinkAccepted {
                 key,
@@ -136,5 +162,17 @@ impl DeviceNode {
         }
         self.store_invite(IssuedInvite::Device(DeviceInvite { ticket, linked_key: Some(key), name }));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn acceptance_is_repeated_at_doubling_intervals() {
+        let mut backoff = AcceptanceBackoff::default();
+        let is_sent = |second: &u64| backoff.try_send(second * 1000).map(|next| backoff = next).is_some();
+        assert_eq!(Vec::from_iter((0..100).filter(is_sent)), [0, 1, 3, 7, 15, 31, 63]);
     }
 }

@@ -173,6 +173,7 @@ impl DeviceNode {
         let is_obsolete = |invite: &IssuedInvite| invite.get_rendezvous().expires_ms + RETENTION_MS < now_ms;
         for (mailbox, _) in self.invites.issued.extract_if(.., |_, invite| is_obsolete(invite)) {
             ISSUED_INVITES.delete(self.engine.get_store_mut(), &mailbox);
+            device::ACCEPTANCES.delete(self.engine.get_store_mut(), &mailbox);
         }
         let Some(gateway) = gateway else { return false };
         let mut has_open_invites = false;
