@@ -27,7 +27,7 @@ pub struct StoreOptions {
 impl StoreOptions {
     pub fn for_device() -> Self {
         Self {
-            max_graph_memory_bytes: 192 << 20,
+            max_graph_memory_bytes: 256 << 20,
             max_inline_load_entries: 8192,
             max_pending_bytes: 64 << 20,
             max_held_bytes_per_tangle: 128 << 20,
@@ -42,7 +42,6 @@ impl StoreOptions {
 
     pub fn for_relay() -> Self {
         Self {
-            max_graph_memory_bytes: 256 << 20,
             max_held_bytes: 2 << 30,
             tracks_arrivals: false,
             snapshot_interval_bytes: 16 << 20,
