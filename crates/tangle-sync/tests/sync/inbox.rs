@@ -105,3 +105,23 @@ fn diverged_ends_converge_without_loading_a_graph_outside_a_job() {
     pair.run_until_idle();
     assert_converged(&mut pair, feed);
 }
+
+#[test]
+fn an_upload_on_an_idle_proxied_channel_waits_for_the_evicted_graph() {
+    let (mut owner, mut writer) = (Person::new(1), Person::new(2));
+    let evicting = StoreOptions { max_inline_load_entries: 0, max_graph_memory_bytes: 0, ..StoreOptions::for_relay() };
+    let [opener, acceptor] = [StoreOptions::for_device(), evicting]
+        .map(|options| Store::open(Arc::new(MemoryDisk::new()), options).unwrap());
+    let mut pair = Pair::new(opener, acceptor, [7; 32]);
+    (pair.acceptor.is_home, pair.acceptor.peer) = (true, writer.to_reader());
+    let feed = owner.create_feed(&mut pair.acceptor);
+    owner.grant(&mut pair.acceptor, feed, &writer);
+    let channel = connect(&mut pair, feed);
+    (0..8).for_each(|_| _ = owner.create_feed(&mut pair.acceptor));
+    pair.run_until_idle();
+    assert!(pair.acceptor.engine.get_store().is_slow_to_load(&feed));
+    writer.publish(&mut pair.opener, feed, 1);
+    pair.run_until_idle();
+    assert!(pair.opener.engine.is_delivered(channel));
+    assert_converged(&mut pair, feed);
+}
