@@ -145,6 +145,8 @@ pub const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
 pub const SYNCING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Posts from another relay are offered to the remaining homes after this long, by when those normally have them.
 pub const OFFER_DELAY: Duration = Duration::from_millis(200);
+/// A substitute may discard an offer after this long, by when it has the view that the sender had then.
+pub const OFFER_EXPIRY: Duration = Duration::from_secs(1);
 /// The delay before a failed replica channel is opened again.
 pub const REPLICA_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A replica channel is closed after its tangle has had no new post for this long.

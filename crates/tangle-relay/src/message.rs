@@ -138,6 +138,8 @@ pub(crate) enum RepairMessage {
     },
     Confirm(Vec<TangleId>),
     Progress(DiskProgress),
+    /// The sender's next `Open` hands this tangle off, and needs no posts in return.
+    Handoff(TangleId),
 }
 
 /// A tangle's checkpoint at the sender.

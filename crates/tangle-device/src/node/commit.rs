@@ -156,6 +156,7 @@ impl DeviceNode {
             self.get_store_mut().insert_verified(identity, unknown_posts, IMPORT_SOURCE)?;
             self.refresh_identity(now)?;
         }
+        self.retry_refused_tangle(now, feed);
         self.schedule_notice(now, feed)?;
         self.complete_join(feed)
     }

@@ -290,6 +290,15 @@ impl DeviceNode {
             .schedule_reopen(tangle, now.monotonic + if has_new_evidence { MAX_REOPEN_DELAY } else { delay });
     }
 
+    /// Opens a refused tangle again soon, because a grant may have removed the reason for the refusal.
+    pub(super) fn retry_refused_tangle(&mut self, now: Time, tangle: TangleId) {
+        let time = now.monotonic + MAX_REOPEN_DELAY;
+        let is_waiting = |state: &Subscription| state.refusal.is_some() && state.reopen_time > Some(time);
+        if self.subscriptions.tangles.get(&tangle).is_some_and(is_waiting) {
+            self.subscriptions.schedule_reopen(tangle, time);
+        }
+    }
+
     fn set_current(&mut self, tangle: TangleId, is_current: bool) {
         if let Some(state) = self.subscriptions.tangles.get_mut(&tangle) {
             state.is_current = is_current;

@@ -38,8 +38,11 @@ impl Mesh {
 
     /// Tells whether each of `relays` has reported all of them as available.
     pub fn are_mutually_available(&self, relays: &[RelayId]) -> bool {
-        relays
-            .iter()
-            .all(|&relay| relays.iter().all(|other| self.get_peer(relay).unavailable.binary_search(other).is_err()))
+        relays.iter().all(|&relay| self.can_reach_all(relay, relays))
+    }
+
+    /// Tells whether `relay` has reported all of `others` as available.
+    pub fn can_reach_all(&self, relay: RelayId, others: &[RelayId]) -> bool {
+        others.iter().all(|other| self.get_peer(relay).unavailable.binary_search(other).is_err())
     }
 }

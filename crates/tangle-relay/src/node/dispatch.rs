@@ -247,7 +247,7 @@ impl Roles {
                     self.home.handle_store_event(context, &self.replication, &event);
                 }
                 EngineEvent::Synced { channel, tangle, status } => {
-                    self.replication.handle_synced(context, &tangle, channel, status.is_current);
+                    self.replication.handle_synced(context, &tangle, channel, status);
                 }
                 EngineEvent::Delivered { tangle, .. } => self.replication.handle_delivered(context, &tangle),
                 EngineEvent::Refused { channel, tangle, refusal } => {

@@ -2,13 +2,15 @@
 
 use tangle_core::TangleId;
 use tangle_sync::{
-    AcceptOptions, ChannelId, ChannelMessage, CloseReason, ConnectionId, Open, OpenOptions, Reader, Readiness,
-    send_channel_message,
+    AcceptOptions, Access, ChannelId, ChannelMessage, CloseReason, ConnectionId, Open, OpenOptions, Reader, Readiness,
+    SyncStatus, send_channel_message,
 };
 
 use super::Replication;
+use super::state::Direction;
 use crate::context::Context;
 use crate::limits::{MAX_BACKGROUND_TRANSFERS, REPLICA_RETRY_DELAY};
+use crate::message::{RelayMessage, RepairMessage};
 use crate::placement::RelayId;
 
 impl Replication {
@@ -53,6 +55,7 @@ impl Replication {
         let is_needed =
             relay != RelayId::LOCAL && state.get_channel(relay).is_none() && context.now.monotonic >= state.retry_time;
         let Some(&link) = context.mesh.get_link(relay).filter(|_| is_needed) else { return };
+        let is_active = context.mesh.list_active(&tangle.0, &mut state.homes).contains(&relay);
         let options = OpenOptions {
             tangle: *tangle,
             reader: Reader::Relay,
@@ -65,7 +68,16 @@ impl Replication {
             readiness: self.get_replica_readiness(context, tangle),
         };
         let channel = context.engine.open_channel(context.io, link.connection, options);
-        self.record_channel(context, tangle, relay, channel);
+        self.record_channel(context, tangle, relay, channel, is_active);
+    }
+
+    /// Opens a channel that takes this relay's copy to `home`, and asks for no posts in return.
+    pub(super) fn open_handoff_channel(&mut self, context: &mut Context, tangle: &TangleId, home: RelayId) {
+        let state = self.tangles.entry(*tangle).or_default();
+        if state.get_channel(home).is_none() && context.now.monotonic >= state.retry_time {
+            context.send_to_relay(home, &RelayMessage::Repair(RepairMessage::Handoff(*tangle)));
+            self.open_channel(context, tangle, home, None);
+        }
     }
 
     /// Answers another relay's `Open`.
@@ -74,6 +86,8 @@ impl Replication {
         let tangle = open.tangle;
         let state = self.tangles.entry(tangle).or_default();
         state.demand_time = context.now.monotonic;
+        let is_handoff = self.peers[relay.to_index()].announced_handoff.take() == Some(tangle);
+        let sends_posts = !is_handoff || context.mesh.list_active(&tangle.0, &mut state.homes).contains(&relay);
         let existing = state.get_channel(relay);
         // When both ends open at once, both keep the channel of the lower key.
         if existing.is_some_and(|existing| existing.is_opener)
@@ -87,7 +101,7 @@ impl Replication {
             if let Some(existing) = existing {
                 context.engine.close_channel(context.io, existing, CloseReason::Finished);
             }
-            self.record_channel(context, &tangle, relay, channel);
+            self.record_channel(context, &tangle, relay, channel, sends_posts);
         }
     }
 
@@ -98,12 +112,50 @@ impl Replication {
         readiness
     }
 
-    fn record_channel(&mut self, context: &Context, tangle: &TangleId, relay: RelayId, channel: ChannelId) {
+    fn record_channel(
+        &mut self,
+        context: &mut Context,
+        tangle: &TangleId,
+        relay: RelayId,
+        channel: ChannelId,
+        sends_posts: bool,
+    ) {
         let state = self.tangles.entry(*tangle).or_default();
         state.activity_time = context.now.monotonic;
         let replica = state.get_or_add_replica(relay);
         (replica.channel, replica.is_synced) = (Some(channel), false);
+        replica.direction = if sends_posts { Direction::Both } else { Direction::Inbound };
+        replica.opened_count = context.engine.get_store().get_durable_count(tangle);
+        if !sends_posts {
+            context.engine.set_receive_only(context.io, channel);
+        }
         self.due_reviews.insert(*tangle);
+    }
+
+    /// Closes the one-way channels that have done their job or are in the way, and this relay's own channels to relays
+    /// that no longer need new posts. Otherwise a home would pass all that it fetches on to its former substitutes.
+    pub(super) fn close_obsolete_channels(&mut self, context: &mut Context, tangle: &TangleId, is_handing_off: bool) {
+        let state = self.tangles.entry(*tangle).or_default();
+        if state.peers.is_empty() {
+            return;
+        }
+        let active = context.mesh.list_active(&tangle.0, &mut state.homes);
+        let mut obsolete = Vec::new();
+        for (peer, channel) in state.peers.iter().filter_map(|peer| Some((peer, peer.channel?))) {
+            let (is_active, is_fetched) = (active.contains(&peer.relay), channel.is_opener && peer.is_synced);
+            let is_obsolete = match peer.direction {
+                Direction::Both => is_fetched && !is_active && context.engine.is_delivered(channel),
+                Direction::Inbound => is_fetched || is_active,
+                Direction::Outbound => channel.is_opener && !is_handing_off,
+            };
+            obsolete.extend(is_obsolete.then_some((peer.relay, channel, is_active)));
+        }
+        for (relay, channel, is_active) in obsolete {
+            self.close_channel(context, tangle, channel);
+            if is_active {
+                self.queue_offer(context, relay, tangle);
+            }
+        }
     }
 
     pub(super) fn close_channel(&mut self, context: &mut Context, tangle: &TangleId, channel: ChannelId) {
@@ -119,13 +171,15 @@ impl Replication {
         Some(replica.relay)
     }
 
-    pub fn handle_synced(&mut self, context: &mut Context, tangle: &TangleId, channel: ChannelId, is_current: bool) {
+    pub fn handle_synced(&mut self, context: &mut Context, tangle: &TangleId, channel: ChannelId, status: SyncStatus) {
         // The event may have been queued before the channel was closed for a new epoch.
         let is_open = context.engine.get_tangle(channel).is_some();
         let Some(state) = self.tangles.get_mut(tangle).filter(|_| is_open) else { return };
         let Some(replica) = state.peers.iter_mut().find(|peer| peer.channel == Some(channel)) else { return };
-        replica.is_synced = true;
-        if is_current {
+        replica.is_synced = status.access == Access::Full;
+        if !replica.is_synced {
+            replica.direction = Direction::Outbound;
+        } else if status.is_current {
             self.inherit_currentness(tangle);
         }
         self.due_reviews.insert(*tangle);
@@ -153,7 +207,13 @@ impl Replication {
             tracing::debug!(%tangle, %reason, "a replica channel failed");
             state.retry_time = context.now.monotonic + REPLICA_RETRY_DELAY;
         }
-        if context.mesh.list_active(&tangle.0, &mut state.homes).contains(&relay) {
+        // The peer has fetched this copy. It holds more, so another offer would only make it fetch again, for ever.
+        let count = context.engine.get_store().get_durable_count(tangle);
+        let is_fetched = *reason == CloseReason::Finished
+            && state
+                .find_replica(relay)
+                .is_some_and(|found| found.direction == Direction::Outbound && found.opened_count == count);
+        if !is_fetched && context.mesh.list_active(&tangle.0, &mut state.homes).contains(&relay) {
             self.queue_offer(context, relay, tangle);
         }
     }

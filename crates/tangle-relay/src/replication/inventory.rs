@@ -37,6 +37,7 @@ impl Replication {
                 self.scan.is_due = true;
                 self.check_disk(context, relay, remembered);
             }
+            RepairMessage::Handoff(tangle) => peer.announced_handoff = Some(tangle),
             RepairMessage::Progress(progress) => self.history.record_report(context.mesh.get_key(relay), progress),
             RepairMessage::Offers { offers, is_inventory } => {
                 offers.into_iter().for_each(|offer| self.handle_offer(context, relay, offer, is_inventory));
@@ -132,6 +133,17 @@ impl Replication {
             self.due_reviews.insert(*tangle);
         }
         relays.retain(|relay| *relay != RelayId::LOCAL && state.get_channel(*relay).is_none());
+        // While links heal, the commits are mostly repairs, and the substitutes are about to be replaced by homes.
+        let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
+        if relays.iter().any(|relay| !homes.contains(relay)) && context.mesh.is_healing() {
+            for &relay in relays.iter().filter(|relay| !homes.contains(relay)) {
+                if !state.unconfirmed.contains(&relay) {
+                    state.unconfirmed.push(relay);
+                }
+                self.pacer.copies.push_back((relay, *tangle));
+            }
+            relays.retain(|relay| homes.contains(relay));
+        }
         relays.into_iter().for_each(|relay| self.queue_offer(context, relay, tangle));
     }
 

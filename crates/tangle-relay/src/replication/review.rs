@@ -6,9 +6,10 @@ use tangle_core::TangleId;
 use tangle_sync::Readiness;
 
 use super::Replication;
+use super::state::Direction;
 use crate::context::Context;
 use crate::limits::{
-    HANDOFF_DELAY, MAX_BACKGROUND_TRANSFERS, REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SYNCING_TIMEOUT,
+    HANDOFF_DELAY, MAX_BACKGROUND_TRANSFERS, OFFER_EXPIRY, REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SYNCING_TIMEOUT,
 };
 use crate::placement::{RelayId, RelaySet};
 
@@ -33,11 +34,14 @@ impl Replication {
         self.raise_readiness(context, tangle);
         let need = self.find_need(context, tangle);
         tracing::trace!(%tangle, ?need, state = ?self.tangles[tangle], epoch = ?self.epoch, "reviewing a tangle");
+        self.close_obsolete_channels(context, tangle, need == Need::Handoff);
         let has_slot = self.update_transfer_slot(context, tangle, need);
         let state = self.tangles.entry(*tangle).or_default();
         // One source at a time: after the first has been fetched, the other offers usually match.
         let is_idle = !state.is_fetching();
-        let source = state.peers.iter().find(|peer| peer.offer.is_some() && is_idle).map(|peer| peer.relay);
+        let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
+        let sources = state.peers.iter().filter(|peer| peer.offer.is_some() && is_idle).map(|peer| peer.relay);
+        let source = sources.min_by_key(|relay| !homes.contains(relay));
         match (need, source) {
             (Need::Serving, Some(relay)) => self.open_channel(context, tangle, relay, None),
             (Need::Serving, None) if state.peers.iter().all(|peer| peer.offer.is_none()) => {
@@ -87,6 +91,12 @@ impl Replication {
         if state.is_damaged {
             return Need::Serving;
         }
+        // An offer that has waited for a slot is outdated once its sender reaches all homes.
+        if !is_home && now >= state.demand_time + OFFER_EXPIRY {
+            for peer in state.peers.iter_mut().filter(|peer| mesh.can_reach_all(peer.relay, &homes)) {
+                peer.offer.take_if(|(_, is_inventory)| !*is_inventory);
+            }
+        }
         if state.peers.iter().any(|peer| peer.offer.is_some()) {
             return Need::Repair;
         }
@@ -96,7 +106,8 @@ impl Replication {
         // A relay that opened a channel to this one sees it as active, and would only copy the tangle back.
         if state.peers.iter().any(|peer| peer.channel.is_some_and(|channel| !channel.is_opener)) {
             state.demand_time = now;
-        } else if state.peers.iter().all(|peer| peer.channel.is_none()) {
+        }
+        if state.peers.iter().all(|peer| peer.channel.is_none() || peer.direction == Direction::Outbound) {
             state.current_epoch = 0;
         }
         let is_due = now >= state.demand_time + HANDOFF_DELAY && context.engine.get_store().contains_tangle(tangle);
@@ -117,7 +128,12 @@ impl Replication {
             self.transfer_count += 1;
             context.counters.repair_count += 1;
         } else if !state.is_transferring && !std::mem::replace(&mut state.is_queued, true) {
-            self.transfer_queue.push_back(*tangle);
+            // What another home's inventory offers is what devices lack. The other offers mostly repeat it.
+            let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
+            match state.peers.iter().any(|peer| matches!(peer.offer, Some((_, true))) && homes.contains(&peer.relay)) {
+                true => self.transfer_queue.push_front(*tangle),
+                false => self.transfer_queue.push_back(*tangle),
+            }
         }
         state.is_transferring
     }
@@ -127,7 +143,7 @@ impl Replication {
         let state = self.tangles.entry(*tangle).or_default();
         let homes: RelaySet = context.mesh.get_homes(&tangle.0, &mut state.homes).clone();
         for &home in &homes {
-            self.open_channel(context, tangle, home, None);
+            self.open_handoff_channel(context, tangle, home);
         }
         let state = self.tangles.entry(*tangle).or_default();
         let is_confirmed =
@@ -144,16 +160,12 @@ impl Replication {
         }
     }
 
-    /// Closes this relay's own channels that are idle, or that lead to a relay that no longer needs new posts.
+    /// Closes this relay's own channels that are idle, or that bring it posts that it no longer needs.
     fn close_unused_channels(&mut self, context: &mut Context, tangle: &TangleId) {
         let state = self.tangles.entry(*tangle).or_default();
         let is_idle = context.now.monotonic >= state.activity_time + REPLICA_IDLE_TIMEOUT;
-        let active = context.mesh.list_active(&tangle.0, &mut state.homes);
-        let is_local_active = active.contains(&RelayId::LOCAL);
-        let is_stored = context.engine.get_store().contains_tangle(tangle);
-        let unused = state.peers.iter().filter(|peer| {
-            is_idle || (peer.is_synced && (!active.contains(&peer.relay) || !(is_local_active || is_stored)))
-        });
+        let is_local_active = context.mesh.list_active(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
+        let unused = state.peers.iter().filter(|peer| is_idle || (peer.is_synced && !is_local_active));
         let channels = unused.filter_map(|peer| peer.channel).filter(|&channel| context.engine.is_delivered(channel));
         for channel in channels.filter(|channel| channel.is_opener).collect::<Vec<_>>() {
             self.close_channel(context, tangle, channel);

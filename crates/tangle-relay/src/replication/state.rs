@@ -51,6 +51,17 @@ pub(super) struct PeerState {
     pub offers: BTreeSet<TangleId>,
     pub offer_time: Duration,
     pub confirmations: Vec<TangleId>,
+    /// The tangle that the peer's next `Open` hands off.
+    pub announced_handoff: Option<TangleId>,
+}
+
+/// Which way a replica channel carries posts. A relay that is about to drop its copy gets none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Direction {
+    Both,
+    Inbound,
+    /// Such a channel never counts as synced.
+    Outbound,
 }
 
 /// The relation of one tangle to one other relay, while there is a channel or an open offer.
@@ -60,6 +71,9 @@ pub(super) struct Replica {
     pub channel: Option<ChannelId>,
     /// Whether this relay has got everything that the peer had when `channel` was opened.
     pub is_synced: bool,
+    pub direction: Direction,
+    /// The durable count here when `channel` was opened.
+    pub opened_count: u32,
     /// The peer's checkpoint, until this relay has its posts, and whether it came in an inventory.
     pub offer: Option<(Offer, bool)>,
 }
@@ -127,7 +141,14 @@ impl TangleState {
     pub fn get_or_add_replica(&mut self, relay: RelayId) -> &mut Replica {
         let index = self.peers.iter().position(|peer| peer.relay == relay).unwrap_or_else(|| {
             self.peers.reserve_exact(1);
-            self.peers.push(Replica { relay, channel: None, is_synced: false, offer: None });
+            self.peers.push(Replica {
+                relay,
+                channel: None,
+                is_synced: false,
+                direction: Direction::Both,
+                opened_count: 0,
+                offer: None,
+            });
             self.peers.len() - 1
         });
         &mut self.peers[index]

@@ -133,3 +133,44 @@ fn a_short_partition_copies_few_idle_tangles_and_delays_no_new_post() {
     fleet.network.run_for(MINUTE);
     assert_eq!((0..10).map(|index| fleet.get_status(index).tangle_count).sum::<u64>(), 3 * TANGLE_COUNT as u64);
 }
+
+/// Each side writes to every tangle. After healing, only the homes have a use for the other side's posts. Substitutes
+/// still get some while the links heal one by one.
+#[test]
+fn substitutes_store_little_more_after_a_partition_heals() {
+    const TANGLE_COUNT: usize = 400;
+    // Replica channels outlast the last post by 30 s, so they are still open in the first case.
+    for idle_time in [Duration::from_secs(5), MINUTE] {
+        let mut fleet = Fleet::start(10);
+        let tangles: Vec<_> = (0..TANGLE_COUNT).map(get_tangle).collect();
+        fleet.partition_relays(&[0, 1, 2]);
+        fleet.network.run_for(Duration::from_secs(15));
+        for index in 0..TANGLE_COUNT {
+            let homes = fleet.rank_relays(&tangles[index]);
+            let find_writer = |is_minority| *homes.iter().find(|&&relay| (relay < 3) == is_minority).unwrap();
+            fleet.insert_posts(find_writer(true), create_posts(index, &Vec::from_iter(1..=5)));
+            fleet.insert_posts(find_writer(false), create_posts(index, &Vec::from_iter(6..=25)));
+        }
+        fleet.network.run_for(idle_time);
+        let homes: Vec<_> = tangles.iter().map(|tangle| fleet.rank_relays(tangle)[..3].to_vec()).collect();
+        let count_commits = |fleet: &mut Fleet| (0..10).map(|relay| fleet.get_status(relay).committed_post_count).sum();
+        let count_home_posts = |fleet: &mut Fleet| -> u64 {
+            let copies =
+                tangles.iter().zip(&homes).flat_map(|(tangle, homes)| homes.iter().map(move |home| (tangle, home)));
+            copies.map(|(tangle, &home)| u64::from(fleet.get_post_count(home, tangle))).sum()
+        };
+        let expected_count = 3 * 26 * TANGLE_COUNT as u64;
+        let (commit_count, missing_count): (u64, _) =
+            (count_commits(&mut fleet), expected_count - count_home_posts(&mut fleet));
+
+        fleet.network.heal_links();
+        fleet.network.run_for(crate::fleet::CONVERGENCE_TIMEOUT);
+        assert_eq!(count_home_posts(&mut fleet), expected_count);
+        fleet.network.run_for(MINUTE);
+        let statuses: Vec<_> = (0..10).map(|relay| fleet.get_status(relay)).collect();
+        assert!(statuses.iter().all(|status| status.substitute_count == 0 && status.channel_count == 0));
+        let wasted_count = count_commits(&mut fleet) - commit_count - missing_count;
+        eprintln!("after {idle_time:?}: the homes needed {missing_count} posts, and substitutes stored {wasted_count}");
+        assert!(wasted_count < missing_count, "{wasted_count} of {missing_count}");
+    }
+}

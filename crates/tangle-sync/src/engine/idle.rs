@@ -48,6 +48,7 @@ impl Engine {
             id,
             tangle,
             reader: Reader::Key(principal),
+            is_receive_only: false,
             access: ReadAccess::Full,
             is_access_pending: false,
             readiness: Readiness::Current,

@@ -229,6 +229,7 @@ pub(super) fn create_channel(id: ChannelId, tangle: TangleId, reader: Reader, re
         reader,
         access: ReadAccess::None,
         is_access_pending: false,
+        is_receive_only: false,
         readiness,
         phase: Phase::Streaming,
         tentative_reconciliation: None,

@@ -41,6 +41,8 @@ pub(super) struct Channel {
     pub access: ReadAccess,
     /// Whether `access` rises with a grant that is not on disk yet. Until then nothing is announced.
     pub is_access_pending: bool,
+    /// Whether the peer gets no posts, whatever it may read.
+    pub is_receive_only: bool,
     pub readiness: Readiness,
     pub phase: Phase,
     /// An acceptor's reconciliation whose result the opener has yet to check. It resumes if the check fails.
