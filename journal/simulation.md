@@ -66,7 +66,7 @@ other causes were inferred from the log of actions, and those failures have not 
 | "Current, but lacks posts" on a dishonest device | The device had corrupted its own messages. | Not checked on that device in that round. |
 | "Current, but lacks posts" 22 ms after convergence (20268) | The device synced an unfollowed feed for a key notice, and a live post was on its way. Convergence covered only followed feeds. | Stricter: it covers every tangle that a device calls current. |
 | A substitute was current without posts that all homes had (306250) | The round ended while its link to one home was still down. The homes had stopped sending to it 100 ms earlier, and it was cut off before it could know. No rule can see that. | Stricter: convergence needs all links. |
-| "Current, but lacks posts" on a revoked device (344429, 396464) | The revocation came in a `Hello`, and the relay ended the reading before any disk, and so the model, had it. | The claim is judged again once no relay has an uncommitted control post of the feed or identity. |
+| "Current, but lacks posts" on a revoked device (344429, 396464) | The revocation came in a `Hello`, and the relay ended the reading before any disk, and so the model, had it. | The claim is judged again once no relay has an uncommitted revocation in the feed or identity. |
 
 Each of the last four seeds passes on its own commit with only the check changed.
 

@@ -135,7 +135,8 @@ impl World {
             // The model learns of a revocation once it is on some disk, and a relay ends the reading before that. The
             // claim is judged again at the device's next step.
             let identity = self.machines[host.0].person.map(|person| self.people[person].identity);
-            if identity.into_iter().chain([feed]).any(|tangle| self.has_uncommitted_control_post(&tangle)) {
+            if identity.into_iter().chain([feed]).any(|tangle| self.has_uncommitted_revocation(&tangle)) {
+                *self.outcome.counts.entry("deferred_claims").or_default() += 1;
                 self.machines[host.0].observed_counts.1 = u64::MAX;
             } else {
                 bail!("tangle {feed} is called current, but lacks {missing_count} posts that all homes had");
@@ -144,13 +145,13 @@ impl World {
         Ok(())
     }
 
-    fn has_uncommitted_control_post(&mut self, tangle: &TangleId) -> bool {
+    fn has_uncommitted_revocation(&mut self, tangle: &TangleId) -> bool {
         self.list_hosts(|machine, network| machine.is_relay() && machine.is_running(network)).into_iter().any(|host| {
             let store = self.machines[host.0].get_store(&mut self.network);
             let durable_count = store.get_durable_count(tangle);
-            store
-                .get_loaded_graph(tangle)
-                .is_some_and(|graph| (durable_count..graph.len()).any(|index| graph.is_control(index)))
+            store.get_loaded_graph(tangle).is_some_and(|graph| {
+                graph.iterate_control_posts(durable_count..graph.len()).any(|post| post.kind().is_revocation())
+            })
         })
     }
 
