@@ -145,6 +145,8 @@ pub const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
 pub const SYNCING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Posts from another relay are offered to the remaining homes after this long, by when those normally have them.
 pub const OFFER_DELAY: Duration = Duration::from_millis(200);
+/// An offer names its heads if they are at most this many, and the graph is in memory.
+pub const MAX_OFFER_HEADS: usize = 8;
 /// A substitute may discard an offer after this long, by when it has the view that the sender had then.
 pub const OFFER_EXPIRY: Duration = Duration::from_secs(1);
 /// The delay before a failed replica channel is opened again.

@@ -143,11 +143,13 @@ pub(crate) enum RepairMessage {
 }
 
 /// A tangle's checkpoint at the sender.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Offer {
     pub tangle: TangleId,
     pub count: u32,
     pub digest: [u8; 32],
+    /// All heads of the set, or none. With them, a receiver that has more in another order needs no channel.
+    pub heads: Box<[PostId]>,
     pub is_current: bool,
 }
 

@@ -10,7 +10,7 @@ use super::Replication;
 use super::former_homes::list_removed_relays;
 use super::state::PeerState;
 use crate::context::Context;
-use crate::limits::{BATCH_TANGLES, OFFER_DELAY, OFFER_QUEUE_BYTES};
+use crate::limits::{BATCH_TANGLES, MAX_OFFER_HEADS, OFFER_DELAY, OFFER_QUEUE_BYTES};
 use crate::message::{Offer, RelayMessage, RepairMessage};
 use crate::placement::RelayId;
 
@@ -40,7 +40,10 @@ impl Replication {
             RepairMessage::Handoff(tangle) => peer.announced_handoff = Some(tangle),
             RepairMessage::Progress(progress) => self.history.record_report(context.mesh.get_key(relay), progress),
             RepairMessage::Offers { offers, is_inventory } => {
-                offers.into_iter().for_each(|offer| self.handle_offer(context, relay, offer, is_inventory));
+                offers
+                    .into_iter()
+                    .filter(|offer| offer.heads.len() <= MAX_OFFER_HEADS)
+                    .for_each(|offer| self.handle_offer(context, relay, offer, is_inventory));
             }
             RepairMessage::InventoryEnd { number, claim, removed_relays } if number == peer.request_number => {
                 if !self.disk.has_kept_disk {
@@ -63,7 +66,8 @@ impl Replication {
     }
 
     fn handle_offer(&mut self, context: &mut Context, relay: RelayId, offer: Offer, is_inventory: bool) {
-        let state = self.tangles.entry(offer.tangle).or_default();
+        let tangle = offer.tangle;
+        let state = self.tangles.entry(tangle).or_default();
         state.demand_time = context.now.monotonic;
         if state.peers.is_empty() && has_checkpoint(context.engine.get_store_mut(), &offer) {
             return self.confirm_offer(relay, &offer);
@@ -72,8 +76,8 @@ impl Replication {
         let was_inventory = matches!(replica.offer, Some((_, true)));
         replica.offer = Some((offer, is_inventory || was_inventory));
         self.peers[relay.to_index()].missing_count += usize::from(is_inventory && !was_inventory);
-        self.resolve_offers(context, &offer.tangle);
-        self.due_reviews.insert(offer.tangle);
+        self.resolve_offers(context, &tangle);
+        self.due_reviews.insert(tangle);
     }
 
     /// Confirms the offers whose posts are here, or that a synced channel is bringing.
@@ -90,6 +94,21 @@ impl Replication {
             peer.missing_count -= usize::from(is_inventory);
             self.is_progress_stale |= is_inventory && peer.missing_count == 0;
             self.confirm_offer(relay, &offer);
+        }
+    }
+
+    /// Loads the graph if that may resolve an offer. A channel would load it too, and the sender's as well.
+    pub(super) fn resolve_smaller_offers(&mut self, context: &mut Context, tangle: &TangleId) {
+        let store = context.engine.get_store_mut();
+        let count = store.get_durable_count(tangle);
+        let mut offers = self.tangles[tangle].peers.iter().filter_map(|peer| peer.offer.as_ref());
+        if store.get_loaded_graph(tangle).is_none()
+            && !store.is_slow_to_load(tangle)
+            && offers.any(|(offer, _)| offer.count < count)
+            && store.get_graph(tangle).is_ok()
+        {
+            self.load_count += 1;
+            self.resolve_offers(context, tangle);
         }
     }
 
@@ -203,16 +222,27 @@ impl Replication {
             return None;
         };
         let is_current = self.evaluate_readiness(context.mesh, tangle) == Readiness::Current;
-        Some(Offer { tangle: *tangle, count: checkpoint.count, digest: checkpoint.digest, is_current })
+        let graph = context.engine.get_store().get_loaded_graph(tangle);
+        let graph = graph.filter(|graph| graph.len() == checkpoint.count && graph.get_head_count() <= MAX_OFFER_HEADS);
+        let heads = graph
+            .map(|graph| (graph, graph.list_heads()))
+            .filter(|(graph, heads)| heads.len() == graph.get_head_count());
+        let heads = heads
+            .map_or_else(Box::default, |(graph, heads)| heads.into_iter().map(|index| graph.get_id(index)).collect());
+        Some(Offer { tangle: *tangle, count: checkpoint.count, digest: checkpoint.digest, heads, is_current })
     }
 }
 
-/// Tells whether the offered set is the durable log here or, as far as that is cheap to see, a prefix of it.
+/// Tells whether the offered set is the durable log here or, as far as that is cheap to see, a part of it.
 fn has_checkpoint(store: &mut Store, offer: &Offer) -> bool {
     let durable_count = store.get_durable_count(&offer.tangle);
     let checkpoint = match offer.count.cmp(&durable_count) {
         std::cmp::Ordering::Greater => None,
         std::cmp::Ordering::Equal => store.get_durable_checkpoint(&offer.tangle).ok(),
+        std::cmp::Ordering::Less if !offer.heads.is_empty() => {
+            let Some(graph) = store.get_loaded_graph(&offer.tangle) else { return false };
+            return offer.heads.iter().all(|id| graph.get_index(id).is_some_and(|index| index < durable_count));
+        }
         std::cmp::Ordering::Less => {
             store.get_loaded_graph(&offer.tangle).map(|graph| graph.get_checkpoint(offer.count))
         }

@@ -62,6 +62,8 @@ pub(crate) struct Replication {
     transfer_count: usize,
     transfer_queue: VecDeque<TangleId>,
     pacer: Pacer,
+    /// The graphs that reviews have loaded in this slice of the background work.
+    load_count: usize,
     /// Watched identity logs that have left [`Readiness::Syncing`].
     caught_up_identities: Vec<IdentityId>,
     anti_entropy_time: Duration,
@@ -93,6 +95,7 @@ impl Replication {
             transfer_count: 0,
             transfer_queue: VecDeque::new(),
             pacer: Pacer::default(),
+            load_count: 0,
             caught_up_identities: Vec::new(),
             anti_entropy_time: Duration::ZERO,
         }
@@ -199,7 +202,9 @@ impl Replication {
         self.start_paced_transfers(context);
         self.send_offers(context);
         let mut budget = BATCH_TANGLES;
+        self.load_count = 0;
         while budget > 0
+            && self.load_count < MAX_BACKGROUND_TRANSFERS
             && let Some(tangle) = self.pop_review()
         {
             self.review_tangle(context, &tangle);

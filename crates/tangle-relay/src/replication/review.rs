@@ -31,6 +31,9 @@ impl Replication {
             return;
         }
         self.resolve_offers(context, tangle);
+        if self.transfer_count < MAX_BACKGROUND_TRANSFERS && !self.tangles[tangle].is_fetching() {
+            self.resolve_smaller_offers(context, tangle);
+        }
         self.raise_readiness(context, tangle);
         let need = self.find_need(context, tangle);
         tracing::trace!(%tangle, ?need, state = ?self.tangles[tangle], epoch = ?self.epoch, "reviewing a tangle");
