@@ -26,8 +26,10 @@ that crosses a rollback, a handoff during a roster change. We needed 100,000 run
 | A device got a members-only feed before its grant existed on disk | 1 of 200,000 | The read check uses the graph, which runs ahead of the disk. A channel that opened between the grant's insertion and its commit got the feed, although a crash could undo the grant. | Access rises only with the commit, and `Synced` waits for it. |
 | Two relays never linked again | 1 of 200,000 (127207) | A relay that wakes from a pause closes all its attempts, while it holds the event that woke it. That was the answer on one of them, and it became a link on a closed connection, which no timeout or event ever ends. With the lower key, the relay then refused every attempt of the other. | Only the present attempt becomes a link. |
 | A home whose disk had recovered got no posts | 1 of 200,000 (150102) | Its `LinkHello` said that it could not write. It recovered before the answer came, and changes of health go only to links. The others kept it unavailable, and sent it empty inventories, so it also called itself caught up. | The dialling end repeats its health when the link is up. |
+| An upload was never stored or acknowledged | 1 of 3,000, for half an hour | Two changes that each passed: messages wait while a graph loads, and idle channels take a compact form. The waiting message was dropped because its channel was not in the full table. | Look in both. |
+| A member who was granted again could not save for a minute | 1 of 150,000 (2141485 at 4f98050) | The device kept to the retry time of the earlier refusal. | A control post in the feed ends the wait. |
 
-Neither symptom pointed at the mesh: we had suspected handoff for the first and offers for the second. Logging every frame
+The symptoms of 127207 and 150102 did not point at the mesh: we had suspected handoff and offers. Logging every frame
 showed each cause within minutes, so that stays, at the level `trace`. The tests in `tangle-relay/tests/fleet/links.rs` inject
 each event after every step of a handshake. A failing seed is no regression test, since any change of the code changes its trace.
 
@@ -40,10 +42,12 @@ the root with a link would not have helped a recovery.
 | --- | --- | --- |
 | 0a8eaa4 | 0 to 99,999 | 64943: the third bug above |
 | bee7c80, with narrower exemptions | 0 to 99,999 | 12338: the fourth |
-| 5706804 | 0 to 199,999 | 107351: the fifth; 127207 and 150102: the last two; 148807: not reproduced since, with the symptom of 20268 |
+| 5706804 | 0 to 199,999 | 107351: the fifth; 127207 and 150102: the mesh; 148807: not reproduced since, with the symptom of 20268 |
 | fdbc5d3 | 0 to 99,999 | 20268: the check |
 | a78118e | 200,000 to 299,999 | None |
 | ab2344f, with probes of relays | 300,000 to 399,999 | 306250, 344429 and 396464: the checks |
+| a97eb2a | 400,000 to 499,999 | None |
+| 4f98050 | 2,000,000 to 2,149,999 | 2141485: the last bug above |
 
 A clean first 100,000 said less than it seemed to: the next 100,000 had four failures.
 

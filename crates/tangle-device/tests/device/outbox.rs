@@ -161,3 +161,31 @@ fn posts_in_an_unfollowed_feed_are_still_saved() {
     world.wait_until_settled(phone);
     assert!(!world.get_node(phone).is_feed_followed(&feed));
 }
+
+/// The refusal names a retry time of a minute, but the grant removes its reason.
+#[test]
+fn refused_posts_are_saved_soon_after_their_author_is_granted_again() {
+    let mut world = World::start();
+    for relay in world.relays.clone() {
+        let limits = tangle_relay::RelayLimits { drain_window_seconds: 0, ..Default::default() };
+        let options = tangle_relay::RelayOptions { limits, ..Default::default() };
+        world
+            .network
+            .call_node(relay, |node: &mut tangle_relay::RelayNode, now, io| node.set_options(now, io, options));
+    }
+    let (admin, member) = (world.add_person(), world.add_person());
+    let feed = world.create_feed(admin);
+    world.add_member(admin, feed, member, tangle_core::Role::Writer);
+    world.network.run_for(Duration::from_secs(2));
+    world.set_online(member, false);
+    world.publish(member, feed, 1).unwrap();
+    let identity = world.get_node(member).get_identity();
+    world.call(admin, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
+    world.wait_until_settled(admin);
+    world.set_online(member, true);
+    world.network.run_for(Duration::from_secs(5));
+    assert_eq!(world.get_node(member).get_unsaved_count(), 1);
+
+    world.add_member(admin, feed, member, tangle_core::Role::Writer);
+    world.wait_until_settled(member);
+}

@@ -145,8 +145,8 @@ fn substitutes_store_little_more_after_a_partition_heals() {
         let tangles: Vec<_> = (0..TANGLE_COUNT).map(get_tangle).collect();
         fleet.partition_relays(&[0, 1, 2]);
         fleet.network.run_for(Duration::from_secs(15));
-        for index in 0..TANGLE_COUNT {
-            let homes = fleet.rank_relays(&tangles[index]);
+        for (index, tangle) in tangles.iter().enumerate() {
+            let homes = fleet.rank_relays(tangle);
             let find_writer = |is_minority| *homes.iter().find(|&&relay| (relay < 3) == is_minority).unwrap();
             fleet.insert_posts(find_writer(true), create_posts(index, &Vec::from_iter(1..=5)));
             fleet.insert_posts(find_writer(false), create_posts(index, &Vec::from_iter(6..=25)));
