@@ -60,6 +60,9 @@ or removed, the two next relays had the mark and an empty feed, and called it cu
 | Require one old home for "all homes" | In a fleet that doubles while a few relays are down, an eighth of all feeds would stay stale for good. |
 | Derive the former homes from the present roster | Built. Rendezvous hashing is monotonic: leave out the newcomers, put back those that left, and select again. |
 
+The first version selected once, with every relay that had left. Seed 526036 showed that two early departures then take the places
+of the homes that followed them, so the selection is now repeated without each departed relay in turn.
+
 Only feeds with two missing former homes wait, and removing those relays ends the wait. A test doubles a fleet of 12 while three
 relays stay down. The new rule alone would have made the last running home stale as soon as the operator drained its dead
 partners, because a roster starts an epoch. So a relay that was current for its whole share stays so across a roster change.

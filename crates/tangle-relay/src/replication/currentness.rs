@@ -15,6 +15,16 @@ use crate::limits::SYNCING_TIMEOUT;
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, RelaySet};
 
+/// What became of the posts that a former home had.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum FormerCopy {
+    Fetched,
+    /// The relay was removed, or its disk was replaced.
+    Lost,
+    /// The relay is in the roster, and may still bring them.
+    Missing,
+}
+
 impl Replication {
     /// Returns the readiness for a device's new channel. If it is not `Current`, the tangle catches up ahead of others.
     pub fn prepare_to_serve(&mut self, context: &mut Context, tangle: &TangleId) -> Readiness {
@@ -102,36 +112,44 @@ impl Replication {
         Readiness::Current
     }
 
-    fn list_former_homes(&self, mesh: &Mesh, tangle: &TangleId, homes: &RelaySet) -> RelaySet {
-        let is_established = |relay: RelayId| match relay {
-            RelayId::LOCAL => self.disk.has_kept_disk || self.disk.is_founder,
-            _ => self.find_evidence(relay).is_none_or(|evidence| evidence.is_established),
-        };
-        self.former_homes.select_relays(mesh, (tangle, homes), is_established)
-    }
-
     fn find_evidence(&self, relay: RelayId) -> Option<Evidence> {
         self.peers.get(relay.to_index())?.evidence
     }
 
-    /// Tells whether two former homes may have saved a post that this relay lacks, and one of them may still bring
-    /// it. A removed relay or a replaced disk never will.
+    /// Tells whether two former homes may have saved a post that this relay lacks, and one of them may still bring it.
     fn lacks_former_homes(&self, mesh: &Mesh, tangle: &TangleId, homes: &RelaySet, uses_inventories: bool) -> bool {
-        let (mut missing_count, mut lost_count) = (0, 0);
-        for relay in self.list_former_homes(mesh, tangle, homes) {
+        let is_established = |relay: RelayId| match relay {
+            RelayId::LOCAL => self.disk.has_kept_disk || self.disk.is_founder,
+            _ => self.find_evidence(relay).is_none_or(|evidence| evidence.is_established),
+        };
+        let is_listed = |relay: RelayId| relay.to_index() < self.peers.len() && mesh.is_listed(relay);
+        let get_copy = |relay: RelayId| {
             let evidence = self.find_evidence(relay);
             let is_synced = self.tangles[tangle].find_replica(relay).is_some_and(|replica| replica.is_synced);
-            if relay == RelayId::LOCAL {
-                lost_count += usize::from(!(uses_inventories && self.disk.has_kept_disk));
-            } else if is_synced || (uses_inventories && evidence.is_some()) {
-                lost_count += usize::from(!evidence.is_some_and(|evidence| evidence.has_kept_disk));
-            } else if relay.to_index() < self.peers.len() && mesh.is_listed(relay) {
-                missing_count += 1;
-            } else {
-                lost_count += 1;
+            let has_kept_disk = match relay {
+                RelayId::LOCAL => uses_inventories && self.disk.has_kept_disk,
+                _ if is_synced || (uses_inventories && evidence.is_some()) => {
+                    evidence.is_some_and(|found| found.has_kept_disk)
+                }
+                _ if is_listed(relay) => return FormerCopy::Missing,
+                _ => false,
+            };
+            if has_kept_disk { FormerCopy::Fetched } else { FormerCopy::Lost }
+        };
+        // The order of the departures is unknown, and an earlier one must not hide the homes that followed it.
+        let mut departed = RelaySet::new();
+        loop {
+            let is_eligible = |relay| is_established(relay) && !departed.contains(&relay);
+            let relays = self.former_homes.select_relays(mesh, (tangle, homes), is_eligible);
+            let count_copies = |expected| relays.iter().filter(|&&relay| get_copy(relay) == expected).count();
+            let missing_count = count_copies(FormerCopy::Missing);
+            if missing_count > 0 && missing_count + count_copies(FormerCopy::Lost) >= 2 {
+                return true;
             }
+            let leavers = relays.into_iter().filter(|&relay| !is_listed(relay) || !mesh.is_in_service(relay));
+            let Some(relay) = leavers.min_by_key(|&relay| get_copy(relay)) else { return false };
+            departed.push(relay);
         }
-        missing_count > 0 && missing_count + lost_count >= 2
     }
 
     /// Records that this relay has all posts of a relay that was current. An isolated relay does not rely on that,

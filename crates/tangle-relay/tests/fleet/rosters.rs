@@ -113,3 +113,20 @@ fn added_homes_learn_of_earlier_removals_from_the_other_relays() {
     let home = fleet.rank_relays(&tangle)[0];
     fleet.wait_until_current(home, &tangle, 2);
 }
+
+/// The first two homes have handed the tangle off and still drain when their successors are replaced too.
+#[test]
+fn earlier_departures_do_not_hide_the_latest_former_homes() {
+    let (mut fleet, tangle) = (Fleet::start(8), get_tangle(0));
+    let first_homes = fleet.rank_relays(&tangle)[..3].to_vec();
+    fleet.save_posts(&first_homes, create_posts(0, &[1]));
+    first_homes[..2].iter().for_each(|&home| drain_relay(&mut fleet, home));
+    fleet.wait_until(|fleet| first_homes[..2].iter().all(|&home| fleet.get_post_count(home, &tangle) == 0));
+    let homes = fleet.rank_relays(&tangle)[..3].to_vec();
+    homes.iter().for_each(|&home| fleet.kill_relay(home));
+    homes.iter().for_each(|&home| drain_relay(&mut fleet, home));
+    let new_homes = fleet.rank_relays(&tangle)[..3].to_vec();
+    fleet.assert_never_current(&new_homes, &tangle);
+    homes.iter().for_each(|&home| fleet.start_relay(home));
+    fleet.wait_until_current(new_homes[0], &tangle, 2);
+}
