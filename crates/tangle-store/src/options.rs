@@ -22,6 +22,9 @@ pub struct StoreOptions {
     pub preallocated_bytes: u32,
     /// The least growth of the log between two index snapshots.
     pub snapshot_interval_bytes: u64,
+    /// Whether to compact a segment once a ninth of it is garbage, which copies eight bytes for each one that it frees.
+    /// It is off for relays, which make little garbage and write much (journal/large-stores.md).
+    pub compacts_eagerly: bool,
 }
 
 impl StoreOptions {
@@ -37,6 +40,7 @@ impl StoreOptions {
             segment_bytes: 32 << 20,
             preallocated_bytes: 32 << 10,
             snapshot_interval_bytes: 4 << 20,
+            compacts_eagerly: true,
         }
     }
 
@@ -45,6 +49,7 @@ impl StoreOptions {
             max_held_bytes: 2 << 30,
             tracks_arrivals: false,
             snapshot_interval_bytes: 16 << 20,
+            compacts_eagerly: false,
             ..Self::for_device()
         }
     }

@@ -12,14 +12,16 @@ use crate::limits::{MAX_COMPACTION_STEP_BYTES, TARGET_RECORD_BYTES};
 const MAX_MOVED_BYTES_PER_MERGE: u64 = 1024;
 
 /// Returns the oldest segment that is worth emptying. `min_garbage_bytes` applies to the last segment.
-pub(crate) fn select_segment(index: &Index, min_garbage_bytes: u64) -> Option<u32> {
+pub(crate) fn select_segment(index: &Index, min_garbage_bytes: u64, is_eager: bool) -> Option<u32> {
+    // The live bytes that may be copied for each byte of garbage.
+    let (last_copy_factor, sealed_copy_factor) = if is_eager { (8, 8) } else { (1, 2) };
     let is_worthwhile = |segment: u32, usage: &SegmentUsage| {
         let garbage_bytes = usage.length.saturating_sub(usage.live_bytes);
         if segment == index.end.segment {
-            return garbage_bytes >= min_garbage_bytes && garbage_bytes >= usage.live_bytes;
+            return garbage_bytes >= min_garbage_bytes && garbage_bytes * last_copy_factor >= usage.live_bytes;
         }
         let is_fragmented = usage.mergeable_count * MAX_MOVED_BYTES_PER_MERGE >= usage.live_bytes;
-        usage.live_bytes > 0 && (garbage_bytes * 2 >= usage.live_bytes || is_fragmented)
+        usage.live_bytes > 0 && (garbage_bytes * sealed_copy_factor >= usage.live_bytes || is_fragmented)
     };
     index.segments.iter().find(|(segment, usage)| is_worthwhile(**segment, usage)).map(|(segment, _)| *segment)
 }

@@ -15,6 +15,7 @@ use crate::log::scrub::{ScrubCursor, ScrubStep};
 const LOG_BYTES_PER_SNAPSHOT_BYTE: u64 = 8;
 /// A clean shutdown writes a snapshot if the next start would otherwise read more than this, and than the snapshot.
 const MIN_SHUTDOWN_SNAPSHOT_BYTES: u64 = 128 << 10;
+const MIN_EAGER_GARBAGE_BYTES: u64 = 64 << 10;
 /// Under continuous writes, maintenance gets one job after this many commits.
 const COMMITS_PER_MAINTENANCE_JOB: u64 = 8;
 const COMMITS_AFTER_FAILURE: u64 = 16;
@@ -116,8 +117,12 @@ impl Store {
             self.store_digests();
             Some(DiskTask::Snapshot { index: self.index.clone() })
         } else {
+            let is_eager = self.options.compacts_eagerly;
+            // A compaction ends with two copies of a snapshot.
+            let eager_bytes = MIN_EAGER_GARBAGE_BYTES.max(2 * maintenance.snapshot_bytes).min(interval);
+            let min_garbage_bytes = if is_eager { eager_bytes } else { interval };
             maintenance.compacted_segment =
-                maintenance.compacted_segment.or_else(|| select_segment(&self.index, interval));
+                maintenance.compacted_segment.or_else(|| select_segment(&self.index, min_garbage_bytes, is_eager));
             maintenance.compacted_segment.map(|segment| DiskTask::Compact { index: self.index.clone(), segment })
         };
         self.maintenance.is_idle = task.is_none();

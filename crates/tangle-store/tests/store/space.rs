@@ -20,6 +20,21 @@ fn posts_that_arrive_one_at_a_time_take_at_most_200_bytes_beyond_their_bodies() 
 }
 
 #[test]
+fn a_value_that_changes_with_each_post_keeps_a_device_within_200_bytes_a_post() {
+    const POST_COUNT: usize = 4000;
+    let (disk, feed) = (create_disk(), Feed::new(1, POST_COUNT, 200));
+    let mut store = Store::open(disk.clone(), StoreOptions::for_device()).unwrap();
+    for (index, post) in feed.posts.iter().enumerate() {
+        store.insert_verified(feed.id, vec![post.clone()], SOURCE).unwrap();
+        store.put_value(b"key", vec![index as u8; 300]);
+        store.run_until_idle().unwrap();
+        let used_bytes = disk.get_used_bytes() as usize;
+        assert!(index < POST_COUNT / 2 || used_bytes <= 400 * index, "{used_bytes} bytes for {index} posts");
+    }
+    assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
+}
+
+#[test]
 fn space_of_a_dropped_tangle_is_reclaimed() {
     let (disk, kept, dropped) = (create_disk(), Feed::new(1, 40, 10), Feed::new(2, 40, 5000));
     let options = StoreOptions {
