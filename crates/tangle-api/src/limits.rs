@@ -8,6 +8,8 @@ pub const MAX_BATCH_POST_COUNT: usize = 1000;
 pub const MAX_BODY_BYTES: usize = 96 << 20;
 /// The JSON body of a request without a token.
 pub const MAX_PUBLIC_BODY_BYTES: usize = 1024;
+/// A body up to this size is received before its request is handled.
+pub const MAX_BUFFERED_BODY_BYTES: usize = 16 << 10;
 /// The length of an `Idempotency-Key`.
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 /// The posts in a page whose request has no `limit`.

@@ -4,17 +4,19 @@ use std::io;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::DefaultBodyLimit;
-use axum::http::{Method, StatusCode, Uri};
-use axum::middleware::{from_fn, from_fn_with_state, map_response};
+use axum::body::{HttpBody, to_bytes};
+use axum::extract::{DefaultBodyLimit, Request};
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
+use axum::middleware::{Next, from_fn, from_fn_with_state, map_response};
+use axum::response::Response;
 use axum::routing::get;
 use axum::serve::ListenerExt;
 use tangle_device::Device;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use crate::error::ApiError;
-use crate::limits::{MAX_BODY_BYTES, MAX_PUBLIC_BODY_BYTES, SHUTDOWN_TIMEOUT};
+use crate::error::{ApiError, ApiResult};
+use crate::limits::{MAX_BODY_BYTES, MAX_BUFFERED_BODY_BYTES, MAX_PUBLIC_BODY_BYTES, SHUTDOWN_TIMEOUT};
 use crate::routes::login::LoginCodes;
 use crate::{access, openapi, routes, web};
 
@@ -68,6 +70,21 @@ pub async fn serve(
     }
 }
 
+/// The server closes a connection without notice if a response precedes the end of its request, and the client's next
+/// request on it fails. So a small body is received first, and the refusal of a large one announces the close.
+async fn keep_connection_usable(request: Request, next: Next) -> ApiResult<Response> {
+    let (parts, body) = request.into_parts();
+    if body.size_hint().upper().is_some_and(|length| length <= MAX_BUFFERED_BODY_BYTES as u64) {
+        let body = to_bytes(body, MAX_BUFFERED_BODY_BYTES).await.map_err(ApiError::invalid_input)?;
+        return Ok(next.run(Request::from_parts(parts, body.into())).await);
+    }
+    let mut response = next.run(Request::from_parts(parts, body)).await;
+    if !response.status().is_success() {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
+    Ok(response)
+}
+
 fn build_router(state: ApiState) -> Router {
     let authenticated_routes = Router::from(routes::create_device_routes())
         .route_layer(from_fn(access::refuse_apps))
@@ -87,6 +104,7 @@ fn build_router(state: ApiState) -> Router {
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "unknown_method", format!("{} has no {method}", uri.path()))
         })
         .layer(from_fn_with_state(state.clone(), access::check_origin))
+        .layer(from_fn(keep_connection_usable))
         .layer(map_response(web::add_security_headers))
         .with_state(state)
 }

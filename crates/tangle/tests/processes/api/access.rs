@@ -1,5 +1,9 @@
 //! Tokens, `Origin`, `Host` and app scopes. The routes come from the OpenAPI document, so a new one is covered.
 
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
+
 use serde_json::{Value, json};
 use tangle_harness::{ApiClient, Result};
 
@@ -35,6 +39,17 @@ fn every_route_refuses_a_bad_token_origin_or_host() -> Result<()> {
     }
     assert_problem(owner.api.send_request("GET", "/", &[("Host", "example.test")], b"")?, 403);
     assert_eq!(owner.api.send_request("GET", "/v1/status", &[("Origin", &owner.api.url)], b"")?.status, 200);
+    Ok(())
+}
+
+#[test]
+fn a_refusal_before_a_late_body_keeps_the_connection_usable() -> Result<()> {
+    let (_harness, owner, _) = start_owner()?;
+    let mut socket = TcpStream::connect(owner.api.url.trim_start_matches("http://"))?;
+    socket.write_all(b"POST /v1/feeds HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n")?;
+    std::thread::sleep(Duration::from_millis(200));
+    socket.write_all(b"{}GET /v1/status HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")?;
+    assert_eq!(std::io::read_to_string(socket)?.matches("HTTP/1.1 401").count(), 2);
     Ok(())
 }
 
