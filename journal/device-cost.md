@@ -29,11 +29,61 @@ The CPU figure includes the devices' publishing and reconnects.
   The padding has two costs. An online backup reads the last segment twice, because it no longer only grows. And a failed
   commit frees the padding, which broke a test that took a disk without free bytes for one that can store nothing.
 - **A wrong figure.** One pair of runs on the loaded machine showed a gain of 28%. The quiet machine showed 8%.
-- **Not built:** syncing on the event-loop thread would save two wake-ups, about 10% by the profile, but every API call
-  and heartbeat would then wait for a slow disk.
 
 A cycle of going offline and reconnecting with 30 feeds and no missed post cost 4.3 ms (one profiled run of 180
 cycles). Half was the HTTP calls with which the benchmark drives and watches it. It had no peak either, and is unchanged.
+
+### One thread and compact code
+
+On the fleet's one-core hosts the devices' CPU time still set the p99. `strace` showed no waste: a delivery was one
+`recv`, `pwrite`, `fdatasync`, `pread` and `writev`, and seven calls that only pass work between three threads. The rest
+of the profile was flat, which is what cold caches look like. A writer's first post in a feed also carries its identity
+posts, so early deliveries verify several signatures.
+
+The machine was loaded, so each comparison gave a share of 60 daemons on one core to each build, within one run in which
+all of them received the same posts. The figures are µs for each stored post; compare only those of one row.
+
+| Change | Before | After | Context switches |
+| --- | --- | --- | --- |
+| Small commits on the event-loop thread | 636 | 567 | 4.0 to 3.0 |
+| The event loop as a task of the HTTP server's runtime | 567 | 545 | 3.0 to 2.4 |
+| Fat LTO and one codegen unit, instead of thin LTO and 16 | 542, 454 | 470, 389 | |
+| The daemon's functions linked together | 389 | 376 | |
+| Lost: glibc's allocator instead of mimalloc, which had 6% of the profile | 545 | 629 | |
+
+All of it, with one commit a post (below), on the quiet VM: 50 daemons on one core, `bench city --relays 4 --devices 50
+--feeds 375 --posts-per-second 20 --zipf-exponent 0.7 --online-s 35 --offline-s 5 --duration-s 25 --round-trip-ms 40`,
+three alternating runs.
+
+| Commit | µs a delivery | p99 to saved, ms | p99 to shown, ms | p99 of a reconnect, ms |
+| --- | --- | --- | --- | --- |
+| 8916a1c | 781 (779-784) | 139 (139-147) | 142 (139-152) | 236 (231-236) |
+| 0e3e1fc, one codegen unit | 599 (592-624) | 92 (88-94) | 105 (101-105) | 199 (197-212) |
+
+- **Inline commits** were rejected earlier because a slow disk would stall the API. They now leave the thread after a
+  disk job of 50 ms, so only the first commit on a stalled disk does.
+- **A wrong guess:** that the threads were most of the cost. Removing them gained 14%, and the compiler flags as much.
+- **The sync is the floor.** A 350-byte overwrite and its `fdatasync` cost 236 µs of CPU and three waits on ext4 without
+  a journal, and 153 µs and two waits with one, on a loop device. `O_DSYNC` cost 239 and 166, and `O_DIRECT | O_DSYNC`
+  215 and 150: too little for aligned, unportable writes.
+- **What is left,** after the first two changes: the kernel 43%, signatures 12%, reading the post back and rendering it
+  10%, receiving 10%, the graph 7%, the event stream 5%. Keeping the last posts in memory would save about 3%, which this
+  method cannot resolve. A reconnect's profile is as flat, and gained only from the changes above.
+
+## One commit for each own post
+
+A post took three commits: its own, and one for each receipt. `?wait=saved` awaited the last, and each rewrote the
+tangle's outbox record, about 1,000 bytes of garbage a post in all.
+
+| Option | Outcome |
+| --- | --- |
+| Write the record a second after the last receipt | Not built. A killed daemon forgets that posts are saved, and a rare post still costs 400 bytes |
+| Receipts only in snapshots | Not built: the same loss, for longer |
+| "Saved up to index N" in a side file | Not built. It is wrong once damage or a restore has shortened the log |
+| **Receipts in a side file, synced within 2 s; only a lower bound in the log** | 150 bytes a post instead of 1,143, and one commit |
+
+A receipt names a post and proves itself, so a side file that is older or newer than the log misleads nobody. The price:
+after a crash, the start loads the graph of each feed that the device posted to in that run.
 
 ## Resident memory
 
@@ -51,5 +101,15 @@ The third build lost, since it gains 0.5 MB and puts calls that were inlined bef
 into the ingest profile. `MIMALLOC_PURGE_DELAY=0` saves 0.7 MB more, at the price of system calls when memory is freed.
 `panic = "abort"` was not tried, because a panic in one HTTP handler would end the daemon.
 
-The target is missed by almost 2 MB (a later commit measured 16.8 MB). The code is clean and shared between processes; about 5 MB is private. The next
-step would be a linker order file that puts the daemon's functions together.
+That still missed the target by almost 2 MB, with 8.1 of 8.6 MB of code resident. A daemon runs about half of it, so
+`benchmarks/trace_functions.py` records which functions, and `crates/tangle/build.rs` has the linker put them together.
+
+| Build | RSS, MB | Resident code, MB |
+| --- | --- | --- |
+| Fat LTO, one codegen unit | 15.6 | 8.1 |
+| Fat LTO, 16 codegen units, ordered | 14.1 | |
+| **Fat LTO, one codegen unit, ordered** | 12.7 | 5.0 |
+
+On the quiet VM, three alternating runs gave 16.7 MB (16.5-16.9) at 8916a1c and 13.4 MB (13.3-13.5) with the last build.
+A symbol's hash changes with every build, so the list has a wildcard in its place, which also pulls in unused instances of
+generic functions. Run the script again after large changes; a stale list only loses part of the gain.

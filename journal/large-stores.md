@@ -21,9 +21,20 @@ with a million posts and 2,000 feeds. Medians of three on the large store; the f
 The two `timeline` rows are single runs side by side. `status` without a daemon, which no change targets, went from
 630 to 155 ms, so load alone can explain a factor of 2 to 4 in the other rows.
 
-Still growing: a command without a daemon that reads or writes the large feed loads its graph (0.85 s of CPU, mostly
-cache misses in the ID table and the per-key chains), and a prefix search visits every ID (26 ms). ID prefixes in the
-snapshot would avoid the metadata read, but add 4 MB to every start; that was not built.
+A second pass, at a load of 35 to 110, added revocations, joins, direct sync and whole exports to the benchmark:
+
+| Cause | Change | Operation | Before | After |
+| --- | --- | --- | --- | --- |
+| A rename waited for one post in each feed | The first 64 feeds at once, the others in the background, from a stored cursor | `PUT /v1/profile` | 853 ms | 16 to 24 ms |
+| A prefix search visited every ID | The ID index hashes 48 bits, which a displayed ID covers | `GET /v1/posts/PREFIX` | 12 ms | 5 ms |
+| The large feed and 2,000 small ones did not fit 192 MiB, and evicted each other | 256 MiB | `DELETE /v1/devices/KEY` | 2.3 s | 0.19 s |
+| The same | The same | `POST /v1/sync` | 1.5 s | 16 ms |
+| Each connection answered every used device invite again, until the upload rate limit refused receipt requests | Exponential backoff | `post` on the small store, no daemon, nine linked devices | 1.1 s | 35 ms |
+
+Still growing: a command without a daemon opens a channel for every feed, and costs about 55 µs a feed with no peak in
+its profile. One that reads or writes the large feed loads its graph (0.6 s), and one that searches for a post reads its
+metadata (0.45 s). Only a graph that is used from disk would make those constant; that was not built. ID prefixes in the
+snapshot would avoid the metadata read, but add 4 MB to every start. A key revocation must post a notice in each feed.
 
 ## The download window
 
@@ -54,5 +65,10 @@ the timer. The devices are now linked before the person follows the feed.
 ## Disk use
 
 `bench disk-use`, bytes a post beyond the body: 111 to 115 in batches, and 142 for single posts on relays and followers.
-The author of single posts peaks at 1,143 over 6,000 posts, because each post rewrites its outbox record three times,
-with two receipts each time. That is garbage, which compaction removes only from 4 MiB on. It is not fixed.
+The author of single posts had 1,143, and has 150 since its receipts left the log ([device-cost.md](device-cost.md)).
+
+An author who runs `tangle post` without a daemon still had 421 over 1,000 posts: each command stores the outbox's bound
+twice and the feed's overview once, and compaction began only at 4 MiB of garbage and half of the segment. Moving those
+records out of the log too would have needed a proof that they still match it. Instead a device compacts from a ninth and
+64 KiB on, which bounds every kind of garbage: 109 to 159 bytes between posts 2,000 and 4,000. Relays, at 147, need none
+of that copying.

@@ -43,3 +43,8 @@ The batch coefficients come from a hash of the batch, not from the operating sys
 curve25519-dalek 5.1.1 compiles its IFMA backend only if the target has that feature or a `--cfg` asks for it. With the
 `--cfg` it still checks the CPU at run time. A dependent crate cannot set that flag, and `rustflags` in a profile is
 unstable, so it lives in `.cargo/config.toml`, which `cargo install --git` does not read. Signing does not use that backend.
+
+The only inputs of its build script are that flag and the target's features; it has no Cargo feature for it. A `[patch]`
+with a copy of the crate would work for `--git`, but forks the signature library to change one line. Compiling for IFMA
+would crash on other CPUs. So such a build stays at AVX2, its relay logs a warning, and the docs give a command with
+`RUSTFLAGS`, whose binary was checked for the IFMA code.
