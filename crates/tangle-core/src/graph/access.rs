@@ -45,16 +45,20 @@ impl Graph {
         Ok(Principal { identity: actor.identity, key: actor.key, level: actor.level, scope: actor.scope.to_vec() })
     }
 
-    /// Everyone may read an empty graph, an identity log and a public feed. A members-only feed is
-    /// readable by its members' keys, unless it links their revocation or is outside their scope. A
+    /// Everyone may read an empty graph and an identity log. A feed is closed to the keys whose revocation
+    /// it links. A members-only feed is readable by its members' other keys, within their scope. A
     /// removed member may read the first revocation of each of its grants, and those posts' pasts.
     pub fn get_read_access(&self, principal: &Principal) -> ReadAccess {
-        if !self.is_feed() || self.is_public() {
+        if !self.is_feed() {
             return ReadAccess::Full;
         }
-        let is_out_of_scope = principal.level == KeyLevel::App && !principal.scope.contains(&self.tangle);
-        let key_grant = self.select_key_grant(&principal.identity, &principal.key);
-        if is_out_of_scope || key_grant.is_some_and(|grant| !self.is_live(grant)) {
+        if self.select_key_grant(&principal.identity, &principal.key).is_some_and(|grant| !self.is_live(grant)) {
+            return ReadAccess::None;
+        }
+        if self.is_public() {
+            return ReadAccess::Full;
+        }
+        if principal.level == KeyLevel::App && !principal.scope.contains(&self.tangle) {
             return ReadAccess::None;
         }
         let grants = self.iterate_role_grants(&principal.identity);

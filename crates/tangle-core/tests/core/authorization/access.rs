@@ -46,6 +46,21 @@ fn a_revocation_that_only_the_feed_has_ends_reading_and_posting() {
 }
 
 #[test]
+fn a_public_feed_is_closed_only_to_a_key_whose_revocation_it_links() {
+    let (mut peer, owner) = Peer::with_feed(1, true);
+    let stranger = peer.create_person();
+    let principals = [&owner.laptop, &owner.phone, &stranger.phone]
+        .map(|device| peer.logs[&device.identity].get_principal(&device.key()).unwrap());
+    peer.revoke_key(&owner.phone, &owner.laptop);
+    peer.post(&owner.phone, Kind::Content).unwrap();
+
+    let (feed, readers) = (&peer.feed, peer.feed.create_reader_set());
+    let accesses = principals.each_ref().map(|principal| feed.get_read_access(principal));
+    assert_eq!(accesses, [ReadAccess::None, ReadAccess::Full, ReadAccess::Full]);
+    assert_eq!(principals.map(|principal| readers.has_full_access(&feed.tangle(), &principal)), [false, true, true]);
+}
+
+#[test]
 fn write_status_tells_whether_the_revocation_knew_the_key() {
     // grant <- removal
     //   ^----- content by a key that the member added offline

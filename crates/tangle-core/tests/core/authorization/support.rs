@@ -48,10 +48,15 @@ pub fn create_revoke(identity: IdentityId) -> Kind {
 impl Peer {
     /// Returns a peer with a new members-only feed, and the feed's owner.
     pub fn new(seed: u64) -> (Self, Person) {
+        Self::with_feed(seed, false)
+    }
+
+    pub fn with_feed(seed: u64, is_public: bool) -> (Self, Person) {
         let (feed, rng) = (Graph::new(PostId([0; 32])), ChaCha8Rng::seed_from_u64(seed));
         let mut peer = Self { feed, logs: BTreeMap::new(), posts: Vec::new(), rng, timestamp: 1000 };
         let owner = peer.create_person();
-        let root = peer.compose(&owner.phone, |composer, _| composer.compose_feed_root(false, Bytes::new())).unwrap();
+        let root =
+            peer.compose(&owner.phone, |composer, _| composer.compose_feed_root(is_public, Bytes::new())).unwrap();
         peer.feed = Graph::new(root.tangle);
         peer.insert_valid(root);
         (peer, owner)
