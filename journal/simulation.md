@@ -71,8 +71,9 @@ other causes were inferred from the log of actions, and those failures have not 
 | "Current, but lacks posts" 22 ms after convergence (20268) | The device synced an unfollowed feed for a key notice, and a live post was on its way. Convergence covered only followed feeds. | Stricter: it covers every tangle that a device calls current. |
 | A substitute was current without posts that all homes had (306250) | The round ended while its link to one home was still down. The homes had stopped sending to it 100 ms earlier, and it was cut off before it could know. No rule can see that. | Stricter: convergence needs all links. |
 | "Current, but lacks posts" on a revoked device (344429, 396464) | The revocation came in a `Hello`, and the relay ended the reading before any disk, and so the model, had it. | The claim is judged again once no relay has an uncommitted revocation in the feed or identity. |
+| The relays lacked a post that a device had (607930) | A non-member followed a public feed, and had a post of a removed writer whose drain window had ended. Refusing it is the design, and the exception covered only members-only feeds. | It also covers a public feed, if the device has no role and such a post. |
 
-Each of the last four seeds passes on its own commit with only the check changed.
+Each of the last five seeds passes on its own commit with only the check changed.
 
 ## Review of those changes
 

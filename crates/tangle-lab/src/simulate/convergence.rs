@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tangle_core::TangleId;
+use tangle_core::{Post, TangleId};
 use tangle_device::DeviceNode;
 use tangle_relay::{RelayNode, list_homes};
 use tangle_store::StoreError;
@@ -165,18 +165,22 @@ impl World {
         let own_logs = self.ledger.list_logs(host).filter(|(tangle, _)| **tangle == identity);
         let key_history = own_logs.flat_map(|(_, log)| &log.ids).chain(fleet_history).copied().collect();
         let is_key_live = self.can_read(host, identity, &key_history, fleet_history);
-        let mut unreadable_tangles = BTreeSet::new();
+        let mut excepted_tangles = BTreeSet::new();
         for tangle in feeds.iter().chain(&feed_list).chain([&identity]).chain(current_tangles).collect::<BTreeSet<_>>()
         {
             let (ids, empty) = (self.ledger.get_ids(host, tangle), History::new());
             let expected = fleet_posts.get(tangle).unwrap_or(&empty);
             if !self.can_read(host, *tangle, &key_history, &ids.union(expected).copied().collect()) {
-                unreadable_tangles.insert(*tangle);
+                excepted_tangles.insert(*tangle);
                 continue;
             }
             let (missing_count, extra_count) = (expected.difference(ids).count(), ids.difference(expected).count());
+            let is_refused = extra_count > 0 && self.is_upload_refusable(identity, *tangle, ids, fleet_history);
+            if is_refused {
+                excepted_tangles.insert(*tangle);
+            }
             ensure!(
-                ids == expected,
+                missing_count == 0 && (extra_count == 0 || is_refused),
                 "it lacks {missing_count} posts of tangle {tangle}, and the relays lack {extra_count}"
             );
             let is_current = self.network.get_node::<DeviceNode>(host).is_tangle_current(tangle);
@@ -185,7 +189,7 @@ impl World {
         for (tangle, id) in &self.machines[host.0].unsaved_posts {
             // The stated exception: relays refuse a key that can no longer write once its drain window has ended.
             if !self.has_relay_clock_jumped
-                || (is_key_live && !unreadable_tangles.contains(tangle) && feeds.contains(tangle))
+                || (is_key_live && !excepted_tangles.contains(tangle) && feeds.contains(tangle))
             {
                 bail!("own post {id} of tangle {tangle} is not saved");
             }
@@ -197,6 +201,20 @@ impl World {
             );
         }
         Ok(())
+    }
+
+    /// Tells whether the relays may refuse the posts `ids` of a public feed from a device of `identity`: it is no member,
+    /// and they lack a post whose author can no longer write and may have used up its drain window.
+    fn is_upload_refusable(&self, identity: TangleId, feed: TangleId, ids: &History, fleet_history: &History) -> bool {
+        let model = &self.ledger.model;
+        let is_revoked = |post: &Post| {
+            !model.is_key_live(post.identity(), post.header().key, fleet_history)
+                || !model.has_live_role(feed, post.identity(), fleet_history)
+        };
+        self.has_relay_clock_jumped
+            && self.feeds.contains(&(feed, true))
+            && !model.has_live_role(feed, identity, fleet_history)
+            && ids.difference(fleet_history).filter_map(|id| model.get_valid_post(id)).any(is_revoked)
     }
 
     /// Checks each graph's order, and that digests are equal exactly for equal sets of posts.
