@@ -245,3 +245,28 @@ fn a_key_that_a_revoked_key_adds_cannot_read_from_relays_that_got_only_the_key_n
     world.wait_until(added, |node| node.get_feed(feed).unwrap().post_count > 0 || node.is_current());
     assert_eq!(world.get_node(added).get_feed(feed).unwrap().post_count, 0);
 }
+
+/// ```text
+/// root ─┬─ original             both by one key
+///       └─ copy ── copy ── …
+/// ```
+/// The reconciliation of a forked key may send a post that the peer has, and does so again while the peer sends nothing.
+#[test]
+fn a_sync_ends_although_every_round_repeats_a_post_of_a_withheld_feed() {
+    let mut world = World::start();
+    let (phone, _) = world.add_person_with(None);
+    let (feed, key) = (world.create_feed(phone), SecretKey::from_bytes([78; 32]));
+    let grant = world.call(phone, |node, now| node.provision_device(now, &key, KeyLevel::Standard)).unwrap();
+    let [original, copy] = [grant.clone(), grant].map(|grant| {
+        world.add_device(key.clone(), |now, store, options| {
+            DeviceNode::create_linked(now, store, key.clone(), grant, options).unwrap()
+        })
+    });
+    [original, copy].into_iter().for_each(|host| drop(world.sync_directly(host, phone).unwrap()));
+    world.publish(copy, feed, 5).unwrap();
+    world.sync_directly(copy, phone).unwrap();
+    world.publish(original, feed, 1).unwrap();
+    world.call(phone, |node, now| node.revoke_keys(now, &[key.public_key()])).unwrap();
+    world.sync_directly(original, phone).unwrap();
+    assert_eq!(world.get_node(phone).get_feed(feed).unwrap().post_count, 6);
+}

@@ -18,6 +18,8 @@ const MAX_TICKET_ADDRESSES: usize = 16;
 const MAX_KEPT_RESULTS: usize = 1024;
 /// How often channels that ended with `Resync` are opened again in one sync.
 const MAX_RESYNC_COUNT: u32 = 16;
+/// Declined tangles are offered again only in this many rounds. A fork can make every round repeat a post.
+const MAX_RETRY_ROUNDS: u32 = 8;
 
 /// Names a call of [`DeviceNode::start_sync`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -193,10 +195,10 @@ impl DeviceNode {
         }
         let is_same_person = *identity == self.identity.id;
         let statistics = self.engine.get_statistics(connection);
-        let has_sent_posts = statistics.posts_sent > sync.previous_sent_count;
+        let may_retry = statistics.posts_sent > sync.previous_sent_count && sync.round_count < MAX_RETRY_ROUNDS;
         // Another person's device follows nothing new through this sync, but may learn of a grant.
         let may_differ = |tangle: &TangleId| {
-            has_sent_posts && sync.declined.contains(tangle) && (is_same_person || sync.channels.contains_key(tangle))
+            may_retry && sync.declined.contains(tangle) && (is_same_person || sync.channels.contains_key(tangle))
         };
         let mut tangles = if is_same_person { self.list_followed_tangles() } else { self.list_followed_feeds() };
         tangles.retain(|tangle| !sync.offered.contains(tangle) || may_differ(tangle));
