@@ -48,3 +48,29 @@ It uses 2 to 3% of a one-core host, a tenth of what the 50 devices use. The HTTP
 `127.0.0.1` for every request. Without that, three alternating 15 s runs with 50 devices took 0.58 to 0.63 CPU-seconds
 instead of 0.73 to 0.75. About 40% of the rest is in the kernel, mostly to wake the thread that timestamps each event.
 Reading events in batches would remove that, and the timestamps with it.
+
+## 200 relays on one machine
+
+With 200 relays, 300 devices had worked on one machine and 2,000 had collapsed. A run of 2,000 on the shared VM still
+failed, for two reasons outside the product. The kernel's autogroup scheduling gave all 2,200 processes one share beside
+the other jobs, about 4 of 32 cores. And the tool opened the event streams one by one after the clock had started, so
+the first requests were 7 s late. `bf8faf3` opens them during setup.
+
+These runs alternated on a 32-vCPU VM with no other work, with `--relays 200 --link-timeout-ms 30000 --devices 2000
+--feeds 15000 --posts-per-second 250 --zipf-exponent 0.7 --online-s 35 --offline-s 5 --duration-s 15`, without LTO.
+Every run that finished was correct. Latencies are p99.
+
+| Build | vCPUs waiting for the host | Schedule lag | Reconnect | Saved | Shown |
+| --- | --- | --- | --- | --- | --- |
+| `fab06f2` | 771 s | Stopped after 85 s | | | |
+| `fab06f2` | 310 s | 3,255 ms | 4,654 ms | 4,705 ms | 4,268 ms |
+| `fab06f2` | 379 s | 1,610 ms | 2,797 ms | 3,255 ms | 3,186 ms |
+| `7c0985f` | 764 s | 2,111 ms | 2,985 ms | 3,748 ms | 3,589 ms |
+| `7c0985f` | 504 s | 245 ms | 1,000 ms | 1,915 ms | 1,794 ms |
+| `7c0985f` | 1 s | 6 ms | 500 ms | 684 ms | 641 ms |
+
+The host's contention varies more than the builds do, so the table shows no gain. It shows that the run no longer
+collapses: the first version's download of the threads is gone, though that was not tested as the cause. The devices
+used 12 cores, about 1.1 ms a delivery, and the relays 4. The best run missed the saved and shown targets with the machine half idle. We suspect the one disk that all
+processes sync: in one of five samples of a run with 1,000 devices, 779 threads were waiting for it. A profile of the relays
+during setup was flat, with 42% in the kernel on the event loop's sockets and wake-ups.
