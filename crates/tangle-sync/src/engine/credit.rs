@@ -77,8 +77,8 @@ impl Engine {
         Ok(true)
     }
 
-    /// An acceptor acknowledges every commit, since the opener waits for that. An opener only keeps the window open,
-    /// so an ordinary reconnect sends no acknowledgement at all.
+    /// An acceptor acknowledges its commits, since the opener waits for that; within a stream, along with its grants. An
+    /// opener only keeps the window open, so an ordinary reconnect sends no acknowledgement at all.
     pub(super) fn send_acknowledgements(&mut self, now: Time, io: &mut dyn Io) {
         let worker_count = self.store.get_options().verification_concurrency as u64;
         let pipeline_bytes = (worker_count * UNCOMMITTED_BYTES_PER_WORKER).min(MAX_UNCOMMITTED_BYTES);
@@ -86,7 +86,9 @@ impl Engine {
             let Some(channel) = self.channels.get_mut(&key).filter(|channel| channel.is_streaming()) else { continue };
             let Some(connection) = self.connections.get_mut(&channel.id.connection) else { continue };
             let inbound = &mut channel.inbound;
-            let is_commit_due = !channel.id.is_opener && inbound.committed_bytes > inbound.acknowledged_bytes;
+            let is_commit_due = !channel.id.is_opener
+                && inbound.committed_bytes > inbound.acknowledged_bytes
+                && (inbound.credit.is_none() || inbound.committed_bytes == inbound.received_bytes);
             let raised_limit = match inbound.credit {
                 Some(_) => raise_stream_limit(now.monotonic, inbound, connection, pipeline_bytes),
                 None => raise_idle_limit(inbound, connection, is_commit_due),
@@ -147,7 +149,8 @@ fn raise_stream_limit(
         (inbound.received_bytes + network_bytes, inbound.committed_bytes + memory_bytes);
     window.is_store_limited |= memory_limit < network_limit;
     let limit = network_limit.min(memory_limit);
-    let min_increase = (network_bytes.min(memory_bytes) / 4).min(STREAM_CHUNK_BYTES as u64);
+    let window_bytes = network_bytes.min(memory_bytes);
+    let min_increase = (window_bytes / 4).min((STREAM_CHUNK_BYTES as u64).max(window_bytes / 8));
     if limit < inbound.limit_bytes + min_increase {
         return None;
     }

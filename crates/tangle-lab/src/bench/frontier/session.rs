@@ -14,6 +14,8 @@ use super::cases::{Case, Peers};
 use crate::process_usage::measure_thread_cpu;
 
 const INSERT_BATCH_SIZE: usize = 8192;
+/// The time between an end's flights, by which it sizes its window.
+const ROUND_TRIP: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 pub struct Measurement {
@@ -86,6 +88,7 @@ pub fn sync_stores(
 
 /// Delivers `frames` to `end`, runs it until it is idle, and returns what it sent.
 fn run_flight(end: &mut End, frames: Vec<Bytes>, cpu_time: &mut CpuTime) -> Vec<Bytes> {
+    end.now.monotonic += ROUND_TRIP;
     for frame in frames {
         let total = match classify_frame(&frame) {
             FrameClass::Reconciliation => &mut cpu_time.reconciliation,
