@@ -20,6 +20,7 @@ pub struct Chain {
     pub length: u32,
     /// The log index of the last post.
     pub tip: u32,
+    pub tip_timestamp: u64,
 }
 
 #[derive(Clone, Default)]
@@ -53,10 +54,12 @@ impl ChainIndex {
                 is_linked,
                 length: 0,
                 tip: NONE,
+                tip_timestamp: 0,
             });
         }
         let chain = &mut self.chains[*chain_index as usize];
         chain.length += 1;
+        chain.tip_timestamp = entry.timestamp;
         self.predecessors.push(std::mem::replace(&mut chain.tip, self.predecessors.len()));
     }
 

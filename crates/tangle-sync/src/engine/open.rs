@@ -104,6 +104,10 @@ impl Engine {
         outbound.is_synced_implied = !will_send_synced;
         outbound.cursor = durable_count;
         outbound.queue.push(count..durable_count);
+        // The read check may load the graph, and a direct peer may not follow the tangle.
+        if outbound.queue.is_empty() && channel.reader != Reader::Relay {
+            return Ok(());
+        }
         self.update_access(io, key)?;
         self.filter_queue(key)
     }
@@ -153,11 +157,13 @@ impl Engine {
             let (reconciler, count) = (Reconciler::start_opener(&snapshot.salt), snapshot.count);
             channel.phase = Phase::Reconciling(Box::new(Reconciliation { reconciler, count, round_trips: 1 }));
             channel.outbound.is_synced_implied = false;
+            self.update_access(io, key)?;
         } else if let Some(state) = channel.tentative_reconciliation.take() {
             channel.phase = Phase::Reconciling(state);
             // The opener has discarded what was sent on the rejected result.
             (channel.outbound.announced, channel.outbound.encoder) = (None, None);
         }
+        let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
         let Phase::Reconciling(state) = &mut channel.phase else { return Ok(()) };
         let count = state.count;
         let handle = |set: LogPrefix| state.reconciler.handle_message(set, data, &mut self.scan_budget);
@@ -196,10 +202,11 @@ impl Engine {
     }
 
     /// Takes an answer other than `Reconcile` as the acceptor's statement that the checkpoint matched.
-    pub(super) fn confirm_checkpoint(&mut self, key: ChannelKey) -> Result<(), ChannelError> {
+    pub(super) fn confirm_checkpoint(&mut self, io: &mut dyn Io, key: ChannelKey) -> Result<(), ChannelError> {
         let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
         let Phase::Opening { snapshot, .. } = &channel.phase else { return Ok(()) };
         channel.shared = SharedEntries::new(snapshot.count, &[]);
+        self.update_access(io, key)?;
         self.start_streaming(key)
     }
 

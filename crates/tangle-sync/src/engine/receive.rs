@@ -34,7 +34,7 @@ impl Engine {
     ) -> Result<(), ChannelError> {
         match ChannelMessage::decode(body).map_err(ChannelError::from_violation)? {
             ChannelMessage::Posts { is_last, data } => {
-                self.confirm_checkpoint(key)?;
+                self.confirm_checkpoint(io, key)?;
                 self.handle_chunk(io, key, body.slice_ref(data), is_last, admission)?;
                 // A new post ends the wait for a refill slot.
                 self.answer_open(io, key)?;
@@ -44,11 +44,11 @@ impl Engine {
             }
             ChannelMessage::Reconcile(data) => self.handle_reconcile(io, key, data)?,
             ChannelMessage::Synced(status) => {
-                self.confirm_checkpoint(key)?;
+                self.confirm_checkpoint(io, key)?;
                 self.handle_synced(io, key, status, admission)?;
             }
             ChannelMessage::Ack { committed_bytes, window_bytes } => {
-                self.confirm_checkpoint(key)?;
+                self.confirm_checkpoint(io, key)?;
                 self.handle_ack(key, committed_bytes, window_bytes);
             }
             ChannelMessage::Fetch(ids) => self.handle_fetch(key, &ids)?,

@@ -24,6 +24,8 @@ pub(super) struct Chain {
     pub length: u32,
     /// The log index of the last post; unused if `length` is 0.
     pub tip: u32,
+    /// The index in [`Graph::list_chains`]; unused at [`Granularity::Posts`].
+    pub graph_index: u32,
 }
 
 impl Chain {
@@ -80,27 +82,67 @@ impl NameHasher {
 pub(super) fn list_chains(set: LogPrefix, granularity: Granularity, hasher: &NameHasher) -> Vec<Chain> {
     let hash_post = |index| hasher.hash_id(&set.graph.get_id(index));
     match granularity {
-        Granularity::Posts => (0..set.count).map(|tip| Chain { hash: hash_post(tip), length: 1, tip }).collect(),
+        Granularity::Posts => {
+            (0..set.count).map(|tip| Chain { hash: hash_post(tip), length: 1, tip, graph_index: 0 }).collect()
+        }
         Granularity::Keys => {
-            let convert = |chain: &tangle_core::Chain| {
+            let convert = |(chain, graph_index): (&tangle_core::Chain, u32)| {
                 let hash = hasher.hash_id(&chain.key_proof);
-                Chain { hash: if chain.is_linked { !hash } else { hash }, length: chain.length, tip: chain.tip }
+                Chain {
+                    hash: if chain.is_linked { !hash } else { hash },
+                    length: chain.length,
+                    tip: chain.tip,
+                    graph_index,
+                }
             };
-            let mut chains: Vec<_> = set.graph.list_chains().iter().map(|chain| convert(chain).truncate(set)).collect();
+            let mut chains: Vec<_> =
+                set.graph.list_chains().iter().zip(0..).map(|chain| convert(chain).truncate(set)).collect();
             chains.retain(|chain| chain.length > 0);
             chains
         }
     }
 }
 
-/// Takes posts off the ends of the non-empty `chains`, each time the one with the latest timestamp. Yields the index
-/// of its chain and its log index.
-pub(super) fn iterate_newest_posts(graph: &Graph, chains: &[Chain]) -> impl Iterator<Item = (usize, u32)> {
+/// Takes up to `count` posts off the ends of the non-empty chains of keys, each time the one with the latest timestamp.
+/// Yields the index of its chain and its log index.
+pub(super) fn iterate_newest_posts(
+    graph: &Graph,
+    chains: &[Chain],
+    count: usize,
+) -> impl Iterator<Item = (usize, u32)> {
     let create_entry = |chain_index: u32, index: u32| (graph.get_timestamp(index), chain_index, index);
-    let mut tips: BinaryHeap<_> = chains.iter().zip(0..).map(|(chain, index)| create_entry(index, chain.tip)).collect();
+    // Reading each tip's timestamp from the log would miss the CPU cache.
+    let create_tip_entry = |(chain, chain_index): (&Chain, u32)| match &graph.list_chains()[chain.graph_index as usize]
+    {
+        whole if whole.tip == chain.tip => (whole.tip_timestamp, chain_index, chain.tip),
+        _ => create_entry(chain_index, chain.tip),
+    };
+    let mut tips: Vec<_> = chains.iter().zip(0..).map(create_tip_entry).collect();
+    if count < tips.len() {
+        tips.select_nth_unstable_by(count, |left, right| right.cmp(left));
+        tips.truncate(count);
+    }
+    let mut tips = BinaryHeap::from(tips);
     std::iter::from_fn(move || {
         let (_, chain_index, index) = tips.pop()?;
         tips.extend(graph.get_chain_predecessor(index).map(|predecessor| create_entry(chain_index, predecessor)));
         Some((chain_index as usize, index))
     })
+    .take(count)
+}
+
+/// A Bloom filter of one hash, which spares most chains the lookup in a short list of tags.
+pub(super) struct TagFilter([u64; 128]);
+
+impl TagFilter {
+    pub fn new(tags: impl Iterator<Item = u64>) -> Self {
+        let mut words = [0; 128];
+        tags.for_each(|tag| words[(tag / 64 % 128) as usize] |= 1 << (tag % 64));
+        Self(words)
+    }
+
+    #[inline]
+    pub fn may_contain(&self, tag: u64) -> bool {
+        self.0[(tag / 64 % 128) as usize] >> (tag % 64) & 1 == 1
+    }
 }

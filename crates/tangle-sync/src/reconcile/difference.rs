@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 
-use super::chains::{Chain, iterate_newest_posts};
+use super::chains::{Chain, TagFilter, iterate_newest_posts};
 use super::forks::Fork;
 use super::sketch::{Sketch, TagList};
 use super::table::{Layout, Table};
@@ -83,7 +83,7 @@ pub(super) fn decode_sketch(
         let by_arrival = chains.iter().map(|chain| chain.length - chain.truncate(LogPrefix { count, ..set }).length);
         decode_without(&by_arrival.collect::<Vec<_>>()).or_else(|| {
             let mut by_time = vec![0; chains.len()];
-            let newest = iterate_newest_posts(set.graph, chains).take((set.count - count) as usize);
+            let newest = iterate_newest_posts(set.graph, chains, (set.count - count) as usize);
             newest.for_each(|(chain_index, _)| by_time[chain_index] += 1);
             decode_without(&by_time)
         })
@@ -100,7 +100,10 @@ fn compare_lengths(
     mut weights: HashMap<u64, i64>,
 ) -> Decoding {
     let (mut surplus, mut requested) = (Vec::new(), Vec::new());
-    for (mut chain, baseline_length) in chains.iter().copied().zip(baseline) {
+    let filter = TagFilter::new(weights.keys().copied());
+    let may_differ =
+        |(chain, length): &(Chain, u32)| chain.length != *length || filter.may_contain(chain.get_tag(tag_bits));
+    for (mut chain, baseline_length) in chains.iter().copied().zip(baseline).filter(may_differ) {
         let tag = chain.get_tag(tag_bits);
         let Ok(peer_length) = u32::try_from(i64::from(baseline_length) + weights.remove(&tag).unwrap_or(0)) else {
             return Decoding::Inconsistent;
@@ -125,7 +128,8 @@ pub(super) fn resolve_request(
     requested: &TagList,
 ) -> Result<Option<Vec<u32>>, ReconcileError> {
     let (mut counts, mut indexes) = (requested.to_map()?, Vec::new());
-    for mut chain in chains.iter().copied() {
+    let filter = TagFilter::new(counts.keys().copied());
+    for mut chain in chains.iter().copied().filter(|chain| filter.may_contain(chain.get_tag(requested.tag_bits))) {
         let count = counts.remove(&chain.get_tag(requested.tag_bits)).unwrap_or(0);
         if count > chain.length.into() {
             return Ok(None);

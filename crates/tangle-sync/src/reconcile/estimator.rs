@@ -34,7 +34,8 @@ mod tests {
     /// The example in `docs/reconciliation.md`.
     #[test]
     fn estimator_has_its_pinned_counters() {
-        let counters = build_estimator(&[Chain { hash: 0x1234, length: 3, tip: 0 }]).into_iter().enumerate();
+        let counters =
+            build_estimator(&[Chain { hash: 0x1234, length: 3, tip: 0, graph_index: 0 }]).into_iter().enumerate();
         assert_eq!(Vec::from_iter(counters.filter(|(_, counter)| *counter != 0)), [(136, 255), (166, 255)]);
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tangle_core::Graph;
 
 use super::ReconcileError;
-use super::chains::{Chain, NameHasher, iterate_newest_posts};
+use super::chains::{Chain, NameHasher, TagFilter, iterate_newest_posts};
 use crate::limits::{MAX_RECENT_CHAINS, MAX_RECENT_POSTS};
 
 const TAG_BITS: u8 = 32;
@@ -43,7 +43,7 @@ fn hash_post(graph: &Graph, hasher: &NameHasher, index: u32) -> PostHash {
 /// Describes the posts of `chains` with the latest timestamps.
 pub(super) fn list_recent_chains(graph: &Graph, chains: &[Chain], hasher: &NameHasher) -> Vec<RecentChain> {
     let mut recent = Vec::<RecentChain>::new();
-    for (chain_index, index) in iterate_newest_posts(graph, chains).take(MAX_RECENT_POSTS) {
+    for (chain_index, index) in iterate_newest_posts(graph, chains, MAX_RECENT_POSTS) {
         let (chain, post_hash) = (&chains[chain_index], hash_post(graph, hasher, index));
         if let Some(entry) = recent.iter_mut().find(|entry| entry.tag == get_tag(chain)) {
             entry.post_hashes.push(post_hash);
@@ -80,5 +80,6 @@ pub(super) fn find_forks(
         own_indexes.truncate((chain.length - fork_length?) as usize);
         Some(Fork { chain: *chain, own_indexes, peer_post_count: entry.length - fork_length? })
     };
-    Ok(chains.iter().filter_map(find_fork).collect())
+    let filter = TagFilter::new(recent.iter().map(|entry| u32::from_be_bytes(entry.tag).into()));
+    Ok(chains.iter().filter(|chain| filter.may_contain(chain.get_tag(TAG_BITS))).filter_map(find_fork).collect())
 }

@@ -121,7 +121,7 @@ mod tests {
     /// Sizes a table from the estimate for `difference` random chains, and returns whether it decodes.
     fn run_trial(difference: usize, seed: u64) -> bool {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
-        let create_chain = |_| Chain { hash: rng.random(), length: rng.random_range(1..200), tip: 0 };
+        let create_chain = |_| Chain { hash: rng.random(), length: rng.random_range(1..200), tip: 0, graph_index: 0 };
         let chains: Vec<Chain> = (0..difference).map(create_chain).collect();
         let estimate = estimate_difference(&chains, &build_estimator(&[]));
         let layout = Layout { weight_bits: 9, tag_bits: 35 };

@@ -1,5 +1,9 @@
 //! Checkpoints, pages and restoring.
 
+use std::collections::BTreeSet;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
 use tangle_core::*;
 
 use super::random_history::Scenario;
@@ -23,6 +27,36 @@ fn a_prefix_has_the_checkpoint_of_a_graph_with_only_that_prefix() {
     digests.extend((0..=prefix.len()).map(|count| prefix.get_checkpoint(count).digest));
     digests.sort_unstable();
     assert!(digests.windows(2).all(|pair| pair[0] != pair[1]));
+}
+
+/// Follows the definition. Returns `None` unless `indexes` is causally closed.
+fn compute_digest(graph: &Graph, indexes: &BTreeSet<u32>) -> Option<[u8; 32]> {
+    let list_ancestors = |&index: &u32| graph.get_parents(index).iter().chain(graph.get_links(index)).copied();
+    let ancestors: BTreeSet<u32> = indexes.iter().flat_map(list_ancestors).collect();
+    let heads: BTreeSet<[u8; 32]> = indexes.difference(&ancestors).map(|&index| graph.get_id(index).0).collect();
+    ancestors.is_subset(indexes).then(|| blake3::hash(Vec::from_iter(heads).as_flattened()).into())
+}
+
+#[test]
+fn digests_of_a_growing_log_with_many_heads_follow_the_definition() {
+    let (mut peer, owner) = Peer::new(1);
+    let (root, mut closed_count) = (peer.feed.tangle(), 0);
+    let mut ids = vec![root];
+    for _ in 0..100 {
+        for _ in 0..12 {
+            let parent = *ids.choose(&mut peer.rng).unwrap();
+            ids.push(peer.add_content(&owner.phone, root, parent));
+        }
+        let (graph, rng) = (&peer.feed, &mut peer.rng);
+        let count = rng.random_range(6..=graph.len());
+        let removed = BTreeSet::from_iter((0..3).map(|_| rng.random_range(count / 2..count)));
+        let prefix = BTreeSet::from_iter(0..count);
+        assert_eq!(Some(graph.get_checkpoint(count).digest), compute_digest(graph, &prefix));
+        let digest = graph.get_checkpoint_without(count, &Vec::from_iter(removed.clone())).map(|found| found.digest);
+        assert_eq!(digest, compute_digest(graph, &(&prefix - &removed)));
+        closed_count += usize::from(digest.is_some());
+    }
+    assert!(peer.feed.get_head_count() > 512 && (10..90).contains(&closed_count), "{closed_count}");
 }
 
 #[test]

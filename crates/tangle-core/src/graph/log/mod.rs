@@ -1,9 +1,10 @@
 //! The valid posts in arrival order: 84 bytes a post, 4 bytes an edge, and a hash index.
 
-use std::cell::Cell;
+mod checkpoint;
+
 use std::ops::Range;
 
-use super::Checkpoint;
+use self::checkpoint::CheckpointCache;
 use crate::authorization::{ControlSet, NONE, Proofs};
 use crate::index_table::{IndexTable, get_allocated_bytes};
 use crate::segmented_vec::SegmentedVec;
@@ -74,8 +75,7 @@ pub(super) struct Log {
     head_count: usize,
     /// Ascending: the control and `merge` posts.
     non_content_indexes: Vec<u32>,
-    /// The last checkpoints computed for a proper prefix and for the whole log.
-    checkpoints: [Cell<Checkpoint>; 2],
+    checkpoint_cache: CheckpointCache,
 }
 
 impl Log {
@@ -218,66 +218,6 @@ impl Log {
         index
     }
 
-    pub fn get_checkpoint(&self, count: u32) -> Checkpoint {
-        if count == 0 {
-            return Checkpoint::default();
-        }
-        if let Some(cached) = self.checkpoints.iter().map(Cell::get).find(|cached| cached.count == count) {
-            return cached;
-        }
-        let checkpoint = Checkpoint { count, digest: self.hash_heads(self.list_prefix_heads(count)) };
-        self.checkpoints[usize::from(count == self.len())].set(checkpoint);
-        checkpoint
-    }
-
-    pub fn get_checkpoint_without(&self, count: u32, removed: &[u32]) -> Option<Checkpoint> {
-        let remaining_count = count - removed.len() as u32;
-        if removed.first().is_none_or(|&first| first == remaining_count) {
-            return Some(self.get_checkpoint(remaining_count));
-        }
-        let excluded = removed.iter().copied().chain(count..self.len());
-        let mut edges: Vec<u32> = excluded.flat_map(|index| self.get_edges(index)).copied().collect();
-        edges.sort_unstable();
-        // The entries whose children are all excluded, and then those without any child.
-        let mut heads: Vec<u32> = edges
-            .chunk_by(PartialEq::eq)
-            .filter(|run| run.len() == self.child_counts[run[0] as usize] as usize)
-            .map(|run| run[0])
-            .chain(self.iterate_heads())
-            .filter(|&index| index < count)
-            .collect();
-        let candidate_count = heads.len();
-        heads.retain(|index| removed.binary_search(index).is_err());
-        let is_closed = candidate_count - heads.len() == removed.len();
-        is_closed.then(|| Checkpoint { count: remaining_count, digest: self.hash_heads(heads) })
-    }
-
-    fn hash_heads(&self, heads: Vec<u32>) -> [u8; 32] {
-        let ids: Vec<[u8; 32]> = heads.into_iter().map(|index| self.get_id(index).0).collect();
-        // Sorting integers that start with the IDs' first bytes is faster than sorting the IDs.
-        let create_key =
-            |(id, position): (&[u8; 32], u64)| u64::from_be_bytes(id.as_chunks().0[0]) >> 32 << 32 | position;
-        let mut keys: Vec<u64> = ids.iter().zip(0..).map(create_key).collect();
-        keys.sort_unstable();
-        let mut sorted: Vec<[u8; 32]> = keys.into_iter().map(|key| ids[key as u32 as usize]).collect();
-        sorted.chunk_by_mut(|left, right| left[..4] == right[..4]).for_each(<[_]>::sort_unstable);
-        blake3::hash(sorted.as_flattened()).into()
-    }
-
-    /// Returns the entries below `count` that have no child below `count`, scanning the shorter side.
-    fn list_prefix_heads(&self, count: u32) -> Vec<u32> {
-        let is_head = |&index: &u32| index < count && self.get_entry(index).first_child >= count;
-        if count <= self.len() - count {
-            return (0..count).filter(is_head).collect();
-        }
-        let later_edges = (count..self.len()).flat_map(|index| self.get_edges(index));
-        let mut heads: Vec<u32> = later_edges.copied().filter(is_head).collect();
-        heads.sort_unstable();
-        heads.dedup();
-        heads.extend(self.iterate_heads().take_while(|&index| index < count));
-        heads
-    }
-
     pub fn list_causal_past(&self, indexes: &[u32]) -> Vec<u32> {
         let bound = indexes.iter().max().map_or(0, |last| last + 1);
         let mut is_included = vec![false; bound as usize];
@@ -296,6 +236,7 @@ impl Log {
             + self.details.estimate_memory_bytes()
             + self.edges.estimate_memory_bytes()
             + get_allocated_bytes(&self.child_counts)
+            + self.checkpoint_cache.estimate_memory_bytes()
             + get_allocated_bytes(&self.head_candidates)
             + get_allocated_bytes(&self.non_content_indexes)
             + self.table.estimate_memory_bytes()

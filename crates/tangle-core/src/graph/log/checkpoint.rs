@@ -1,0 +1,112 @@
+//! The digests of causally closed parts of the log, from their heads.
+
+use std::cell::{Cell, RefCell};
+
+use super::Log;
+use crate::graph::Checkpoint;
+use crate::index_table::get_allocated_bytes;
+
+/// Fewer heads are sorted faster than their memory is worth.
+const MIN_CACHED_HEAD_COUNT: usize = 256;
+
+/// An ID with its log index.
+type Head = ([u8; 32], u32);
+
+#[derive(Clone, Default)]
+pub(super) struct CheckpointCache {
+    /// The last checkpoints computed for a proper prefix and for the whole log.
+    checkpoints: [Cell<Checkpoint>; 2],
+    /// A length of the log, and its heads at that length, ascending by ID. A sync needs several digests of that log.
+    sorted_heads: RefCell<(u32, Vec<Head>)>,
+}
+
+impl CheckpointCache {
+    pub fn estimate_memory_bytes(&self) -> usize {
+        get_allocated_bytes(&self.sorted_heads.borrow().1)
+    }
+}
+
+impl Log {
+    pub fn get_checkpoint(&self, count: u32) -> Checkpoint {
+        if count == 0 {
+            return Checkpoint::default();
+        }
+        let checkpoints = &self.checkpoint_cache.checkpoints;
+        if let Some(cached) = checkpoints.iter().map(Cell::get).find(|cached| cached.count == count) {
+            return cached;
+        }
+        // Scans the shorter side for the entries below `count` that have no child below `count`.
+        let is_head = |&index: &u32| index < count && self.get_entry(index).first_child >= count;
+        let digest = if count <= self.len() - count {
+            self.hash_heads((0..count).filter(is_head), |_| false)
+        } else {
+            let later_edges = (count..self.len()).flat_map(|index| self.get_edges(index));
+            let mut former_heads: Vec<u32> = later_edges.copied().filter(is_head).collect();
+            former_heads.sort_unstable();
+            former_heads.dedup();
+            self.hash_heads(former_heads.into_iter(), |index| index < count)
+        };
+        let checkpoint = Checkpoint { count, digest };
+        checkpoints[usize::from(count == self.len())].set(checkpoint);
+        checkpoint
+    }
+
+    pub fn get_checkpoint_without(&self, count: u32, removed: &[u32]) -> Option<Checkpoint> {
+        let remaining_count = count - removed.len() as u32;
+        if removed.first().is_none_or(|&first| first == remaining_count) {
+            return Some(self.get_checkpoint(remaining_count));
+        }
+        let excluded = removed.iter().copied().chain(count..self.len());
+        let mut edges: Vec<u32> = excluded.flat_map(|index| self.get_edges(index)).copied().collect();
+        edges.sort_unstable();
+        let runs = edges.chunk_by(PartialEq::eq).filter(|run| run.len() == self.child_counts[run[0] as usize] as usize);
+        // The entries whose children are all excluded.
+        let former_heads: Vec<u32> = runs.map(|run| run[0]).collect();
+        let has_no_remaining_child =
+            |index: &u32| self.child_counts[*index as usize] == 0 || former_heads.binary_search(index).is_ok();
+        let remains = |index: u32| index < count && removed.binary_search(&index).is_err();
+        removed.iter().all(has_no_remaining_child).then(|| {
+            let digest = self.hash_heads(former_heads.iter().copied().filter(|&index| remains(index)), remains);
+            Checkpoint { count: remaining_count, digest }
+        })
+    }
+
+    /// Hashes the IDs of `indexes`, and of those heads of the whole log that are `is_included`, in ascending order.
+    fn hash_heads(&self, indexes: impl Iterator<Item = u32>, is_included: impl Fn(u32) -> bool) -> [u8; 32] {
+        let mut cache = self.checkpoint_cache.sorted_heads.borrow_mut();
+        if cache.0 != self.len() {
+            *cache = (self.len(), self.sort_by_id(self.iterate_heads()));
+        }
+        let mut others = self.sort_by_id(indexes).into_iter().map(|(id, _)| id).peekable();
+        let mut ids = Vec::with_capacity(cache.1.len() + others.len());
+        for (id, _) in cache.1.iter().filter(|(_, index)| is_included(*index)) {
+            while let Some(other) = others.next_if(|other| (get_sort_key(other), other) < (get_sort_key(id), id)) {
+                ids.push(other);
+            }
+            ids.push(*id);
+        }
+        ids.extend(others);
+        if cache.1.len() < MIN_CACHED_HEAD_COUNT {
+            *cache = Default::default();
+        }
+        blake3::hash(ids.as_flattened()).into()
+    }
+
+    fn sort_by_id(&self, indexes: impl Iterator<Item = u32>) -> Vec<Head> {
+        // In a loop of their own, the reads of the IDs overlap.
+        let heads: Vec<Head> = Vec::from_iter(indexes).into_iter().map(|index| (self.get_id(index).0, index)).collect();
+        let create_key = |((id, _), position): (&Head, u64)| u64::from(get_sort_key(id)) << 32 | position;
+        let mut keys: Vec<u64> = heads.iter().zip(0..).map(create_key).collect();
+        keys.sort_unstable();
+        let mut sorted: Vec<Head> = keys.into_iter().map(|key| heads[key as u32 as usize]).collect();
+        sorted
+            .chunk_by_mut(|left, right| get_sort_key(&left.0) == get_sort_key(&right.0))
+            .for_each(<[_]>::sort_unstable);
+        sorted
+    }
+}
+
+/// Returns the ID's first bytes, which compare faster than the ID.
+fn get_sort_key(id: &[u8; 32]) -> u32 {
+    u32::from_be_bytes(id.as_chunks().0[0])
+}
