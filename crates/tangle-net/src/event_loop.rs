@@ -213,12 +213,15 @@ impl<N: Node> EventLoop<N> {
         self.deliver_events();
     }
 
-    /// Gives each connection in `queue` at most one read, until `budget` is spent.
+    /// Gives each connection in `queue` one read, until `budget` is spent. If a backlog's results wait, it reads until
+    /// the sockets are empty, since one read for each of those would leave live posts queued in a socket.
     fn read_connections(&mut self, queue: ReadQueue, budget: Duration) {
         let mut end_time = None;
-        for _ in 0..self.network.count_scheduled_reads(queue) {
+        let max_count =
+            if self.bulk_results.is_empty() { self.network.count_scheduled_reads(queue) } else { usize::MAX };
+        for _ in 0..max_count {
             let now = self.update_time();
-            if now > *end_time.get_or_insert(now + budget) {
+            if now > *end_time.get_or_insert(now + budget) || self.network.count_scheduled_reads(queue) == 0 {
                 break;
             }
             self.network.read_next(queue);

@@ -17,6 +17,8 @@ const MAX_ALLOWANCE_TARGETS: u32 = 4;
 /// One in this many rounds with a queue is followed by a drain, which costs about 3% of the link's rate.
 const DRAIN_INTERVAL_ROUNDS: u32 = 6;
 const DRAIN_FACTOR: f64 = 0.75;
+/// While the store limits the rate, the window shrinks until it does so instead. Otherwise each commit releases a burst.
+const STORE_LIMITED_FACTOR: f64 = 0.875;
 
 /// A round with a smaller window. It shows whether the delay is this window's own queue, and the round trip without it.
 #[derive(Clone, Copy)]
@@ -136,7 +138,7 @@ impl NetworkWindow {
 
     /// Returns the size that queues for `queue_delay`. By Little's law, the rate is `size_bytes` in `round_trip`.
     fn scale_size(&self, size_bytes: u64, round_trip: Duration, queue_delay: Duration) -> u64 {
-        let max_factor = if self.is_store_limited { 1.0 } else { 2.0 };
+        let max_factor = if self.is_store_limited { STORE_LIMITED_FACTOR } else { 2.0 };
         let factor = (self.base_round_trip + queue_delay).div_duration_f64(round_trip).clamp(0.5, max_factor);
         (size_bytes as f64 * factor) as u64
     }
@@ -222,7 +224,7 @@ mod tests {
     }
 
     #[test]
-    fn window_does_not_grow_while_the_store_limits_the_rate() {
+    fn window_shrinks_while_the_store_limits_the_rate() {
         let mut window = NetworkWindow::default();
         window.apply_sample(Duration::ZERO, ROUND_TRIP);
         let initial_bytes = window.size_bytes;
@@ -230,6 +232,6 @@ mod tests {
             window.is_store_limited = true;
             window.apply_sample(2 * round * ROUND_TRIP, (2 * round + 1) * ROUND_TRIP);
         }
-        assert_eq!(window.size_bytes, initial_bytes);
+        assert!(window.size_bytes < initial_bytes / 2);
     }
 }
