@@ -38,6 +38,9 @@ pub const MAX_WINDOW_BUDGET_BYTES: u64 = 12 << 20;
 pub const UNCOMMITTED_BYTES_PER_WORKER: u64 = 3 << 19;
 pub const MAX_UNCOMMITTED_BYTES: u64 = 12 << 20;
 
+/// That maximum on a device's connection to its gateway. Each byte costs about four of memory.
+pub const MAX_DEVICE_UNCOMMITTED_BYTES: u64 = 8 << 20;
+
 /// The queueing delay that a network window aims at, or an eighth of the round trip if that is longer.
 pub const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(4);
 

@@ -10,8 +10,9 @@ use super::state::{Channel, ChannelKey, Connection, Delivery, Inbound};
 use super::window::NetworkWindow;
 use super::{ChannelError, Engine};
 use crate::limits::{
-    INITIAL_UPLOAD_WINDOW_BYTES, MAX_UNCOMMITTED_BYTES, MAX_WINDOW_BUDGET_BYTES, MIN_WINDOW_BYTES, STREAM_CHUNK_BYTES,
-    TARGET_QUEUE_DELAY, TRANSFER_WINDOW_BUDGET_BYTES, UNCOMMITTED_BYTES_PER_WORKER,
+    INITIAL_UPLOAD_WINDOW_BYTES, MAX_DEVICE_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_BYTES, MAX_WINDOW_BUDGET_BYTES,
+    MIN_WINDOW_BYTES, STREAM_CHUNK_BYTES, TARGET_QUEUE_DELAY, TRANSFER_WINDOW_BUDGET_BYTES,
+    UNCOMMITTED_BYTES_PER_WORKER,
 };
 use crate::message::{ChannelMessage, send_channel_message};
 use crate::node::{ConnectionId, Io, Time};
@@ -35,7 +36,7 @@ pub(super) struct StreamCredit {
 }
 
 impl Engine {
-    /// Raises the budget of `connection` by [`MAX_WINDOW_BUDGET_BYTES`], and gives its network window one measurement
+    /// Raises the budget of `connection` to about [`MAX_WINDOW_BUDGET_BYTES`], and gives its network window one measurement
     /// of the idle `round_trip`.
     pub fn enable_large_window(&mut self, connection: ConnectionId, round_trip: Duration) {
         let state = self.connections.entry(connection).or_default();
@@ -138,9 +139,9 @@ fn raise_stream_limit(
     if let Some(probe) = credit.probes.drain(..answered_count).next_back() {
         window.apply_sample(probe.send_time, now);
     }
-    let budget_bytes = match connection.has_large_window {
-        true => MAX_WINDOW_BUDGET_BYTES + pipeline_bytes,
-        false => TRANSFER_WINDOW_BUDGET_BYTES.max(pipeline_bytes),
+    let (budget_bytes, pipeline_bytes) = match connection.has_large_window {
+        true => (MAX_WINDOW_BUDGET_BYTES + pipeline_bytes / 4, pipeline_bytes.min(MAX_DEVICE_UNCOMMITTED_BYTES)),
+        false => (TRANSFER_WINDOW_BUDGET_BYTES.max(pipeline_bytes), pipeline_bytes),
     };
     let network_bytes = (window.size_bytes / window_stream_count).max(MIN_WINDOW_BYTES);
     let memory_bytes =
