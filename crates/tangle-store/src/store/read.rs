@@ -60,18 +60,18 @@ impl Store {
         self.read_ascending::<Post>(tangle, range, max_bytes)
     }
 
-    /// Like [`read_posts`](Self::read_posts), but returns only what the graph lacks: each signature and body.
+    /// Like [`read_posts`](Self::read_posts), for ascending `indexes`. It returns only each signature and body.
     ///
     /// It checks checksums, and recomputes only the first ID. Damage that passes a checksum makes the receiver refuse
     /// that post, so its next transfer starts there, and this check finds the damage.
     pub fn read_payloads(
         &mut self,
         tangle: &TangleId,
-        range: Range<u32>,
+        indexes: impl Iterator<Item = u32>,
         max_bytes: usize,
     ) -> Result<Vec<(Signature, Bytes)>> {
-        let range = range.start..range.end.min(self.get_durable_count(tangle));
-        self.read_ascending(tangle, range, max_bytes)
+        let durable_count = self.get_durable_count(tangle);
+        self.read_ascending(tangle, indexes.take_while(|index| *index < durable_count), max_bytes)
     }
 
     /// Reads the entries at `indexes`, in that order, skipping those that are not durable. Each record is read once.
@@ -86,9 +86,7 @@ impl Store {
 
     /// Reads the bodies of the durable entries at the ascending `indexes`. It checks checksums, and the first ID.
     pub fn read_bodies(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<Vec<Bytes>> {
-        let durable_count = self.get_durable_count(tangle);
-        let indexes = indexes.iter().copied().take_while(|index| *index < durable_count);
-        let payloads = self.read_ascending::<(Signature, Bytes)>(tangle, indexes, usize::MAX)?;
+        let payloads = self.read_payloads(tangle, indexes.iter().copied(), usize::MAX)?;
         Ok(payloads.into_iter().map(|(_, body)| body).collect())
     }
 

@@ -27,13 +27,23 @@ impl RangeQueue {
         }
     }
 
-    /// Removes `count` indexes from the first range.
-    pub fn advance(&mut self, count: u32) {
+    /// Iterates over the indexes from the front, for as long as they ascend.
+    pub fn iterate_ascending(&self) -> impl Iterator<Item = u32> {
+        let mut previous_end = 0;
+        self.0
+            .iter()
+            .take_while(move |range| std::mem::replace(&mut previous_end, range.end) <= range.start)
+            .cloned()
+            .flatten()
+    }
+
+    /// Removes the first `count` indexes.
+    pub fn advance(&mut self, mut count: u32) {
+        while let Some(front) = self.0.pop_front_if(|front| front.len() as u32 <= count) {
+            count -= front.len() as u32;
+        }
         if let Some(front) = self.0.front_mut() {
             front.start += count;
-            if front.start >= front.end {
-                self.0.pop_front();
-            }
         }
         if self.0.is_empty() {
             self.0 = VecDeque::new();
@@ -93,6 +103,14 @@ mod tests {
         assert_eq!(inside.0, [1..3, 4..5, 9..10]);
         assert_eq!(outside.0, [3..4, 5..6, 8..9]);
         assert_eq!(inside.union(outside).0, [1..6, 8..10]);
+    }
+
+    #[test]
+    fn reading_spans_ranges_up_to_one_that_is_out_of_order() {
+        let mut queue = RangeQueue::from_iter([1..3, 5..8, 7..9]);
+        assert_eq!(Vec::from_iter(queue.iterate_ascending()), [1, 2, 5, 6, 7]);
+        queue.advance(3);
+        assert_eq!(queue.0, [6..8, 7..9]);
     }
 
     #[test]

@@ -156,20 +156,12 @@ fn take_entries(
     queue: &mut RangeQueue,
     max_bytes: usize,
 ) -> Result<Vec<Entry>, ChannelError> {
-    let (mut entries, mut size) = (Vec::new(), 0);
-    while let Some(range) = queue.get_front().filter(|_| size < max_bytes) {
-        let payloads = store.read_payloads(tangle, range.clone(), max_bytes - size)?;
-        let (start, count) = (entries.len(), payloads.len());
-        if count == 0 {
-            return Err(ChannelError::LogChanged);
-        }
-        queue.advance(count as u32);
-        entries.extend(range.clone().zip(payloads));
-        size += entries[start..].iter().map(estimate_size).sum::<usize>();
-        if count < range.len() {
-            break;
-        }
+    let payloads = store.read_payloads(tangle, queue.iterate_ascending(), max_bytes)?;
+    if payloads.is_empty() {
+        return Err(ChannelError::LogChanged);
     }
+    let entries: Vec<Entry> = queue.iterate_ascending().zip(payloads).collect();
+    queue.advance(entries.len() as u32);
     Ok(entries)
 }
 
