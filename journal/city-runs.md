@@ -11,8 +11,19 @@ Every run delivered every post exactly once, with equal digests.
 | 100 | 20 | `9569cb3` | The same cut; a 40,000-post backlog | 9 to 11 s after healing. The backlog's 2 million deliveries took 16 s |
 | 200 | 40 | `3900fbb` | Kill 2, freeze 2, wipe 1; the backlog | The freeze cost about 3 s, and the backlog 10.6 s |
 | 200 | 40 | `f6e1234` | Cut off a fifth for 12 s | About 13 s after healing |
+| 100 | 20, on two cores | `7c0985f` | Kill, wipe, freeze, the cut, nine thefts, the backlog | p99 of 282, 125 and 149 ms; 1.9 s after healing |
+| 1,000 | 200, on two cores | `7c0985f` | The same, with ten relays killed and ten frozen | p99 of 420, 102 and 132 ms; 5.1 s after healing |
 
-A request for 1,000 machines was refused for lack of capacity, so 200 relays never ran on separate machines.
+The relays got a second core because the tunnels, not the relay, took half of one with 15 relays, and the traffic of
+199 links cannot be batched. With 200, a relay process used 0.16 of a core and its machine 1.1.
+
+The 1,000 machines had better tails for saved and shown than the 100. A post to a thread of 2,000 writers wakes 25
+devices of each core in the small fleet, and 2 or 3 in the large one. The reconnect p99 fell from about 430 to 280 ms
+after the first minute. The tunnels to nine relay machines were reported unresponsive at the start, and a device waits
+250 ms before it dials a second relay, which would explain it.
+
+Three device machines stalled for about 20 s. On the two that we examined, the kernel showed no more user, system or
+I/O time than on a healthy one, so we do not think that the daemons caused it.
 
 ## The partition storm
 
@@ -23,7 +34,7 @@ whole history. The relays' total CPU rose from 2.5 to 9 cores, and the substitut
 `9569cb3` lets one follower at a time refill a stale relay. Recovery fell from about 18 s to about 10 s. That is one run
 each, and the second cut came at 16 s instead of 98 s, when the histories were shorter, so the change may deserve only
 part of the gain. The total CPU still peaked at 9.6 cores. On 200 machines, with the cut at 59 s, recovery took about
-13 s, so the promise is still missed there. The remaining time has not been profiled.
+13 s, and [partitions.md](partitions.md) has the causes.
 
 Recovery is read from the timeline, as the latest completion of the reconnects scheduled around the cut.
 
