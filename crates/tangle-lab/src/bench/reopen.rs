@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
@@ -37,6 +37,8 @@ struct Report {
     branch_count: usize,
     /// From opening the directory until the graph can judge posts.
     open_s: f64,
+    /// The part of the load that runs outside its job, and so delays other feeds.
+    load_blocking_ms: f64,
     /// The first read after opening.
     newest_page_ms: f64,
     /// The first page that needs the sorted index, which it builds.
@@ -63,6 +65,19 @@ fn write_feed(args: &Args, directory: &Path) -> anyhow::Result<(TangleId, Checkp
     Ok((feed, store.get_durable_checkpoint(&feed)?))
 }
 
+/// Loads the feed's graph as an event loop does, and returns the time outside jobs.
+fn load_in_job(store: &mut Store, feed: &TangleId) -> Duration {
+    let (start, mut job_time) = (Instant::now(), Duration::ZERO);
+    store.request_graph(feed);
+    while let Some(job) = store.poll_job() {
+        let job_start = Instant::now();
+        let result = job.run();
+        job_time += job_start.elapsed();
+        store.complete_job(result);
+    }
+    start.elapsed() - job_time
+}
+
 fn measure_page_ms(store: &mut Store, feed: &TangleId, before: Option<u32>, page_size: usize) -> anyhow::Result<f64> {
     let start = Instant::now();
     let graph = store.get_graph(feed)?.context("the feed is missing")?;
@@ -78,6 +93,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
 
     let start = Instant::now();
     let mut store = open_store(directory.path())?;
+    let load_blocking_ms = load_in_job(&mut store, &feed).as_secs_f64() * 1e3;
     let graph = store.get_graph(&feed)?.context("the feed is missing")?;
     let open_s = start.elapsed().as_secs_f64();
     let (post_count, branch_count) = (graph.get_content_count(), graph.get_head_count());
@@ -94,6 +110,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         post_count,
         branch_count,
         open_s,
+        load_blocking_ms,
         newest_page_ms,
         first_older_page_ms,
         older_pages,
