@@ -89,6 +89,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
 
 /// A part is a scenario, or `None` for the rounds. Its history is `NAME.jsonl`, and its logs are in `NAME/`.
 fn run_parts(args: &Args, outer_namespace: &Path, directory: &Path, output: Output) -> Result<()> {
+    namespaces::enable_loopback(outer_namespace)?;
     let is_complete = args.scenarios.is_empty();
     let scenarios = if is_complete { ScenarioName::value_variants() } else { &args.scenarios };
     let parts = is_complete.then_some(None).into_iter().chain(scenarios.iter().copied().map(Some));

@@ -54,18 +54,22 @@ pub fn restart_in_new_namespace(unshare_options: &[&str]) -> Result<()> {
     Err(command.arg("--outer-namespace").arg(read_namespace_id()?).exec()).context("cannot execute unshare")
 }
 
+/// `outer_namespace` is the namespace that the user started the command in, which must stay untouched.
+pub fn enable_loopback(outer_namespace: &Path) -> Result<()> {
+    ensure!(read_namespace_id()? != outer_namespace, "the command must run in its own network namespace");
+    run_program(Command::new("ip").args(["link", "set", "lo", "up"]), "")
+}
+
 pub struct Router {
     /// One idle process in each host's namespace.
     holders: Vec<Child>,
 }
 
 impl Router {
-    /// `outer_namespace` is the namespace that the user started the command in, which must stay untouched.
     pub fn create(harness: &Harness, host_count: usize, outer_namespace: &Path) -> Result<Self> {
-        ensure!(read_namespace_id()? != outer_namespace, "the router must run in its own network namespace");
+        enable_loopback(outer_namespace)?;
         ensure!(host_count <= MAX_HOST_COUNT, "{host_count} hosts exceed the limit of {MAX_HOST_COUNT}");
         std::fs::write("/proc/sys/net/ipv4/ip_forward", "1").context("cannot enable IP forwarding")?;
-        run_program(Command::new("ip").args(["link", "set", "lo", "up"]), "")?;
         let mut router = Self { holders: Vec::new() };
         for host in 0..host_count {
             let mut command = harness.create_program_command("unshare");
