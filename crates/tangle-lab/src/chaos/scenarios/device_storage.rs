@@ -70,6 +70,34 @@ pub fn run_batches(scenario: &mut Scenario) -> Result<()> {
     read_final_states(&mut [&mut author])
 }
 
+/// While a member's disk is full, it is sent a grant that removes a label, a post and a deletion. It is then killed.
+pub fn run_full_disk(scenario: &mut Scenario) -> Result<()> {
+    let mut owner = scenario.start_person("owner")?;
+    let feed = scenario.create_feed(&mut owner)?;
+    let mut member = scenario.add_writer(&mut owner, &feed, "member", true)?;
+    let mut writer = scenario.add_writer(&mut owner, &feed, "writer", false)?;
+    writer.device.api.set_online(false)?;
+    writer.client.publish_post(&feed, None)?;
+    owner.device.api.revoke_members(&feed, &[writer.get_identity()])?;
+    writer.device.api.set_online(true)?;
+    scenario.wait_until_converged(&[&writer, &owner, &member])?;
+    member.read_timelines()?;
+
+    limit_file_size(&member.device.process, Some(0))?;
+    let contact = writer.device.api.get_status()?.contact;
+    owner.client.grant_role(&feed, (writer.get_identity(), &contact), "writer", true)?;
+    owner.client.delete_newest_post()?;
+    scenario.publish_saved(&mut owner, &feed)?;
+    std::thread::sleep(STALL_DURATION);
+    // The device may refuse to answer, but must not answer from what its disk lacks.
+    let _ = member.read_timelines();
+    member.restart_with(&["--offline"])?;
+    member.read_timelines()?;
+    member.device.api.set_online(true)?;
+    scenario.observe_convergence(&mut [&mut owner, &mut member, &mut writer])?;
+    read_final_states(&mut [&mut owner, &mut member, &mut writer])
+}
+
 /// An offline member imports damaged archives, forged posts, and a post without its ancestors, and is then killed.
 pub fn run_archives(scenario: &mut Scenario) -> Result<()> {
     let mut owner = scenario.start_person("owner")?;
