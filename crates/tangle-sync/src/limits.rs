@@ -18,6 +18,10 @@ pub const SEND_QUEUE_BYTES: usize = 128 << 10;
 /// The size from which a sender ends a chunk of posts.
 pub const STREAM_CHUNK_BYTES: usize = 64 << 10;
 
+/// A chunk also ends with the post at which its parents, links and subjects reach this count. Its size estimate omits
+/// them, because most are back-references, but each may take 33 bytes.
+pub const MAX_CHUNK_ID_COUNT: usize = 8192;
+
 /// The bytes that an opener may send before the acceptor's first acknowledgement.
 pub const INITIAL_UPLOAD_WINDOW_BYTES: u64 = 256 << 10;
 

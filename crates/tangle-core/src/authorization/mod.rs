@@ -312,12 +312,6 @@ pub(crate) fn estimate_post_bytes(post: &Post) -> usize {
     /// The shared allocation with the ID, signature and header, and the allocator's overhead.
     const FIXED_BYTES: usize = 512;
     let header = post.header();
-    let subject_count = match &header.kind {
-        Kind::AddKey { scope: ids, .. }
-        | Kind::Grant { identities: ids, .. }
-        | Kind::Revoke { identities: ids, .. } => ids.len(),
-        Kind::RevokeKey { keys } => keys.len(),
-        _ => 0,
-    };
+    let subject_count = header.kind.get_subject_count();
     FIXED_BYTES + (header.parents.len() + header.links.len() + subject_count) * size_of::<PostId>() + post.body().len()
 }

@@ -97,6 +97,17 @@ impl Kind {
         }
     }
 
+    /// Returns the length of the kind's list of identities, keys or feeds.
+    pub fn get_subject_count(&self) -> usize {
+        match self {
+            Self::AddKey { scope: ids, .. }
+            | Self::Grant { identities: ids, .. }
+            | Self::Revoke { identities: ids, .. } => ids.len(),
+            Self::RevokeKey { keys } => keys.len(),
+            _ => 0,
+        }
+    }
+
     pub fn is_root(&self) -> bool {
         matches!(self, Self::IdentityRoot | Self::FeedRoot { .. })
     }

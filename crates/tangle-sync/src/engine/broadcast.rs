@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use tangle_core::{ReadAccess, TangleId, encode_posts};
 
+use super::send::count_fitting_entries;
 use super::state::{BroadcastGroup, ChannelKey, Delivery, Subscribers};
 use super::{ChannelError, Engine};
 use crate::limits::{MAX_BROADCAST_QUEUE_RANGES, STREAM_CHUNK_BYTES};
@@ -124,7 +125,9 @@ impl Engine {
         let (post_count, body) = match cache.entry((tangle, range.clone())) {
             std::collections::hash_map::Entry::Occupied(entry) => entry.into_mut(),
             std::collections::hash_map::Entry::Vacant(entry) => {
-                let posts = self.store.read_posts(&tangle, range.clone(), STREAM_CHUNK_BYTES)?;
+                let mut posts = self.store.read_posts(&tangle, range.clone(), STREAM_CHUNK_BYTES)?;
+                let graph = self.store.get_loaded_graph(&tangle).ok_or(ChannelError::LogChanged)?;
+                posts.truncate(count_fitting_entries(graph, range.clone().take(posts.len())));
                 if posts.is_empty() {
                     return Err(ChannelError::LogChanged);
                 }

@@ -1,14 +1,14 @@
 //! Sending a channel's queue, within the peer's window and the connection's send queue.
 
 use bytes::Bytes;
-use tangle_core::{Signature, TangleId};
+use tangle_core::{Graph, Signature, TangleId};
 use tangle_store::Store;
 
 use super::broadcast::BroadcastCache;
 use super::ranges::RangeQueue;
 use super::state::{Channel, ChannelKey, Phase};
 use super::{ChannelError, Engine, EngineEvent};
-use crate::limits::{SEND_QUEUE_BYTES, STREAM_CHUNK_BYTES};
+use crate::limits::{MAX_CHUNK_ID_COUNT, SEND_QUEUE_BYTES, STREAM_CHUNK_BYTES};
 use crate::message::{ChannelMessage, send_channel_message};
 use crate::node::{ConnectionId, Io};
 
@@ -160,9 +160,23 @@ fn take_entries(
     if payloads.is_empty() {
         return Err(ChannelError::LogChanged);
     }
-    let entries: Vec<Entry> = queue.iterate_ascending().zip(payloads).collect();
+    let graph = store.get_loaded_graph(tangle).ok_or(ChannelError::LogChanged)?;
+    let entry_count = count_fitting_entries(graph, queue.iterate_ascending().take(payloads.len()));
+    let entries: Vec<Entry> = queue.iterate_ascending().zip(payloads).take(entry_count).collect();
     queue.advance(entries.len() as u32);
     Ok(entries)
+}
+
+/// Returns how many of the entries `indexes` one chunk may hold under [`MAX_CHUNK_ID_COUNT`].
+pub(super) fn count_fitting_entries(graph: &Graph, indexes: impl Iterator<Item = u32>) -> usize {
+    let mut id_count = 0;
+    let has_room = |&index: &u32| {
+        let previous_count = id_count;
+        let subject_count = graph.get_control_post(index).map_or(0, |post| post.kind().get_subject_count());
+        id_count += graph.get_parents(index).len() + graph.get_links(index).len() + subject_count;
+        previous_count < MAX_CHUNK_ID_COUNT
+    };
+    indexes.take_while(has_room).count()
 }
 
 fn estimate_size((_, (_, body)): &Entry) -> usize {

@@ -3,6 +3,7 @@
 mod access;
 mod broadcast;
 mod faults;
+mod frame_size;
 mod inbox;
 mod reconciliation;
 mod support;

@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{
     Composer, Composition, Graph, IdentityId, KeyLevel, Kind, Role, SecretKey, TangleId, VerifiedPost,
-    create_identity_root, sign_consent,
+    create_identity_root, sign_consent, sign_post,
 };
 use tangle_store::{MemoryDisk, Source, Store, StoreOptions};
 use tangle_sync::pair::{CONNECTION, End, Pair};
@@ -63,6 +63,25 @@ impl Person {
         self.compose(end, feed, |composer, graph| {
             composer.compose_grant(graph, identities, Role::Writer, &posts, Bytes::new()).unwrap()
         });
+    }
+
+    /// Grants a role to `subject_count` identities that have no log.
+    pub fn grant_to_unknown_identities(&mut self, end: &mut End, feed: TangleId, subject_count: usize) {
+        let create_identity = |_| IdentityId::from_bytes(SecretKey::generate(&mut self.rng).public_key().0);
+        let mut identities: Vec<_> = (0..subject_count).map(create_identity).collect();
+        identities.sort_unstable();
+        self.compose(end, feed, |composer, graph| {
+            composer.compose_grant(graph, identities, Role::Writer, &[], Bytes::new()).unwrap()
+        });
+    }
+
+    /// Signs an empty post under `parents`, which are this person's `content` posts.
+    pub fn sign_child(&self, parents: &[VerifiedPost]) -> VerifiedPost {
+        let mut header = parents[0].header().clone();
+        header.parents = parents.iter().map(|post| post.id()).collect();
+        header.parents.sort_unstable();
+        header.links.clear();
+        sign_post(header, Bytes::new(), &self.key).unwrap()
     }
 
     pub fn revoke(&mut self, end: &mut End, feed: TangleId, subject: &Person) {
