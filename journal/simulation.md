@@ -28,7 +28,8 @@ that crosses a rollback, a handoff during a roster change. We needed 100,000 run
 | A home whose disk had recovered got no posts | 1 of 200,000 (150102) | Its `LinkHello` said that it could not write. It recovered before the answer came, and changes of health go only to links. The others kept it unavailable, and sent it empty inventories, so it also called itself caught up. | The dialling end repeats its health when the link is up. |
 | An upload was never stored or acknowledged | 1 of 3,000, for half an hour | Two changes that each passed: messages wait while a graph loads, and idle channels take a compact form. The waiting message was dropped because its channel was not in the full table. | Look in both. |
 | A member who was granted again could not save for a minute | 1 of 150,000 (2141485 at 4f98050) | The device kept to the retry time of the earlier refusal. | A control post in the feed ends the wait. |
-| A direct sync never ended | 1 of 100,000 (613673 at fc99afc) | A sync offers a withheld feed again after any round that sent a post. With a forked key, the reconciliation resent one known post in every round to a peer that withheld the feed from a revoked device. | At most 8 such rounds. |
+| The offline posts of a member who was removed a second time were refused at once | 3 of 100,000 (616730 at fc99afc) | The drain window of the first removal had ended, and a new grant did not reset it. The corrected check for public feeds excuses this too, so only a directed test covers it. | A grant resets the windows of the keys that it lets write. |
+| A direct sync never ended | 3 of 100,000 (613673 at fc99afc) | A sync offers a withheld feed again after any round that sent a post. With a forked key, the reconciliation resent one known post in every round to a peer that withheld the feed from a revoked device. | At most 8 such rounds. |
 | New homes were current without the former ones | 1 of 30,000 (526036) | See [relay-currentness.md](relay-currentness.md#roster-changes). | The selection is repeated. |
 
 The symptoms of 127207 and 150102 did not point at the mesh: we had suspected handoff and offers. Logging every frame
@@ -49,7 +50,8 @@ the root with a link would not have helped a recovery.
 | a78118e | 200,000 to 299,999 | None |
 | ab2344f, with probes of relays | 300,000 to 399,999 | 306250, 344429 and 396464: the checks |
 | a97eb2a | 400,000 to 499,999 | None |
-| 4f98050 | 2,000,000 to 2,149,999 | 2141485: the last bug above |
+| 4f98050 | 2,000,000 to 2,149,999 | 2141485: the wait after a grant |
+| fc99afc | 600,000 to 699,999 | Three endless direct syncs, three old drain windows, and 607930: the check |
 
 A clean first 100,000 said less than it seemed to: the next 100,000 had four failures.
 

@@ -189,3 +189,23 @@ fn refused_posts_are_saved_soon_after_their_author_is_granted_again() {
     world.add_member(admin, feed, member, tangle_core::Role::Writer);
     world.wait_until_settled(member);
 }
+
+#[test]
+fn a_member_who_is_removed_a_second_time_gets_a_new_drain_window() {
+    let mut world = World::start();
+    let (admin, member) = (world.add_person(), world.add_person());
+    let (feed, identity) = (world.create_feed(admin), world.get_node(member).get_identity());
+    for _ in 0..2 {
+        world.add_member(admin, feed, member, tangle_core::Role::Writer);
+        world.network.run_for(Duration::from_secs(2));
+        world.publish(member, feed, 1).unwrap();
+        world.network.run_for(Duration::from_secs(2));
+        world.set_online(member, false);
+        world.publish(member, feed, 1).unwrap();
+        world.call(admin, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
+        world.wait_until_settled(admin);
+        world.set_online(member, true);
+        world.wait_until_settled(member);
+        world.network.run_for(Duration::from_secs(2 * 3600));
+    }
+}

@@ -3,6 +3,7 @@
 //! A refusal is not a verdict. The same posts are taken from a member, from a relay, or with a relay's receipt.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use foldhash::HashMap;
 use tangle_core::{Graph, IdentityId, Kind, Post, PublicKey, ReadAccess, TangleId, WriteStatus};
@@ -21,6 +22,10 @@ const DRAIN_WINDOW_PREFIX: &[u8] = b"relay/drain/";
 const STORAGE_PREFIX: &[u8] = b"relay/storage/";
 /// What a post counts against the storage quota beyond its body and references.
 const POST_OVERHEAD_BYTES: usize = 160;
+
+/// Follows the start time of a window that a new grant may end. One that a revoked key opened has none, since the feed
+/// may have no notice of that revocation.
+const RESETTABLE_SUFFIX: &[u8] = &[1];
 
 /// The clock and the limits that a decision uses.
 type Policy<'a> = (Time, &'a RelayLimits);
@@ -130,7 +135,8 @@ pub(super) fn use_drain_windows(
                 "a post has a bad signature".to_owned()
             }
             None if window_seconds > 0 => {
-                store.put_value(&value_key, now.unix_ms.to_le_bytes().to_vec());
+                let suffix = if key == revoked_key { &[][..] } else { RESETTABLE_SUFFIX };
+                store.put_value(&value_key, [&now.unix_ms.to_le_bytes(), suffix].concat());
                 continue;
             }
             _ => format!(
@@ -141,6 +147,25 @@ pub(super) fn use_drain_windows(
         return Err(Refusal { reason, retry_after: POLICY_RETRY_DELAY });
     }
     Ok(())
+}
+
+/// Forgets the drain windows of the keys that a grant in the log entries `range` lets write again, so that a later
+/// revocation starts new ones.
+pub(super) fn reset_drain_windows(store: &mut Store, tangle: &TangleId, range: Range<u32>) {
+    let Some(graph) = store.get_loaded_graph(tangle) else { return };
+    let mut value_keys = Vec::new();
+    for post in graph.iterate_control_posts(range.start..range.end.min(graph.len())) {
+        let Kind::Grant { identities, .. } = post.kind() else { continue };
+        let prefix = [DRAIN_WINDOW_PREFIX, &tangle.0].concat();
+        let windows = store.list_values(&prefix).into_iter();
+        for (value_key, _) in windows.filter(|(_, value)| value.get(size_of::<u64>()..) == Some(RESETTABLE_SUFFIX)) {
+            let Ok(key) = value_key[prefix.len()..].try_into().map(PublicKey) else { continue };
+            if identities.iter().any(|identity| graph.get_write_status(identity, &key) == WriteStatus::Allowed) {
+                value_keys.push(value_key.to_vec());
+            }
+        }
+    }
+    value_keys.iter().for_each(|key| store.delete_value(key));
 }
 
 /// Lists the windows that the new posts need, a key's own or `None` for the shared one, each with one such post.

@@ -106,6 +106,7 @@ impl Home {
                 self.authenticator.answer_clients(context, replication, tangle);
                 // Replication takes such a copy to the identity's homes, which the revoking device may never reach.
                 let store = context.engine.get_store_mut();
+                admission::reset_drain_windows(store, tangle, range.clone());
                 if let Err(error) = store.copy_linked_revocations(*tangle, range.clone(), HOME_SOURCE) {
                     tracing::warn!(%tangle, %error, "cannot copy key revocations to their identity logs");
                 }
