@@ -67,7 +67,11 @@ Only feeds with two missing former homes wait, and removing those relays ends th
 relays stay down. The new rule alone would have made the last running home stale as soon as the operator drained its dead
 partners, because a roster starts an epoch. So a relay that was current for its whole share stays so across a roster change.
 
-Writing this down showed another wrong answer. A wiped relay earned the mark with one relay absent if all others had kept
+A review found that the flag for this outlived the share that it described. After a departure, the successor still claimed to be
+current for everything, so a wiped home earned its mark from it, and after an empty relay was drained the successor trusted itself.
+The relay now keeps the placements since it earned the flag, and claims it to others only while no relay has left.
+
+Writing the rule down showed another wrong answer. A wiped relay earned the mark with one relay absent if all others had kept
 their disks. But a kept disk that was away lacks what the wiped relay and the absent one saved, and the two then counted as
 two kept disks. The others must now be current.
 

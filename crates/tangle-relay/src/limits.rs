@@ -159,6 +159,8 @@ pub const HANDOFF_DELAY: Duration = Duration::from_secs(2);
 pub const PROGRESS_REPORTS_PER_TICK: usize = 10;
 /// The most earlier runs that a disk accounts for. A relay that remembers an older one causes a needless catch-up.
 pub const MAX_REMEMBERED_RUNS: usize = 256;
+/// The most roster changes across which a home stays current without catching up with the whole fleet again.
+pub const MAX_CURRENT_PLACEMENTS: usize = 32;
 /// The most relays that a relay remembers as removed without a handoff.
 pub const MAX_REMEMBERED_REMOVALS: usize = 256;
 /// The pause between two passes of the scrub, which reads 1 MiB of the store in each tick.

@@ -63,7 +63,7 @@ pub(crate) struct DiskClaim {
     pub has_kept_disk: bool,
     /// Whether the relay was in the first roster, so that it has displaced no other relay as a home.
     pub is_founder: bool,
-    /// Whether the relay has been current for its whole share, with no start, pause or isolation since.
+    /// Whether the relay has been current for its whole share, with no start, pause, isolation or departure since.
     pub is_fully_current: bool,
 }
 

@@ -24,6 +24,7 @@ impl RelayId {
 /// A few relays, in rank order where that matters.
 pub(crate) type RelaySet = SmallVec<[RelayId; 8]>;
 
+#[derive(Clone, PartialEq, Eq)]
 struct Candidate {
     id: RelayId,
     seed: u64,
@@ -31,7 +32,7 @@ struct Candidate {
 }
 
 /// Ranks the relays of one roster version.
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct Placement {
     candidates: Vec<Candidate>,
 }
@@ -51,6 +52,11 @@ impl Placement {
             Candidate { id, seed: hash_to_u64(&relay.key.0), zone }
         };
         Self { candidates: relays.into_iter().map(create_candidate).collect() }
+    }
+
+    /// Tells whether relays were only added since `earlier`, so that no relay's share has grown.
+    pub fn extends(&self, earlier: &Self) -> bool {
+        self.candidates.starts_with(&earlier.candidates)
     }
 
     /// Returns the first three eligible relays in the rank of `name`, in different zones where possible.

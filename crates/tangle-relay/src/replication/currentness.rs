@@ -100,12 +100,10 @@ impl Replication {
         if !self.epoch.is_settled {
             return Readiness::Syncing;
         }
-        // A roster change starts an epoch, but a home that stays one misses nothing by it.
-        let was_always_home =
-            self.former_homes.select_relays(mesh, (tangle, &homes), |_| true).contains(&RelayId::LOCAL);
-        let is_still_current = uses_inventories && self.disk.is_fully_current && was_always_home;
         let has_quorum = kept_count >= 2 || reconciled_count == homes.len();
-        if !is_still_current && (!has_quorum || self.lacks_former_homes(mesh, tangle, &homes, uses_inventories)) {
+        let is_complete = has_quorum && !self.lacks_former_homes(mesh, tangle, &homes, uses_inventories);
+        // A roster change starts an epoch, but a home that stays one misses nothing by it.
+        if !(is_complete || (uses_inventories && self.has_stayed_current(tangle))) {
             return Readiness::Stale;
         }
         self.tangles.entry(*tangle).or_default().current_epoch = self.epoch.number;

@@ -1,14 +1,15 @@
 //! What a relay claims about its own disk, and how it earns and loses those claims.
 
-use tangle_core::PublicKey;
+use tangle_core::{PublicKey, TangleId};
 use tangle_store::Store;
 
 use super::Replication;
 use super::state::Evidence;
 use crate::context::Context;
+use crate::limits::MAX_CURRENT_PLACEMENTS;
 use crate::mesh::Mesh;
 use crate::message::{DiskClaim, Health};
-use crate::placement::RelayId;
+use crate::placement::{Placement, RelayId};
 
 /// Present, with the relay's key as its value, if the store has been complete at some time and lost nothing since.
 const KEPT_DISK_KEY: &[u8] = b"relay/has_kept_disk";
@@ -46,6 +47,27 @@ impl Replication {
         self.disk.has_kept_disk
     }
 
+    pub(super) fn forget_full_currentness(&mut self) {
+        self.disk.is_fully_current = false;
+        self.current_placements.clear();
+    }
+
+    /// Follows a change of the roster. When a relay leaves, the others gain tangles for which they were never current.
+    pub(super) fn record_placement(&mut self, placement: &Placement) {
+        let Some(last) = self.current_placements.last().filter(|last| *last != placement) else { return };
+        self.disk.is_fully_current &= placement.extends(last);
+        self.current_placements.push(placement.clone());
+        if self.current_placements.len() > MAX_CURRENT_PLACEMENTS {
+            self.forget_full_currentness();
+        }
+    }
+
+    /// Tells whether this relay has been a home of `tangle` ever since it was current for its whole share.
+    pub(super) fn has_stayed_current(&self, tangle: &TangleId) -> bool {
+        let is_home = |placement: &Placement| placement.select_relays(&tangle.0, |_| true).contains(&RelayId::LOCAL);
+        !self.current_placements.is_empty() && self.current_placements.iter().all(is_home)
+    }
+
     /// Advances the relay from unsettled to settled to caught up.
     pub(super) fn update_progress(&mut self, context: &mut Context) {
         let mesh = &*context.mesh;
@@ -73,6 +95,7 @@ impl Replication {
             self.scan.is_due |= !(self.disk.has_kept_disk && self.disk.is_fully_current);
             self.disk.set_kept(context.engine.get_store_mut(), Some(mesh.get_key(RelayId::LOCAL)));
             self.disk.is_fully_current = true;
+            self.current_placements = vec![mesh.get_placement().clone()];
         }
         if absent_count == 0 {
             self.former_homes.forget_removed_relays(context.engine.get_store_mut(), mesh);

@@ -35,7 +35,7 @@ use crate::context::Context;
 use crate::home::HOME_SOURCE;
 use crate::limits::{BATCH_TANGLES, INVENTORY_TIMEOUT, MAX_BACKGROUND_TRANSFERS};
 use crate::message::DiskClaim;
-use crate::placement::RelayId;
+use crate::placement::{Placement, RelayId};
 
 pub(crate) struct Replication {
     /// The tangles that are stored, served, or offered by another relay. The order does not depend on the hasher.
@@ -44,6 +44,9 @@ pub(crate) struct Replication {
     peers: Vec<PeerState>,
     epoch: Epoch,
     disk: DiskClaim,
+    /// The placement under which this relay was last current for its whole share, and all later ones. It is empty after
+    /// a start, pause, isolation or damage.
+    current_placements: Vec<Placement>,
     history: DiskHistory,
     former_homes: FormerHomes,
     is_isolated: bool,
@@ -81,6 +84,7 @@ impl Replication {
             peers: Vec::new(),
             epoch: Epoch::default(),
             disk,
+            current_placements: Vec::new(),
             history,
             former_homes: FormerHomes::default(),
             is_isolated: false,
@@ -104,7 +108,8 @@ impl Replication {
     /// Forgets what the relay knew about being current, after a start, a pause, an isolation or a failed write.
     /// Channels cannot take back `is_current`, so all are closed, and their peers open them again.
     pub fn forget_currentness(&mut self, context: &mut Context) {
-        (self.is_caught_up, self.disk.is_fully_current) = (false, false);
+        self.is_caught_up = false;
+        self.forget_full_currentness();
         self.publish_health(context);
         for (tangle, state) in &mut self.tangles {
             state.peers.iter_mut().for_each(|peer| peer.is_synced = false);
@@ -120,6 +125,7 @@ impl Replication {
         let now = context.now.monotonic;
         self.epoch = Epoch { number: self.epoch.number + 1, is_settled: false, timeout: now + INVENTORY_TIMEOUT };
         self.anti_entropy_time = now + context.options.anti_entropy_interval;
+        self.record_placement(context.mesh.get_placement());
         self.former_homes = FormerHomes::load(context.engine.get_store(), context.mesh);
         self.peers.resize_with(context.mesh.list_other_relays().count() + 1, PeerState::default);
         for relay in context.mesh.list_other_relays() {
@@ -151,7 +157,7 @@ impl Replication {
             StoreEvent::Damaged { tangle } => {
                 tracing::error!(%tangle, "found a damaged record; fetching the tangle's posts from the other homes");
                 self.disk.set_kept(context.engine.get_store_mut(), None);
-                self.disk.is_fully_current = false;
+                self.forget_full_currentness();
                 self.publish_health(context);
                 let state = self.tangles.entry(*tangle).or_default();
                 (state.is_damaged, state.current_epoch, state.readiness) = (true, 0, Readiness::Syncing);
@@ -173,9 +179,12 @@ impl Replication {
         }
     }
 
-    /// Tells whether this relay has fetched everything that the inventory of `relay` offered in this epoch.
+    /// Tells whether this relay has fetched everything that the inventory of `relay` offered in this epoch, and that
+    /// came from a kept disk.
     pub fn has_fetched_inventory(&self, relay: RelayId) -> bool {
-        self.peers.get(relay.to_index()).is_some_and(|peer| peer.evidence.is_some() && peer.missing_count == 0)
+        self.peers
+            .get(relay.to_index())
+            .is_some_and(|peer| peer.evidence.is_some_and(|found| found.has_kept_disk) && peer.missing_count == 0)
     }
 
     pub fn take_caught_up_identities(&mut self) -> Vec<IdentityId> {

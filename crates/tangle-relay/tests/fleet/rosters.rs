@@ -130,3 +130,30 @@ fn earlier_departures_do_not_hide_the_latest_former_homes() {
     homes.iter().for_each(|&home| fleet.start_relay(home));
     fleet.wait_until_current(new_homes[0], &tangle, 2);
 }
+
+/// The only copy is on the home that is down. The relay that replaces the removed home has never had the tangle.
+#[test]
+fn a_wiped_home_is_not_current_after_a_dead_partner_is_removed_and_the_other_is_down() {
+    let (mut fleet, tangle, homes, _) = start_with_posts();
+    homes[1..].iter().for_each(|&home| fleet.kill_relay(home));
+    fleet.wipe_relay(homes[0]);
+    fleet.start_relay(homes[0]);
+    fleet.assert_never_current(&homes[..1], &tangle);
+    remove_relay(&mut fleet, homes[2]);
+    fleet.assert_never_current(&homes[..1], &tangle);
+    fleet.start_relay(homes[1]);
+    fleet.wait_until_current(homes[0], &tangle, 2);
+}
+
+/// The drained relay has nothing to hand off, and the only copies are on the two homes that are down.
+#[test]
+fn a_new_home_is_not_current_after_an_empty_relay_is_drained_and_removed() {
+    let (mut fleet, tangle, homes, others) = start_with_posts();
+    homes[1..].iter().for_each(|&home| fleet.kill_relay(home));
+    fleet.wipe_relay(homes[0]);
+    fleet.start_relay(homes[0]);
+    drain_relay(&mut fleet, homes[0]);
+    fleet.assert_never_current(&others, &tangle);
+    remove_relay(&mut fleet, homes[0]);
+    fleet.assert_never_current(&others, &tangle);
+}
