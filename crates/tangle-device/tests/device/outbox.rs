@@ -195,7 +195,8 @@ fn a_member_who_is_removed_a_second_time_gets_a_new_drain_window() {
     let mut world = World::start();
     let (admin, member) = (world.add_person(), world.add_person());
     let (feed, identity) = (world.create_feed(admin), world.get_node(member).get_identity());
-    for _ in 0..2 {
+    // Each of the three homes has its own window, so four removals meet one of them twice.
+    for _ in 0..4 {
         world.add_member(admin, feed, member, tangle_core::Role::Writer);
         world.network.run_for(Duration::from_secs(2));
         world.publish(member, feed, 1).unwrap();
