@@ -78,7 +78,11 @@ now visits each control post at most once.
 These costs are not constant: the first use of a grant is linear in the revocations of its subject, and a union is linear
 in the control posts in which the parents differ. One missing parent could also release 180,000 such posts at once. So an
 insertion counts its steps, and the store pauses a tangle after 500,000 and serves the others. Two things are not
-divided: linking one long identity log, and rejecting or trimming held posts. The held limit bounds both.
+divided: appending one long identity log, and rejecting or trimming held posts. The held limit bounds both.
+
+Judging such a log is divided since b653fd5. That took its slowest step from 327 ms (311-381) to 65 ms (59-74), side by
+side on a busy machine and without the store's encoding. Dividing the append too would let a crash leave identity posts in
+a log that no valid post links, which changes its checkpoint.
 
 ## Beside p2panda-auth 0.7.1
 

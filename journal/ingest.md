@@ -49,15 +49,44 @@ Alternating runs with nothing beside them, in thousands of posts a second:
 The hot feed meets the CPU target. Zipf misses it, and both miss the scaling target. Merging helps less on 8 cores,
 probably because submissions complete before much can join them; the Zipf ratio fell for that reason.
 
-Transparent huge pages are off by default, since devices run the same binary and each huge page is 2 MB of a 15 MB
-budget. An operator can set the variable for a relay.
+## Second attempt: a smaller serial part
+
+A profile with call stacks showed that the event loop's time was mostly cache and TLB misses. Each post visited its
+tangle four times (frame, receipt request, insertion, commit), always cold. On 8 cores nothing waited, so nothing merged.
+Workers also idled, because a finished batch needed a turn of the loop before the next could start.
+
+| Change | Commit | Its own effect |
+| --- | --- | --- |
+| A cache of decompressed keys, with a batch equation of our own | 8d36eb5 | Verification alone, Zipf: 15.0 (13.6-15.2) to 9.5 (8.3-11.3) µs. Side by side on a busy machine |
+| Chunks wait undecoded in an inbox for each channel, and jobs decode them. Full batches queue in the pool | a3d714f | With decoding restarted at every result: the Zipf loop 34 µs, against 44 before. Single profiles on a busy machine |
+| Live inboxes start only once for each flush; prefetch passes over 32 posts; proofs by log index; a faster postcard writer; huge pages | a3d714f, 930a3e4 | Together, the Zipf loop 33 to 7.8 µs and the hot feed's 5.7 to 2.1. Single profiles on a busy machine; not timed apart |
+| Huge pages alone | 930a3e4 | On 8 quiet cores, the hot feed 312k (300-359) to 385k (319-399) posts/s. Zipf 112k (111-138) to 131k (114-140), which is within the noise |
+| All but the first row, on 8 quiet cores | 8d36eb5 to 2028880 | Zipf 61k (58-68) to 131k (114-140) posts/s; its loop 15.7 (14.0-16.8) to 7.2 (6.5-8.4) µs. The hot feed's loop 5.2 (4.8-6.1) to 1.4 (1.4-1.8) µs |
+
+- **The inbox batches only if it can fill.** The first version started the next decoding job as soon as one ended, so the
+  queue stayed in the socket and each post still paid for its tangle. Bounding the jobs by loop iterations lets reading
+  outrun decoding under overload, and only then.
+- **A large inbox skips the live queue** (2028880), since its sender may have used up its window. Not timed alone.
+- **Huge pages** need an allocator setting that is read before `main`, so a relay restarts itself. Devices stay without,
+  because each huge page is 2 MB of a 15 MB budget.
+- **The load generator was a limit for the hot feed.** It sent self-contained chunks, which since cdff956 get only the
+  256 KiB window of an idle channel. 6224013 sends one stream, as an engine does. That is a change of the benchmark, so
+  the hot feed's rates on either side of it do not compare. Its threads use at most 13% of a core each.
+- **A wrong guess:** in the Zipf workload, one full window blocks a generator session's other feeds. Removing that changed
+  nothing (81k and 94k against 88k and 104k posts/s, side by side on a busy machine), so it was not kept.
+- **The cache makes two targets harder.** They are ratios to verification alone, and the baseline uses the cache too.
+
+The guest shows no hyperthread pairs, but bare verification on 8 of its cores is only about 6.5 times as fast as on one. The
+benchmark prints that roofline. [performance.md](../docs/performance.md) has the results.
+
+What remains of the Zipf loop is flat. About half is spent for each frame (TLS, the gateway, the loopback link, the
+channel lookup, the receipt request and its signature), and half for each visit of a tangle.
 
 ## Not built
 
-- **Decoding and hashing on the workers.** A stream's back-references need each post's ID before the next is decoded,
-  and admission needs the IDs too, so admission would become asynchronous. It would move about 1.5 of the hot feed's
-  5 µs off the loop thread, and about a tenth of Zipf's.
-- **A cache of decompressed public keys.** Decompressing keys and `R` points is about half of verification. A cache needs
-  a batch equation of our own in place of ed25519-zebra's, and would not relieve the loop thread.
 - **Several event loops, sharded by tangle.** This is what 6 times on Zipf needs. Rendezvous placement already shards
   tangles over relay processes, so a large machine can run several relays; that was not measured.
+- **Insertion on the workers.** Admission, deduplication and receipts read the same graph meanwhile.
+- **Field arithmetic of our own, eight signatures to an AVX-512 register.** Decompressing `R` is still 40% of
+  verification, and curve25519-dalek does it serially. It would replace a reviewed library where a bug accepts forgeries,
+  and would help only one family of CPUs.

@@ -57,10 +57,39 @@ extra thread was not measured alone.
 
 The transfer misses 1.5x its floor at every core count. A million posts take 25 to 32 s of CPU, of which verification
 alone is 14 to 19 s. A third of the profile is the event loop: ID lookups, decoding and hashing. That one thread bounds
-the rate from about 3 cores on, and moving decoding to the workers is the next step.
+the rate from about 3 cores on. [The next section](#the-sender-and-the-loop) has what followed.
 
 A wrong first benchmark: `init --link` fetches for 5 seconds even with `--offline`, so part of the transfer came before
 the timer. The devices are now linked before the person follows the feed.
+
+## The sender and the loop
+
+With decoding in jobs ([ingest.md](ingest.md)), the device's loop took 3.5 µs a post, and the serving relay's took 10.3.
+The relay rebuilt each post, hashed it twice, found its ancestors by ID and copied the chunk byte by byte. Encoding from
+the graph by log index (b653fd5) writes the same bytes in 1.9 µs. Those are single runs on a busy machine; on a quiet one
+it takes 1.3.
+
+- **The price** is the ID check of each post that is sent. Checksums stay. Only the first post of a read is rehashed: a
+  receiver refuses a post whose damage passed the checksum, so the next read starts there. Encoding in jobs would have
+  kept every check, but a stream's encoder is serial and its window needs the size at once; that was not built.
+- **Memory rose with the speed**, to 299 MB. The allocator kept the decoded posts' pages for each of twelve threads;
+  threads of their own for decoding, with jobs of 1 MiB, gave 251 MB (4f98050; single runs). Quiet runs then peaked at
+  227 to 286 MB, so a device's uncommitted input went from 12 to 8 MiB (b69f911): 227 to 233 MB on a busy machine. Purging
+  free memory after 100 ms saved 10 to 26 MB more. It was not adopted, because a device would fault pages in for each
+  sparse delivery.
+- **The key cache** first held 7,168 keys, and the feed has 8,000. It was emptied again and again, which cost about 1 µs a post.
+
+About half of the device's remaining loop time is lookups and insertions in the ID table, on 4 KiB pages.
+
+## Stalls
+
+Loading a million-post graph blocked the loop for the whole load, about 1 s on a busy machine. In a job (979ba90) it
+blocks for 0.05 to 0.06 ms (`bench reopen`, three runs). `get_graph` has about fifty synchronous callers, so it still works
+and blocks, and only the entry points wait for the job: channel messages, `Open`s, receipt requests and the main API calls.
+A job that finds damage reports none, because compaction may have moved its records. Half of the simulator's machines
+load every graph this way. The compact idle channel, added at the same time, dropped a parked upload until a10c2d1.
+
+The ID table also doubled in one step. It now moves 32 entries for each append; that was not timed.
 
 ## Disk use
 
