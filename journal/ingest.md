@@ -58,7 +58,7 @@ Workers also idled, because a finished batch needed a turn of the loop before th
 | Change | Commit | Its own effect |
 | --- | --- | --- |
 | A cache of decompressed keys, with a batch equation of our own | 8d36eb5 | Verification alone, Zipf: 15.0 (13.6-15.2) to 9.5 (8.3-11.3) µs. Side by side on a busy machine |
-| Chunks wait undecoded in an inbox for each channel, and jobs decode them. Full batches queue in the pool | a3d714f | With decoding restarted at every result: the Zipf loop 34 µs, against 44 before. Single profiles on a busy machine |
+| Chunks wait undecoded in an inbox for each channel, and jobs decode them. Full batches queue in the pool | a3d714f | Little on Zipf while decoding restarted at every result: its loop still took 34 µs. One profile on a busy machine |
 | Live inboxes start only once for each flush; prefetch passes over 32 posts; proofs by log index; a faster postcard writer; huge pages | a3d714f, 930a3e4 | Together, the Zipf loop 33 to 7.8 µs and the hot feed's 5.7 to 2.1. Single profiles on a busy machine; not timed apart |
 | Huge pages alone | 930a3e4 | On 8 quiet cores, the hot feed 312k (300-359) to 385k (319-399) posts/s. Zipf 112k (111-138) to 131k (114-140), which is within the noise |
 | All but the first row, on 8 quiet cores | 8d36eb5 to 2028880 | Zipf 61k (58-68) to 131k (114-140) posts/s; its loop 15.7 (14.0-16.8) to 7.2 (6.5-8.4) µs. The hot feed's loop 5.2 (4.8-6.1) to 1.4 (1.4-1.8) µs |
@@ -76,7 +76,7 @@ Workers also idled, because a finished batch needed a turn of the loop before th
   nothing (81k and 94k against 88k and 104k posts/s, side by side on a busy machine), so it was not kept.
 - **The cache makes two targets harder.** They are ratios to verification alone, and the baseline uses the cache too.
 
-The guest shows no hyperthread pairs, but bare verification on 8 of its cores is only about 6.5 times as fast as on one. The
+The guest shows no hyperthread pairs, but bare verification on 8 of its cores is only 6.0 to 7.8 times as fast as on one. The
 benchmark prints that roofline. [performance.md](../docs/performance.md) has the results.
 
 What remains of the Zipf loop is flat. About half is spent for each frame (TLS, the gateway, the loopback link, the
