@@ -70,7 +70,8 @@ pub fn run_batches(scenario: &mut Scenario) -> Result<()> {
     read_final_states(&mut [&mut author])
 }
 
-/// While a member's disk is full, it is sent a grant that removes a label, a post and a deletion. It is then killed.
+/// While a member's disk is full, it is sent the parent of a held post, a grant that removes a label, a deletion and a
+/// post. It is then killed.
 pub fn run_full_disk(scenario: &mut Scenario) -> Result<()> {
     let mut owner = scenario.start_person("owner")?;
     let feed = scenario.create_feed(&mut owner)?;
@@ -82,8 +83,12 @@ pub fn run_full_disk(scenario: &mut Scenario) -> Result<()> {
     writer.device.api.set_online(true)?;
     scenario.wait_until_converged(&[&writer, &owner, &member])?;
     member.read_timelines()?;
+    member.device.api.set_online(false)?;
+    owner.client.publish_batch(&feed, 2)?;
+    member.client.import_newest_post(&mut owner.client, &feed, None)?;
 
     limit_file_size(&member.device.process, Some(0))?;
+    member.device.api.set_online(true)?;
     let contact = writer.device.api.get_status()?.contact;
     owner.client.grant_role(&feed, (writer.get_identity(), &contact), "writer", true)?;
     owner.client.delete_newest_post()?;
@@ -91,6 +96,7 @@ pub fn run_full_disk(scenario: &mut Scenario) -> Result<()> {
     std::thread::sleep(STALL_DURATION);
     // The device may refuse to answer, but must not answer from what its disk lacks.
     let _ = member.read_timelines();
+    let _ = member.client.poll_watched_posts(&mut scenario.rng);
     member.restart_with(&["--offline"])?;
     member.read_timelines()?;
     member.device.api.set_online(true)?;
