@@ -1,11 +1,13 @@
 //! Rebuilds the index from the snapshot and the end of the log. Only `finish_recovery` writes.
 
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
 
 use super::frame::{LogPosition, MARKER_BYTES, Marker, check_frame, decode_changes};
 use super::index::Index;
+use super::record::{RecordKind, TangleNumber};
 use super::snapshot::{SNAPSHOT_FILES, decode_snapshot};
 use crate::disk::{Disk, FileName, is_data_loss};
 use crate::limits::FORMAT_VERSION;
@@ -24,6 +26,8 @@ pub(crate) struct Recovery {
     pub snapshot_bytes: u64,
     /// Descriptions of everything that was found damaged, including what redundancy made up for.
     pub problems: Vec<String>,
+    /// The entries in damaged frames, by tangle. Their payloads have not been checked.
+    pub suspect_entries: Vec<(TangleNumber, Range<u32>)>,
 }
 
 pub(crate) fn write_format_file(disk: &dyn Disk) -> io::Result<()> {
@@ -123,7 +127,8 @@ impl Recovery {
                 self.padding_bytes = bytes.len() - offset;
                 break;
             }
-            let end = match check_frame(&bytes[offset..], get_position(offset)) {
+            let frame_length = check_frame(&bytes[offset..], get_position(offset));
+            let end = match frame_length {
                 Some(length) => offset + length,
                 None => {
                     // A frame is written only after its predecessor is synced, so a later frame proves damage.
@@ -139,6 +144,9 @@ impl Recovery {
                 }
             };
             for change in decode_changes(bytes.slice(offset..end), get_position(offset)) {
+                if let (None, &RecordKind::Entries { tangle, first_index, count }) = (frame_length, &change.kind) {
+                    self.suspect_entries.push((tangle, first_index..first_index + count));
+                }
                 self.index.apply_change(change);
             }
             offset = end;

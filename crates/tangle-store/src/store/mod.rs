@@ -90,7 +90,7 @@ impl Store {
         let recovery = Recovery::read_disk(&*disk, options.tracks_arrivals)?;
         recovery.finish_recovery(&*disk)?;
         let writer = LogWriter::new(&recovery, &options);
-        let Recovery { index, report, snapshot_bytes, problems, .. } = recovery;
+        let Recovery { index, report, snapshot_bytes, problems, suspect_entries, .. } = recovery;
         for problem in &problems {
             tracing::error!(problem, "found damage in the store");
         }
@@ -123,6 +123,7 @@ impl Store {
             store.index.tangles.values().filter(is_large).filter_map(|indexed| Some((indexed.id?, None)));
         store.graph_cache.large_tangles = large_tangles.collect();
         store.repair_gaps()?;
+        store.repair_suspect_entries(suspect_entries)?;
         Ok(store)
     }
 

@@ -3,6 +3,7 @@
 //! Those that descend from a lost post are then held, so ordinary sync fetches the lost posts and releases them.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tangle_core::{TangleId, VerifiedPost};
@@ -10,7 +11,7 @@ use tangle_core::{TangleId, VerifiedPost};
 use super::Store;
 use crate::limits::MAX_SALVAGED_BYTES;
 use crate::log::index::{Extent, IndexedTangle};
-use crate::log::record::RecordKind;
+use crate::log::record::{RecordKind, TangleNumber};
 use crate::operation::{Operation, estimate_post_bytes};
 use crate::reader::TangleReader;
 use crate::{StoreError, StoreEvent};
@@ -37,6 +38,18 @@ impl Store {
         for tangle in tangles {
             self.report_damage(&tangle);
             self.repair_tangle(&tangle)?;
+        }
+        Ok(())
+    }
+
+    /// Reads the entries that recovery found in damaged frames, so that no durable count covers a lost post.
+    pub(super) fn repair_suspect_entries(&mut self, entries: Vec<(TangleNumber, Range<u32>)>) -> crate::Result<()> {
+        for (number, range) in entries {
+            let Some(tangle) = self.index.tangles.get(&number).and_then(|indexed| indexed.id) else { continue };
+            match self.read_posts(&tangle, range, usize::MAX) {
+                Err(StoreError::Damaged { .. }) => self.repair_tangle(&tangle)?,
+                result => drop(result?),
+            }
         }
         Ok(())
     }

@@ -169,3 +169,14 @@ fn scrub_finds_damage_that_nobody_reads() {
     assert_eq!((events, step_count), (vec![StoreEvent::Damaged { tangle: feeds[1].id }], 6));
     assert_eq!(feeds.map(|feed| store.get_durable_count(&feed.id)), [33, 30]);
 }
+
+/// A relay compares durable counts with other relays as soon as it starts, and may be their only other copy.
+#[test]
+fn a_damaged_post_in_the_replayed_log_is_removed_when_the_store_opens() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 4, 50));
+    commit_one_by_one(&mut open_store(&disk), &feed);
+    disk.corrupt_byte(SEGMENT, find_offset(&disk, &feed.posts[4].signature().0)).unwrap();
+    let mut store = open_store(&disk);
+    assert_eq!(store.get_durable_count(&feed.id), 4);
+    assert!(store.run_until_idle().unwrap().contains(&StoreEvent::Damaged { tangle: feed.id }));
+}

@@ -130,7 +130,7 @@ fn a_damaged_record_is_found_and_fetched_again() -> Result<()> {
     assert_eq!(output.status.code(), Some(1));
     assert_contains(&output.stderr, "damaged");
 
-    // No device reads the feed, so the scrub must find the record.
+    // No device reads the feed, so the relay must find the record by itself.
     relay.start()?;
     scenario.wait_until("the damage is found", || Ok(scenario.sum_metric("damaged_records_total")? > 0))?;
     scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;
