@@ -100,20 +100,18 @@ impl Device {
     ///
     /// Graphs run ahead of the disk, so a role or a label can stem from a post that is not shown yet. A post that has
     /// just stopped being held is in neither state until its commit, so [`Error::NotFound`] is checked again after it.
-    /// While the disk cannot be written, the call does not wait.
+    /// While the disk cannot be written, the call does not wait, and fails in these two cases.
     pub async fn read_committed<T: Send + 'static>(
         &self,
         operation: impl Fn(&mut DeviceNode) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
         let read_once = |operation: _| {
-            let read = move |node: &mut DeviceNode, _| Ok(read_with_barrier(node, operation));
-            self.0.driver.call_and_wait(read, |node, (_, barrier)| {
-                Ok(barrier.is_none_or(|barrier| node.is_barrier_reached(barrier)) || check_writes(node).is_err())
-            })
+            let read = move |node: &mut DeviceNode, _| Ok(PendingRead::start(node, operation));
+            self.0.driver.call_and_wait(read, |node, read| read.check_completion(node))
         };
         match read_once(operation.clone()).await? {
-            (Err(Error::NotFound(_)), Some(_)) => read_once(operation).await?.0,
-            (result, _) => result,
+            PendingRead { result: Err(Error::NotFound(_)), barrier: Some(_), .. } => read_once(operation).await?.result,
+            read => read.result,
         }
     }
 
@@ -229,6 +227,28 @@ fn check_writes(node: &DeviceNode) -> Result<()> {
     })
 }
 
-fn read_with_barrier<T>(node: &mut DeviceNode, read: impl Fn(&mut DeviceNode) -> T) -> (T, Option<BarrierId>) {
-    (read(node), node.get_store().has_uncommitted_writes().then(|| node.request_barrier()))
+/// A read that may have seen uncommitted state.
+struct PendingRead<T> {
+    result: Result<T>,
+    barrier: Option<BarrierId>,
+    /// The store's count of graph uses before the read.
+    use_count: u64,
+}
+
+impl<T> PendingRead<T> {
+    fn start(node: &mut DeviceNode, read: impl Fn(&mut DeviceNode) -> Result<T>) -> Self {
+        let (use_count, result) = (node.get_store().get_graph_use_count(), read(node));
+        Self { result, barrier: node.get_store().has_uncommitted_writes().then(|| node.request_barrier()), use_count }
+    }
+
+    /// Returns whether `result` may be returned, or the write error if it depends on a commit that has failed.
+    fn check_completion(&self, node: &DeviceNode) -> Result<bool> {
+        if self.barrier.is_none_or(|barrier| node.is_barrier_reached(barrier)) {
+            return Ok(true);
+        }
+        let Err(error) = check_writes(node) else { return Ok(false) };
+        let is_unconfirmed = matches!(self.result, Err(Error::NotFound(_)))
+            || node.get_store().has_used_uncommitted_control(self.use_count);
+        if is_unconfirmed { Err(error) } else { Ok(true) }
+    }
 }

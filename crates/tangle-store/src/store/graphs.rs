@@ -94,6 +94,21 @@ impl Store {
         readers.is_some_and(|readers| readers.has_full_access(tangle, principal))
     }
 
+    /// Returns a counter that every use of a graph raises.
+    pub fn get_graph_use_count(&self) -> u64 {
+        self.graph_cache.use_count
+    }
+
+    /// Tells whether a graph that was used since the counter was `use_count` has a control post that is not on disk.
+    /// It visits every loaded graph.
+    pub fn has_used_uncommitted_control(&self, use_count: u64) -> bool {
+        self.graph_cache.tangles.iter().any(|tangle| {
+            self.tangles[tangle].loaded.as_ref().filter(|loaded| loaded.last_use > use_count).is_some_and(|loaded| {
+                loaded.graph.iterate_control_posts(self.get_durable_count(tangle)..loaded.graph.len()).next().is_some()
+            })
+        })
+    }
+
     /// Tells whether a grant to `identity` is in the graph and not yet on disk.
     pub fn has_uncommitted_grant(&self, tangle: &TangleId, identity: &IdentityId) -> bool {
         let Some(graph) = self.get_loaded_graph(tangle) else { return false };
