@@ -262,7 +262,9 @@ fn a_sync_ends_although_every_round_repeats_a_post_of_a_withheld_feed() {
             DeviceNode::create_linked(now, store, key.clone(), grant, options).unwrap()
         })
     });
-    [original, copy].into_iter().for_each(|host| drop(world.sync_directly(host, phone).unwrap()));
+    for host in [original, copy] {
+        world.sync_directly(host, phone).unwrap();
+    }
     world.publish(copy, feed, 5).unwrap();
     world.sync_directly(copy, phone).unwrap();
     world.publish(original, feed, 1).unwrap();
