@@ -4,8 +4,9 @@
 //! turn copies it for only a few connections. Uploads, receipts and links are served between two turns, and a
 //! connection that waits for its turn gets all of its posts in one write. Flooding feeds wait in a second queue.
 
+mod bodies;
+
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -13,16 +14,14 @@ use smallvec::SmallVec;
 use tangle_sync::limits::SEND_QUEUE_BYTES;
 use tangle_sync::{ChannelId, ConnectionId, Io, send_channel_body};
 
+use self::bodies::{Bodies, BodyId};
 use crate::limits::{
     BLOCKED_QUEUE_BYTES, BLOCKED_RETRY_DELAY, BULK_WRITE_BYTES, MAX_OUTBOX_BROADCASTS, MAX_OUTBOX_BYTES,
     MAX_TURN_WRITES, MAX_UNREAD_LIVE_BYTES, MIN_TURN_WRITES, TURN_TIME_PER_WRITE, WRITE_COST_BYTES,
 };
 
-/// The encoded message of a broadcast, behind a thin pointer.
-pub(super) type SharedBody = Arc<Box<[u8]>>;
-
 /// The device's channel number, and the message for it.
-type Item = (u64, SharedBody);
+type Item = (u64, BodyId);
 
 /// The broadcasts that one connection awaits.
 #[derive(Default)]
@@ -51,8 +50,8 @@ pub(super) struct FanOut {
     unread_bytes: HashMap<ConnectionId, usize>,
     /// The time of the last turn, if that left work.
     turn_time: Option<Duration>,
-    /// The memory of all items and their bodies.
-    memory_bytes: usize,
+    bodies: Bodies,
+    item_count: usize,
     /// Channels that have lost a broadcast, and must be closed.
     dropped_channels: Vec<ChannelId>,
 }
@@ -76,7 +75,7 @@ impl Turn {
 
 impl FanOut {
     pub fn get_memory_bytes(&self) -> usize {
-        self.memory_bytes
+        self.bodies.byte_count + self.item_count * size_of::<Item>()
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -93,13 +92,12 @@ impl FanOut {
 
     /// Queues `body` for each of `channels`.
     pub fn push_broadcast(&mut self, channels: impl Iterator<Item = ChannelId>, body: &[u8], is_bulk: bool) {
-        let body = SharedBody::new(body.into());
-        self.memory_bytes += body.len();
-        channels.for_each(|channel| self.push_item(channel, &body, is_bulk));
-        self.release_body(body);
+        let body = self.bodies.insert_body(body);
+        channels.for_each(|channel| self.push_item(channel, body, is_bulk));
+        self.bodies.remove_reference(body);
     }
 
-    fn push_item(&mut self, ChannelId { connection, number, .. }: ChannelId, body: &SharedBody, is_bulk: bool) {
+    fn push_item(&mut self, ChannelId { connection, number, .. }: ChannelId, body: BodyId, is_bulk: bool) {
         // A post must not overtake its ancestors.
         let is_bulk =
             is_bulk || self.bulk.outboxes.get(&connection).is_some_and(|outbox| outbox.channels.contains(&number));
@@ -111,16 +109,18 @@ impl FanOut {
         if is_bulk && !outbox.channels.contains(&number) {
             outbox.channels.push(number);
         }
-        outbox.items.push_back((number, body.clone()));
-        outbox.byte_count += body.len();
-        self.memory_bytes += size_of::<Item>();
+        outbox.items.push_back((number, body));
+        outbox.byte_count += self.bodies.get_body(body).len();
+        self.bodies.add_reference(body);
+        self.item_count += 1;
         if outbox.items.len() >= MAX_OUTBOX_BROADCASTS || outbox.byte_count > MAX_OUTBOX_BYTES {
             self.drop_outboxes(connection);
         }
     }
 
-    fn release_body(&mut self, body: SharedBody) {
-        self.memory_bytes -= Arc::into_inner(body).map_or(0, |body| body.len());
+    fn release_item(&mut self, body: BodyId) {
+        self.item_count -= 1;
+        self.bodies.remove_reference(body);
     }
 
     /// Discards what `connection` awaits, and lists the affected channels as dropped.
@@ -130,8 +130,7 @@ impl FanOut {
         let mut numbers = Vec::new();
         for (number, body) in outboxes.into_iter().flatten().flat_map(|outbox| outbox.items) {
             numbers.push(number);
-            self.memory_bytes -= size_of::<Item>();
-            self.release_body(body);
+            self.release_item(body);
         }
         numbers.sort_unstable();
         numbers.dedup();
@@ -141,13 +140,13 @@ impl FanOut {
 
     /// Past `max_bytes` of memory, drops the largest outboxes until a quarter of it is free.
     pub fn limit_memory(&mut self, max_bytes: usize) {
-        if self.memory_bytes <= max_bytes {
+        if self.get_memory_bytes() <= max_bytes {
             return;
         }
         let outboxes = self.live.outboxes.iter().chain(&self.bulk.outboxes);
         let mut sizes: Vec<_> = outboxes.map(|(connection, outbox)| (outbox.byte_count, *connection)).collect();
         sizes.sort_unstable();
-        while let Some((_, connection)) = sizes.pop().filter(|_| self.memory_bytes > max_bytes - max_bytes / 4) {
+        while let Some((_, connection)) = sizes.pop().filter(|_| self.get_memory_bytes() > max_bytes - max_bytes / 4) {
             self.drop_outboxes(connection);
         }
     }
@@ -213,7 +212,7 @@ impl FanOut {
         let Some(mut outbox) = self.bulk.outboxes.remove(&connection) else { return };
         let end_bytes = turn.byte_count + BULK_WRITE_BYTES;
         while let Some(item) = outbox.items.pop_front_if(|_| turn.byte_count < end_bytes) {
-            outbox.byte_count -= item.1.len();
+            outbox.byte_count -= self.bodies.get_body(item.1).len();
             self.send_item(io, connection, item, turn);
         }
         turn.write_count += 1;
@@ -225,11 +224,11 @@ impl FanOut {
     }
 
     fn send_item(&mut self, io: &mut dyn Io, connection: ConnectionId, (number, body): Item, turn: &mut Turn) {
-        send_channel_body(io, ChannelId { connection, is_opener: false, number }, &body);
+        let message = self.bodies.get_body(body);
+        send_channel_body(io, ChannelId { connection, is_opener: false, number }, message);
         turn.delivery_count += 1;
-        turn.byte_count += body.len();
-        self.memory_bytes -= size_of::<Item>();
-        self.release_body(body);
+        turn.byte_count += message.len();
+        self.release_item(body);
     }
 }
 
