@@ -40,17 +40,33 @@ runs. b89e801 also has huge pages and the other changes to ingest, so these are 
 That VM was faster than the ones that showed the problem: the old code met 150 ms on it. The pacing changes latency
 and memory, and hardly the CPU of a sparse delivery, which is a TCP write either way.
 
-Saturated throughput fell, probably because bulk writes ended at 32 KiB, where the old code wrote up to 128 KiB. They now
-end at 60 KiB.
+A second comparison, at 0cd0651 on a VM that often waited for its host, was less kind. At ten times the peak the p99 was
+67 and 151 ms against 36 to 122, and the core's share 0.96 against 0.88 to 0.97. The flood's p99 was 31 and 180 ms against
+65 to 822. So the gain in latency at ten times the peak is not established; the gain in memory is.
+
+## What the pacing costs
+
+Saturated throughput fell. The first guess was that bulk writes ended at 32 KiB, where the old code wrote up to 128 KiB.
+Raising that to 60 KiB gave 100 deliveries a write instead of 63, and no more throughput. A profile showed 4.6% in
+the function that copies one message and drops its `Arc`. `bench fanout` on the busy VM, three runs on rotating cores:
+
+| | Saturated, million per CPU-second | Sparse, per CPU-second | Held writes over 5 ms, saturated |
+| --- | --- | --- | --- |
+| No pacing (05806ff) | 1.76 (1.72–1.85) | 52,500 (51,700–56,200) | Not counted |
+| Pacing with `Arc` | 1.38 (1.37–1.60) | 50,400 (46,800–50,600) | 25% (3–38) |
+| Plain counts, and no hold behind a fan-out | 1.63 (1.47–1.69) | 48,200 (44,700–48,500) | 0 |
+
+The pacing still costs about 8% of the CPU of a delivery. It stays for the bounded memory and the short iterations.
 
 ## Coalescing
 
 The transport's hold was 3 ms, rounded up by the poll timeout and extended by long iterations. It is now 2 ms, and the
-relay counts its holds. They average 2.3 to 2.9 ms. On a machine that gave the relay half of its core they averaged
-14 ms, because the count includes time in which the process did not run.
+relay counts its holds. Behind a saturated fan-out, 13 to 15% still took over 5 ms on the quiet VM, so nothing is held
+while the node has a backlog. The count includes time in which the process did not run: with half of a core, the mean was 14 ms.
 
 ## Heartbeats
 
 At the peak a gateway writes 5,000 deliveries and up to 6,700 heartbeats a second. Their timers are now rounded to 1/128
 of the interval, so they share about 85 wake-ups a second. The check of the send queues visited all 10,000 sessions four
-times a second, and now visits those that had traffic. A longer interval would save more, and delay every failover.
+times a second, and now visits those that had traffic. The core's share at the peak stayed at 0.22. A longer
+interval would lower it, and delay every failover.

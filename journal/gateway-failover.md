@@ -40,6 +40,9 @@ huge pages and the paced fan-out, on a quiet VM (05806ff against b89e801, three 
 | Freeze until all 10,000 are current | 4.24 s (4.07–4.95) | 3.04 s (3.03–3.07) |
 | 10,000 first connections to one relay core | 7.4 s (6.6–8.0) | 5.4 s (5.3–5.6) |
 
+A second comparison, at 0cd0651, gave 4.18 s (4.01–4.63) against 3.03 s (3.03–3.34) for a freeze, and 2.56 s (2.31–3.10)
+against 2.22 s (1.93–2.29) for a kill. The peak RSS of a relay's share fell from 885 MB to 776 MB.
+
 ## Memory
 
 With 70,000 tangles and no device, a relay had about 500 MB: 256 MB of cached graphs, and the indexes and the allocator's
