@@ -38,6 +38,8 @@ snapshot would avoid the metadata read, but add 4 MB to every start. A key revoc
 
 ## The download window
 
+[live-posts.md](live-posts.md) describes what replaced this window.
+
 A fixed 2 MiB window cannot exceed 52 MB/s at a 40 ms round trip. When the device is the bottleneck, it also waits in
 the gateway's queue ahead of live posts. The window now follows the queueing delay, between 512 KiB and 12 MiB. A window
 computed from the commit rate was rejected on paper: a slow disk looks like a queue, and collapses it.

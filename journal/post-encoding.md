@@ -16,6 +16,26 @@ The windows need no state beyond the stream, so a gateway passes chunks on unrea
 about 210 bytes. `bench frontier` measures 76 to 100 bytes a post for 40,000 posts from up to 8,000 keys, up to 129 from
 16,000 keys, and about 200 for a short backlog in which nearly every post has another key.
 
+### References to shared posts
+
+That missed 110 bytes, and the objections to short prefixes turned out to have answers:
+
+- *Decoding needs the graph.* The references go at the start of a chunk, and the event loop resolves them into window
+  entries. The decoder, and the stream on disk and in export files, stay as they were.
+- *A writer can grind a collision.* Both ends know the same shared set once the difference is known. The sender checks
+  that a prefix is unique in it, and otherwise sends the literal, so there is no fallback to get wrong.
+
+| Option | Bytes for a key's first post | Outcome |
+| --- | --- | --- |
+| References to the proofs and the parent only | 104 to 112, by arithmetic | Kept for a key that has no shared post |
+| **A reference to the key's previous post, for all five author fields** | 92 to 95 | 81 to 85 for 40,000 posts from 16,000 keys, from 129 |
+| A message of its own for the references | The same | Not built: outside the window, it would let a peer pin memory without limit |
+
+An opener's unconfirmed posts go out before there is a shared set. They now wait one round trip if they have more than 8
+authors, which a device's own posts do not.
+
+### Lists
+
 Lists are never inherited from an earlier post, although that would save bytes on repeated links: 70 bytes could then expand to
 4,096 links.
 

@@ -4,7 +4,7 @@
 trips, with at most half of negentropy's bytes, and without a pass over the history.
 
 **Decision.** Sketch the vector of per-key chain lengths, check the result with a digest of the intersection, and fall
-back to post IDs if a key has forked. [docs/reconciliation.md](../docs/reconciliation.md) specifies it.
+back to post IDs if a key has forked further back than the opener's 64 newest posts. [docs/reconciliation.md](../docs/reconciliation.md) specifies it.
 
 ## Methods built
 
@@ -52,8 +52,41 @@ the same commit.
 - **The fallback is a lever for a liar.** One false digest cost a pass over the history, and channels can be reopened
   without limit. A node-wide budget now bounds that. An attacker who drains it delays only forks in tangles above 10,000 posts.
 
-## What remains
+## Forks without a restart
 
-The time follows the keys and heads, not the difference: each step hashes every key, and each digest sorts the heads. With
-8,000 branches and 16,000 keys, a difference of 100 often takes more than 5 ms a side. Keeping the hashed chains between
-messages would save one pass, for 16 bytes a key in every open reconciliation; that was not built.
+A forked key cost 3 round trips, 0.62 of negentropy's bytes and a pass over all IDs. To finish in two, the acceptor must
+learn the fork points from the opener's second message, when neither end knows yet that there is a fork.
+
+| Option | Outcome |
+| --- | --- |
+| A hash of the tip in each chain's weight | Not built. It shows which chains forked, but not where. By arithmetic it adds 2 bytes to each 7-byte cell, which takes the worst case from 0.46 to 0.57 |
+| A cached table of post IDs for each graph | Not built. It cannot use the salt, costs at every ingest and load, and takes about 2.5 kB for a difference of 100 |
+| The opener sends its decoded weights as an offer, so that only the acceptor concludes | Not built. A large surplus at the opener would cost 5 bytes a chain, twice, where it now costs nothing |
+| **The opener names its 64 newest posts, from up to 16 keys** | 874 bytes (0.17) and 2 round trips. With 8,000 branches, 5 ms instead of 154. Every other reconciliation in which the opener lacks posts pays 130 to 220 bytes |
+
+The limits suit a restored device that posts and then connects, and they also cover the benchmark's fork, which has 50
+posts from 16 keys. A deeper fork, or a restored device that is the acceptor, still restarts. Tentative posts are now
+discarded after a restart, because their references may name posts that the opener lacks.
+
+## The time for each key and head
+
+Timers around each step, for a difference of 100 with 8,000 heads and 24,000 chains, on a loaded machine. Most of it is
+cache misses, not arithmetic. The changes were measured only together.
+
+| Step | Median before | Change |
+| --- | --- | --- |
+| A digest, two or three times a side | 0.86 ms, after a first change to sort integers (1.2 to 1.7 before) | The sorted heads are kept until the log grows |
+| The newest posts, up to twice | 0.98 ms | Each chain carries its tip's timestamp, and a selection replaces the heap of all tips |
+| Matching tags to chains, three times | 0.3 to 0.5 ms | A 1 KiB Bloom filter goes before the hash table |
+| Filling a table | 0.41 ms | None |
+| Hashing the chains | 0.27 ms | None. Keeping them between messages would cost a relay 400 kB for each open channel |
+| Reading 100 scattered posts | 1.0 to 2.2 ms | One read for the chunk instead of one for each range; each post still costs its 32 KiB record |
+
+On an idle machine, the median of the 29 cases now takes 4.3 ms a side, and the slowest 9.5 ms (7.6 to 13.1). The time
+still follows the keys and heads, not the difference.
+
+## Acknowledgements are summary bytes
+
+The finer flow control ([live-posts.md](live-posts.md)) took one 40,000-post case from 616 to 4,160 bytes, or 1.55 of
+negentropy's. The benchmark's clock stood still, so the window stayed at its floor. With a 40 ms clock, and no separate
+`Ack` for each commit within a stream, it is 782 bytes.

@@ -45,3 +45,16 @@ back to reconciliation, so the tracking was dropped.
 Closing and reopening a channel on each change was the first design. It fails for a new device that downloads a feed from
 a direct peer: the peer's own grant appears in the middle of the stream, so its access flips twice and the transfer restarts
 twice. A channel now keeps the ranges that it withheld and requeues them. Only a member of a broadcast group is closed.
+
+## What a direct peer can make a device keep
+
+Each `Hello` stored an identity log, and identities are free. A quota would let a thief fill it so that a revocation is
+not kept. So a stranger's log now stays in its connection's memory, and a member's is stored up to a size beyond which
+the whole identity is refused. Measuring the heap under a lying peer showed two more gaps: channels were limited for each
+connection but not for each feed (55 MB of decoders with 200 followed feeds), and answers were queued without limit.
+
+## Graphs ahead of the disk
+
+`Device::read_committed` waits for a barrier, and the engine's read check looks for an uncommitted grant. One mechanism
+was considered. A barrier in the engine would make every `Open` on a busy relay wait for a commit, unless it first made
+the same search for a grant. Judging by the durable prefix would need the control set of every prefix. Both stay.
