@@ -61,3 +61,5 @@ the graph cache would be the largest saving, and was rejected: a city relay's sh
 
 `bench outage --outage-s 600` cuts real processes off with nftables. No backoff delayed healing: a connection is replaced
 after 2 or 3 s of silence and an attempt after 3 s, so none lives long enough for its TCP timers to back off far.
+Two runs on a busy VM, on an earlier and on the final build, converged in 1.7 and 0.6 s after a partition, 1.5 and 0.8 s
+after a one-way cut, and 2.3 and 1.3 s after a blackout.
