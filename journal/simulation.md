@@ -52,8 +52,15 @@ the root with a link would not have helped a recovery.
 | a97eb2a | 400,000 to 499,999 | None |
 | 4f98050 | 2,000,000 to 2,149,999 | 2141485: the wait after a grant |
 | fc99afc | 600,000 to 699,999 | Three endless direct syncs, three old drain windows, and 607930: the check |
+| 0cd0651 | 700,000 to 799,999 | None |
+| 0b4af90 | 800,000 to 899,999 | None |
 
 A clean first 100,000 said less than it seemed to: the next 100,000 had four failures.
+
+A test on real processes found what the simulator cannot, because its checker reads every record after a start. A relay that opened
+a damaged frame kept the lost posts in its counts until the scrub reached them, 60 ms later, and meanwhile the network counted as fully
+replicated. Under load 9 of 1,260 runs then wiped the other two copies too early. The store now reads such a frame's entries when it
+opens, and 0 of 1,210 runs failed.
 
 Devices rarely lack a settled post, so their claims test few of the relays' claims: 300,000 seeds never showed that new homes
 called a feed current while the former ones were down. Now relays are asked directly, and a fault kills and replaces up to three.
@@ -77,7 +84,7 @@ other causes were inferred from the log of actions, and those failures have not 
 | "Current, but lacks posts" on a revoked device (344429, 396464) | The revocation came in a `Hello`, and the relay ended the reading before any disk, and so the model, had it. | The claim is judged again once no relay has an uncommitted revocation in the feed or identity. |
 | The relays lacked a post that a device had (607930) | A non-member followed a public feed, and had a post of a removed writer whose drain window had ended. Refusing it is the design, and the exception covered only members-only feeds. | It also covers a public feed, if the device has no role and such a post. |
 
-Each of the last five seeds passes on its own commit with only the check changed.
+Each of the seeds in the last four rows passes on its own commit with only the check changed.
 
 ## Review of those changes
 
