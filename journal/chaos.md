@@ -17,6 +17,17 @@ Both have one root: graphs run ahead of the disk. 3900fbb answers a read only on
 and 1003 then passed with the same workload and limits, and so did 15 new seeds. The machine was less loaded by then (53
 to 240), which narrows the window of both bugs, but seeds 21, 22, 24 and 25 hit them at a similar load.
 
+The runs with full disks, roster changes and the check of revocations in a post's past found three more. None lost a post.
+
+| Symptom | Seen | Cause | Fix |
+| --- | --- | --- | --- |
+| A revoked laptop got posts of a public feed that had its revocation in their past, 7 of them in 1.2 s in one run. | Seeds 204, 207 and 209, of 201 to 209 | The read check allowed a public feed before it looked at the key revocations that the feed links. Only the gateway ended the reading, once it heard from the identity's home, which a cut link delays. | 13329fd |
+| One `digest` had different labels, on a device with a full disk. | Seeds 210, 212 and 216 | After a failed write, reads no longer waited for the disk, so a grant in memory removed labels. | fcc154a refuses such reads |
+| A held post became a 404, on a device with a full disk. | Seeds 215 and 216 | The same: its ancestors had released it in memory. | fcc154a |
+
+The last two are the first two again, on a path that 3900fbb had left out. They need a grant or an import at the right
+moment, so the rounds met them in only 4 of 19 runs. The scenario `full-disk` was written to arrange both.
+
 ## Faults of the checker
 
 - **Held posts that are dropped at once.** The check only followed posts that a device had called `held`, so it missed
@@ -24,6 +35,7 @@ to 240), which narrows the window of both bugs, but seeds 21, 22, 24 and 25 hit 
 - **The reported convergence time** was wrong twice; the verdict never used it. It first ignored devices that changed only
   once after healing, and reported 0 ms. It then reported 10.1 and 12.0 s, because a new follower's `is_current` was
   false in one read between two polls, and the snapshot counted as a change. It now uses the polls alone.
+- **Scenarios started before loopback was up**, because the rounds' setup enabled it. One run failed to bind a port.
 
 ## Review of the checker
 
