@@ -30,4 +30,11 @@ the CPU time of all relays until every repair has ended. In the first case the r
   including the same setup. Remembering the digests of fetched offers would need no new field, but one relay could then suppress
   a repair by offering another's digest and sending nothing.
 
+## On separate machines
+
+With these changes, 20 relays on two cores each and 4,000 devices took 39 s after the same 600 s. That looks like no gain, but the
+bottleneck had moved: the cut relays were back at 30% of a core after 10 s, while the machines with 50 cut devices on one core
+stayed at 100% for over 20 s. With eight cores for those and four for the cut relays, it took 9.9 s. The relays differ from
+the first run's, so these runs do not isolate the gain.
+
 Each handoff still reconciles with all three homes. It waits for the repairs, so no device waits for it.

@@ -1,7 +1,7 @@
 """Draws the plots of docs/performance.md from the files in this directory.
 
-Each NAME.json is a report of `tangle-lab bench city --json`. It gives NAME-timeline.svg, and NAME-load.svg if it has
-rate steps.
+Each NAME.json is a report of `tangle-lab bench city --json`. It gives NAME-load.svg if it has rate steps, and
+NAME-timeline.svg otherwise.
 """
 
 import csv
@@ -96,9 +96,10 @@ def draw_figures() -> Iterator[tuple[str, Figure]]:
     yield "latency-by-load", draw_load()
     for path in sorted(DATA_DIRECTORY.glob("*.json")):
         report = json.loads(path.read_text())
-        yield f"{path.stem}-timeline", draw_report_timeline(report)
         if report["workload"]["rate_steps"]:
             yield f"{path.stem}-load", draw_report_load(report)
+        else:
+            yield f"{path.stem}-timeline", draw_report_timeline(report)
 
 
 def main() -> None:
