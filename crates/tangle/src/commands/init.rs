@@ -149,7 +149,9 @@ async fn report_new_device(session: &Session) -> anyhow::Result<()> {
     session.flush_outbox().await?;
     let status = session.get_status().await?;
     session.output.print_result(&json!({ "identity": status.identity, "key": status.key }), || {
-        let (name, key) = (escape_line(&status.name), shorten_id(&status.key));
+        // After a recovery without a network, the name arrives with the first sync.
+        let name = if status.name.is_empty() { shorten_id(&status.identity) } else { &status.name };
+        let (name, key) = (escape_line(name), shorten_id(&status.key));
         format!("This is now a device of {name}, with the key {key} and {}.", format_count(status.feed_count, "feed"))
     })?;
     if status.network.is_some() && !status.is_current {
