@@ -79,6 +79,11 @@ Workers also idled, because a finished batch needed a turn of the loop before th
 The guest shows no hyperthread pairs, but bare verification on 8 of its cores is only 6.0 to 7.8 times as fast as on one. The
 benchmark prints that roofline. [performance.md](../docs/performance.md) has the results.
 
+At the end, in three alternating quiet runs on one core, Zipf went from 29.7 (28.7-31.4) µs a post at 05806ff to 21.6
+(21.1-22.5), and verification alone from 17.2 to 13.0. The earlier commit ran 100,000 posts and the later one 300,000.
+rnostr gave a result in only one of those runs, 104 µs; the other two printed nothing within a timeout of 30 s. Against
+the 83 µs of an earlier day, Zipf would be 0.26x.
+
 What remains of the Zipf loop is flat. About half is spent for each frame (TLS, the gateway, the loopback link, the
 channel lookup, the receipt request and its signature), and half for each visit of a tangle.
 

@@ -76,7 +76,7 @@ it takes 1.3.
   kept every check, but a stream's encoder is serial and its window needs the size at once; that was not built.
 - **Memory rose with the speed**, to 299 MB. The allocator kept the decoded posts' pages for each of twelve threads;
   threads of their own for decoding, with jobs of 1 MiB, gave 251 MB (4f98050; single runs). Quiet runs then peaked at
-  227 to 286 MB, so a device's uncommitted input went from 12 to 8 MiB (b69f911): 227 to 233 MB on a busy machine. Purging
+  227 to 286 MB, so a device's uncommitted input went from 12 to 8 MiB (b69f911): 240 to 241 MB in three quiet runs. Purging
   free memory after 100 ms saved 10 to 26 MB more. It was not adopted, because a device would fault pages in for each
   sparse delivery.
 - **The key cache** first held 7,168 keys, and the feed has 8,000. It was emptied again and again, which cost about 1 µs a post.
