@@ -36,9 +36,9 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let mut shutdown = ShutdownSignal::install()?;
     let harness = Harness::new(std::env::current_exe()?)?;
     let kept_directory = context.explicit_data_directory.as_ref().map(|directory| directory.join("cluster"));
-    let mut network = match &kept_directory {
+    let (mut network, _reserved_ports) = match &kept_directory {
         Some(directory) => open_kept_network(&harness, directory, args.relays.into())?,
-        None => harness.create_network(args.relays.into())?,
+        None => (harness.create_network(args.relays.into())?, Vec::new()),
     };
     network.start_relays()?;
     let relays: Vec<_> = network
@@ -58,12 +58,18 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     }
 }
 
-/// Opens the network in `directory`, after creating it on free ports if there is none. Starts no relay.
-fn open_kept_network(harness: &Harness, directory: &Path, relay_count: usize) -> anyhow::Result<Network> {
+/// Opens the network in `directory`, after creating it on free ports if there is none. Starts no relay, so the caller
+/// must keep the returned reservations until the relays listen.
+fn open_kept_network(
+    harness: &Harness,
+    directory: &Path,
+    relay_count: usize,
+) -> anyhow::Result<(Network, Vec<ReservedPort>)> {
+    let mut ports = Vec::new();
     let network_directory = if directory.exists() {
         NetworkDirectory::open(directory)?
     } else {
-        let ports = (0..relay_count).map(|_| ReservedPort::reserve()).collect::<Result<Vec<_>, _>>()?;
+        ports = (0..relay_count).map(|_| ReservedPort::reserve()).collect::<Result<Vec<_>, _>>()?;
         let parse_address = |port: &ReservedPort| port.address.to_string().parse().map_err(anyhow::Error::msg);
         NetworkDirectory::create(directory, &ports.iter().map(parse_address).collect::<Result<Vec<_>, _>>()?)?
     };
@@ -79,7 +85,8 @@ fn open_kept_network(harness: &Harness, directory: &Path, relay_count: usize) ->
         harness.create_relay_in(&relay.address, &data_directory.with_extension("toml"), data_directory)
     };
     let relays = roster.relays.iter().enumerate().map(create_relay).collect();
-    Ok(Network { ticket: network_directory.get_ticket().to_string(), directory: directory.to_owned(), relays })
+    let ticket = network_directory.get_ticket().to_string();
+    Ok((Network { ticket, directory: directory.to_owned(), relays }, ports))
 }
 
 /// Logs each relay that exits, and returns when none is left. A user may kill relays to watch the failover.
