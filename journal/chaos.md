@@ -26,7 +26,8 @@ The runs with full disks, roster changes and the check of revocations in a post'
 | A held post became a 404, on a device with a full disk. | Seeds 215 and 216 | The same: its ancestors had released it in memory. | fcc154a |
 
 The last two are the first two again, on a path that 3900fbb had left out. They need a grant or an import at the right
-moment, so the rounds met them in only 4 of 19 runs. The scenario `full-disk` was written to arrange both.
+moment, so the rounds met them in only 4 of 19 runs. The scenario `full-disk` was written to arrange both. After the
+fixes, seeds 210, 212, 215 and 216 passed, 204, 207 and 209 showed no violation, and neither did seeds 301 to 320 at 6ae73bb.
 
 ## Faults of the checker
 
