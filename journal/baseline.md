@@ -40,9 +40,32 @@ uses 4 MB more. We did not bisect either. Nothing else moved: at this size the l
 work since the baseline went into faults, backlogs, large stores and saturated relays, which this workload lacks.
 The comparison precedes the smaller binary of `9fca7dd`.
 
-## Open: fan-out under overload
+## Against `a91b1c5`
 
-At builds from `fab182b` to `9569cb3`, on an 8-core microVM, `bench fanout` gave 917,000 and 1,792,000 deliveries per
-CPU-second at offered rates of 1 and 2 million a second. At `cfa40eb`, on the 32-vCPU VM, the first gives 422,000
-(366,000–451,000), and at `bb9f537` and `bee7c80` the second did not finish: connections drop and return repeatedly. The machines
-differ, and we have not bisected, so this may or may not be a regression.
+`tangle-lab bench city --json --round-trip-ms 40 --duration-s 20`, three alternating runs on a 32-vCPU AMD EPYC VM with
+no other work. Median (range). All six runs were correct, with 76,607 deliveries and 101 reconnects each.
+
+| | `812863b` | `a91b1c5` |
+| --- | --- | --- |
+| Reconnect to current, p50, ms | 179 (177–183) | 177 (175–183) |
+| p99 | 193 (191–1,957) | 186 (185–321) |
+| Maximum | 233 (212–1,977) | 210 (186–370) |
+| Publish to saved, p50, ms | 48.2 (48.2–48.7) | 47.2 (47.2–50.9) |
+| p99 | 57.9 (56.7–1,576) | 56.7 (56.1–117) |
+| Maximum | 64 (63–1,934) | 64 (60–146) |
+| Publish to shown, p50, ms | 52.0 (51.4–52.6) | 50.3 (49.8–54.9) |
+| p99 | 61.8 (61.8–1,610) | 57.9 (57.3–113) |
+| Maximum | 92 (70–2,044) | 74 (65–170) |
+| Deliveries per relay CPU-s | 11,599 (9,219–11,704) | 12,295 (10,441–12,658) |
+| CPU of all devices, s | 51.7 (51.7–67.6) | 35.6 (35.5–47.1) |
+| Mean peak RSS of a device, MB | 21.3 | 18.2 (18.1–18.4) |
+
+Devices use 31% less CPU and 15% less memory, and those ranges do not overlap. Six more medians are gains outside the
+baseline's range, but with overlapping ranges: deliveries per relay CPU-second (6%), the p99 and maximum of reconnecting
+(7 and 24 ms), the p50 of saving (1 ms), and the p50 and p99 of showing (2 and 4 ms). No median is a loss.
+
+The third run of each commit was the slowest. In it the vCPUs waited for the host's CPUs for 5 s (`812863b`) and 42 s
+(`a91b1c5`), against at most 1.5 s in the others. That run of `a91b1c5` missed the 100 ms target for saving.
+
+Each commit ran its own `tangle-lab`, and the benchmark's setup differs between them: for example, `8e3f164` bootstraps
+the relays, and `bf8faf3` opens the event streams before the load. Part of a difference may therefore come from the benchmark.
