@@ -16,6 +16,18 @@ pub const TIMEOUT: Duration = Duration::from_secs(300);
 pub const BODY_BYTES: usize = 200;
 const SMALL_FEED_POST_COUNT: usize = 20;
 
+#[derive(clap::Args)]
+pub struct LargeFeedArgs {
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// The posts of the large feed.
+    #[arg(long, default_value_t = 1_000_000)]
+    pub post_count: usize,
+    /// That feed's writers and open branches.
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub branch_count: u32,
+}
+
 #[derive(Clone, Copy)]
 pub struct StoreShape {
     /// Content posts of the generated feed.

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tangle_core::VerifiedPost;
 use tangle_harness::{Device, Status};
 
-use super::fixture::{Fixture, StoreShape, TIMEOUT, create_texts};
+use super::fixture::{Fixture, LargeFeedArgs, StoreShape, TIMEOUT, create_texts};
 use super::floors::{Floors, measure_append, measure_link};
 use super::live::measure_live_latency;
 use crate::bench::verification::measure_parallel_verification;
@@ -20,12 +20,8 @@ const IDLE_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
-    #[arg(long, default_value_t = 1_000_000)]
-    post_count: usize,
-    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
-    branch_count: u32,
+    #[command(flatten)]
+    feed: LargeFeedArgs,
     /// The cores of the device. Each count runs with each round trip.
     #[arg(long, value_delimiter = ',', default_value = "2,4,8", value_parser = clap::value_parser!(u32).range(1..))]
     core_counts: Vec<u32>,
@@ -93,10 +89,10 @@ struct UploadReport {
 }
 
 pub fn run(args: Args, output: Output) -> Result<()> {
-    let (post_count, branch_count) = (args.post_count, args.branch_count);
+    let (post_count, branch_count) = (args.feed.post_count, args.feed.branch_count);
     let shape = StoreShape { post_count, branch_count: branch_count as usize, small_feed_count: SMALL_FEED_COUNT };
     let new_device_count = args.core_counts.len() * args.round_trips_ms.len() + 1;
-    let (mut fixture, posts) = Fixture::start(shape, new_device_count, args.seed)?;
+    let (mut fixture, posts) = Fixture::start(shape, new_device_count, args.feed.seed)?;
     fixture.device.api.add_member(&fixture.small_feeds[0], &fixture.neighbor.api, "writer")?;
     fixture.wait_until_settled(&fixture.device)?;
 

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use tangle_harness::Device;
 
-use super::fixture::{Fixture, StoreShape};
+use super::fixture::{Fixture, LargeFeedArgs, StoreShape};
 use super::operation_list::{CALLS, COMMANDS, Placeholders, UNKNOWN_POST};
 use crate::output::Output;
 use crate::statistics::LatencySummary;
@@ -17,14 +17,8 @@ const RECONNECT_ROUND_TRIP: Duration = Duration::from_millis(40);
 
 #[derive(clap::Args)]
 pub struct Args {
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
-    /// The posts of the large store's one large feed.
-    #[arg(long, default_value_t = 1_000_000)]
-    post_count: usize,
-    /// That feed's writers and open branches.
-    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
-    branch_count: u32,
+    #[command(flatten)]
+    feed: LargeFeedArgs,
     /// The large store's other feeds.
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
     feed_count: u32,
@@ -68,10 +62,10 @@ struct Reconnect {
 }
 
 pub fn run(args: Args, output: Output) -> Result<()> {
-    let (branch_count, small_feed_count) = (args.branch_count as usize, args.feed_count as usize);
+    let (branch_count, small_feed_count) = (args.feed.branch_count as usize, args.feed_count as usize);
     let (small_reconnect, small_times) = measure_store(SMALL_STORE, &args)?;
     let (large_reconnect, large_times) =
-        measure_store(StoreShape { post_count: args.post_count, branch_count, small_feed_count }, &args)?;
+        measure_store(StoreShape { post_count: args.feed.post_count, branch_count, small_feed_count }, &args)?;
     let round = |time_ms: f64| (time_ms * 10.0).round() / 10.0;
     let operations = list_operations().zip(small_times).zip(large_times);
     let operations = operations.map(|(((mode, operation), small), large)| Comparison {
@@ -95,7 +89,7 @@ fn list_operations() -> impl Iterator<Item = (Mode, &'static str)> {
 
 fn measure_store(shape: StoreShape, args: &Args) -> Result<(Reconnect, Vec<LatencySummary>)> {
     let revocation_count = list_operations().filter(|(_, operation)| operation.contains("$NEW_DEVICE")).count();
-    let (mut fixture, posts) = Fixture::start(shape, revocation_count * args.run_count as usize, args.seed)?;
+    let (mut fixture, posts) = Fixture::start(shape, revocation_count * args.run_count as usize, args.feed.seed)?;
     let post = posts[posts.len() - shape.post_count.div_ceil(2)].id();
     drop(posts);
     // After the restart, no graph is loaded until an operation needs it.
