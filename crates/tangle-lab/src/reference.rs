@@ -43,8 +43,8 @@ impl Grant {
 struct ValidPost {
     post: Post,
     past: History,
-    /// Order time, depth, timestamp and ID.
-    sort_key: (u64, u64, u64, PostId),
+    /// Order times, depth, timestamp and ID.
+    sort_key: (Vec<u64>, u64, u64, PostId),
 }
 
 /// Judges the posts of any number of tangles. Signatures and size limits are taken as checked.
@@ -77,12 +77,15 @@ impl ReferenceModel {
             return false;
         };
         let timestamp = post.header().timestamp;
-        let parent_keys = post.header().parents.iter().map(|parent| self.valid[parent].sort_key);
-        let (order_time, depth) =
-            parent_keys.fold((timestamp, 0), |(time, depth), key| (time.max(key.0), depth.max(key.1 + 1)));
+        let parent_keys = post.header().parents.iter().map(|parent| &self.valid[parent].sort_key);
+        let inherited_times = parent_keys.clone().map(|key| key.0.clone()).max().unwrap_or_default();
+        let own_times = inherited_times.iter().copied().filter(|&time| time > timestamp).chain([timestamp]).collect();
+        let mut order_times = inherited_times.max(own_times);
+        order_times.truncate(4);
+        let depth = parent_keys.map(|key| key.1 + 1).max().unwrap_or(0);
         self.valid.insert(
             post.id(),
-            ValidPost { post: post.clone(), past, sort_key: (order_time, depth, timestamp, post.id()) },
+            ValidPost { post: post.clone(), past, sort_key: (order_times, depth, timestamp, post.id()) },
         );
 
         for mut grant in self.create_grants(post) {
@@ -122,7 +125,7 @@ impl ReferenceModel {
     /// Returns those of the valid posts `ids` that belong to `tangle`, in display order.
     pub fn list_in_display_order(&self, tangle: TangleId, ids: impl IntoIterator<Item = PostId>) -> Vec<PostId> {
         let posts = ids.into_iter().filter_map(|id| self.valid.get(&id)).filter(|valid| valid.post.tangle() == tangle);
-        posts.map(|valid| valid.sort_key).collect::<BTreeSet<_>>().into_iter().map(|(.., id)| id).collect()
+        posts.map(|valid| &valid.sort_key).collect::<BTreeSet<_>>().into_iter().map(|key| key.3).collect()
     }
 
     pub fn is_key_live(&self, identity: IdentityId, key: PublicKey, history: &History) -> bool {

@@ -1,18 +1,18 @@
-//! Pages in display order: ascending `(order_time, depth, timestamp, id)`.
+//! Pages in display order: ascending `(order_times, depth, timestamp, id)`.
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
 use foldhash::HashSet;
 
-use super::log::{EntryKind, Log};
+use super::log::{EntryKind, Log, OrderTimes};
 use super::{Graph, PageFilter};
 use crate::PostId;
 use crate::index_table::get_allocated_bytes;
 
-fn get_sort_key(log: &Log, index: u32) -> (u64, u32, u64, &PostId) {
+fn get_sort_key(log: &Log, index: u32) -> (OrderTimes, u32, u64, &PostId) {
     let entry = log.get_entry(index);
-    (entry.order_time, entry.depth, log.get_timestamp(index), log.get_id(index))
+    (entry.order_times, entry.depth, log.get_timestamp(index), log.get_id(index))
 }
 
 /// The sorted log indexes. Only a page request builds or updates it, so a relay never pays for it.
@@ -28,7 +28,7 @@ impl DisplayIndex {
     fn merge_new_entries(&mut self, log: &Log) {
         let mut added: Vec<(u64, u32)> = (self.covered_count..log.len())
             .filter(|&index| log.get_entry(index).kind != EntryKind::Linked)
-            .map(|index| (log.get_entry(index).order_time, index))
+            .map(|index| (log.get_entry(index).order_times.get_first(), index))
             .collect();
         added.sort_unstable_by(|left, right| {
             left.0.cmp(&right.0).then_with(|| get_sort_key(log, left.1).cmp(&get_sort_key(log, right.1)))

@@ -25,7 +25,7 @@ fn assert_scenarios_agree(lines: &str, expected_count: usize) {
 
 #[test]
 fn named_scenarios_agree_in_any_order() {
-    assert_scenarios_agree(NAMED_SCENARIOS, 23);
+    assert_scenarios_agree(NAMED_SCENARIOS, 24);
 }
 
 #[test]

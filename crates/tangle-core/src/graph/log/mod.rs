@@ -1,10 +1,12 @@
-//! The valid posts in arrival order: 84 bytes a post, 4 bytes an edge, and a hash index.
+//! The valid posts in arrival order: 108 bytes a post, 4 bytes an edge, and a hash index.
 
 mod checkpoint;
+mod order_times;
 
 use std::ops::Range;
 
 use self::checkpoint::CheckpointCache;
+pub(super) use self::order_times::OrderTimes;
 use crate::authorization::{ControlSet, NONE, Proofs};
 use crate::index_table::{IndexTable, get_allocated_bytes};
 use crate::segmented_vec::SegmentedVec;
@@ -29,7 +31,7 @@ const ENTRIES_MOVED_PER_APPEND: usize = 32;
 /// What a child reads from its parent.
 #[derive(Clone)]
 pub(super) struct Entry {
-    pub order_time: u64,
+    pub order_times: OrderTimes,
     pub depth: u32,
     /// The control posts in the causal past, including this post if it is one.
     pub history: ControlSet,
@@ -184,10 +186,10 @@ impl Log {
     pub fn append_entry(&mut self, entry: NewEntry) -> u32 {
         let NewEntry { id, kind, timestamp, parents, links, history, proofs } = entry;
         let index = self.len();
-        let (mut order_time, mut depth) = (timestamp, 0);
+        let (mut inherited_times, mut depth) = (OrderTimes::default(), 0);
         for &parent in parents {
             let parent = self.get_entry(parent);
-            order_time = order_time.max(parent.order_time);
+            inherited_times = inherited_times.max(parent.order_times);
             depth = depth.max(parent.depth + 1);
         }
         for &ancestor in parents.iter().chain(links) {
@@ -201,7 +203,8 @@ impl Log {
         let (parent_count, link_count) = (parents.len() as u16, links.len() as u16);
         self.details.push(EntryDetail { timestamp, proofs, edge_start, parent_count, link_count });
 
-        self.entries.push(Entry { order_time, depth, history, first_child: NONE, kind });
+        let order_times = inherited_times.derive_child(timestamp);
+        self.entries.push(Entry { order_times, depth, history, first_child: NONE, kind });
         self.ids.push(id);
         if self.ids.len() as usize - self.table.len() >= INDEXING_GROUP_SIZE {
             self.update_table();
