@@ -1,6 +1,5 @@
 //! Peer-to-peer shared feeds: the command line.
 
-mod allocator;
 mod arguments;
 mod commands;
 mod context;
@@ -15,6 +14,9 @@ use std::process::ExitCode;
 
 use crate::arguments::Arguments;
 use crate::context::Context;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     let Arguments { global, command } = Arguments::parse_or_exit();

@@ -65,7 +65,6 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 }
 
 async fn run_relay(args: &Args, data_directory: &Path, context: &Context) -> anyhow::Result<()> {
-    crate::allocator::restart_with_huge_pages();
     warn_of_missing_signature_backend();
     let config_path = args.config.as_deref().expect("clap requires --config without a subcommand");
     let mut config =
