@@ -29,6 +29,10 @@ pub enum StoreError {
     WriteFailed { error: String },
     #[error("a stored record of tangle {tangle} is damaged; its posts will be fetched again from peers")]
     Damaged { tangle: TangleId },
+    /// Only while [`Store::set_parking`](crate::Store::set_parking) is on. Repeat the call after the next
+    /// [`StoreEvent::Loaded`](crate::StoreEvent::Loaded) of `tangle`.
+    #[error("a part of tangle {tangle} is being read from the disk; retry later")]
+    Loading { tangle: TangleId },
     #[error("the backup destination already contains a store; use an empty directory")]
     DestinationNotEmpty,
     #[error("the store's index changed during each of {attempt_count} backup attempts; retry at a lower write rate")]

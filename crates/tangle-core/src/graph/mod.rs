@@ -44,6 +44,8 @@ pub use reader_set::ReaderSet;
 pub struct Graph {
     tangle: TangleId,
     log: Log,
+    /// Queries ignore the entries from this index on. See [`Graph::read_prefix`].
+    visible_count: u32,
     chains: ChainIndex,
     pub(crate) authority: Authority,
     /// The control posts in the log.
@@ -69,6 +71,7 @@ impl Graph {
         Self {
             tangle,
             log: Log::default(),
+            visible_count: u32::MAX,
             chains: ChainIndex::default(),
             authority: Authority::default(),
             history: ControlSet::EMPTY,
@@ -90,7 +93,24 @@ impl Graph {
 
     /// Returns the number of log entries.
     pub fn len(&self) -> u32 {
-        self.log.len()
+        self.log.len().min(self.visible_count)
+    }
+
+    /// Calls `read` with the graph as it was when its log had `count` entries.
+    pub fn read_prefix<T>(&mut self, count: u32, read: impl FnOnce(&Self) -> T) -> T {
+        let history = self.history;
+        let hidden = self.log.list_non_content_indexes(count..self.len()).iter();
+        let mut hidden: Vec<u32> = hidden.filter_map(|&index| self.get_control_index(index)).collect();
+        if !hidden.is_empty() {
+            hidden.sort_unstable();
+            let sets = &self.authority.sets;
+            let members = sets.list_members(history, sets.insert_members(ControlSet::EMPTY, &hidden), 0);
+            self.history = sets.insert_members(ControlSet::EMPTY, &members);
+        }
+        self.visible_count = count;
+        let result = read(self);
+        (self.history, self.visible_count) = (history, u32::MAX);
+        result
     }
 
     pub fn is_empty(&self) -> bool {
@@ -98,7 +118,11 @@ impl Graph {
     }
 
     pub fn get_root(&self) -> Option<&VerifiedPost> {
-        self.authority.controls.get(self.root as usize).map(|control| &control.post)
+        self.authority
+            .controls
+            .get(self.root as usize)
+            .filter(|root| root.log_index < self.len())
+            .map(|root| &root.post)
     }
 
     /// Returns whether the root has arrived and is a `feed_root`.
@@ -108,7 +132,7 @@ impl Graph {
 
     /// Returns whether the root has arrived and is an `identity_root`.
     pub fn is_identity_log(&self) -> bool {
-        self.root != NONE && !self.is_feed()
+        self.get_root().is_some() && !self.is_feed()
     }
 
     pub fn is_public(&self) -> bool {
@@ -147,7 +171,7 @@ impl Graph {
     }
 
     pub fn get_index(&self, id: &PostId) -> Option<u32> {
-        self.log.find_index(id)
+        self.log.find_index(id).filter(|&index| index < self.len())
     }
 
     /// Returns the entry whose ID starts with `prefix`, if exactly one of those is `is_eligible`.

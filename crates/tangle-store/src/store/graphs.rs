@@ -30,6 +30,7 @@ pub(super) struct GraphCache {
     /// The unloaded tangles that are slow to load, each with the number of its load if one is in flight.
     pub large_tangles: HashMap<TangleId, Option<u64>>,
     pub load_count: u64,
+    pub is_parking: bool,
     use_count: u64,
 }
 
@@ -55,6 +56,38 @@ impl GraphCache {
 }
 
 impl Store {
+    /// Calls `read` with the committed part of the tangle's graph, which is empty for an unknown tangle.
+    ///
+    /// A page fault ends `read` at any call of a graph method and makes this call fail. So `read` must change nothing
+    /// that a retry or the caller's error path depends on.
+    pub fn read_graph<T>(&mut self, tangle: &TangleId, read: impl FnOnce(&Graph) -> T) -> Result<T> {
+        self.read_graph_prefix(tangle, self.get_durable_count(tangle), read)
+    }
+
+    /// Like [`read_graph`](Self::read_graph), but includes the posts that await their commit. It is for composing,
+    /// deduplicating and refusing; nothing that a crash would undo may be shown, sent or permitted.
+    pub fn read_uncommitted_graph<T>(&mut self, tangle: &TangleId, read: impl FnOnce(&Graph) -> T) -> Result<T> {
+        self.read_graph_prefix(tangle, u32::MAX, read)
+    }
+
+    fn read_graph_prefix<T>(&mut self, tangle: &TangleId, count: u32, read: impl FnOnce(&Graph) -> T) -> Result<T> {
+        if !self.contains_tangle(tangle) {
+            return Ok(read(&Graph::new(*tangle)));
+        }
+        if self.graph_cache.is_parking && !self.request_graph(tangle) {
+            return Err(StoreError::Loading { tangle: *tangle });
+        }
+        self.load_graph(tangle)?;
+        let loaded = self.tangles.get_mut(tangle).and_then(|state| state.loaded.as_mut());
+        Ok(loaded.expect("the graph is loaded").graph.read_prefix(count, read))
+    }
+
+    /// Chooses what a call does when it needs the disk: wait for it, or with `is_parking` start a job and fail with
+    /// [`StoreError::Loading`]. An owner turns it on around the operations that it can repeat. Returns the previous value.
+    pub fn set_parking(&mut self, is_parking: bool) -> bool {
+        std::mem::replace(&mut self.graph_cache.is_parking, is_parking)
+    }
+
     /// Returns the tangle's graph, loading it if needed, or `None` if the store has nothing of the tangle.
     /// Entries from `get_durable_count` on are not durable yet.
     pub fn get_graph(&mut self, tangle: &TangleId) -> Result<Option<&Graph>> {
