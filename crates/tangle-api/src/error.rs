@@ -2,7 +2,8 @@
 
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use tangle_device::Error;
+use tangle_device::error::ErrorParameters;
+use tangle_device::{Error, ErrorKind};
 
 use crate::types::Problem;
 
@@ -14,14 +15,15 @@ pub(crate) type ApiResult<T> = Result<T, ApiError>;
 pub(crate) struct ApiError {
     status: StatusCode,
     code: &'static str,
+    cause: &'static str,
+    parameters: ErrorParameters,
     detail: String,
     hint: Option<&'static str>,
-    retry_after_s: Option<u64>,
 }
 
 impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, detail: impl ToString) -> Self {
-        Self { status, code, detail: detail.to_string(), hint: None, retry_after_s: None }
+        Self { status, code, cause: code, parameters: ErrorParameters::new(), detail: detail.to_string(), hint: None }
     }
 
     pub fn invalid_input(detail: impl ToString) -> Self {
@@ -43,26 +45,21 @@ impl ApiError {
 
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
-        match error {
-            Error::InvalidInput(_) => Self::invalid_input(error),
-            Error::Forbidden(_) => Self::forbidden(error),
-            Error::TooLarge(_) => Self::too_large(error),
-            Error::NotFound(_) => Self::new(StatusCode::NOT_FOUND, "not_found", error),
-            Error::Conflict(_) => Self::new(StatusCode::CONFLICT, "conflict", error),
-            Error::RateLimited { retry_after, .. } => Self {
-                retry_after_s: Some(retry_after.as_secs().max(1)),
-                ..Self::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", error)
-            },
-            Error::Unavailable(_) | Error::ShutDown => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error),
-            Error::TimedOut(_) => Self::new(StatusCode::GATEWAY_TIMEOUT, "timed_out", error),
-            Error::Storage(_)
-            | Error::NotInitialized(_)
-            | Error::AlreadyInitialized(_)
-            | Error::DataDirectoryLocked(_) => {
+        let response = match error.get_kind() {
+            ErrorKind::InvalidInput => Self::invalid_input(&error),
+            ErrorKind::Forbidden => Self::forbidden(&error),
+            ErrorKind::TooLarge => Self::too_large(&error),
+            ErrorKind::NotFound => Self::new(StatusCode::NOT_FOUND, "not_found", &error),
+            ErrorKind::Conflict => Self::new(StatusCode::CONFLICT, "conflict", &error),
+            ErrorKind::RateLimited => Self::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", &error),
+            ErrorKind::Unavailable => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", &error),
+            ErrorKind::TimedOut => Self::new(StatusCode::GATEWAY_TIMEOUT, "timed_out", &error),
+            ErrorKind::Storage => {
                 tracing::error!(%error, "a request failed on the data directory");
-                Self::new(StatusCode::INTERNAL_SERVER_ERROR, "storage_failed", error).with_hint("run `tangle doctor`")
+                Self::new(StatusCode::INTERNAL_SERVER_ERROR, "storage_failed", &error).with_hint("run `tangle doctor`")
             }
-        }
+        };
+        Self { cause: error.get_cause(), parameters: error.list_parameters(), ..response }
     }
 }
 
@@ -72,13 +69,15 @@ impl IntoResponse for ApiError {
             title: self.status.canonical_reason().unwrap_or_default().to_owned(),
             status: self.status.as_u16(),
             code: self.code.to_owned(),
+            cause: self.cause.to_owned(),
+            parameters: self.parameters.into_iter().map(|(name, value)| (name.to_owned(), value)).collect(),
             detail: self.detail,
             hint: self.hint.map(str::to_owned),
         };
         let mut response =
             (self.status, [(header::CONTENT_TYPE, PROBLEM_MEDIA_TYPE)], axum::Json(problem)).into_response();
-        if let Some(seconds) = self.retry_after_s {
-            response.headers_mut().insert(header::RETRY_AFTER, seconds.into());
+        if self.status == StatusCode::TOO_MANY_REQUESTS {
+            response.headers_mut().insert(header::RETRY_AFTER, 1.into());
         }
         if self.status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));

@@ -25,6 +25,7 @@ const FILES: &[(&str, &str)] = include_files![
     "js/devices.js",
     "js/dialog.js",
     "js/dom.js",
+    "js/errors-zh.js",
     "js/feed.js",
     "js/i18n.js",
     "js/inspector.js",

@@ -5,7 +5,7 @@
 
 pub mod body;
 mod contact;
-mod error;
+pub mod error;
 mod export_file;
 mod handle;
 pub mod limits;
@@ -16,7 +16,7 @@ mod types;
 pub mod view;
 
 pub use contact::Contact;
-pub use error::{Error, Result};
+pub use error::{Error, ErrorKind, Result};
 pub use export_file::{ExportReader, ExportWriter};
 pub use handle::{Device, get_invite_network};
 pub use node::{DeviceNode, ImportId, LinkGrant, LinkNode, NodeOptions, RecoveredLog, SyncId};

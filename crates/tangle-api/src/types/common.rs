@@ -1,5 +1,7 @@
 //! Types that several routes share.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -9,8 +11,14 @@ pub struct Problem {
     /// The reason phrase of the HTTP status code.
     pub title: String,
     pub status: u16,
-    /// A stable identifier of the cause, such as `not_found`.
+    /// A stable identifier of the category, such as `not_found`.
     pub code: String,
+    /// A stable identifier of the cause, such as `feed_not_followed`. It equals `code` if there is no finer one.
+    #[serde(default)]
+    pub cause: String,
+    /// The values that `detail` names, for a translation by `cause`.
+    #[serde(default)]
+    pub parameters: BTreeMap<String, String>,
     /// The cause, in one sentence.
     pub detail: String,
     /// The next step for the user.

@@ -4,11 +4,13 @@ const TOKEN_KEY = "tangle.token";
 const RECONNECT_DELAY_MS = 1000;
 
 export class ApiError extends Error {
-  /** @param {{status: number, code: string, detail: string}} problem */
+  /** @param {{status: number, code: string, cause: string, parameters: Record<string, string>, detail: string}} problem */
   constructor(problem) {
     super(problem.detail);
     this.status = problem.status;
     this.code = problem.code;
+    this.causeCode = problem.cause;
+    this.parameters = problem.parameters;
   }
 }
 

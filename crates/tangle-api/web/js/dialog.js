@@ -3,12 +3,12 @@
 /** @import { Child } from "./dom.js" */
 import { ApiError } from "./api.js";
 import { html, renderButton, renderIfChanged } from "./dom.js";
-import { messages } from "./i18n.js";
+import { messages, translateError } from "./i18n.js";
 import { refreshers, requestRefresh } from "./refresh.js";
 
 /** @param {unknown} error */
 export function describeError(error) {
-  return error instanceof ApiError ? `${messages.failed}: ${error.message}` : messages.daemonUnreachable;
+  return error instanceof ApiError ? `${messages.failed}: ${translateError(error)}` : messages.daemonUnreachable;
 }
 
 /** @type {(title: string, ...children: Child[]) => HTMLDialogElement} */

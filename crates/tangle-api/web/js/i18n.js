@@ -1,5 +1,6 @@
 // The page's language: the user's choice, or else the browser's.
 
+import { chineseErrors } from "./errors-zh.js";
 import { chinese } from "./messages-zh.js";
 import { english } from "./messages-en.js";
 
@@ -8,6 +9,12 @@ const isChinese = (localStorage.getItem(LANGUAGE_KEY) ?? navigator.language).sta
 
 export const language = isChinese ? "zh-CN" : "en";
 export const messages = isChinese ? chinese : english;
+
+/** @param {import("./api.js").ApiError} error */
+export function translateError(error) {
+  const translate = isChinese && (chineseErrors[error.causeCode] ?? chineseErrors[error.code]);
+  return translate ? translate(error.parameters) : error.message;
+}
 
 export function toggleLanguage() {
   localStorage.setItem(LANGUAGE_KEY, isChinese ? "en" : "zh");

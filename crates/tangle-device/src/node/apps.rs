@@ -6,63 +6,88 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tangle_core::limits::MAX_SCOPE_FEEDS;
 use tangle_core::{KeyLevel, Kind, PublicKey, SecretKey, TangleId, encode_ticket, sign_consent};
-use tangle_store::Store;
 use tangle_sync::Time;
 
-use super::DeviceNode;
 use super::publish::check_name;
 use super::values::Table;
+use super::{Context, DeviceNode};
+use crate::error::AppError;
 use crate::profile::ProfileRecord;
-use crate::{App, Error, Result};
+use crate::{App, Result};
 
 const APPS: Table<AppRecord> = Table::new("app/1/");
 const TOKEN_PREFIX: &str = "app";
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct AppRecord {
+struct AppRecord {
     secret_key: SecretKey,
     name: String,
     scope: Vec<TangleId>,
     token_hash: [u8; 32],
 }
 
-pub(super) fn load_apps(store: &Store) -> BTreeMap<PublicKey, AppRecord> {
-    APPS.list(store).into_iter().map(|(key, record)| (PublicKey::from_bytes(key), record)).collect()
+pub(super) struct Apps(BTreeMap<PublicKey, AppRecord>);
+
+impl Apps {
+    pub fn load(context: &mut Context) -> Self {
+        let records = APPS.list(context.get_store()).into_iter();
+        let apps = Self(records.map(|(key, record)| (PublicKey::from_bytes(key), record)).collect());
+        context.app_keys.extend(apps.0.keys());
+        apps
+    }
+
+    pub fn get_secret_key(&self, key: &PublicKey) -> Result<SecretKey> {
+        Ok(self.0.get(key).ok_or(AppError::UnknownKey { key: *key })?.secret_key.clone())
+    }
+
+    fn add(&mut self, context: &mut Context, now: Time, name: &str, scope: Vec<TangleId>) -> Result<(App, String)> {
+        let body = ProfileRecord::with_name(Some(check_name("application name", name)?)).encode();
+        let secret_key = SecretKey::generate(&mut context.rng);
+        let (key, level) = (secret_key.public_key(), KeyLevel::App);
+        let consent = sign_consent(&secret_key, &context.identity.id, &context.key, level, &scope);
+        context.post_to_identity_log(now, Kind::AddKey { key, level, scope: scope.clone(), consent }, body)?;
+        let token = encode_ticket(TOKEN_PREFIX, &context.rng.random::<[u8; 24]>());
+        let record =
+            AppRecord { secret_key, name: name.to_owned(), scope, token_hash: blake3::hash(token.as_bytes()).into() };
+        APPS.put(context.get_store_mut(), key.as_bytes(), &record);
+        let app = describe_app(context, &key, &record);
+        self.0.insert(key, record);
+        context.app_keys.insert(key);
+        Ok((app, token))
+    }
+
+    fn list(&self, context: &Context) -> Vec<App> {
+        self.0.iter().map(|(key, record)| describe_app(context, key, record)).collect()
+    }
+
+    fn find_by_token(&self, context: &Context, token: &str) -> Option<App> {
+        let hash = blake3::hash(token.as_bytes());
+        let (key, record) = self.0.iter().find(|(_, record)| hash == record.token_hash)?;
+        Some(describe_app(context, key, record))
+    }
+}
+
+fn describe_app(context: &Context, key: &PublicKey, record: &AppRecord) -> App {
+    let is_revoked = context.identity.log.get_principal(key).is_err();
+    App { key: *key, name: record.name.clone(), scope: record.scope.clone(), is_revoked }
 }
 
 impl DeviceNode {
     /// Adds an application key for the feeds in `scope`. Returns it with its token, of which only a hash is stored.
     pub fn add_app(&mut self, now: Time, name: &str, scope: Vec<TangleId>) -> Result<(App, String)> {
-        let body = ProfileRecord::with_name(Some(check_name("application name", name)?)).encode();
         let scope = self.check_scope(scope)?;
-        let secret_key = SecretKey::generate(&mut self.rng);
-        let (key, level) = (secret_key.public_key(), KeyLevel::App);
-        let consent = sign_consent(&secret_key, &self.identity.id, &self.key, level, &scope);
-        self.post_to_identity_log(now, Kind::AddKey { key, level, scope: scope.clone(), consent }, body)?;
-        let token = encode_ticket(TOKEN_PREFIX, &self.rng.random::<[u8; 24]>());
-        let record =
-            AppRecord { secret_key, name: name.to_owned(), scope, token_hash: blake3::hash(token.as_bytes()).into() };
-        APPS.put(self.get_store_mut(), key.as_bytes(), &record);
-        let app = self.describe_app(&key, &record);
-        self.apps.insert(key, record);
-        Ok((app, token))
+        let result = self.apps.add(&mut self.context, now, name, scope);
+        self.propagate_changes(now);
+        result
     }
 
     pub fn list_apps(&self) -> Vec<App> {
-        self.apps.iter().map(|(key, record)| self.describe_app(key, record)).collect()
+        self.apps.list(&self.context)
     }
 
     /// Returns the application whose token is `token`, revoked or not.
     pub fn find_app_by_token(&self, token: &str) -> Option<App> {
-        let hash = blake3::hash(token.as_bytes());
-        let (key, record) = self.apps.iter().find(|(_, record)| hash == record.token_hash)?;
-        Some(self.describe_app(key, record))
-    }
-
-    pub(super) fn get_app_secret_key(&self, key: &PublicKey) -> Result<SecretKey> {
-        let record =
-            self.apps.get(key).ok_or_else(|| Error::NotFound(format!("this device holds no app key {key}")))?;
-        Ok(record.secret_key.clone())
+        self.apps.find_by_token(&self.context, token)
     }
 
     /// Returns `scope` without repetitions, if it names followed feeds only.
@@ -70,20 +95,12 @@ impl DeviceNode {
         scope.sort_unstable();
         scope.dedup();
         if scope.is_empty() {
-            return Err(Error::InvalidInput("the scope of an app key is empty; name at least one feed".into()));
+            return Err(AppError::EmptyScope.into());
         }
         if scope.len() > MAX_SCOPE_FEEDS {
-            return Err(Error::TooLarge(format!(
-                "the scope has {} feeds; the limit is {MAX_SCOPE_FEEDS}",
-                scope.len()
-            )));
+            return Err(AppError::ScopeTooLarge { feed_count: scope.len(), limit: MAX_SCOPE_FEEDS }.into());
         }
         scope.iter().try_for_each(|feed| self.check_followed(feed))?;
         Ok(scope)
-    }
-
-    fn describe_app(&self, key: &PublicKey, record: &AppRecord) -> App {
-        let is_revoked = self.identity.log.get_principal(key).is_err();
-        App { key: *key, name: record.name.clone(), scope: record.scope.clone(), is_revoked }
     }
 }

@@ -19,7 +19,6 @@ pub struct ImportId(SubmissionId);
 
 #[derive(Default)]
 pub(super) struct Commits {
-    reached_barrier: Option<BarrierId>,
     imports: BTreeMap<SubmissionId, Option<IngestReport>>,
     pub retry_time: Option<Duration>,
     pub received_post_count: u64,
@@ -28,11 +27,11 @@ pub(super) struct Commits {
 impl DeviceNode {
     /// Returns a barrier that is reached once everything signed or changed so far is on disk.
     pub fn request_barrier(&mut self) -> BarrierId {
-        self.get_store_mut().request_barrier()
+        self.context.request_barrier()
     }
 
     pub fn is_barrier_reached(&self, barrier: BarrierId) -> bool {
-        self.commits.reached_barrier >= Some(barrier)
+        self.context.is_barrier_reached(barrier)
     }
 
     /// Starts to ingest `posts` of `tangle` through the usual checks.
@@ -95,7 +94,7 @@ impl DeviceNode {
                     *result = Some(report);
                 }
             }
-            StoreEvent::BarrierReached { barrier } => self.commits.reached_barrier = Some(barrier),
+            StoreEvent::BarrierReached { barrier } => self.context.reached_barrier = Some(barrier),
             StoreEvent::WriteFailed { error } => {
                 tracing::error!(%error, "cannot write to the store");
                 self.commits.retry_time = Some(now.monotonic + WRITE_RETRY_INTERVAL);
@@ -130,9 +129,10 @@ impl DeviceNode {
             return Ok(());
         }
         self.commits.received_post_count += range.len() as u64;
-        if tangle == self.identity.id {
-            self.refresh_identity(now)?;
-        } else if self.identity.feed_lists.contains(&tangle) {
+        if tangle == self.context.identity.id {
+            self.context.refresh_identity()?;
+            self.propagate_changes(now);
+        } else if self.context.identity.feed_lists.contains(&tangle) {
             self.refresh_feed_list()?;
         }
         self.handle_control_posts(now, tangle, range)
@@ -140,8 +140,8 @@ impl DeviceNode {
 
     /// Acts on the control posts of a feed that other devices signed.
     fn handle_control_posts(&mut self, now: Time, feed: TangleId, range: Range<u32>) -> Result<()> {
-        let identity = self.identity.id;
-        let Some(graph) = self.engine.get_store_mut().get_graph(&feed)?.filter(|graph| graph.is_feed()) else {
+        let identity = self.context.identity.id;
+        let Some(graph) = self.context.engine.get_store_mut().get_graph(&feed)?.filter(|graph| graph.is_feed()) else {
             return Ok(());
         };
         let mut control_posts = graph.iterate_control_posts(range).peekable();
@@ -149,12 +149,13 @@ impl DeviceNode {
             return Ok(());
         }
         let unknown_posts: Vec<_> = control_posts
-            .filter(|post| post.tangle() == identity && !self.identity.log.contains(&post.id()))
+            .filter(|post| post.tangle() == identity && !self.context.identity.log.contains(&post.id()))
             .cloned()
             .collect();
         if !unknown_posts.is_empty() {
             self.get_store_mut().insert_verified(identity, unknown_posts, IMPORT_SOURCE)?;
-            self.refresh_identity(now)?;
+            self.context.refresh_identity()?;
+            self.propagate_changes(now);
         }
         self.retry_refused_tangle(now, feed);
         self.schedule_notice(now, feed)?;

@@ -75,7 +75,7 @@ impl DeviceNode {
         self.check_feed_limit()?;
         let is_identity_log =
             self.get_store_mut().get_graph(&feed)?.is_some_and(|graph| !graph.is_empty() && !graph.is_feed());
-        if is_identity_log || self.identity.feed_lists.contains(&feed) {
+        if is_identity_log || self.context.identity.feed_lists.contains(&feed) {
             return Err(Error::InvalidInput(format!(
                 "{feed} is an identity or a feed list; expected the ID of a feed"
             )));
@@ -105,13 +105,13 @@ impl DeviceNode {
 
     /// Tells whether the device keeps `tangle` current and shares it with direct peers.
     pub(super) fn is_tangle_followed(&self, tangle: &TangleId) -> bool {
-        *tangle == self.identity.id || self.is_feed_followed(tangle) || self.feed_list.lists.contains(tangle)
+        *tangle == self.context.identity.id || self.is_feed_followed(tangle) || self.feed_list.lists.contains(tangle)
     }
 
     /// Returns the identity log, the feed lists and the followed feeds.
     pub(super) fn list_followed_tangles(&self) -> Vec<TangleId> {
         let feeds = self.feed_list.lists.iter().chain(&self.feed_list.followed);
-        [&self.identity.id].into_iter().chain(feeds).copied().collect()
+        [&self.context.identity.id].into_iter().chain(feeds).copied().collect()
     }
 
     fn change_following(&mut self, now: Time, entry: Entry) -> Result<()> {
@@ -125,7 +125,7 @@ impl DeviceNode {
     /// Returns false if the device's key cannot write to any feed list at present.
     fn post_entry(&mut self, now: Time, entry: Entry) -> Result<bool> {
         let list = self.feed_list.lists.iter().find(|list| self.get_store().contains_tangle(list));
-        let Some(&list) = list.filter(|_| self.identity.is_live_device()) else { return Ok(false) };
+        let Some(&list) = list.filter(|_| self.context.identity.is_live_device()) else { return Ok(false) };
         let ids = match self
             .sign_posts(now, list, None, |composer, graph| composer.compose_content(graph, vec![entry.encode()]))
         {
@@ -152,11 +152,17 @@ impl DeviceNode {
 
     /// Recomputes the followed feeds from the identity log, the feed lists and the pending changes.
     pub(super) fn refresh_feed_list(&mut self) -> Result<()> {
-        let own_key = self.identity.log.list_keys(&self.identity.id).into_iter().find(|info| info.key == self.key);
+        let own_key = self
+            .context
+            .identity
+            .log
+            .list_keys(&self.context.identity.id)
+            .into_iter()
+            .find(|info| info.key == self.context.key);
         let (level, scope) = own_key.map(|info| (Some(info.level), info.scope)).unwrap_or_default();
         let can_read_lists = !matches!(level, Some(KeyLevel::App | KeyLevel::Recovery));
-        if can_read_lists && self.feed_list.lists != self.identity.feed_lists {
-            self.feed_list.lists = self.identity.feed_lists.clone();
+        if can_read_lists && self.feed_list.lists != self.context.identity.feed_lists {
+            self.feed_list.lists = self.context.identity.feed_lists.clone();
             self.feed_list.generation += 1;
             self.feed_list.lists.clone().into_iter().for_each(|list| self.mark_notice_if_unchecked(list));
         }
@@ -174,7 +180,7 @@ impl DeviceNode {
 
     /// Appends the entries of `list` in display order.
     fn read_entries(&mut self, list: TangleId, output: &mut Vec<Entry>) -> Result<()> {
-        let (store, entries) = (self.engine.get_store_mut(), &mut self.feed_list.entries);
+        let (store, entries) = (self.context.engine.get_store_mut(), &mut self.feed_list.entries);
         let Some(graph) = store.get_graph(&list)? else { return Ok(()) };
         let mut indexes = graph.list_page_after(None, graph.len() as usize, PageFilter::Content);
         // A stolen key must not hide feeds from the key notices by unfollowing them behind its revocation's back.
@@ -201,7 +207,7 @@ impl DeviceNode {
             removed_from.remove(&feed);
             *generation += 1;
             self.mark_notice_if_unchecked(feed);
-            self.record_change();
+            self.context.record_change();
         }
     }
 }

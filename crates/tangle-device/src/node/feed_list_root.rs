@@ -43,19 +43,20 @@ fn find_root(log: &Graph, list: TangleId) -> Option<Vec<Post>> {
 impl DeviceNode {
     /// Signs the root of a feed list. The last post of the identity log must be the `add_key` of this device's key.
     pub(super) fn create_feed_list(&mut self, now: Time) -> Result<VerifiedPost> {
-        let (header, mut posts) = build_root(&self.identity.log, self.identity.log.len() - 1)
+        let (header, mut posts) = build_root(&self.context.identity.log, self.context.identity.log.len() - 1)
             .ok_or_else(|| Error::Conflict("the identity log does not end with this device's key".into()))?;
-        let root = sign_post(header, Bytes::new(), &self.secret_key).map_err(tangle_core::ComposeError::from)?;
+        let root =
+            sign_post(header, Bytes::new(), &self.context.secret_key).map_err(tangle_core::ComposeError::from)?;
         posts.push(root.clone());
         let composition = Composition { tangle: root.id(), posts, ids: vec![root.id()] };
-        self.sign_posts(now, self.identity.id, None, |_, _| Ok(composition))?;
+        self.sign_posts(now, self.context.identity.id, None, |_, _| Ok(composition))?;
         Ok(root)
     }
 
     /// Submits the root of `list` unless the store has it.
     pub(super) fn restore_feed_list_root(&mut self, list: TangleId) -> Result<()> {
         if !self.get_store().contains_tangle(&list)
-            && let Some(posts) = find_root(&self.identity.log, list)
+            && let Some(posts) = find_root(&self.context.identity.log, list)
         {
             self.get_store_mut().submit(list, posts, IMPORT_SOURCE)?;
         }

@@ -6,15 +6,12 @@ use bytes::Bytes;
 use tangle_core::{
     Graph, IdentityId, KeyLevel, Kind, Post, PostId, Principal, PrincipalError, PublicKey, TangleId, encode_posts,
 };
-use tangle_sync::Time;
 
-use super::DeviceNode;
-use crate::Result;
 use crate::contact::encode_contact_ticket;
 use crate::profile::{ProfileRecord, get_display_name};
 
 /// A copy of the identity log, because composing needs it beside a feed's graph, and its derived values.
-pub(super) struct IdentityState {
+pub(crate) struct IdentityState {
     pub id: IdentityId,
     pub log: Graph,
     pub principal: Result<Principal, PrincipalError>,
@@ -69,38 +66,5 @@ impl IdentityState {
     /// Tells whether the key is live and acts as the person in every feed.
     pub fn is_live_device(&self) -> bool {
         matches!(self.get_level(), Some(KeyLevel::Standard | KeyLevel::Manage))
-    }
-}
-
-impl DeviceNode {
-    /// Takes in the identity log's new posts.
-    pub(super) fn refresh_identity(&mut self, now: Time) -> Result<()> {
-        let Some(log) = self.engine.get_store_mut().get_graph(&self.identity.id)? else { return Ok(()) };
-        if log.len() <= self.identity.log.len() {
-            return Ok(());
-        }
-        let previous = std::mem::replace(&mut self.identity, IdentityState::new(log.clone(), &self.key));
-        if self.identity.is_revoked() && !previous.is_revoked() {
-            tracing::warn!(key = %self.key, "this device's key has been revoked; it signs no more posts");
-        }
-        self.record_change();
-        self.refresh_feed_list()?;
-        let mut new_signers = self.identity.revocations.iter().filter(|(id, _)| !previous.revocations.contains_key(id));
-        if self.identity.revocations.len() > previous.revocations.len() {
-            let is_local = new_signers.any(|(_, signer)| self.is_local_key(signer));
-            self.schedule_all_notices(now, is_local);
-        }
-        self.revoke_keys_from_before_recovery(now)
-    }
-
-    /// Tells whether `key` signs on this device.
-    pub(super) fn is_local_key(&self, key: &PublicKey) -> bool {
-        *key == self.key || self.apps.contains_key(key) || self.identity.local_recovery_key == Some(*key)
-    }
-
-    pub(super) fn post_to_identity_log(&mut self, now: Time, kind: Kind, body: Bytes) -> Result<PostId> {
-        let ids =
-            self.sign_posts(now, self.identity.id, None, |composer, _| composer.compose_identity_post(kind, body))?;
-        Ok(ids[0])
     }
 }

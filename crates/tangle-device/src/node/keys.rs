@@ -11,8 +11,8 @@ use crate::{Error, KeyInfo, Membership, Result, RevocationReport};
 impl DeviceNode {
     /// Lists the person's keys in the order of the identity log, without the recovery key.
     pub fn list_keys(&self) -> Vec<KeyInfo> {
-        let log = &self.identity.log;
-        let keys = log.list_keys(&self.identity.id).into_iter().filter(|info| info.level != KeyLevel::Recovery);
+        let log = &self.context.identity.log;
+        let keys = log.list_keys(&self.context.identity.id).into_iter().filter(|info| info.level != KeyLevel::Recovery);
         keys.map(|info| {
             let grant = log.get_index(&info.grant).and_then(|index| log.get_control_post(index));
             KeyInfo {
@@ -22,7 +22,7 @@ impl DeviceNode {
                 scope: info.scope,
                 added_ms: grant.map_or(0, |post| post.header().timestamp),
                 is_revoked: info.revoked_by.is_some(),
-                is_this_device: info.key == self.key,
+                is_this_device: info.key == self.context.key,
             }
         })
         .collect()
@@ -37,10 +37,10 @@ impl DeviceNode {
         if keys.is_empty() {
             return Err(Error::InvalidInput("the request names no keys".into()));
         }
-        let posts = self.identity.log.list_identity_posts(&self.identity.id);
+        let posts = self.context.identity.log.list_identity_posts(&self.context.identity.id);
         let find_revocation =
             |key| posts.iter().find(|post| matches!(post.kind(), Kind::RevokeKey { keys } if keys.contains(key)));
-        if self.identity.get_level() == Some(KeyLevel::Manage)
+        if self.context.identity.get_level() == Some(KeyLevel::Manage)
             && let Some(revocations) = keys.iter().map(find_revocation).collect::<Option<Vec<_>>>()
         {
             return Ok(revocations[0].id());
@@ -50,10 +50,11 @@ impl DeviceNode {
 
     /// Reports what `keys`, which the post `id` revoked, had added and is still live.
     pub fn report_key_revocation(&mut self, id: PostId, keys: &[PublicKey]) -> Result<RevocationReport> {
-        let identity = self.identity.id;
-        let added_keys: Vec<_> = self.identity.log.list_keys_added_by(keys).into_iter().map(|info| info.key).collect();
+        let identity = self.context.identity.id;
+        let added_keys: Vec<_> =
+            self.context.identity.log.list_keys_added_by(keys).into_iter().map(|info| info.key).collect();
         // This device's own grants are not suspect, although the revoked key may have linked it.
-        let other_keys = added_keys.iter().filter(|key| **key != self.key);
+        let other_keys = added_keys.iter().filter(|key| **key != self.context.key);
         let suspect_keys: Vec<_> = keys.iter().chain(other_keys).copied().collect();
         let mut added_members = Vec::new();
         for feed in self.list_followed_feeds() {
@@ -66,7 +67,7 @@ impl DeviceNode {
             }));
         }
         let mut pending_notice_feeds = self.list_pending_notice_feeds();
-        pending_notice_feeds.retain(|feed| !self.identity.feed_lists.contains(feed));
+        pending_notice_feeds.retain(|feed| !self.context.identity.feed_lists.contains(feed));
         Ok(RevocationReport { id, added_keys, added_members, pending_notice_feeds })
     }
 }

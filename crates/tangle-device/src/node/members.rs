@@ -81,7 +81,7 @@ impl DeviceNode {
             Some(Role::Owner) => {
                 return Err(Error::Forbidden("the owner cannot leave a feed; stop following it instead".into()));
             }
-            Some(_) => Some(self.revoke_members(now, feed, vec![self.identity.id])?.id),
+            Some(_) => Some(self.revoke_members(now, feed, vec![self.context.identity.id])?.id),
         };
         self.unfollow_feed(now, feed)?;
         Ok(id)
@@ -101,7 +101,8 @@ impl DeviceNode {
         self.check_admin(feed)?;
         let mut members = self.list_lapsed_members(feed)?;
         members.retain(|member| {
-            member.identity != self.identity.id && (identities.is_empty() || identities.contains(&member.identity))
+            member.identity != self.context.identity.id
+                && (identities.is_empty() || identities.contains(&member.identity))
         });
         if let Some(identity) = identities.iter().find(|id| !members.iter().any(|member| member.identity == **id)) {
             return Err(Error::NotFound(format!("identity {identity} has no lapsed role in feed {feed}")));
@@ -120,11 +121,7 @@ impl DeviceNode {
     /// Returns the person's role in the followed `feed`.
     pub fn get_role(&mut self, feed: TangleId) -> Result<Option<Role>> {
         self.check_followed(&feed)?;
-        self.find_role(feed)
-    }
-
-    pub(super) fn find_role(&mut self, feed: TangleId) -> Result<Option<Role>> {
-        Ok(self.engine.get_store_mut().get_graph(&feed)?.and_then(|graph| graph.get_role(&self.identity.id)))
+        self.context.find_role(feed)
     }
 
     /// Fails unless this device may grant roles in `feed`.
@@ -136,7 +133,7 @@ impl DeviceNode {
                 "granting a role requires the role `admin`, but you have {actual} in feed {feed}"
             )));
         }
-        if !self.identity.is_live_device() {
+        if !self.context.identity.is_live_device() {
             return Err(Error::Forbidden(
                 "granting a role requires a key of level `standard` that has not been revoked".into(),
             ));

@@ -1,11 +1,15 @@
 //! The device as a deterministic state machine.
 //!
-//! Methods change state and the store only; `Node::flush` then does the I/O that the new state calls for. `publish`,
-//! `members` and `keys` sign posts, `outbox` tracks them until they are saved, `feed_list` and `subscriptions` decide
-//! which tangles to sync, and `gateway` and `peer` sync them with a relay and with other devices.
+//! [`DeviceNode`] consists of a [`Context`] and of components. A component owns its state and its stored records. Its
+//! methods take the context, and what they need of other components, as arguments, so it can be tested alone. It never
+//! calls the node: it returns or queues what others must act on, and [`DeviceNode::propagate_changes`] routes that.
+//!
+//! Public methods change state and the store only; `Node::flush` then does the I/O that the new state calls for.
 
 mod apps;
+mod clock;
 mod commit;
+mod context;
 mod feed_list;
 mod feed_list_root;
 mod gateway;
@@ -25,21 +29,22 @@ mod rename;
 mod setup;
 mod status;
 mod subscriptions;
-mod values;
+pub(crate) mod values;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rand_chacha::ChaCha20Rng;
-use tangle_core::{IdentityId, PublicKey, SecretKey};
+use tangle_core::{IdentityId, PublicKey};
 use tangle_store::{Source, Store};
-use tangle_sync::{ConnectionId, Engine, EngineEvent, Event, Frame, Io, Node, Time};
+use tangle_sync::{ConnectionId, EngineEvent, Event, Frame, Io, Node, Time};
 
 pub use self::commit::ImportId;
+pub(crate) use self::context::Context;
+use self::context::IdentityChange;
 pub use self::invite::{LinkGrant, LinkNode, check_feed_invite};
 pub(crate) use self::members::check_identity_count;
 pub use self::peer::SyncId;
 pub use self::setup::RecoveredLog;
+use crate::error::log_failure;
 
 /// Posts that a key on this device signed.
 const LOCAL_SOURCE: Source = Source(0);
@@ -61,55 +66,59 @@ pub struct NodeOptions {
 /// Its methods are the synchronous parts of those of [`Device`](crate::Device). What they sign is on disk once a
 /// barrier from [`request_barrier`](Self::request_barrier) is reached.
 pub struct DeviceNode {
-    engine: Engine,
-    secret_key: SecretKey,
-    key: PublicKey,
-    rng: ChaCha20Rng,
-    identity: identity::IdentityState,
-    apps: BTreeMap<PublicKey, apps::AppRecord>,
+    pub(crate) context: Context,
+    apps: apps::Apps,
     commits: commit::Commits,
     feed_list: feed_list::FeedList,
     subscriptions: subscriptions::Subscriptions,
     outbox: outbox::Outbox,
     idempotency: idempotency::IdempotencyKeys,
     notices: notices::Notices,
-    rename: Option<rename::Rename>,
+    rename: rename::Rename,
     gateway: gateway::Gateway,
     peers: peer::Peers,
     invites: invite::Invites,
-    change_count: u64,
     pub(crate) view: crate::view::ViewState,
 }
 
 impl DeviceNode {
     pub fn get_identity(&self) -> IdentityId {
-        self.identity.id
+        self.context.identity.id
     }
 
     pub fn get_key(&self) -> PublicKey {
-        self.key
+        self.context.key
     }
 
     pub fn get_store(&self) -> &Store {
-        self.engine.get_store()
+        self.context.engine.get_store()
     }
 
     /// For reading. Posts go in through the node's methods, and the node polls the store's jobs and events.
     pub fn get_store_mut(&mut self) -> &mut Store {
-        self.engine.get_store_mut()
+        self.context.engine.get_store_mut()
     }
 
     pub fn into_store(self) -> Store {
-        self.engine.into_store()
+        self.context.engine.into_store()
     }
 
     /// Returns a number that grows with every commit, receipt and change of the status.
     pub fn get_change_count(&self) -> u64 {
-        self.change_count
+        self.context.change_count
     }
 
-    fn record_change(&mut self) {
-        self.change_count += 1;
+    /// Passes what the context and the components have changed on to the components that depend on it. It runs before
+    /// each commit starts, so that what follows from a post is stored together with it.
+    pub(crate) fn propagate_changes(&mut self, now: Time) {
+        while let Some(change) = self.context.identity_change.take() {
+            log_failure("read the feed list", self.refresh_feed_list());
+            if change != IdentityChange::Other {
+                self.schedule_all_notices(now, change == IdentityChange::LocalRevocation);
+            }
+            log_failure("continue the recovery", self.revoke_keys_from_before_recovery(now));
+        }
+        self.handle_appends();
     }
 
     fn handle_frame(&mut self, now: Time, io: &mut dyn Io, connection: ConnectionId, frame: &bytes::Bytes) {
@@ -124,9 +133,9 @@ impl DeviceNode {
     /// Returns whether there was an event.
     fn handle_engine_events(&mut self, now: Time, io: &mut dyn Io) -> bool {
         let mut has_events = false;
-        while let Some(event) = self.engine.poll_event() {
+        while let Some(event) = self.context.engine.poll_event() {
             has_events = true;
-            self.record_change();
+            self.context.record_change();
             match event {
                 EngineEvent::Store(event) => self.handle_store_event(now, io, event),
                 EngineEvent::Synced { channel, .. }
@@ -154,14 +163,14 @@ impl Node for DeviceNode {
             },
             Event::Frame { connection, frame } => self.handle_frame(now, io, connection, &frame),
             Event::Closed { connection, reason } => {
-                self.record_change();
+                self.context.record_change();
                 // The peer may have closed right after the frames that complete a sync.
                 self.handle_engine_events(now, io);
                 if !self.handle_gateway_closed(now, connection, &reason) {
                     self.remove_peer(now, connection, &reason.to_string());
                 }
             }
-            Event::JobDone(result) => self.engine.complete_job(io, result, &mut tangle_sync::admit_all),
+            Event::JobDone(result) => self.context.engine.complete_job(io, result, &mut tangle_sync::admit_all),
             Event::Discovered { address } => self.peers.addresses.add_discovered(now, address),
             Event::Drained { .. } | Event::Silent { .. } => {}
         }
@@ -173,15 +182,16 @@ impl Node for DeviceNode {
             self.retry_failed_writes(now);
             self.post_pending_follows(now);
             self.post_due_notices(now);
-            self.continue_rename(now);
+            self.rename.link_next_batch(&mut self.context, now, &self.feed_list.followed);
+            self.propagate_changes(now);
             self.update_gateway(now, io);
             self.update_subscriptions(now, io);
             self.request_receipts(now, io);
             self.sync_receipts(now);
             self.update_peers(now, io);
             self.update_mailboxes(now, io);
-            self.handle_appends();
-            self.engine.flush(now, io);
+            self.propagate_changes(now);
+            self.context.engine.flush(now, io);
             if !self.handle_engine_events(now, io) {
                 break;
             }
@@ -190,7 +200,7 @@ impl Node for DeviceNode {
 
     fn get_next_timeout(&self) -> Option<Duration> {
         let timeouts = [
-            self.engine.get_next_timeout(),
+            self.context.engine.get_next_timeout(),
             self.commits.retry_time,
             self.notices.get_next_timeout(),
             self.gateway.get_next_timeout(),

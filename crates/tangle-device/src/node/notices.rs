@@ -53,7 +53,7 @@ impl DeviceNode {
     /// Tells whether a pending notice is about to be posted, and does not wait for a home that cannot catch up.
     pub(crate) fn is_notice_imminent(&self) -> bool {
         let is_blocked = |tangle| self.is_tangle_synced(tangle) && !self.is_tangle_current(tangle);
-        !is_blocked(&self.identity.id) && !self.notices.pending.iter().all(is_blocked)
+        !is_blocked(&self.context.identity.id) && !self.notices.pending.iter().all(is_blocked)
     }
 
     /// Posts the pending key notices without waiting to catch up, and returns their IDs.
@@ -74,7 +74,10 @@ impl DeviceNode {
 
     /// Checks `feed` again, because a control post may have given the person a role or a notice there.
     pub(super) fn schedule_notice(&mut self, now: Time, feed: TangleId) -> Result<()> {
-        if self.identity.revocations.is_empty() || !self.is_tangle_followed(&feed) || !self.is_notice_due(feed)? {
+        if self.context.identity.revocations.is_empty()
+            || !self.is_tangle_followed(&feed)
+            || !self.is_notice_due(feed)?
+        {
             return Ok(());
         }
         if !self.notices.is_pending(&feed) {
@@ -88,7 +91,7 @@ impl DeviceNode {
     /// Updates whether `feed` is pending, and its subscription.
     pub(super) fn mark_notice_if_unchecked(&mut self, feed: TangleId) {
         let checked_count = CHECKED_COUNTS.get(self.get_store(), feed.as_bytes()).unwrap_or(0);
-        if self.identity.is_live_device() && checked_count < self.identity.revocations.len() {
+        if self.context.identity.is_live_device() && checked_count < self.context.identity.revocations.len() {
             self.notices.pending.insert(feed);
             self.notices.scheduled.insert(feed);
         } else {
@@ -100,7 +103,7 @@ impl DeviceNode {
     /// Checks the pending feeds that waited for `tangle` to become current.
     pub(super) fn resume_notices(&mut self, tangle: TangleId) {
         let Notices { pending, scheduled, .. } = &mut self.notices;
-        match tangle == self.identity.id {
+        match tangle == self.context.identity.id {
             true => scheduled.extend(pending.iter()),
             false => scheduled.extend(pending.get(&tangle)),
         }
@@ -111,7 +114,7 @@ impl DeviceNode {
             return;
         }
         for feed in std::mem::take(&mut self.notices.scheduled) {
-            let is_ready = self.is_tangle_current(&self.identity.id) && self.is_tangle_current(&feed);
+            let is_ready = self.is_tangle_current(&self.context.identity.id) && self.is_tangle_current(&feed);
             if is_ready
                 && self.notices.is_pending(&feed)
                 && log_failure("post a key notice", self.post_notice_if_due(now, feed)).is_none()
@@ -128,9 +131,9 @@ impl DeviceNode {
     }
 
     fn is_notice_due(&mut self, feed: TangleId) -> Result<bool> {
-        let graph = self.engine.get_store_mut().get_graph(&feed)?;
-        let graph = graph.filter(|graph| graph.get_role(&self.identity.id).is_some());
-        Ok(graph.is_some_and(|graph| !graph.list_due_key_notices(&self.identity.log).is_empty()))
+        let graph = self.context.engine.get_store_mut().get_graph(&feed)?;
+        let graph = graph.filter(|graph| graph.get_role(&self.context.identity.id).is_some());
+        Ok(graph.is_some_and(|graph| !graph.list_due_key_notices(&self.context.identity.log).is_empty()))
     }
 
     fn post_notice_if_due(&mut self, now: Time, feed: TangleId) -> Result<Option<PostId>> {
@@ -146,9 +149,13 @@ impl DeviceNode {
                 Err(error) => return Err(error),
             }
         }
-        CHECKED_COUNTS.put(self.engine.get_store_mut(), feed.as_bytes(), &self.identity.revocations.len());
+        CHECKED_COUNTS.put(
+            self.context.engine.get_store_mut(),
+            feed.as_bytes(),
+            &self.context.identity.revocations.len(),
+        );
         self.mark_notice_if_unchecked(feed);
-        self.record_change();
+        self.context.record_change();
         Ok(id)
     }
 }

@@ -135,7 +135,9 @@ impl DeviceNode {
         let (_, key) = graph.get_author(index);
         // An own post that came from a peer enters the outbox only when it is durable.
         let is_saved = index < self.get_store().get_durable_count(tangle);
-        self.is_local_key(&key).then_some(OwnPostState { receipt_count: if is_saved { 2 } else { 0 }, is_saved })
+        self.context
+            .is_local_key(&key)
+            .then_some(OwnPostState { receipt_count: if is_saved { 2 } else { 0 }, is_saved })
     }
 
     /// Returns the number of own posts that lack two receipts.
@@ -159,9 +161,9 @@ impl DeviceNode {
     /// saved.
     pub(super) fn add_to_outbox(&mut self, tangle: TangleId, range: Range<u32>) -> Result<()> {
         self.get_store_mut().get_graph(&tangle)?;
-        let Some(graph) = self.engine.get_store().get_loaded_graph(&tangle) else { return Ok(()) };
+        let Some(graph) = self.context.engine.get_store().get_loaded_graph(&tangle) else { return Ok(()) };
         let is_own = |index: &u32| {
-            self.is_local_key(&graph.get_author(*index).1)
+            self.context.is_local_key(&graph.get_author(*index).1)
                 && graph.get_control_post(*index).is_none_or(|post| post.tangle() == tangle)
         };
         let indexes: Vec<u32> = (range.start..range.end.min(graph.len())).filter(is_own).collect();
@@ -210,7 +212,7 @@ impl DeviceNode {
             if loaded_tangle.is_some_and(|loaded| loaded != tangle) {
                 continue;
             }
-            let graph = self.engine.get_store_mut().get_graph(&tangle)?;
+            let graph = self.context.engine.get_store_mut().get_graph(&tangle)?;
             let Some(graph) = graph.filter(|graph| graph.get_index(id) == Some(index)) else { continue };
             if self.outbox.apply_receipt(graph, index, receipt.relay_key) {
                 has_progressed = true;
@@ -218,7 +220,7 @@ impl DeviceNode {
                     self.store_receipt(tangle, receipt);
                 }
                 self.update_subscription(tangle);
-                self.record_change();
+                self.context.record_change();
             }
         }
         Ok(has_progressed)
@@ -241,7 +243,7 @@ impl DeviceNode {
             else {
                 continue;
             };
-            let durable_count = self.engine.get_store().get_durable_count(&tangle);
+            let durable_count = self.context.engine.get_store().get_durable_count(&tangle);
             let Some((&newest_index, newest)) = posts.range(..durable_count).next_back() else { continue };
             *was_offered = true;
             match oldest_requested_index.and_then(|index| posts.get(&index)) {

@@ -70,7 +70,7 @@ impl DeviceNode {
     }
 
     pub(super) fn store_outbox_bound(&mut self, tangle: TangleId) {
-        let store = self.engine.get_store_mut();
+        let store = self.context.engine.get_store_mut();
         let record = OUTBOXES.get(store, &tangle.0).filter(|_| RECEIPTS.get_unsynced(store, &tangle.0).is_none());
         let record =
             OutboxRecord { first_unsaved_index: self.outbox.get_first_index(&tangle), ..record.unwrap_or_default() };

@@ -1,12 +1,12 @@
-//! Signing posts. Every post that this device signs goes through [`DeviceNode::sign_posts`].
+//! Publishing content and creating feeds.
 
 use bytes::Bytes;
 use tangle_core::limits::MAX_BODY_BYTES;
 use tangle_core::{ComposeError, Composer, Composition, Graph, Kind, PostId, SecretKey, TangleId};
 use tangle_sync::Time;
 
+use super::DeviceNode;
 use super::idempotency::IdempotentRequest;
-use super::{DeviceNode, LOCAL_SOURCE};
 use crate::limits::{MAX_NAME_BYTES, MAX_PUBLISH_POSTS};
 use crate::{Error, PublishRequest, Result, body};
 
@@ -21,14 +21,14 @@ impl DeviceNode {
         {
             return Ok(ids);
         }
-        let app_key = request.app_key.map(|key| self.get_app_secret_key(&key)).transpose()?;
+        let app_key = request.app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?;
         let PublishRequest { mut bodies, is_merge, .. } = request;
         let ids = self.sign_posts(now, feed, app_key.as_ref(), |composer, graph| match is_merge {
             true => composer.compose_feed_post(graph, Kind::Merge, bodies.remove(0)),
             false => composer.compose_content(graph, bodies),
         })?;
         if let Some(request) = idempotent_request {
-            self.idempotency.record_result(self.engine.get_store_mut(), request, &ids);
+            self.idempotency.record_result(self.context.engine.get_store_mut(), request, &ids);
         }
         Ok(ids)
     }
@@ -43,8 +43,9 @@ impl DeviceNode {
     }
 
     pub(super) fn post_feed_root(&mut self, now: Time, is_public: bool, body: Bytes) -> Result<TangleId> {
-        let ids =
-            self.sign_posts(now, self.identity.id, None, |composer, _| composer.compose_feed_root(is_public, body))?;
+        let ids = self.sign_posts(now, self.context.identity.id, None, |composer, _| {
+            composer.compose_feed_root(is_public, body)
+        })?;
         Ok(ids[0])
     }
 
@@ -57,29 +58,15 @@ impl DeviceNode {
         signer: Option<&SecretKey>,
         build: impl FnOnce(&mut Composer, &Graph) -> Result<Composition, ComposeError>,
     ) -> Result<Vec<PostId>> {
-        if signer.is_none() && self.identity.is_revoked() {
-            return Err(Error::Forbidden(format!(
-                "this device's key {} has been revoked and signs no more posts; link or recover the device in a new \
-                 data directory",
-                self.key
-            )));
-        }
-        let mut composer = Composer {
-            secret_key: signer.unwrap_or(&self.secret_key),
-            identity_log: &self.identity.log,
-            timestamp: self.gateway.get_corrected_time_ms(now),
-            rng: &mut self.rng,
-        };
-        let store = self.engine.get_store_mut();
-        let graph = store.get_graph(&tangle)?.ok_or(ComposeError::EmptyTangle(tangle))?;
-        let Composition { tangle, posts, ids } = build(&mut composer, graph)?;
-        store.insert_verified(tangle, posts, LOCAL_SOURCE)?;
-        if tangle == self.identity.id {
-            self.refresh_identity(now)?;
-        }
-        self.handle_appends();
-        self.record_change();
-        Ok(ids)
+        let result = self.context.sign_posts(now, tangle, signer, build);
+        self.propagate_changes(now);
+        result
+    }
+
+    pub(super) fn post_to_identity_log(&mut self, now: Time, kind: Kind, body: Bytes) -> Result<PostId> {
+        let result = self.context.post_to_identity_log(now, kind, body);
+        self.propagate_changes(now);
+        result
     }
 }
 

@@ -20,10 +20,11 @@ impl DeviceNode {
     /// Revokes the live keys, except the kept ones and those that a remaining key added after this device's.
     pub(super) fn revoke_keys_from_before_recovery(&mut self, now: Time) -> Result<()> {
         let kept_keys = KEPT_KEYS.get(self.get_store()).flatten();
-        let Some(kept_keys) = kept_keys.filter(|_| self.identity.is_live_device()) else { return Ok(()) };
-        let log = &self.identity.log;
-        let keys = log.list_keys(&self.identity.id);
-        let own_index = keys.iter().find(|info| info.key == self.key).and_then(|info| log.get_index(&info.grant));
+        let Some(kept_keys) = kept_keys.filter(|_| self.context.identity.is_live_device()) else { return Ok(()) };
+        let log = &self.context.identity.log;
+        let keys = log.list_keys(&self.context.identity.id);
+        let own_index =
+            keys.iter().find(|info| info.key == self.context.key).and_then(|info| log.get_index(&info.grant));
         let is_later = |index| log.list_causal_past(&[index]).into_iter().any(|index| Some(index) == own_index);
         let mut keys: Vec<_> = keys.iter().filter_map(|info| Some((log.get_index(&info.grant)?, info))).collect();
         keys.sort_by_key(|(index, _)| *index);

@@ -1,20 +1,17 @@
 //! Initializing a store by creating, linking or recovering an identity, and opening it.
 
 use bytes::Bytes;
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 use tangle_core::{
     Composer, Graph, IdentityId, KeyLevel, Kind, NetworkTicket, PublicKey, SecretKey, SignedRoster, VerifiedPost,
     create_identity_root, sign_consent,
 };
 use tangle_store::Store;
-use tangle_sync::{Engine, Time};
+use tangle_sync::Time;
 
-use super::identity::IdentityState;
 use super::publish::check_name;
 use super::values::Setting;
-use super::{DeviceNode, IMPORT_SOURCE, LinkGrant, NodeOptions, apps, gateway, idempotency, invite, peer};
+use super::{Context, DeviceNode, IMPORT_SOURCE, LinkGrant, NodeOptions, apps, gateway, idempotency, invite, peer};
 use crate::profile::ProfileRecord;
 use crate::view::find_key;
 use crate::{Error, KeyInfo, RecoveryPhrase, Result};
@@ -108,14 +105,14 @@ impl DeviceNode {
     /// Fails if the network has nothing of the identity, since no key could be revoked.
     pub fn get_recovered_log(&self) -> Result<RecoveredLog> {
         let (network, roster) = (self.gateway.network.clone(), self.gateway.roster.clone());
-        if network.is_some() && self.identity.log.len() <= 1 {
+        if network.is_some() && self.context.identity.log.len() <= 1 {
             return Err(Error::NotFound(format!(
                 "this network has no identity {}; check the phrase and the network ticket, or omit the network if \
                  the identity has never been online",
-                self.identity.id
+                self.context.identity.id
             )));
         }
-        let posts = self.identity.log.list_identity_posts(&self.identity.id);
+        let posts = self.context.identity.log.list_identity_posts(&self.context.identity.id);
         Ok(RecoveredLog { posts, network, roster, keys: self.list_keys() })
     }
 
@@ -144,7 +141,7 @@ impl DeviceNode {
             node.post_as_recovery_key(now, &recovery_key, Kind::RevokeKey { keys: keys.to_vec() }, Bytes::new())?;
         }
         node.add_own_key(now, &recovery_key)?;
-        if node.identity.feed_lists.is_empty() {
+        if node.context.identity.feed_lists.is_empty() {
             node.create_first_feeds(now, &recovery_key, None)?;
         }
         node.commit_blocking(now)?;
@@ -168,28 +165,21 @@ impl DeviceNode {
             )));
         }
         store.track_appends();
-        // A log that damage has emptied is fetched again like any other tangle.
-        let log = store.get_graph(&record.identity)?.cloned().unwrap_or_else(|| Graph::new(record.identity));
-        let mut rng = ChaCha20Rng::from_seed(options.rng_seed);
+        let mut context = Context::new(store, record.identity, secret_key, options.rng_seed)?;
         let mut node = Self {
-            identity: IdentityState::new(log, &key),
-            apps: apps::load_apps(&store),
+            apps: apps::Apps::load(&mut context),
             commits: Default::default(),
             feed_list: Default::default(),
             subscriptions: Default::default(),
             outbox: Default::default(),
-            idempotency: idempotency::IdempotencyKeys::load(&store),
+            idempotency: idempotency::IdempotencyKeys::load(context.get_store()),
             notices: Default::default(),
-            rename: super::rename::Rename::load(&store),
-            gateway: gateway::Gateway::load(&store, options.is_online, &mut rng),
-            peers: peer::Peers::new(&secret_key, options.listen_addresses),
-            invites: invite::Invites::load(&store),
-            engine: Engine::new(store),
-            change_count: 0,
+            rename: super::rename::Rename::load(context.get_store()),
+            gateway: gateway::Gateway::load(context.engine.get_store(), options.is_online, &mut context.rng),
+            peers: peer::Peers::new(&context.secret_key, options.listen_addresses),
+            invites: invite::Invites::load(context.get_store()),
             view: Default::default(),
-            secret_key,
-            key,
-            rng,
+            context,
         };
         node.update_subscription(record.identity);
         node.refresh_feed_list()?;
@@ -227,8 +217,9 @@ impl DeviceNode {
     }
 
     fn add_own_key(&mut self, now: Time, recovery_key: &SecretKey) -> Result<()> {
-        let (key, level) = (self.key, KeyLevel::Manage);
-        let consent = sign_consent(&self.secret_key, &self.identity.id, &recovery_key.public_key(), level, &[]);
+        let (key, level) = (self.context.key, KeyLevel::Manage);
+        let consent =
+            sign_consent(&self.context.secret_key, &self.context.identity.id, &recovery_key.public_key(), level, &[]);
         self.post_as_recovery_key(
             now,
             recovery_key,
@@ -254,6 +245,6 @@ impl DeviceNode {
 
     fn post_as_recovery_key(&mut self, now: Time, recovery_key: &SecretKey, kind: Kind, body: Bytes) -> Result<()> {
         let build = |composer: &mut Composer, _: &Graph| composer.compose_identity_post(kind, body);
-        self.sign_posts(now, self.identity.id, Some(recovery_key), build).map(drop)
+        self.sign_posts(now, self.context.identity.id, Some(recovery_key), build).map(drop)
     }
 }

@@ -9,22 +9,22 @@ use crate::{DeliveryProblem, DeliveryProblemCause, FeedStatus, Result, Status, b
 impl DeviceNode {
     /// The node has no sockets, so it leaves `bytes_sent` and `bytes_received` at 0.
     pub fn get_status(&self) -> Status {
-        let own_tangles = self.feed_list.lists.iter().chain([&self.identity.id]);
+        let own_tangles = self.feed_list.lists.iter().chain([&self.context.identity.id]);
         let stale_feed_count = self
             .subscriptions
             .get_stale_count()
             .saturating_sub(own_tangles.filter(|tangle| !self.is_tangle_current(tangle)).count());
         let session = self.gateway.session.as_ref().filter(|_| self.gateway.is_connected());
         Status {
-            identity: self.identity.id,
-            key: self.key,
-            level: self.identity.get_level(),
-            name: self.identity.name.clone(),
-            personal_feed: self.identity.personal_feed,
-            contact: self.identity.contact.clone(),
+            identity: self.context.identity.id,
+            key: self.context.key,
+            level: self.context.identity.get_level(),
+            name: self.context.identity.name.clone(),
+            personal_feed: self.context.identity.personal_feed,
+            contact: self.context.identity.contact.clone(),
             peer_ticket: self.get_peer_ticket(),
             network: self.gateway.get_network_ticket().map(|ticket| ticket.to_string()),
-            is_revoked: self.identity.is_revoked(),
+            is_revoked: self.context.identity.is_revoked(),
             is_online: self.gateway.is_online,
             is_connected: session.is_some(),
             is_relay_expected: self.is_relay_expected(),
@@ -36,7 +36,7 @@ impl DeviceNode {
             received_post_count: self.commits.received_post_count,
             unsaved_count: self.outbox.get_unsaved_count(),
             delivery_problem: self.find_delivery_problem(),
-            clock_offset_ms: self.gateway.clock_offset_ms,
+            clock_offset_ms: self.context.clock.get_offset_ms(),
             bytes_sent: 0,
             bytes_received: 0,
         }
@@ -44,12 +44,12 @@ impl DeviceNode {
 
     /// Returns the person's display name.
     pub fn get_display_name(&self) -> Option<&str> {
-        self.identity.name.as_deref()
+        self.context.identity.name.as_deref()
     }
 
     /// Tells whether this device has learned that its key is revoked.
     pub fn is_revoked(&self) -> bool {
-        self.identity.is_revoked()
+        self.context.identity.is_revoked()
     }
 
     /// Returns why the latest attempt to reach a relay failed, until one succeeds.
@@ -78,7 +78,7 @@ impl DeviceNode {
             is_current: self.is_tangle_current(&feed),
             unsaved_count: self.outbox.get_tangle_unsaved_count(&feed),
         };
-        let Some(graph) = self.engine.get_store_mut().get_graph(&feed)? else { return Ok(status) };
+        let Some(graph) = self.context.engine.get_store_mut().get_graph(&feed)? else { return Ok(status) };
         if let Some(root) = graph.get_root().filter(|_| graph.is_feed()) {
             status.name = body::decode_feed_name(root.body());
             status.is_public = Some(graph.is_public());
@@ -86,7 +86,7 @@ impl DeviceNode {
         }
         let uncommitted_count = (checkpoint.count..graph.len()).filter(|&index| graph.is_content(index)).count();
         status.post_count = u64::from(graph.get_content_count()) - uncommitted_count as u64;
-        status.role = graph.get_role(&self.identity.id);
+        status.role = graph.get_role(&self.context.identity.id);
         status.held_count = graph.get_held_count() as u64;
         status.head_count = graph.get_head_count() as u64;
         Ok(status)

@@ -107,7 +107,7 @@ impl DeviceNode {
     /// Tells whether posts, other people's included, are still on their way to the relays. It visits every tangle.
     pub fn is_uploading(&self) -> bool {
         let states = self.subscriptions.tangles.values().filter(|state| state.refusal.is_none());
-        states.filter_map(|state| state.channel).any(|channel| !self.engine.is_delivered(channel))
+        states.filter_map(|state| state.channel).any(|channel| !self.context.engine.is_delivered(channel))
     }
 
     /// Syncs the identity log of another person for some seconds.
@@ -141,7 +141,7 @@ impl DeviceNode {
     }
 
     pub(super) fn load_activity(&mut self) {
-        let store = self.engine.get_store();
+        let store = self.context.engine.get_store();
         let after_sequence = store.get_last_sequence().saturating_sub(LOADED_ARRIVAL_COUNT as u64);
         for arrival in store.list_arrivals(after_sequence, LOADED_ARRIVAL_COUNT) {
             if let Some(state) = self.subscriptions.tangles.get_mut(&arrival.tangle) {
@@ -188,7 +188,7 @@ impl DeviceNode {
             }
         }
         for channel in std::mem::take(&mut self.subscriptions.obsolete_channels) {
-            self.engine.close_channel(io, channel, CloseReason::Finished);
+            self.context.engine.close_channel(io, channel, CloseReason::Finished);
         }
         if !self.subscriptions.unopened.is_empty() {
             self.open_channels(io);
@@ -206,7 +206,7 @@ impl DeviceNode {
         let (batch_size, mut hint_count) = (tangles.len(), 0);
         let race_start = self.subscriptions.disconnect_time.saturating_sub(HINT_WINDOW);
         for tangle in tangles {
-            if self.identity.is_revoked() || self.subscriptions.get_refusal(&tangle).is_some() {
+            if self.context.identity.is_revoked() || self.subscriptions.get_refusal(&tangle).is_some() {
                 for receipt in self.list_kept_receipts(&tangle) {
                     send_control_message(io, connection, &ControlMessage::Receipt(receipt));
                 }
@@ -214,7 +214,7 @@ impl DeviceNode {
             let Some(state) = self.subscriptions.tangles.get_mut(&tangle) else { continue };
             let has_hint = hint_count < MAX_HINT_COUNT && state.race_time.take().is_some_and(|time| time >= race_start);
             hint_count += usize::from(has_hint);
-            let durable_count = self.engine.get_store().get_durable_count(&tangle);
+            let durable_count = self.context.engine.get_store().get_durable_count(&tangle);
             let options = OpenOptions {
                 tangle,
                 reader: Reader::Relay,
@@ -226,7 +226,7 @@ impl DeviceNode {
                 always_sends_synced: false,
                 readiness: Readiness::Current,
             };
-            state.channel = Some(self.engine.open_channel(io, connection, options));
+            state.channel = Some(self.context.engine.open_channel(io, connection, options));
             self.outbox.request_receipt(tangle);
         }
     }
@@ -249,7 +249,7 @@ impl DeviceNode {
                 state.is_synced = true;
                 self.set_current(tangle, status.is_current);
                 self.resume_notices(tangle);
-                if status.is_current && tangle == self.identity.id {
+                if status.is_current && tangle == self.context.identity.id {
                     crate::error::log_failure("complete the recovery", self.finish_recovery(now));
                 }
             }
@@ -303,7 +303,7 @@ impl DeviceNode {
         if let Some(state) = self.subscriptions.tangles.get_mut(&tangle) {
             state.is_current = is_current;
             self.update_subscription(tangle);
-            self.record_change();
+            self.context.record_change();
         }
     }
 }

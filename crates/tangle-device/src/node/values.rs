@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tangle_store::Store;
 
 /// Records of one type, each named by 32 bytes.
-pub(super) struct Table<T>(&'static str, PhantomData<T>);
+pub(crate) struct Table<T>(&'static str, PhantomData<T>);
 
 impl<T: Serialize + DeserializeOwned> Table<T> {
     pub const fn new(prefix: &'static str) -> Self {
@@ -48,7 +48,7 @@ impl<T: Serialize + DeserializeOwned> Table<T> {
 }
 
 /// A single record.
-pub(super) struct Setting<T>(&'static str, PhantomData<T>);
+pub(crate) struct Setting<T>(&'static str, PhantomData<T>);
 
 impl<T: Serialize + DeserializeOwned> Setting<T> {
     pub const fn new(key: &'static str) -> Self {
@@ -64,7 +64,7 @@ impl<T: Serialize + DeserializeOwned> Setting<T> {
     }
 }
 
-pub(super) fn encode_record(record: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode_record(record: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(record).expect("records contain only types that postcard supports")
 }
 

@@ -35,7 +35,6 @@ pub(super) struct Gateway {
     pub is_online: bool,
     pub network: Option<NetworkTicket>,
     pub roster: Option<SignedRoster>,
-    pub clock_offset_ms: Option<i64>,
     pub dialer: Dialer,
     pub session: Option<Session>,
     /// When the device, which waits for the gateway, starts to look for another.
@@ -114,7 +113,7 @@ impl DeviceNode {
             session.is_obsolete = true;
             self.reset_subscriptions(now.monotonic);
         }
-        self.record_change();
+        self.context.record_change();
     }
 
     /// Tells whether the device is connected to a relay or may be soon, so that waiting for one is worthwhile.
@@ -130,7 +129,7 @@ impl DeviceNode {
     pub(super) fn update_gateway(&mut self, now: Time, io: &mut dyn Io) {
         if let Some(session) = self.gateway.session.take_if(|session| session.is_obsolete) {
             io.close(session.connection);
-            self.engine.remove_connection(session.connection);
+            self.context.engine.remove_connection(session.connection);
         }
         let is_waiting = self.is_waiting_for_gateway();
         let uses_relays = self.uses_relays();
@@ -162,7 +161,7 @@ impl DeviceNode {
                         None => (WELCOME_TIMEOUT, gateway.unanswered_count),
                     };
                     let timeout = timeout * (1 << count.min(MAX_STALL_DOUBLINGS));
-                    gateway.stall_time = Some(now.monotonic + timeout.mul_f64(self.rng.random_range(1.0..1.5)));
+                    gateway.stall_time = Some(now.monotonic + timeout.mul_f64(self.context.rng.random_range(1.0..1.5)));
                 }
             }
             _ => {
@@ -227,13 +226,13 @@ impl DeviceNode {
         });
         self.gateway.stall_time = None;
         self.invites.refresh_time = Some(now.monotonic);
-        self.record_change();
+        self.context.record_change();
     }
 
     pub(super) fn create_hello(&self) -> ControlMessage {
         ControlMessage::Hello {
-            identity: Some(self.identity.id),
-            identity_log: self.identity.encoded_log.clone(),
+            identity: Some(self.context.identity.id),
+            identity_log: self.context.identity.encoded_log.clone(),
             roster_version: self.gateway.roster.as_ref().map_or(0, |signed| signed.roster.version),
         }
     }
@@ -246,7 +245,7 @@ impl DeviceNode {
         reason: &DisconnectReason,
     ) -> bool {
         if !self.gateway.is_session(connection) {
-            return self.gateway.dialer.handle_closed(now, connection, reason, &mut self.rng);
+            return self.gateway.dialer.handle_closed(now, connection, reason, &mut self.context.rng);
         }
         let silence = if *reason == DisconnectReason::TimedOut { DEVICE_KEEPALIVE.timeout } else { Duration::ZERO };
         self.end_session(now, &reason.to_string(), silence);
@@ -271,21 +270,22 @@ impl DeviceNode {
             &session.address,
             cause,
             retry_after.min(MAX_REFUSAL_DELAY),
-            &mut self.rng,
+            &mut self.context.rng,
         );
-        self.engine.remove_connection(session.connection);
+        self.context.engine.remove_connection(session.connection);
         self.reset_subscriptions(now.monotonic.saturating_sub(silence));
-        self.record_change();
+        self.context.record_change();
     }
 
     pub(super) fn handle_gateway_frame(&mut self, now: Time, io: &mut dyn Io, frame: Result<Frame, FrameError>) {
         match frame {
             Ok(Frame::Channel { channel, body }) => {
                 // Live posts of other feeds must not hide that a catch-up or an upload is stalled.
-                let is_awaited = |tangle| !self.is_tangle_current(&tangle) || !self.engine.is_delivered(channel);
-                let is_awaited = self.engine.get_tangle(channel).is_some_and(is_awaited);
-                self.engine.handle_message(io, channel, &body, &mut admit_all);
-                if is_awaited && self.engine.get_tangle(channel).is_some() {
+                let is_awaited =
+                    |tangle| !self.is_tangle_current(&tangle) || !self.context.engine.is_delivered(channel);
+                let is_awaited = self.context.engine.get_tangle(channel).is_some_and(is_awaited);
+                self.context.engine.handle_message(io, channel, &body, &mut admit_all);
+                if is_awaited && self.context.engine.get_tangle(channel).is_some() {
                     self.gateway.record_progress();
                 }
             }
@@ -302,7 +302,8 @@ impl DeviceNode {
                 let is_first = session.key_status.replace(status).is_none();
                 if is_first {
                     tracing::info!(address = session.address, ?status, "connected to a relay");
-                    self.engine
+                    self.context
+                        .engine
                         .enable_large_window(session.connection, now.monotonic.saturating_sub(session.hello_time));
                 }
                 if is_first {
@@ -311,7 +312,7 @@ impl DeviceNode {
                 }
                 self.gateway.dialer.last_error = None;
                 self.record_clock(now, unix_ms);
-                self.record_change();
+                self.context.record_change();
             }
             ControlMessage::Roster(roster) => {
                 let key = session.key;

@@ -6,15 +6,12 @@ use tangle_store::Store;
 use tangle_sync::Time;
 
 use super::{Dialer, Gateway};
-use crate::limits::MIN_CORRECTED_CLOCK_OFFSET;
 use crate::node::DeviceNode;
 use crate::node::values::Setting;
 use crate::{Error, Result};
 
 const NETWORK: Setting<NetworkTicket> = Setting::new("network/1");
 const ROSTER: Setting<SignedRoster> = Setting::new("roster/1");
-/// The last measured offset if it was large enough to be applied, else `None`.
-const CLOCK_OFFSET: Setting<Option<i64>> = Setting::new("clock-offset/1");
 /// The relay addresses in the tickets that this device gives out.
 const TICKET_ADDRESS_COUNT: usize = 3;
 
@@ -24,7 +21,6 @@ impl Gateway {
             is_online,
             network: NETWORK.get(store),
             roster: ROSTER.get(store),
-            clock_offset_ms: CLOCK_OFFSET.get(store).flatten(),
             dialer: Dialer::default(),
             session: None,
             stall_time: None,
@@ -37,16 +33,6 @@ impl Gateway {
 
     pub fn is_in_roster(&self, key: &PublicKey) -> bool {
         self.roster.as_ref().is_some_and(|signed| signed.roster.find_relay(key).is_some())
-    }
-
-    /// Returns the wall clock, corrected by the last measured offset if that is large.
-    pub fn get_corrected_time_ms(&self, now: Time) -> u64 {
-        now.unix_ms.saturating_add_signed(self.get_large_clock_offset().unwrap_or(0))
-    }
-
-    pub fn get_large_clock_offset(&self) -> Option<i64> {
-        self.clock_offset_ms
-            .filter(|offset| u128::from(offset.unsigned_abs()) >= MIN_CORRECTED_CLOCK_OFFSET.as_millis())
     }
 
     /// Returns the network's ticket, with the roster's addresses in place of any that it no longer lists.
@@ -79,8 +65,8 @@ impl DeviceNode {
         }
         NETWORK.put(self.get_store_mut(), &network);
         self.gateway.network = Some(network);
-        self.gateway.update_addresses(&mut self.rng);
-        self.record_change();
+        self.gateway.update_addresses(&mut self.context.rng);
+        self.context.record_change();
         Ok(())
     }
 
@@ -103,16 +89,15 @@ impl DeviceNode {
         if self.gateway.roster.as_ref().is_none_or(|present| present.roster.version < version) {
             ROSTER.put(self.get_store_mut(), &roster);
             self.gateway.roster = Some(roster);
-            self.gateway.update_addresses(&mut self.rng);
-            self.record_change();
+            self.gateway.update_addresses(&mut self.context.rng);
+            self.context.record_change();
         }
         Ok(())
     }
 
     pub(super) fn record_clock(&mut self, now: Time, relay_unix_ms: u64) {
         if self.gateway.get_trusted_connection().is_some() {
-            self.gateway.clock_offset_ms = relay_unix_ms.checked_signed_diff(now.unix_ms);
-            CLOCK_OFFSET.put(self.engine.get_store_mut(), &self.gateway.get_large_clock_offset());
+            self.context.clock.record_relay_time(self.context.engine.get_store_mut(), now, relay_unix_ms);
         }
     }
 }

@@ -58,15 +58,19 @@ impl DeviceNode {
             }
             KeyLevel::Recovery => return Err(Error::InvalidInput("the level `recovery` cannot be granted".into())),
         };
-        if self.identity.get_level() < Some(required) {
-            let actual =
-                self.identity.get_level().map_or("has been revoked".into(), |level| format!("has the level `{level}`"));
+        if self.context.identity.get_level() < Some(required) {
+            let actual = self
+                .context
+                .identity
+                .get_level()
+                .map_or("has been revoked".into(), |level| format!("has the level `{level}`"));
             return Err(Error::Forbidden(format!(
                 "adding a key of level `{level}` requires a key of level `{required}`, but this device's key {actual}"
             )));
         }
         let rendezvous = self.create_rendezvous(now, DEVICE_INVITE_LIFETIME)?;
-        let ticket = DeviceTicket { rendezvous, identity: self.identity.id, issuer_key: self.key, level, scope };
+        let ticket =
+            DeviceTicket { rendezvous, identity: self.context.identity.id, issuer_key: self.context.key, level, scope };
         let text = ticket.encode();
         self.store_invite(IssuedInvite::Device(DeviceInvite { ticket, linked_key: None, name }));
         Ok(text)
@@ -83,10 +87,10 @@ impl DeviceNode {
     /// Adds a device key that the caller holds, without an invite. Returns the argument of
     /// [`create_linked`](Self::create_linked) for the new device.
     pub fn provision_device(&mut self, now: Time, secret_key: &SecretKey, level: KeyLevel) -> Result<LinkGrant> {
-        let consent = sign_consent(secret_key, &self.identity.id, &self.key, level, &[]);
+        let consent = sign_consent(secret_key, &self.context.identity.id, &self.context.key, level, &[]);
         self.add_key(now, secret_key.public_key(), level, Vec::new(), consent, None)?;
         Ok(LinkGrant {
-            identity_posts: self.identity.log.list_identity_posts(&self.identity.id),
+            identity_posts: self.context.identity.log.list_identity_posts(&self.context.identity.id),
             network: self.gateway.network.clone(),
             roster: self.gateway.roster.clone(),
             peer_ticket: self.get_peer_ticket(),
@@ -134,7 +138,7 @@ impl DeviceNode {
         let reply = match result {
             Ok(()) => InviteMessage::LinkAccepted {
                 key,
-                identity_log: self.identity.encoded_log.clone(),
+                identity_log: self.context.identity.encoded_log.clone(),
                 // A large roster would not fit a mailbox, and the relays supply it anyway.
                 roster: self.gateway.roster.clone().filter(|_| is_direct),
                 peer_ticket: self.create_peer_ticket().filter(|_| is_direct),
@@ -154,9 +158,9 @@ impl DeviceNode {
         consent: Signature,
         name: Option<String>,
     ) -> Result<()> {
-        ticket.rendezvous.check_expiry(self.gateway.get_corrected_time_ms(now))?;
+        ticket.rendezvous.check_expiry(self.context.clock.get_time_ms(now))?;
         // The key may have been added with an earlier invite whose answer was lost.
-        let present = self.identity.log.get_principal(&key);
+        let present = self.context.identity.log.get_principal(&key);
         if !present.is_ok_and(|present| present.level == ticket.level && present.scope == ticket.scope) {
             self.add_key(now, key, ticket.level, ticket.scope.clone(), consent, name.as_deref())?;
         }

@@ -128,7 +128,7 @@ impl DeviceNode {
         identity_log: Bytes,
     ) -> Result<()> {
         let FeedTicket { feed, role, .. } = record.ticket;
-        let is_expired = record.ticket.rendezvous.check_expiry(self.gateway.get_corrected_time_ms(now)).is_err();
+        let is_expired = record.ticket.rendezvous.check_expiry(self.context.clock.get_time_ms(now)).is_err();
         let reason = (record.get_closing_reason())
             .or_else(|| is_expired.then(|| "the invite has expired; ask for a new one".into()))
             .or_else(|| {

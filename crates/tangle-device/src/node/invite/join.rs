@@ -40,8 +40,8 @@ impl DeviceNode {
     /// Adopts the invite's network if the device has none, follows its feed and asks for the role. Returns the feed.
     pub fn start_join(&mut self, now: Time, ticket: &str) -> Result<TangleId> {
         let ticket = FeedTicket::decode(ticket)?;
-        ticket.rendezvous.check_expiry(self.gateway.get_corrected_time_ms(now))?;
-        if !self.identity.is_live_device() {
+        ticket.rendezvous.check_expiry(self.context.clock.get_time_ms(now))?;
+        if !self.context.identity.is_live_device() {
             return Err(Error::Forbidden(
                 "joining a feed requires a key of level `standard` that has not been revoked".into(),
             ));
@@ -53,7 +53,7 @@ impl DeviceNode {
         });
         let is_new_feed =
             previous.is_some_and(|join| join.is_new_feed && join.outcome.is_none()) || !self.is_feed_followed(&feed);
-        if was_admitted && self.find_role(feed)? < Some(ticket.role) {
+        if was_admitted && self.context.find_role(feed)? < Some(ticket.role) {
             return Err(Error::Conflict("the invite has already been used by this person; ask for a new one".into()));
         }
         match ticket.rendezvous.network.clone() {
@@ -91,7 +91,7 @@ impl DeviceNode {
             return Ok(());
         };
         let invited_role = join.ticket.role;
-        if let Some(role) = self.find_role(feed)?.filter(|role| *role >= invited_role) {
+        if let Some(role) = self.context.find_role(feed)?.filter(|role| *role >= invited_role) {
             self.set_join_outcome(feed, Ok(role));
         }
         Ok(())
@@ -100,8 +100,8 @@ impl DeviceNode {
     fn set_join_outcome(&mut self, feed: TangleId, outcome: Result<Role, String>) {
         if let Some(join) = self.invites.joins.get_mut(&feed) {
             join.outcome = Some(outcome);
-            JOINS.put(self.engine.get_store_mut(), feed.as_bytes(), join);
-            self.record_change();
+            JOINS.put(self.context.engine.get_store_mut(), feed.as_bytes(), join);
+            self.context.record_change();
         }
     }
 
@@ -116,7 +116,7 @@ impl DeviceNode {
         let mut tickets = self.invites.joins.values().filter(|join| join.outcome.is_none()).map(|join| &join.ticket);
         let Some(ticket) = tickets.find(|ticket| ticket.rendezvous.get_reply_mailbox() == *mailbox) else { return };
         let Some(InviteMessage::Closed { reason, admitted }) = ticket.rendezvous.open_message(bytes) else { return };
-        if !admitted.contains(&ticket.rendezvous.compute_identity_tag(&self.identity.id)) {
+        if !admitted.contains(&ticket.rendezvous.compute_identity_tag(&self.context.identity.id)) {
             self.refuse_join(now, ticket.feed, reason);
         }
     }
@@ -132,7 +132,7 @@ impl DeviceNode {
             }
             // The grant may have been signed in time, while this device was offline.
             let has_caught_up = self.is_tangle_current(feed) || rendezvous.network.is_none();
-            if has_caught_up && rendezvous.check_expiry(self.gateway.get_corrected_time_ms(now)).is_err() {
+            if has_caught_up && rendezvous.check_expiry(self.context.clock.get_time_ms(now)).is_err() {
                 self.refuse_join(
                     now,
                     *feed,
@@ -141,8 +141,8 @@ impl DeviceNode {
                 continue;
             }
             let request = InviteMessage::JoinRequest {
-                identity: self.identity.id,
-                identity_log: self.identity.encoded_log.clone(),
+                identity: self.context.identity.id,
+                identity_log: self.context.identity.encoded_log.clone(),
             };
             let request = ControlMessage::MailboxPut {
                 mailbox: rendezvous.get_request_mailbox(),

@@ -88,12 +88,12 @@ impl Invites {
 impl DeviceNode {
     /// Counts the unexpired invites, whose mailboxes this device watches.
     pub fn count_open_invites(&self, now: Time) -> usize {
-        let now_ms = self.gateway.get_corrected_time_ms(now);
+        let now_ms = self.context.clock.get_time_ms(now);
         self.invites.issued.values().filter(|invite| invite.get_rendezvous().expires_ms > now_ms).count()
     }
 
     fn create_rendezvous(&mut self, now: Time, lifetime: Duration) -> Result<Rendezvous> {
-        let now_ms = self.gateway.get_corrected_time_ms(now);
+        let now_ms = self.context.clock.get_time_ms(now);
         if self.count_open_invites(now) >= MAX_OPEN_INVITES {
             return Err(Error::TooLarge(format!(
                 "this device has {MAX_OPEN_INVITES} unexpired invites, which is the limit; use one invite for several people"
@@ -107,7 +107,7 @@ impl DeviceNode {
         }
         self.invites.refresh_time = Some(now.monotonic);
         Ok(Rendezvous {
-            secret: self.rng.random(),
+            secret: self.context.rng.random(),
             expires_ms: now_ms + lifetime.as_millis() as u64,
             network,
             addresses,
@@ -118,7 +118,7 @@ impl DeviceNode {
         let mailbox = invite.get_rendezvous().get_request_mailbox();
         ISSUED_INVITES.put(self.get_store_mut(), &mailbox, &invite);
         self.invites.issued.insert(mailbox, invite);
-        self.record_change();
+        self.context.record_change();
     }
 
     fn queue_reply(&mut self, route: Route, rendezvous: &Rendezvous, message: &InviteMessage) {
@@ -169,11 +169,11 @@ impl DeviceNode {
 
     /// Watches the mailboxes of the unexpired invites, and returns whether there are any.
     fn refresh_issued_invites(&mut self, now: Time, io: &mut dyn Io, gateway: Option<ConnectionId>) -> bool {
-        let now_ms = self.gateway.get_corrected_time_ms(now);
+        let now_ms = self.context.clock.get_time_ms(now);
         let is_obsolete = |invite: &IssuedInvite| invite.get_rendezvous().expires_ms + RETENTION_MS < now_ms;
         for (mailbox, _) in self.invites.issued.extract_if(.., |_, invite| is_obsolete(invite)) {
-            ISSUED_INVITES.delete(self.engine.get_store_mut(), &mailbox);
-            device::ACCEPTANCES.delete(self.engine.get_store_mut(), &mailbox);
+            ISSUED_INVITES.delete(self.context.engine.get_store_mut(), &mailbox);
+            device::ACCEPTANCES.delete(self.context.engine.get_store_mut(), &mailbox);
         }
         let Some(gateway) = gateway else { return false };
         let mut has_open_invites = false;

@@ -35,8 +35,9 @@ impl DeviceNode {
         if should_store {
             self.get_store_mut().insert_verified(identity, std::mem::take(&mut unstored_posts), IMPORT_SOURCE)?;
         }
-        if identity == self.identity.id {
-            self.refresh_identity(now)?;
+        if identity == self.context.identity.id {
+            self.context.refresh_identity()?;
+            self.propagate_changes(now);
         }
         let reader = self.find_reader(identity, &unstored_posts, key)?;
         if let Some(peer) = self.peers.connections.get_mut(&connection) {
@@ -47,7 +48,7 @@ impl DeviceNode {
                 self.invites.refresh_time = Some(now.monotonic);
             }
         }
-        self.record_change();
+        self.context.record_change();
         Ok(())
     }
 
@@ -55,7 +56,7 @@ impl DeviceNode {
     pub(super) fn store_member_log(&mut self, connection: ConnectionId, tangle: &TangleId) -> Result<()> {
         let authentication = self.peers.connections.get_mut(&connection).and_then(|peer| peer.authentication.as_mut());
         let Some(Authentication { identity, unstored_posts, .. }) = authentication else { return Ok(()) };
-        let store = self.engine.get_store_mut();
+        let store = self.context.engine.get_store_mut();
         if !unstored_posts.is_empty()
             && store.get_graph(tangle)?.is_some_and(|graph| graph.get_role(identity).is_some())
         {

@@ -31,7 +31,7 @@ impl DeviceNode {
             return;
         };
         let has_capacity = |tangle: &&TangleId| {
-            let channels = self.engine.list_channels(tangle).into_iter();
+            let channels = self.context.engine.list_channels(tangle).into_iter();
             channels.filter(|other| other.connection == channel.connection).count() < MAX_PEER_TANGLE_CHANNELS
         };
         match names.get(&open.tangle).filter(has_capacity) {
@@ -43,7 +43,7 @@ impl DeviceNode {
                     is_proxied: false,
                     readiness: Readiness::Current,
                 };
-                self.engine.accept_channel(io, channel, open, options);
+                self.context.engine.accept_channel(io, channel, open, options);
             }
             None => send_channel_message(io, channel, &ChannelMessage::Close(CloseReason::NotFollowed)),
         }
@@ -75,7 +75,7 @@ impl DeviceNode {
                 always_sends_synced: true,
                 readiness: Readiness::Current,
             };
-            (tangle, self.engine.open_channel(io, connection, options))
+            (tangle, self.context.engine.open_channel(io, connection, options))
         };
         tangles.into_iter().map(open_channel).collect()
     }

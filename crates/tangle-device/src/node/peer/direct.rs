@@ -151,7 +151,7 @@ impl DeviceNode {
 
     pub(in crate::node) fn create_peer_ticket(&self) -> Option<PeerTicket> {
         let addresses = self.peers.listen_addresses.clone();
-        (!addresses.is_empty()).then_some(PeerTicket { key: self.key, token: self.peers.token, addresses })
+        (!addresses.is_empty()).then_some(PeerTicket { key: self.context.key, token: self.peers.token, addresses })
     }
 
     /// Replaces the addresses that new tickets carry.
@@ -162,7 +162,7 @@ impl DeviceNode {
     /// Starts a sync with the device of `peer_ticket`.
     pub fn start_sync(&mut self, peer_ticket: &str) -> Result<SyncId> {
         let ticket: PeerTicket = decode_ticket(PEER_TICKET_PREFIX, peer_ticket)?;
-        if ticket.key == self.key && ticket.addresses == self.peers.listen_addresses {
+        if ticket.key == self.context.key && ticket.addresses == self.peers.listen_addresses {
             return Err(Error::InvalidInput(
                 "the peer ticket is this device's own; use that of the other device".into(),
             ));
@@ -190,11 +190,13 @@ impl DeviceNode {
         else {
             return;
         };
-        if !sync.unsynced.is_empty() || !sync.channels.values().all(|channel| self.engine.is_delivered(*channel)) {
+        if !sync.unsynced.is_empty()
+            || !sync.channels.values().all(|channel| self.context.engine.is_delivered(*channel))
+        {
             return;
         }
-        let is_same_person = *identity == self.identity.id;
-        let statistics = self.engine.get_statistics(connection);
+        let is_same_person = *identity == self.context.identity.id;
+        let statistics = self.context.engine.get_statistics(connection);
         let may_retry = statistics.posts_sent > sync.previous_sent_count && sync.round_count < MAX_RETRY_ROUNDS;
         // Another person's device follows nothing new through this sync, but may learn of a grant.
         let may_differ = |tangle: &TangleId| {
@@ -215,7 +217,7 @@ impl DeviceNode {
             return self.close_peer(now, io, connection, "the sync is complete");
         }
         for channel in tangles.iter().filter_map(|tangle| sync.channels.get(tangle)) {
-            self.engine.close_channel(io, *channel, CloseReason::Finished);
+            self.context.engine.close_channel(io, *channel, CloseReason::Finished);
         }
         let channels = self.open_peer_channels(io, connection, tangles);
         let Some(Peer { mode: Mode::DirectOpener(sync), .. }) = self.peers.connections.get_mut(&connection) else {

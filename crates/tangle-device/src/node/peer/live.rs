@@ -49,7 +49,7 @@ impl DeviceNode {
         if let Some((&other, other_peer)) =
             others.find(|(_, other)| other.key == peer.key && matches!(other.mode, Mode::Live(_)))
         {
-            let is_preferred = peer.is_outbound == (self.key < peer.key);
+            let is_preferred = peer.is_outbound == (self.context.key < peer.key);
             let keeps_new = is_preferred && other_peer.is_outbound != peer.is_outbound;
             self.close_peer(now, io, if keeps_new { other } else { connection }, "the devices are already connected");
         }
@@ -95,7 +95,7 @@ impl DeviceNode {
         if live.sent_generation.replace(generation) != Some(generation) {
             let mut tags: Vec<_> =
                 tangles.iter().map(|tangle| compute_tag(tangle, &peer.salt, peer.is_outbound)).collect();
-            tags.resize_with(tags.len().next_multiple_of(TAG_PADDING), || self.rng.random());
+            tags.resize_with(tags.len().next_multiple_of(TAG_PADDING), || self.context.rng.random());
             tags.sort_unstable();
             send_peer_message(io, connection, &PeerMessage::Tags(tags));
         }
@@ -103,7 +103,7 @@ impl DeviceNode {
         let mut unopened: BTreeSet<_> = tangles.into_iter().collect();
         let (has_common_tangle, is_opener) = (!unopened.is_empty(), peer.is_outbound);
         for (_, channel) in live.channels.extract_if(.., |tangle, _| !unopened.remove(tangle)) {
-            self.engine.close_channel(io, channel, CloseReason::Finished);
+            self.context.engine.close_channel(io, channel, CloseReason::Finished);
         }
         if has_common_tangle {
             self.admit_peer(io, connection);

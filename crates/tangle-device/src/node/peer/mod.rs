@@ -132,7 +132,7 @@ impl DeviceNode {
                 connection,
                 &format!("the device has reached its limit of {MAX_PEERS} direct connections"),
             );
-        } else if info.peer_key == self.key {
+        } else if info.peer_key == self.context.key {
             self.refuse_peer(now, io, connection, "both ends have the same device key");
         } else if info.is_outbound {
             self.start_live_peer(now, io, connection);
@@ -142,7 +142,7 @@ impl DeviceNode {
     /// Forgets a connection or an attempt that has ended.
     pub(super) fn remove_peer(&mut self, now: Time, connection: ConnectionId, cause: &str) {
         tracing::debug!(?connection, cause, "a direct connection ended");
-        self.engine.remove_connection(connection);
+        self.context.engine.remove_connection(connection);
         self.peers.addresses.handle_closed(now, connection);
         self.peers.syncs.handle_failed_attempt(connection, cause);
         if let Some(Peer { mode: Mode::DirectOpener(sync), .. }) = self.peers.connections.remove(&connection) {
@@ -151,7 +151,7 @@ impl DeviceNode {
             ));
             self.peers.syncs.finish(sync.id, Err(error));
         }
-        self.record_change();
+        self.context.record_change();
     }
 
     fn close_peer(&mut self, now: Time, io: &mut dyn Io, connection: ConnectionId, cause: &str) {
@@ -187,7 +187,7 @@ impl DeviceNode {
         }
         let peers = &mut self.peers;
         let is_live = |key: &PublicKey| {
-            *key == self.key
+            *key == self.context.key
                 || peers.connections.values().any(|peer| peer.key == *key && matches!(peer.mode, Mode::Live(_)))
         };
         peers.addresses.dial(now, io, is_live);
@@ -214,7 +214,7 @@ impl DeviceNode {
             Ok(Frame::Channel { channel, body }) if peer.authentication.is_some() => {
                 match ChannelMessage::decode(&body) {
                     Ok(ChannelMessage::Open(open)) => self.accept_peer_channel(io, channel, &open),
-                    _ => self.engine.handle_message(io, channel, &body, &mut admit_all),
+                    _ => self.context.engine.handle_message(io, channel, &body, &mut admit_all),
                 }
                 Ok(())
             }

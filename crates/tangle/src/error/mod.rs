@@ -1,8 +1,11 @@
 //! Errors as the user sees them: the cause, and the next step.
 
+mod hints;
+
 use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
 
+pub use self::hints::find_hint;
 use crate::output::{self, Palette, escape_text};
 
 /// An error with the next step for the user.
@@ -41,6 +44,7 @@ pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
     }
     let message = format!("{error:#}");
     let hint = error.chain().find_map(|cause| cause.downcast_ref::<HintedError>()).map(|error| error.hint.as_str());
+    let hint = hint.or_else(|| find_hint(error.downcast_ref::<tangle_device::Error>()?.get_cause()));
     if is_json {
         print_json_error(&message, hint);
     } else {

@@ -1,0 +1,150 @@
+//! The errors of a device: one enum for each area.
+//!
+//! A message names the cause, and the next step if that is the same in every interface. It never names a command or a
+//! button: an interface adds its hints and translations by [`Error::get_cause`].
+
+#[macro_use]
+mod definition;
+
+mod app;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tangle_core::{ComposeError, Rejection, TicketError};
+use tangle_store::StoreError;
+
+pub use self::app::AppError;
+pub use self::definition::{ErrorKind, ErrorParameters};
+
+/// The result of a device operation.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+macro_rules! combine_errors {
+    ($($area:ident($type:ty),)*) => {
+        /// Why a device operation failed. A failed operation has signed and stored nothing, unless its message says so.
+        #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+        #[non_exhaustive]
+        pub enum Error {
+            $(#[error(transparent)] $area(#[from] $type),)*
+            /// The key or the identity lacks the right that the message names.
+            #[error("{0}")]
+            Forbidden(String),
+            #[error("{0}")]
+            NotFound(String),
+            /// An argument, ticket, phrase or file is malformed.
+            #[error("{0}")]
+            InvalidInput(String),
+            /// The request contradicts the present state, as a reused idempotency key or a used invite does.
+            #[error("{0}")]
+            Conflict(String),
+            #[error("{0}")]
+            TooLarge(String),
+            #[error("{reason}; retry in {} s", retry_after.as_secs().max(1))]
+            RateLimited { reason: String, retry_after: Duration },
+            /// A peer or relay that the operation needs cannot be reached or declined.
+            #[error("{0}")]
+            Unavailable(String),
+            #[error("{0}")]
+            TimedOut(String),
+            #[error("{} has no identity; create one with `tangle init --name NAME`", .0.display())]
+            NotInitialized(PathBuf),
+            #[error("{} already has an identity; choose another data directory", .0.display())]
+            AlreadyInitialized(PathBuf),
+            #[error("another process is using the data directory {}; stop it or choose another data directory", .0.display())]
+            DataDirectoryLocked(PathBuf),
+            /// Reading or writing the data directory failed.
+            #[error("{0}")]
+            Storage(String),
+            #[error("the device has been shut down")]
+            ShutDown,
+        }
+
+        impl Error {
+            /// Lists every value of [`get_cause`](Self::get_cause).
+            pub fn list_causes() -> Vec<&'static str> {
+                [$(<$type>::CAUSES),*].concat()
+            }
+
+            pub fn list_parameters(&self) -> ErrorParameters {
+                match self {
+                    $(Self::$area(error) => error.list_parameters(),)*
+                    _ => ErrorParameters::new(),
+                }
+            }
+
+            fn classify(&self) -> (ErrorKind, &'static str) {
+                match self {
+                    $(Self::$area(error) => error.classify(),)*
+                    Self::Forbidden(_) => (ErrorKind::Forbidden, "forbidden"),
+                    Self::NotFound(_) => (ErrorKind::NotFound, "not_found"),
+                    Self::InvalidInput(_) => (ErrorKind::InvalidInput, "invalid_input"),
+                    Self::Conflict(_) => (ErrorKind::Conflict, "conflict"),
+                    Self::TooLarge(_) => (ErrorKind::TooLarge, "too_large"),
+                    Self::RateLimited { .. } => (ErrorKind::RateLimited, "rate_limited"),
+                    Self::Unavailable(_) | Self::ShutDown => (ErrorKind::Unavailable, "unavailable"),
+                    Self::TimedOut(_) => (ErrorKind::TimedOut, "timed_out"),
+                    _ => (ErrorKind::Storage, "storage_failed"),
+                }
+            }
+        }
+    };
+}
+
+combine_errors! {
+    App(AppError),
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Busy { .. } => {
+                Self::RateLimited { reason: "the store is busy".into(), retry_after: Duration::from_secs(1) }
+            }
+            _ => Self::Storage(error.to_string()),
+        }
+    }
+}
+
+impl From<ComposeError> for Error {
+    fn from(error: ComposeError) -> Self {
+        let message = error.to_string();
+        match error {
+            ComposeError::Rejected(Rejection::SubjectKeyNotAdded { .. } | Rejection::SubjectNotGranted { .. }) => {
+                Self::NotFound(message)
+            }
+            ComposeError::Rejected(_) => Self::Forbidden(message),
+            ComposeError::EmptyTangle(feed) => Self::Forbidden(format!(
+                "this requires a role in feed {feed}, such as `writer` to post, and no grant has reached this device; \
+                 ask an admin for one, or wait until the device is current"
+            )),
+            ComposeError::Format(_) | ComposeError::WrongKind { .. } => Self::InvalidInput(message),
+        }
+    }
+}
+
+impl From<TicketError> for Error {
+    fn from(error: TicketError) -> Self {
+        Self::InvalidInput(error.to_string())
+    }
+}
+
+impl Error {
+    pub fn get_kind(&self) -> ErrorKind {
+        self.classify().0
+    }
+
+    /// Returns a stable identifier of the cause, such as `empty_scope`.
+    pub fn get_cause(&self) -> &'static str {
+        self.classify().1
+    }
+
+    pub(crate) fn from_io(action: &str, path: &Path, error: &std::io::Error) -> Self {
+        Self::Storage(format!("cannot {action} {}: {error}", path.display()))
+    }
+}
+
+/// Logs the failure of background work that a later event repeats.
+pub(crate) fn log_failure<T>(action: &str, result: Result<T>) -> Option<T> {
+    result.inspect_err(|error| tracing::warn!(%error, "cannot {action}")).ok()
+}

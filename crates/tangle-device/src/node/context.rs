@@ -1,0 +1,169 @@
+//! What every component may use: the store, the identity, the clock and signing.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use tangle_core::{
+    ComposeError, Composer, Composition, Graph, IdentityId, Kind, PostId, PublicKey, Role, SecretKey, TangleId,
+};
+use tangle_store::{BarrierId, Store};
+use tangle_sync::{Engine, Time};
+
+use super::LOCAL_SOURCE;
+use super::clock::Clock;
+use super::identity::IdentityState;
+use crate::{Error, Result};
+
+/// The most significant of the identity log's new posts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum IdentityChange {
+    Other,
+    /// A `revoke_key` that another device signed.
+    RemoteRevocation,
+    LocalRevocation,
+}
+
+/// It knows no component. The node passes the posts that it signs, and changes of the identity, on to them.
+pub(crate) struct Context {
+    pub engine: Engine,
+    pub secret_key: SecretKey,
+    pub key: PublicKey,
+    /// The application keys that sign on this device.
+    pub app_keys: BTreeSet<PublicKey>,
+    pub identity: IdentityState,
+    pub clock: Clock,
+    pub rng: ChaCha20Rng,
+    pub(super) identity_change: Option<IdentityChange>,
+    pub(super) reached_barrier: Option<BarrierId>,
+    pub(super) change_count: u64,
+}
+
+impl Context {
+    pub fn new(mut store: Store, identity: IdentityId, secret_key: SecretKey, rng_seed: [u8; 32]) -> Result<Self> {
+        let key = secret_key.public_key();
+        // A log that damage has emptied is fetched again like any other tangle.
+        let log = store.get_graph(&identity)?.cloned().unwrap_or_else(|| Graph::new(identity));
+        Ok(Self {
+            identity: IdentityState::new(log, &key),
+            clock: Clock::load(&store),
+            engine: Engine::new(store),
+            secret_key,
+            key,
+            app_keys: BTreeSet::new(),
+            rng: ChaCha20Rng::from_seed(rng_seed),
+            identity_change: None,
+            reached_barrier: None,
+            change_count: 0,
+        })
+    }
+
+    pub fn get_store(&self) -> &Store {
+        self.engine.get_store()
+    }
+
+    pub fn get_store_mut(&mut self) -> &mut Store {
+        self.engine.get_store_mut()
+    }
+
+    /// Makes the driver evaluate its callers' conditions after the next flush.
+    pub fn record_change(&mut self) {
+        self.change_count += 1;
+    }
+
+    /// Returns a barrier that is reached once everything signed or changed so far is on disk.
+    pub fn request_barrier(&mut self) -> BarrierId {
+        self.get_store_mut().request_barrier()
+    }
+
+    pub fn is_barrier_reached(&self, barrier: BarrierId) -> bool {
+        self.reached_barrier >= Some(barrier)
+    }
+
+    /// Tells whether `key` signs on this device.
+    pub fn is_local_key(&self, key: &PublicKey) -> bool {
+        *key == self.key || self.app_keys.contains(key) || self.identity.local_recovery_key == Some(*key)
+    }
+
+    /// Returns the person's role in `feed`.
+    pub fn find_role(&mut self, feed: TangleId) -> Result<Option<Role>> {
+        Ok(self.engine.get_store_mut().get_graph(&feed)?.and_then(|graph| graph.get_role(&self.identity.id)))
+    }
+
+    /// Composes posts on the graph of `tangle` with `signer` or the device's key, and puts them in the store. Returns
+    /// the IDs of the requested posts. Every post that this device signs passes through here.
+    pub fn sign_posts(
+        &mut self,
+        now: Time,
+        tangle: TangleId,
+        signer: Option<&SecretKey>,
+        build: impl FnOnce(&mut Composer, &Graph) -> Result<Composition, ComposeError>,
+    ) -> Result<Vec<PostId>> {
+        if signer.is_none() && self.identity.is_revoked() {
+            return Err(Error::Forbidden(format!(
+                "this device's key {} has been revoked and signs no more posts; link or recover the device in a new \
+                 data directory",
+                self.key
+            )));
+        }
+        let mut composer = Composer {
+            secret_key: signer.unwrap_or(&self.secret_key),
+            identity_log: &self.identity.log,
+            timestamp: self.clock.get_time_ms(now),
+            rng: &mut self.rng,
+        };
+        let store = self.engine.get_store_mut();
+        let graph = store.get_graph(&tangle)?.ok_or(ComposeError::EmptyTangle(tangle))?;
+        let Composition { tangle, posts, ids } = build(&mut composer, graph)?;
+        store.insert_verified(tangle, posts, LOCAL_SOURCE)?;
+        if tangle == self.identity.id {
+            self.refresh_identity()?;
+        }
+        self.record_change();
+        Ok(ids)
+    }
+
+    pub fn post_to_identity_log(&mut self, now: Time, kind: Kind, body: Bytes) -> Result<PostId> {
+        let ids =
+            self.sign_posts(now, self.identity.id, None, |composer, _| composer.compose_identity_post(kind, body))?;
+        Ok(ids[0])
+    }
+
+    /// Takes in the identity log's new posts.
+    pub fn refresh_identity(&mut self) -> Result<()> {
+        let Some(log) = self.engine.get_store_mut().get_graph(&self.identity.id)? else { return Ok(()) };
+        if log.len() <= self.identity.log.len() {
+            return Ok(());
+        }
+        let previous = std::mem::replace(&mut self.identity, IdentityState::new(log.clone(), &self.key));
+        if self.identity.is_revoked() && !previous.is_revoked() {
+            tracing::warn!(key = %self.key, "this device's key has been revoked; it signs no more posts");
+        }
+        let revocations = self.identity.revocations.iter().filter(|(id, _)| !previous.revocations.contains_key(id));
+        let changes = revocations.map(|(_, signer)| match self.is_local_key(signer) {
+            true => IdentityChange::LocalRevocation,
+            false => IdentityChange::RemoteRevocation,
+        });
+        self.identity_change = changes.chain([IdentityChange::Other]).chain(self.identity_change).max();
+        self.record_change();
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+impl Context {
+    /// Returns the context of a new identity, derived from `seed`, on a disk in memory.
+    pub fn create_for_test(seed: u8) -> Self {
+        let disk = std::sync::Arc::new(tangle_store::MemoryDisk::new());
+        let store = Store::open(disk, tangle_store::StoreOptions::for_device()).unwrap();
+        let options = super::NodeOptions { rng_seed: [seed; 32], ..Default::default() };
+        super::DeviceNode::create(Time::default(), store, [seed; 32], "name", None, options).unwrap().0.context
+    }
+
+    /// Commits all writes, and reaches their barriers.
+    pub fn commit_for_test(&mut self) {
+        self.reached_barrier = Some(self.request_barrier());
+        self.get_store_mut().run_until_idle().unwrap();
+    }
+}
