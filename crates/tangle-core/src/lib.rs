@@ -8,6 +8,7 @@ mod graph;
 mod id;
 mod index_table;
 mod key;
+mod key_proof;
 pub mod limits;
 mod post;
 mod receipt;
@@ -19,12 +20,13 @@ mod verify;
 
 pub use authorization::{Action, Rejection};
 pub use base32::ParseError;
-pub use codec::{DecodeError, Dictionary, PostDecoder, PostEncoder, decode_posts, encode_posts};
+pub use codec::{DecodeError, Dictionary, PostDecoder, PostEncoder, UnsupportedPost, decode_posts, encode_posts};
 pub use compose::{ComposeError, Composer, Composition};
 pub use graph::*;
 pub use id::{IdPrefix, IdentityId, PostId, TangleId};
 pub use key::{PublicKey, SecretKey, Signature};
-pub use post::{
+pub use key_proof::{KeyProof, KeyProofError};
+pub use post::{BodyDigest, ClearBody, Part, PartsRoot, PostBody,
     FORMAT_VERSION, FormatError, Header, KeyLevel, Kind, Post, Role, VerifiedPost, create_identity_root,
     derive_identity_id, sign_consent, sign_post, verify_consent,
 };

@@ -13,6 +13,13 @@ pub const MAX_BODY_BYTES: usize = 128 * 1024;
 /// Maximum number of grants along a `role_proof` chain.
 pub const MAX_PROOF_CHAIN_LENGTH: usize = 64;
 
+/// Maximum size of a [`ClearBody`](crate::ClearBody).
+pub const MAX_CLEAR_BODY_BYTES: usize = 256;
+/// Maximum number of parts of a post.
+pub const MAX_PARTS: usize = 65_536;
+/// Maximum size of a part. It holds the largest body with an encryption's overhead.
+pub const MAX_PART_BYTES: usize = MAX_BODY_BYTES + 1024;
+
 /// Upper bound on the bytes that the stream codec writes for one post.
 pub const MAX_ENCODED_POST_BYTES: usize = 320 * 1024;
 /// Number of recent IDs and keys that a post stream can refer to.

@@ -27,7 +27,7 @@ impl ProfileRecord {
 
     /// Returns an empty record for a body that is not one.
     pub fn decode(post: &Post) -> Self {
-        serde_json::from_slice(post.body()).unwrap_or_default()
+        serde_json::from_slice(post.body().bytes_or_empty()).unwrap_or_default()
     }
 
     pub fn encode(&self) -> Bytes {

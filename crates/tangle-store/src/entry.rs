@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{
+use tangle_core::{BodyDigest, PostBody, 
     Graph, Header, Kind, Post, PostDecoder, PostEncoder, PostId, Signature, TangleId, append_serialized,
 };
 
@@ -81,7 +81,7 @@ pub(crate) fn encode_metadata(graph: &Graph, index: u32, post: &Post, output: &m
         timestamp: header.timestamp,
         key_proof,
         role_proof,
-        body_length: post.body().len() as u32,
+        body_length: post.body().len() as u32 | if post.body().is_detached() { DETACHED_FLAG } else { 0 },
         parent_count: header.parents.len() as u16,
         link_count: header.links.len() as u16,
     };
@@ -93,13 +93,16 @@ pub(crate) fn encode_metadata(graph: &Graph, index: u32, post: &Post, output: &m
 }
 
 pub(crate) fn get_payload_length(post: &Post) -> usize {
-    if post.kind().is_control() { 0 } else { SIGNATURE_BYTES + post.body().len() }
+    if post.kind().is_control() { 0 } else { SIGNATURE_BYTES + post.body().bytes().map_or(HASH_BYTES, Bytes::len) }
 }
 
 pub(crate) fn encode_payload(post: &Post, output: &mut Vec<u8>) {
     if !post.kind().is_control() {
         output.extend_from_slice(&post.signature().0);
-        output.extend_from_slice(post.body());
+        output.extend_from_slice(match post.body() {
+            PostBody::Present(bytes) => bytes,
+            PostBody::Detached(digest) => &digest.hash,
+        });
     }
 }
 
@@ -133,17 +136,31 @@ impl<'a> EntryDecoder<'a> {
         }
         let (parents, links) = self.ancestors.split_at(fields.parent_count.into());
         let payload_offset = self.payload_offset;
-        self.payload_offset += SIGNATURE_BYTES + fields.body_length as usize;
+        self.payload_offset += SIGNATURE_BYTES + fields.get_stored_body_length();
         Some(Entry::Content(ContentEntry { fields, is_merge, parents, links, payload_offset }))
+    }
+}
+
+/// Set in `body_length` if the payload has the body's hash in place of the body.
+const DETACHED_FLAG: u32 = 1 << 20;
+const HASH_BYTES: usize = 32;
+
+impl ContentFields {
+    fn get_stored_body_length(&self) -> usize {
+        if self.body_length >= DETACHED_FLAG { HASH_BYTES } else { self.body_length as usize }
     }
 }
 
 impl ContentEntry<'_> {
     /// Returns this entry's signature and body within its record's `payload`.
-    pub fn split_payload(&self, payload: &Bytes) -> Option<(Signature, Bytes)> {
-        let stored = payload.get(self.payload_offset..)?.get(..SIGNATURE_BYTES + self.fields.body_length as usize)?;
+    pub fn split_payload(&self, payload: &Bytes) -> Option<(Signature, PostBody)> {
+        let stored = payload.get(self.payload_offset..)?.get(..SIGNATURE_BYTES + self.fields.get_stored_body_length())?;
         let (signature, body) = stored.split_first_chunk::<SIGNATURE_BYTES>()?;
-        Some((Signature(*signature), payload.slice_ref(body)))
+        let body = match self.fields.body_length.checked_sub(DETACHED_FLAG) {
+            Some(length) => PostBody::Detached(BodyDigest { length, hash: body.try_into().ok()? }),
+            None => payload.slice_ref(body).into(),
+        };
+        Some((Signature(*signature), body))
     }
 }
 

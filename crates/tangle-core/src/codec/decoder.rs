@@ -4,9 +4,9 @@ use bytes::Bytes;
 
 use super::reader::Reader;
 use super::window::Window;
-use super::{Author, DecodeError, LITERAL};
+use super::{Author, DETACHED_FLAG, DecodeError, LITERAL, UnsupportedPost};
 use crate::limits::{MAX_BODY_BYTES, MAX_LINKS, MAX_PARENTS, STREAM_AUTHOR_WINDOW, STREAM_VALUE_WINDOW};
-use crate::{FORMAT_VERSION, FormatError, Header, Post, PostId, PublicKey, Signature};
+use crate::{BodyDigest, FORMAT_VERSION, FormatError, Header, Kind, Post, PostBody, PostId, PublicKey, Signature};
 
 /// The receiving end of one post stream.
 #[derive(Default)]
@@ -14,6 +14,7 @@ pub struct PostDecoder {
     pub(super) values: Window<[u8; 32], STREAM_VALUE_WINDOW>,
     pub(super) authors: Window<Author, STREAM_AUTHOR_WINDOW>,
     previous_timestamp: u64,
+    skipped_post: Option<UnsupportedPost>,
 }
 
 impl PostDecoder {
@@ -34,9 +35,21 @@ impl PostDecoder {
     pub fn decode_into(&mut self, chunk: &Bytes, posts: &mut Vec<Post>) -> Result<(), DecodeError> {
         let mut reader = Reader { remaining: chunk };
         while !reader.remaining.is_empty() {
-            posts.push(self.read_post(&mut reader, chunk)?);
+            if let Some(unsupported) = find_unsupported_post(reader.remaining) {
+                self.skipped_post = Some(unsupported);
+                let [_version, _kind] = reader.read_array()?;
+                let length = reader.read_varint()?;
+                reader.read_slice(length)?;
+            } else {
+                posts.push(self.read_post(&mut reader, chunk)?);
+            }
         }
         Ok(())
+    }
+
+    /// Returns the last post that was skipped since the previous call.
+    pub fn take_skipped_post(&mut self) -> Option<UnsupportedPost> {
+        self.skipped_post.take()
     }
 
     /// Starts another stream in the memory of this one.
@@ -47,22 +60,22 @@ impl PostDecoder {
     }
 
     fn read_post(&mut self, reader: &mut Reader, chunk: &Bytes) -> Result<Post, DecodeError> {
-        let version = reader.read_byte()?;
-        if version != FORMAT_VERSION {
-            return Err(DecodeError::UnsupportedVersion(version));
-        }
-        let tag = reader.read_byte()?;
+        let [_version, tag] = reader.read_array()?;
         let Author { key, ids: [tangle, identity, key_proof, role_proof] } = self.read_author(reader)?;
         let timestamp = self.previous_timestamp.wrapping_add_signed(reader.read_varint()?);
         self.previous_timestamp = timestamp;
         let parents = self.read_ids(reader, "parents", MAX_PARENTS)?;
         let links = self.read_ids(reader, "links", MAX_LINKS)?;
-        let kind = reader.read_kind(tag)?;
+        let kind = reader.read_kind(tag & !DETACHED_FLAG)?;
         let size = reader.read_varint()?;
         if size > MAX_BODY_BYTES {
             return Err(FormatError::BodyTooLarge { size }.into());
         }
-        let body = chunk.slice_ref(reader.read_slice(size)?);
+        let body = match tag & DETACHED_FLAG {
+            0 => PostBody::Present(chunk.slice_ref(reader.read_slice(size)?)),
+            _ if size == 0 => return Err(DecodeError::InvalidValue { field: "detached body length", value: 0 }),
+            _ => PostBody::Detached(BodyDigest { length: size as u32, hash: reader.read_array()? }),
+        };
         let header = Header { tangle, identity, key, timestamp, parents, links, key_proof, role_proof, kind };
         let post = Post::new(header, body, Signature(reader.read_array()?))?;
         self.values.push(post.id().0);
@@ -105,6 +118,15 @@ impl PostDecoder {
         let value = reader.read_array()?;
         self.values.push(value);
         Ok(value)
+    }
+}
+
+/// Checks the version and the kind of the post at the start of `stream`.
+fn find_unsupported_post(stream: &[u8]) -> Option<UnsupportedPost> {
+    match *stream {
+        [version, ..] if version != FORMAT_VERSION => Some(UnsupportedPost::Version(version)),
+        [_, tag, ..] if tag & !DETACHED_FLAG > Kind::Merge.tag() => Some(UnsupportedPost::Kind(tag & !DETACHED_FLAG)),
+        _ => None,
     }
 }
 

@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 
 use super::window::IndexedWindow;
-use super::{Author, LITERAL};
+use super::{Author, DETACHED_FLAG, LITERAL};
 use crate::limits::{STREAM_AUTHOR_WINDOW, STREAM_VALUE_WINDOW};
 use crate::post::write_kind_fields;
-use crate::{FORMAT_VERSION, Graph, Kind, Post, PostId, Signature};
+use crate::{FORMAT_VERSION, Graph, Kind, Post, PostBody, PostId, Signature};
 
 /// The sending end of one post stream. One [`PostDecoder`](super::PostDecoder) must receive all of
 /// its output, in order, in chunks that each consist of whole posts.
@@ -41,14 +41,14 @@ impl PostEncoder {
         graph: &Graph,
         index: u32,
         signature: &Signature,
-        body: &[u8],
+        body: &PostBody,
         output: &mut Vec<u8>,
     ) {
         if let Some(post) = graph.get_control_post(index) {
             self.write_post(post, output, |encoder, id| encoder.find_entry(graph, graph.get_index(id)?));
         } else {
             let kind = if graph.is_content(index) { Kind::Content } else { Kind::Merge };
-            output.extend_from_slice(&[FORMAT_VERSION, kind.tag()]);
+            write_type(&kind, body, output);
             self.write_entry_author(graph, index, output);
             self.write_timestamp(graph.get_timestamp(index), output);
             for list in [graph.get_parents(index), graph.get_links(index)] {
@@ -80,8 +80,8 @@ impl PostEncoder {
 
     fn write_post(&mut self, post: &Post, output: &mut Vec<u8>, find_id: impl Fn(&Self, &PostId) -> Option<usize>) {
         let header = post.header();
-        output.reserve(post.body().len() + 128);
-        output.extend_from_slice(&[FORMAT_VERSION, header.kind.tag()]);
+        output.reserve(post.body().bytes_or_empty().len() + 128);
+        write_type(&header.kind, post.body(), output);
         self.write_author(Author::from_header(header), output);
         self.write_timestamp(header.timestamp, output);
         for list in [&header.parents, &header.links] {
@@ -139,9 +139,16 @@ impl PostEncoder {
     }
 }
 
-fn write_payload(body: &[u8], signature: &Signature, output: &mut Vec<u8>) {
+fn write_type(kind: &Kind, body: &PostBody, output: &mut Vec<u8>) {
+    output.extend_from_slice(&[FORMAT_VERSION, kind.tag() | if body.is_detached() { DETACHED_FLAG } else { 0 }]);
+}
+
+fn write_payload(body: &PostBody, signature: &Signature, output: &mut Vec<u8>) {
     write_varint(body.len(), output);
-    output.extend_from_slice(body);
+    output.extend_from_slice(match body {
+        PostBody::Present(bytes) => bytes,
+        PostBody::Detached(digest) => &digest.hash,
+    });
     output.extend_from_slice(&signature.0);
 }
 

@@ -21,6 +21,9 @@ use crate::{FORMAT_VERSION, FormatError, Graph, Header, Post, PostId, PublicKey}
 /// The reference that announces an entry which follows in full and then enters its window.
 const LITERAL: usize = 0;
 
+/// Set in a post's kind byte if the body's hash stands in place of the body.
+const DETACHED_FLAG: u8 = 0x80;
+
 /// The header fields that are the same in consecutive posts of one key in one tangle.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Author {
@@ -43,11 +46,20 @@ impl Author {
     }
 }
 
+/// A post of a later release. A stream gives its length, so a decoder skips it without a verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnsupportedPost {
+    #[error("the post has format version {0}; this build supports version {FORMAT_VERSION}")]
+    Version(u8),
+    #[error("the post has kind {0}, which format version {FORMAT_VERSION} of this build does not have")]
+    Kind(u8),
+}
+
 /// The reason that bytes are not a post stream.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
-    #[error("the post has format version {0}; this build supports version {FORMAT_VERSION}")]
-    UnsupportedVersion(u8),
+    #[error(transparent)]
+    Unsupported(#[from] UnsupportedPost),
     #[error("the data ends in the middle of a post")]
     Truncated,
     #[error("an integer does not fit in 64 bits")]
@@ -69,7 +81,9 @@ pub fn encode_posts(posts: &[Post]) -> Vec<u8> {
     output
 }
 
-/// Decodes a self-contained stream.
+/// Decodes a self-contained stream whose reader needs every post. A [`PostDecoder`] skips unsupported ones.
 pub fn decode_posts(bytes: Bytes) -> Result<Vec<Post>, DecodeError> {
-    PostDecoder::new().decode(bytes)
+    let mut decoder = PostDecoder::new();
+    let posts = decoder.decode(bytes);
+    decoder.take_skipped_post().map_or(posts, |skipped| Err(skipped.into()))
 }

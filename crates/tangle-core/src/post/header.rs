@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::{FORMAT_VERSION, Kind};
+use super::{FORMAT_VERSION, Kind, PostBody};
 use crate::{IdentityId, PostId, PublicKey, TangleId};
 
 const MAGIC: &[u8; 6] = b"tangle";
@@ -30,7 +30,7 @@ pub struct Header {
 impl Header {
     /// Returns the bytes that the ID hashes. The header must have passed `check_shape`, which
     /// makes the kind determine the optional fields and keeps every length within its integer.
-    pub(super) fn encode_canonical(&self, body: &[u8]) -> HeaderBuffer {
+    pub(super) fn encode_canonical(&self, body: &PostBody) -> HeaderBuffer {
         let mut output = HeaderBuffer::new();
         let write = &mut |bytes: &[u8]| output.extend_from_slice(bytes);
         write(MAGIC);
@@ -44,12 +44,13 @@ impl Header {
         write_list(&self.parents, write);
         write_list(&self.links, write);
         write_kind_fields(&self.kind, write);
-        write(&(body.len() as u32).to_le_bytes());
-        write(blake3::hash(body).as_bytes());
+        let digest = body.compute_digest();
+        write(&digest.length.to_le_bytes());
+        write(&digest.hash);
         output
     }
 
-    pub(super) fn compute_id(&self, body: &[u8]) -> PostId {
+    pub(super) fn compute_id(&self, body: &PostBody) -> PostId {
         PostId(blake3::hash(&self.encode_canonical(body)).into())
     }
 }

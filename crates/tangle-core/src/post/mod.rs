@@ -1,7 +1,9 @@
 //! Posts. `docs/format.md` specifies their bytes.
 
+mod body;
 mod header;
 mod kind;
+mod parts;
 mod shape;
 mod sign;
 
@@ -11,9 +13,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+pub use body::{BodyDigest, ClearBody, PostBody};
 pub use header::Header;
 pub(crate) use header::write_kind_fields;
 pub use kind::{KeyLevel, Kind, Role};
+pub use parts::{Part, PartsRoot};
 pub use shape::FormatError;
 pub(crate) use sign::{build_post_message, check_granted_key};
 pub use sign::{create_identity_root, derive_identity_id, sign_consent, sign_post, verify_consent};
@@ -32,17 +36,17 @@ struct PostData {
     id: PostId,
     signature: Signature,
     header: Header,
-    body: Bytes,
+    body: PostBody,
 }
 
 impl Post {
     /// Checks the limits and the shape of `header`, and computes the ID.
-    pub fn new(header: Header, body: Bytes, signature: Signature) -> Result<Self, FormatError> {
+    pub fn new(header: Header, body: PostBody, signature: Signature) -> Result<Self, FormatError> {
         shape::check_shape(&header, body.len())?;
         Ok(Self::from_checked_parts(header.compute_id(&body), header, body, signature))
     }
 
-    fn from_checked_parts(id: PostId, header: Header, body: Bytes, signature: Signature) -> Self {
+    fn from_checked_parts(id: PostId, header: Header, body: PostBody, signature: Signature) -> Self {
         Self(Arc::new(PostData { id, signature, header, body }))
     }
 
@@ -68,7 +72,7 @@ impl Post {
         &self.0.header.kind
     }
 
-    pub fn body(&self) -> &Bytes {
+    pub fn body(&self) -> &PostBody {
         &self.0.body
     }
 
@@ -81,10 +85,26 @@ impl Post {
         self.0.header.encode_canonical(&self.0.body).into_vec()
     }
 
+    /// Returns the signed header alone. An empty body and a [`ClearBody`] stay.
+    pub fn without_body(&self) -> Self {
+        self.replace_body(self.body().to_detached())
+    }
+
+    /// Returns the post with `bytes` as its body, or `None` if they are not the signed ones.
+    pub fn with_body(&self, bytes: Bytes) -> Option<Self> {
+        (BodyDigest::from_bytes(&bytes) == self.body().compute_digest()).then(|| self.replace_body(bytes.into()))
+    }
+
     /// Returns an equal post that owns its body. A decoded body is a slice of its whole chunk and
-    /// keeps that chunk allocated, so a post that stays in memory for long should be detached.
+    /// keeps that chunk allocated, so a post that stays in memory for long should be copied.
     pub fn detach(&self) -> Self {
-        let body = Bytes::copy_from_slice(self.body());
+        match self.body() {
+            PostBody::Present(bytes) => self.replace_body(Bytes::copy_from_slice(bytes).into()),
+            PostBody::Detached(_) => self.clone(),
+        }
+    }
+
+    fn replace_body(&self, body: PostBody) -> Self {
         Self::from_checked_parts(self.id(), self.header().clone(), body, self.signature())
     }
 }
@@ -112,6 +132,16 @@ impl VerifiedPost {
 
     pub fn into_post(self) -> Post {
         self.0
+    }
+
+    /// See [`Post::without_body`].
+    pub fn without_body(&self) -> Self {
+        Self(self.0.without_body())
+    }
+
+    /// See [`Post::with_body`].
+    pub fn with_body(&self, bytes: Bytes) -> Option<Self> {
+        self.0.with_body(bytes).map(Self)
     }
 
     /// See [`Post::detach`].

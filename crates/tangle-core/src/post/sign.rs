@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::shape::check_shape;
-use super::{FormatError, Header, KeyLevel, Kind, Post, VerifiedPost};
+use super::{FormatError, Header, KeyLevel, Kind, Post, PostBody, VerifiedPost};
 use crate::{IdentityId, PostId, PublicKey, SecretKey, Signature, TangleId};
 
 const POST_DOMAIN: &[u8; 15] = b"tangle/post/v1\0";
@@ -17,6 +17,7 @@ pub fn sign_post(header: Header, body: Bytes, key: &SecretKey) -> Result<Verifie
     }
     check_shape(&header, body.len())?;
     check_granted_key(&header)?;
+    let body = PostBody::Present(body);
     let id = header.compute_id(&body);
     let signature = key.sign(&build_post_message(&id));
     Ok(VerifiedPost(Post::from_checked_parts(id, header, body, signature)))
@@ -31,7 +32,7 @@ pub fn create_identity_root(recovery_key: &SecretKey) -> VerifiedPost {
 
 /// Returns the ID of the post that [`create_identity_root`] creates for `recovery_key`.
 pub fn derive_identity_id(recovery_key: &PublicKey) -> IdentityId {
-    build_identity_root_header(*recovery_key).compute_id(&[])
+    build_identity_root_header(*recovery_key).compute_id(&PostBody::Present(Bytes::new()))
 }
 
 /// Signs the consent of `new_key` to being added to `identity` by `issuing_key`.

@@ -121,14 +121,14 @@ impl<'a> FeedReader<'a> {
 
     fn render_text(&mut self, post: &Post, index: u32, rendered: &mut RenderedPost) -> Result<()> {
         rendered.is_concurrent_with_revocation = self.get_graph().is_concurrent_with_revocation(index);
-        if let Some(Body::Text { text, reply_to }) = Body::decode(post.body()) {
+        if let Some(Body::Text { text, reply_to }) = Body::decode(post.body().bytes_or_empty()) {
             (rendered.state, rendered.text, rendered.reply_to) = (TextState::Original, text, reply_to);
         }
         (rendered.state, rendered.text) = match self.index.changes.get_outcome(self.get_graph(), index) {
             Outcome::Unchanged => return Ok(()),
             Outcome::Deleted => (TextState::Deleted, String::new()),
             Outcome::Hidden => (TextState::Hidden, String::new()),
-            Outcome::Edited(edit_index) => match Body::decode(self.read_posts(&[edit_index])?[0].body()) {
+            Outcome::Edited(edit_index) => match Body::decode(self.read_posts(&[edit_index])?[0].body().bytes_or_empty()) {
                 Some(Body::Edit { text, .. }) => (TextState::Edited, text),
                 _ => (TextState::Unsupported, String::new()),
             },

@@ -110,7 +110,7 @@ fn count_decodable_bodies(node: &mut DeviceNode, feed: TangleId) -> tangle_devic
     let (mut index, mut body_count) = (0, 0);
     while index < store.get_durable_count(&feed) {
         let posts = store.read_posts(&feed, index..u32::MAX, READ_BYTES)?;
-        body_count += posts.iter().filter_map(|post| Body::decode(post.body())).count();
+        body_count += posts.iter().filter_map(|post| Body::decode(post.body().bytes_or_empty())).count();
         index += posts.len() as u32;
     }
     Ok(body_count)

@@ -23,7 +23,7 @@ impl Draft {
     }
 
     pub fn sign(&self) -> VerifiedPost {
-        let (header, body) = (self.post.header().clone(), self.post.body().clone());
+        let (header, body) = (self.post.header().clone(), self.post.body().bytes_or_empty().clone());
         sign_post(header, body, &self.secret_key).expect("a generated post names its signing key")
     }
 }

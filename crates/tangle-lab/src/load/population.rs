@@ -127,7 +127,7 @@ pub fn create_schedule(
 
 /// Returns the scheduled time of a post of the load.
 pub fn read_offset(post: &Post) -> Option<Duration> {
-    let digits = post.body().last_chunk::<OFFSET_DIGIT_COUNT>()?;
+    let digits = post.body().bytes_or_empty().last_chunk::<OFFSET_DIGIT_COUNT>()?;
     Some(Duration::from_micros(str::from_utf8(digits).ok()?.parse().ok()?))
 }
 

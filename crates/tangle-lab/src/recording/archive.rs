@@ -52,12 +52,12 @@ impl RecordingClient {
             Some(Forgery::Child(key)) => {
                 let template = content.find(|post| post.header().key == key.public_key()).unwrap_or(newest);
                 let header = Header { key: key.public_key(), parents: vec![newest.id()], ..template.header().clone() };
-                let post = sign_post(header, template.body().clone(), &key)?.into_post();
+                let post = sign_post(header, template.body().bytes_or_empty().clone(), &key)?.into_post();
                 self.recorder.record_signed_posts(&self.name, feed, std::slice::from_ref(&post));
                 post
             }
             Some(Forgery::ChangedBody) => {
-                let body = [newest.body(), &b"!"[..]].concat();
+                let body = [newest.body().bytes_or_empty(), &b"!"[..]].concat();
                 Post::new(newest.header().clone(), body.into(), newest.signature())?
             }
         };

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tangle_core::{Graph, Post, Signature, TangleId};
+use tangle_core::{Graph, Post, PostBody, Signature, TangleId};
 
 use super::Store;
 use crate::entry::{Entry, EntryDecoder};
@@ -39,7 +39,7 @@ impl EntryValue for Post {
     }
 }
 
-impl EntryValue for (Signature, Bytes) {
+impl EntryValue for (Signature, PostBody) {
     fn build(entry: &Entry, index: u32, payload: Option<&Bytes>, graph: &Graph) -> Option<Self> {
         match entry {
             Entry::Control(_) => graph.get_control_post(index).map(|post| (post.signature(), post.body().clone())),
@@ -69,7 +69,7 @@ impl Store {
         tangle: &TangleId,
         indexes: impl Iterator<Item = u32>,
         max_bytes: usize,
-    ) -> Result<Vec<(Signature, Bytes)>> {
+    ) -> Result<Vec<(Signature, PostBody)>> {
         let durable_count = self.get_durable_count(tangle);
         self.read_ascending(tangle, indexes.take_while(|index| *index < durable_count), max_bytes)
     }
@@ -87,7 +87,7 @@ impl Store {
     /// Reads the bodies of the durable entries at the ascending `indexes`. It checks checksums, and the first ID.
     pub fn read_bodies(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<Vec<Bytes>> {
         let payloads = self.read_payloads(tangle, indexes.iter().copied(), usize::MAX)?;
-        Ok(payloads.into_iter().map(|(_, body)| body).collect())
+        Ok(payloads.into_iter().map(|(_, body)| body.bytes_or_empty().clone()).collect())
     }
 
     /// Returns the arrival sequence number of the last durable entry of any tangle, or 0.

@@ -1,7 +1,6 @@
 //! Sending a channel's queue, within the peer's window and the connection's send queue.
 
-use bytes::Bytes;
-use tangle_core::{Graph, Signature, TangleId};
+use tangle_core::{Graph, PostBody, Signature, TangleId};
 use tangle_store::Store;
 
 use super::broadcast::BroadcastCache;
@@ -147,7 +146,7 @@ fn send_chunk(io: &mut dyn Io, store: &mut Store, channel: &mut Channel) -> Resu
 }
 
 /// A log index, with the signature and the body of its post.
-type Entry = (u32, (Signature, Bytes));
+type Entry = (u32, (Signature, PostBody));
 
 /// Reads at least one entry from the front of `queue`, and more up to about `max_bytes`.
 fn take_entries(

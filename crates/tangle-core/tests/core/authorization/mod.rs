@@ -3,6 +3,7 @@
 mod access;
 mod compose;
 mod held;
+mod key_proofs;
 mod log;
 mod properties;
 mod random_history;

@@ -138,3 +138,18 @@ fn errors_name_the_version_or_the_limit() {
     let message = get_message(&[&start[..], &[0, 0], &huge_count].concat());
     assert_eq!(message, "malformed post: the body has 4294967295 bytes; the limit is 131072");
 }
+
+#[test]
+fn posts_of_an_unknown_version_or_kind_are_skipped() {
+    let history = create_history();
+    for (start, expected) in [([2, 8], UnsupportedPost::Version(2)), ([1, 10], UnsupportedPost::Kind(10))] {
+        let (mut encoder, mut decoder, mut stream) = (PostEncoder::new(), PostDecoder::new(), Vec::new());
+        for post in &history {
+            stream.extend([&start[..], &[3, 0xff, 0, 1]].concat());
+            encoder.encode(post, &mut stream);
+        }
+        assert_eq!(decoder.decode(stream.clone().into()).as_ref(), Ok(&history));
+        assert_eq!(decoder.take_skipped_post(), Some(expected));
+        assert_eq!(decode_posts(stream.into()), Err(expected.into()));
+    }
+}

@@ -1,5 +1,6 @@
 //! Tests of the post format, its signatures and the stream codec.
 
+mod bodies;
 mod codec;
 mod samples;
 mod shape;

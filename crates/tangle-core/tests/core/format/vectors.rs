@@ -14,7 +14,7 @@ fn build_vectors() -> Value {
         json!({
             "kind": post.kind().name(),
             "canonical_header": HEXLOWER.encode(&post.encode_canonical_header()),
-            "body": HEXLOWER.encode(post.body()),
+            "body": HEXLOWER.encode(post.body().bytes_or_empty()),
             "id": HEXLOWER.encode(&post.id().0),
             "id_text": post.id(),
             "signature": HEXLOWER.encode(&post.signature().0),

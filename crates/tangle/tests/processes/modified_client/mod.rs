@@ -40,7 +40,7 @@ pub fn find_post<'a>(posts: &'a [Post], id: &str) -> &'a Post {
 /// Signs a post with the proofs, links and body of `template`.
 pub fn sign_child(template: &Post, parent: PostId, credentials: &Credentials) -> Post {
     let header = Header { parents: [parent].into_iter().collect(), ..template.header().clone() };
-    sign_post(header, template.body().clone(), &credentials.secret_key).unwrap().into_post()
+    sign_post(header, template.body().bytes_or_empty().clone(), &credentials.secret_key).unwrap().into_post()
 }
 
 /// No encoder produces a body above the limit, so this lengthens the encoding of a post that is just within it.
