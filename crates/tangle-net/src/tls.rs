@@ -80,7 +80,8 @@ pub(crate) fn parse_public_key(der: &[u8]) -> Result<PublicKey, Error> {
     key.map(PublicKey::from_bytes).ok_or(Error::InvalidCertificate(CertificateError::BadEncoding))
 }
 
-/// Uses the code that verifies posts, which takes half the time of ring's.
+/// Uses the code that verifies posts, which takes half the time of ring's. That code accepts small-order keys, for which
+/// anyone can sign.
 fn verify_signature(
     message: &[u8],
     key: &PublicKey,
@@ -88,7 +89,7 @@ fn verify_signature(
     signature: &[u8],
 ) -> Result<HandshakeSignatureValid, Error> {
     match signature.try_into().map(Signature) {
-        Ok(signature) if scheme == SignatureScheme::ED25519 && key.verify(message, &signature) => {
+        Ok(signature) if scheme == SignatureScheme::ED25519 && key.is_usable() && key.verify(message, &signature) => {
             Ok(HandshakeSignatureValid::assertion())
         }
         _ => Err(Error::InvalidCertificate(CertificateError::BadSignature)),
@@ -177,5 +178,14 @@ mod tests {
         assert!(!is_valid(SignatureScheme::ED25519, &signature[1..]));
         assert!(!is_valid(SignatureScheme::ED25519, &key.sign(b"other").0));
         assert!(!is_valid(SignatureScheme::ED25519, &other_key.sign(b"transcript").0));
+    }
+
+    #[test]
+    fn a_small_order_key_is_refused() {
+        // The neutral point as the key and as R, with s = 0, satisfies the verification equation for every message.
+        let signature = Signature(std::array::from_fn(|index| u8::from(index == 0)));
+        let key = PublicKey::from_bytes(*signature.0.first_chunk().unwrap());
+        assert!(key.verify(b"transcript", &signature));
+        assert!(verify_signature(b"transcript", &key, SignatureScheme::ED25519, &signature.0).is_err());
     }
 }
