@@ -26,9 +26,9 @@ pub use graph::*;
 pub use id::{IdPrefix, IdentityId, PostId, TangleId};
 pub use key::{PublicKey, SecretKey, Signature};
 pub use key_proof::{KeyProof, KeyProofError};
-pub use post::{BodyDigest, ClearBody, Part, PartsRoot, PostBody,
-    FORMAT_VERSION, FormatError, Header, KeyLevel, Kind, Post, Role, VerifiedPost, create_identity_root,
-    derive_identity_id, sign_consent, sign_post, verify_consent,
+pub use post::{
+    BodyDigest, ClearBody, FORMAT_VERSION, FormatError, Header, KeyLevel, Kind, Part, PartsRoot, Post, PostBody, Role,
+    VerifiedPost, create_identity_root, derive_identity_id, sign_consent, sign_post, verify_consent,
 };
 pub use receipt::Receipt;
 pub use roster::{NetworkTicket, RelayInfo, Roster, RosterError, SignedRoster};

@@ -5,8 +5,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{BodyDigest, PostBody, 
-    Graph, Header, Kind, Post, PostDecoder, PostEncoder, PostId, Signature, TangleId, append_serialized,
+use tangle_core::{
+    BodyDigest, Graph, Header, Kind, Post, PostBody, PostDecoder, PostEncoder, PostId, Signature, TangleId,
+    append_serialized,
 };
 
 use crate::log::snapshot::take_value;
@@ -154,7 +155,8 @@ impl ContentFields {
 impl ContentEntry<'_> {
     /// Returns this entry's signature and body within its record's `payload`.
     pub fn split_payload(&self, payload: &Bytes) -> Option<(Signature, PostBody)> {
-        let stored = payload.get(self.payload_offset..)?.get(..SIGNATURE_BYTES + self.fields.get_stored_body_length())?;
+        let stored =
+            payload.get(self.payload_offset..)?.get(..SIGNATURE_BYTES + self.fields.get_stored_body_length())?;
         let (signature, body) = stored.split_first_chunk::<SIGNATURE_BYTES>()?;
         let body = match self.fields.body_length.checked_sub(DETACHED_FLAG) {
             Some(length) => PostBody::Detached(BodyDigest { length, hash: body.try_into().ok()? }),

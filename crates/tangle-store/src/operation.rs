@@ -57,7 +57,9 @@ pub(crate) type ValueChange = (Vec<u8>, Option<Vec<u8>>);
 /// Estimates the memory of a decoded post, which also bounds its stored size.
 pub(crate) fn estimate_post_bytes(post: &Post) -> usize {
     let header = post.header();
-    POST_OVERHEAD_BYTES + post.body().bytes_or_empty().len() + (header.parents.len() + header.links.len()) * size_of::<PostId>()
+    POST_OVERHEAD_BYTES
+        + post.body().bytes_or_empty().len()
+        + (header.parents.len() + header.links.len()) * size_of::<PostId>()
 }
 
 pub(crate) fn build_frame(operations: &[Operation], value_changes: &[ValueChange]) -> FrameBuilder {

@@ -41,7 +41,8 @@ struct PostData {
 
 impl Post {
     /// Checks the limits and the shape of `header`, and computes the ID.
-    pub fn new(header: Header, body: PostBody, signature: Signature) -> Result<Self, FormatError> {
+    pub fn new(header: Header, body: impl Into<PostBody>, signature: Signature) -> Result<Self, FormatError> {
+        let body = body.into();
         shape::check_shape(&header, body.len())?;
         Ok(Self::from_checked_parts(header.compute_id(&body), header, body, signature))
     }

@@ -80,7 +80,7 @@ impl DeviceNode {
         };
         let Some(graph) = self.context.engine.get_store_mut().get_graph(&feed)? else { return Ok(status) };
         if let Some(root) = graph.get_root().filter(|_| graph.is_feed()) {
-            status.name = body::decode_feed_name(root.body());
+            status.name = body::decode_feed_name(root.body().bytes_or_empty());
             status.is_public = Some(graph.is_public());
             status.owner = Some(root.identity());
         }

@@ -66,7 +66,9 @@ impl FeedReader<'_> {
             let is_revocation = matches!(post.kind(), Kind::Revoke { .. } | Kind::KeyNotice);
             return Ok(is_revocation.then_some((EventKind::Revocation, index)));
         }
-        let change = Body::decode(self.read_posts(&[index])?[0].body().bytes_or_empty()).as_ref().and_then(ChangeKind::from_body);
+        let change = Body::decode(self.read_posts(&[index])?[0].body().bytes_or_empty())
+            .as_ref()
+            .and_then(ChangeKind::from_body);
         let target_index = change.and_then(|(_, target)| self.find_durable_index(&target));
         let target_index = target_index.filter(|&target| target < index && self.get_graph().is_content(target));
         Ok(target_index.map(|target| (EventKind::Update, target)))

@@ -128,10 +128,12 @@ impl<'a> FeedReader<'a> {
             Outcome::Unchanged => return Ok(()),
             Outcome::Deleted => (TextState::Deleted, String::new()),
             Outcome::Hidden => (TextState::Hidden, String::new()),
-            Outcome::Edited(edit_index) => match Body::decode(self.read_posts(&[edit_index])?[0].body().bytes_or_empty()) {
-                Some(Body::Edit { text, .. }) => (TextState::Edited, text),
-                _ => (TextState::Unsupported, String::new()),
-            },
+            Outcome::Edited(edit_index) => {
+                match Body::decode(self.read_posts(&[edit_index])?[0].body().bytes_or_empty()) {
+                    Some(Body::Edit { text, .. }) => (TextState::Edited, text),
+                    _ => (TextState::Unsupported, String::new()),
+                }
+            }
         };
         Ok(())
     }

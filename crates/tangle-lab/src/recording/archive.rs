@@ -58,7 +58,7 @@ impl RecordingClient {
             }
             Some(Forgery::ChangedBody) => {
                 let body = [newest.body().bytes_or_empty(), &b"!"[..]].concat();
-                Post::new(newest.header().clone(), body.into(), newest.signature())?
+                Post::new(newest.header().clone(), body, newest.signature())?
             }
         };
         let mut writer = ExportWriter::new(Vec::new())?;

@@ -30,7 +30,7 @@ fn create_backlog(post_count: usize, key_count: usize, branch_count: usize) -> V
             role_proof: Some(create_id("role proof", author / 4)),
             ..template.clone()
         };
-        let post = Post::new(header, vec![0; BODY_BYTES].into(), Signature([1; 64])).unwrap();
+        let post = Post::new(header, vec![0; BODY_BYTES], Signature([1; 64])).unwrap();
         heads[branch] = post.id();
         post
     };
@@ -86,7 +86,7 @@ fn largest_post_fits_the_stated_bound() {
         kind: Kind::Grant { identities: create_ids("member", MAX_SUBJECTS), role: Role::Admin },
         ..create_content_header(create_key(1).public_key())
     };
-    let posts = vec![Post::new(header, vec![7; MAX_BODY_BYTES].into(), Signature([1; 64])).unwrap()];
+    let posts = vec![Post::new(header, vec![7; MAX_BODY_BYTES], Signature([1; 64])).unwrap()];
     let stream = encode_posts(&posts);
     assert!(stream.len() <= MAX_ENCODED_POST_BYTES);
     assert_eq!(decode_posts(stream.into()), Ok(posts));

@@ -71,7 +71,7 @@ impl SingleOwnerFeed {
         let header = Header { key: key.public_key(), key_proof: Some(*key_proof), parents, ..self.template.clone() };
         let post = match is_signed {
             true => sign_post(header, body.into(), key)?,
-            false => VerifiedPost::from_trusted_storage(Post::new(header, body.into(), Signature([1; 64]))?),
+            false => VerifiedPost::from_trusted_storage(Post::new(header, body, Signature([1; 64]))?),
         };
         *latest_post = post.id();
         Ok(post)
