@@ -3,7 +3,9 @@
 use std::str::FromStr;
 
 use bytes::Bytes;
-use tangle_core::{Graph, IdentityId, VerifiedPost, decode_posts, decode_ticket, encode_ticket, verify_posts};
+use tangle_core::{
+    Graph, IdentityId, TicketError, VerifiedPost, decode_posts, decode_ticket, encode_ticket, verify_posts,
+};
 
 use crate::limits::MAX_PRESENTED_IDENTITY_POSTS;
 use crate::{Error, Result};
@@ -19,6 +21,11 @@ pub struct Contact {
 }
 
 impl Contact {
+    /// Tells whether `text` has a ticket, or the start of a contact ticket, rather than an ID or a name.
+    pub fn is_ticket(text: &str) -> bool {
+        !matches!(decode_ticket::<Bytes>(CONTACT_PREFIX, text), Err(TicketError::MissingPrefix { .. }))
+    }
+
     /// Decodes an identity log from `encode_posts` whose first post is the root, and keeps its valid posts.
     pub(crate) fn from_encoded_log(encoded_log: Bytes) -> Result<Self> {
         let create_error = |cause: &str| Error::InvalidInput(format!("the identity log {cause}"));
@@ -43,7 +50,7 @@ impl FromStr for Contact {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        if text.contains('-') {
+        if Self::is_ticket(text) {
             return Self::from_encoded_log(decode_ticket(CONTACT_PREFIX, text)?);
         }
         let identity = text.parse().map_err(|error| {

@@ -68,8 +68,12 @@ fn oversized_or_undecodable_text_is_refused() -> Result<()> {
     let oversized_text = "x".repeat(MAX_TEXT_BYTES + 1);
     assert_eq!(device.api.publish(&feed, &oversized_text).unwrap_err().get_status(), Some(413));
     assert_eq!(device.api.publish_batch(&feed, &["fine", &oversized_text]).unwrap_err().get_status(), Some(413));
-    let inputs: [(&[u8], _); 3] =
-        [(oversized_text.as_bytes(), "65536"), (b"\xce\xe4\xba\xba", "UTF-8"), (b"", "empty")];
+    let encode_utf16 = |text: &str, to_bytes: fn(u16) -> [u8; 2]| text.encode_utf16().flat_map(to_bytes).collect();
+    let mut inputs: Vec<(Vec<u8>, _)> =
+        vec![(oversized_text.into(), "65536"), (b"\xce\xe4\xba\xba".into(), "UTF-8"), (Vec::new(), "empty")];
+    for text in ["\u{feff}Hello", "Hello\r\n", "Привет", "你好\n", "武汉的花园"] {
+        inputs.extend([u16::to_le_bytes, u16::to_be_bytes].map(|to_bytes| (encode_utf16(text, to_bytes), "UTF-16")));
+    }
     for (stdin, expected) in inputs {
         let output = harness.run_command(device.create_invocation(&["post", "Garden"]).with_stdin(stdin))?;
         assert_eq!(output.status.code(), Some(1));
@@ -106,7 +110,8 @@ fn tickets_work_as_people_paste_them() -> Result<()> {
         "`network`",
     );
 
-    device.init(&["--name", "Wu Lin", "--network", &format!(" {}\r\n", start.to_uppercase()), end], "")?;
+    let pasted_start = format!("Please use \u{2066}{}\r\n", start.to_uppercase().replace('-', "\u{2011}"));
+    device.init(&["--name", "Wu Lin", "--network", &pasted_start, end, "for", "now"], "")?;
     device.start()?;
     harness.wait_until("the device is current", CONVERGENCE_TIMEOUT, || Ok(device.api.get_status()?.is_current))
 }
