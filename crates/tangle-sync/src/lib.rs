@@ -14,7 +14,8 @@ mod split_mix;
 mod token_bucket;
 
 pub use engine::{
-    AcceptOptions, Admission, ConnectionStatistics, Engine, EngineEvent, OpenOptions, Readiness, Upload, admit_all,
+    AcceptOptions, Admission, ConnectionStatistics, Engine, EngineEvent, OpenOptions, Readiness, StreamOffsets, Upload,
+    admit_all,
 };
 pub use message::{
     Access, ChannelId, ChannelMessage, CloseReason, ControlMessage, Frame, FrameError, KeyStatus, MailboxId, Open,

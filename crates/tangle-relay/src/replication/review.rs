@@ -71,7 +71,9 @@ impl Replication {
         }
         if readiness > state.readiness {
             state.readiness = readiness;
-            context.engine.set_readiness(context.io, tangle, readiness);
+            for channel in context.engine.list_channels(tangle) {
+                context.engine.raise_readiness(context.io, channel, readiness);
+            }
             self.caught_up_identities.extend((state.watcher_count > 0).then_some(*tangle));
         }
     }

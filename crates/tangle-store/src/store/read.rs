@@ -90,6 +90,12 @@ impl Store {
         Ok(payloads.into_iter().map(|(_, body)| body.bytes_or_empty().clone()).collect())
     }
 
+    /// Returns the approximate size of the tangle's durable entries on disk. It reads nothing.
+    pub fn get_stored_bytes(&self, tangle: &TangleId) -> u64 {
+        let extents = self.get_reader(tangle).into_iter().flat_map(|reader| &reader.indexed.extents);
+        extents.map(|extent| u64::from(extent.location.length)).sum()
+    }
+
     /// Returns the arrival sequence number of the last durable entry of any tangle, or 0.
     pub fn get_last_sequence(&self) -> u64 {
         self.index.last_sequence

@@ -34,7 +34,8 @@ use self::loading::ParkedMessages;
 use self::refill::Refills;
 use self::state::{Channel, ChannelKey, Connection, Delivery, Subscribers};
 pub use self::types::{
-    AcceptOptions, Admission, ConnectionStatistics, EngineEvent, OpenOptions, Readiness, Upload, admit_all,
+    AcceptOptions, Admission, ConnectionStatistics, EngineEvent, OpenOptions, Readiness, StreamOffsets, Upload,
+    admit_all,
 };
 use crate::limits::STALL_TIMEOUT;
 use crate::message::{ChannelId, ChannelMessage, CloseReason, send_channel_message};
@@ -185,6 +186,24 @@ impl Engine {
     /// Tells whether the peer has committed all that this end, the channel's opener, has for it.
     pub fn is_delivered(&self, channel: ChannelId) -> bool {
         self.find_channel(channel).and_then(|key| self.channels.get(&key)).is_some_and(|found| found.is_delivered())
+    }
+
+    /// Returns `None` for a channel that is closed, or only takes broadcasts.
+    pub fn get_stream_offsets(&self, channel: ChannelId) -> Option<StreamOffsets> {
+        let channel = self.channels.get(&self.find_channel(channel)?)?;
+        let outbound = &channel.outbound;
+        let has_sent_log = channel.is_streaming()
+            && channel.tentative_reconciliation.is_none()
+            && !outbound.is_refused
+            && outbound.queue.is_empty()
+            && outbound.withheld.is_empty()
+            && outbound.cursor == self.store.get_durable_count(&channel.tangle);
+        Some(StreamOffsets {
+            sent_bytes: outbound.sent_bytes,
+            acknowledged_bytes: outbound.acknowledged_bytes,
+            committed_bytes: channel.inbound.committed_bytes,
+            has_sent_log,
+        })
     }
 
     pub fn has_channels(&self, tangle: &TangleId) -> bool {

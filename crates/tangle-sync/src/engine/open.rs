@@ -61,20 +61,15 @@ impl Engine {
         true
     }
 
-    /// Raises the readiness of the channels of `tangle`. It never lowers one: a peer that was told `is_current` stays
-    /// live, and gets what this end learns later.
-    pub fn set_readiness(&mut self, io: &mut dyn Io, tangle: &TangleId, readiness: Readiness) {
-        // The members of broadcast groups are current already.
-        let keys: Vec<_> = self.subscribers.get(tangle).into_iter().flat_map(|all| &all.channels).copied().collect();
-        for key in keys {
-            let Some(channel) = self.channels.get_mut(&key).filter(|channel| channel.readiness < readiness) else {
-                continue;
-            };
-            channel.readiness = readiness;
-            channel.outbound.synced_index = channel.outbound.cursor;
-            self.run_or_abort(io, key, |engine, io| engine.answer_open(io, key));
-            self.schedule_channel(key);
-        }
+    /// Raises the readiness of a channel. It never lowers it: a peer that was told `is_current` stays live, and gets
+    /// what this end learns later.
+    pub fn raise_readiness(&mut self, io: &mut dyn Io, id: ChannelId, readiness: Readiness) {
+        let Some(key) = self.find_channel(id) else { return };
+        let Some(channel) = self.channels.get_mut(&key).filter(|channel| channel.readiness < readiness) else { return };
+        channel.readiness = readiness;
+        channel.outbound.synced_index = channel.outbound.cursor;
+        self.run_or_abort(io, key, |engine, io| engine.answer_open(io, key));
+        self.schedule_channel(key);
     }
 
     fn send_open(&mut self, io: &mut dyn Io, key: ChannelKey, options: &OpenOptions) -> Result<(), ChannelError> {

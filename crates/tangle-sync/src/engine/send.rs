@@ -6,7 +6,7 @@ use tangle_store::Store;
 use super::broadcast::BroadcastCache;
 use super::ranges::RangeQueue;
 use super::state::{Channel, ChannelKey, Phase};
-use super::{ChannelError, Engine, EngineEvent};
+use super::{ChannelError, Engine, EngineEvent, Readiness};
 use crate::limits::{MAX_CHUNK_ID_COUNT, SEND_QUEUE_BYTES, STREAM_CHUNK_BYTES};
 use crate::message::{ChannelMessage, send_channel_message};
 use crate::node::{ConnectionId, Io};
@@ -187,7 +187,8 @@ fn announce_status(io: &mut dyn Io, channel: &mut Channel) -> bool {
     let (status, is_streaming) = (channel.get_status(), channel.is_streaming() && !channel.is_access_pending);
     let outbound = &mut channel.outbound;
     let is_behind = outbound.queue.get_front().is_some_and(|range| range.start < outbound.synced_index);
-    if !is_streaming || is_behind || outbound.is_refused || outbound.announced == Some(status) {
+    let is_deferred = is_behind || channel.readiness == Readiness::Unconfirmed;
+    if !is_streaming || is_deferred || outbound.is_refused || outbound.announced == Some(status) {
         return false;
     }
     outbound.announced = Some(status);

@@ -12,6 +12,8 @@ pub enum Readiness {
     /// An accepted channel takes posts, but its `Open` is not answered yet. Channels between relays never use this,
     /// because two relays would wait for each other.
     Syncing,
+    /// The channel passes on the posts that this end has, and sends no `Synced` yet.
+    Unconfirmed,
     /// The channel passes on the posts that this end has, and reports `is_current: false`.
     Stale,
     Current,
@@ -85,6 +87,18 @@ pub enum EngineEvent {
     /// The peer or the engine ended the channel. Channels that the owner ends, by `close_channel` or
     /// `remove_connection`, are not reported.
     Closed { channel: ChannelId, tangle: TangleId, reason: CloseReason },
+}
+
+/// The offsets in a channel's two streams of `Posts` data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StreamOffsets {
+    pub sent_bytes: u64,
+    /// The part of `sent_bytes` that the peer has reported as committed.
+    pub acknowledged_bytes: u64,
+    /// The received bytes whose posts are committed here.
+    pub committed_bytes: u64,
+    /// Whether the peer has this end's whole log once it has committed `sent_bytes`.
+    pub has_sent_log: bool,
 }
 
 /// Counters of one connection.

@@ -120,11 +120,13 @@ fn acceptor_claims_to_be_current_only_when_it_is() {
     connect(&mut pair, feed);
     assert!(pair.opener.received.is_empty());
 
-    for (readiness, is_current) in [(Readiness::Stale, false), (Readiness::Current, true)] {
-        pair.acceptor.engine.set_readiness(&mut pair.acceptor.io, &feed, readiness);
+    let channel = pair.acceptor.engine.list_channels(&feed)[0];
+    let steps = [(Readiness::Unconfirmed, None), (Readiness::Stale, Some(false)), (Readiness::Current, Some(true))];
+    for (readiness, is_current) in steps {
+        pair.acceptor.engine.raise_readiness(&mut pair.acceptor.io, channel, readiness);
         pair.run_until_idle();
         assert_converged(&mut pair, feed);
-        assert_eq!(find_last_status(&pair.opener), Some(SyncStatus { is_current, ..CURRENT }));
+        assert_eq!(find_last_status(&pair.opener), is_current.map(|is_current| SyncStatus { is_current, ..CURRENT }));
     }
 }
 
