@@ -5,6 +5,7 @@ use std::io;
 
 use serde::Serialize;
 
+use crate::check::{CheckDepth, check_records};
 use crate::disk::{Disk, FileName};
 use crate::limits::MAX_BACKUP_ATTEMPTS;
 use crate::log::recovery::{check_format_file, read_if_intact, write_format_file};
@@ -19,6 +20,8 @@ pub struct BackupReport {
 
 /// Copies the store on `source` to the empty `destination`, which can then be opened as a store. The copy has
 /// everything that was durable when the call began. Open a running store's directory with `FileDisk::open_read_only`.
+///
+/// A damaged store is copied as it is, and the call then fails with `BackupDamaged`.
 pub fn back_up_store(source: &dyn Disk, destination: &dyn Disk) -> Result<BackupReport> {
     check_format_file(source)?;
     if !destination.list_files()?.is_empty() {
@@ -41,6 +44,10 @@ pub fn back_up_store(source: &dyn Disk, destination: &dyn Disk) -> Result<Backup
         // The format file comes last, so that an interrupted backup is never taken for a store.
         destination.sync_directory()?;
         write_format_file(destination)?;
+        let problems = check_records(destination, CheckDepth::Ids)?.problems;
+        if !problems.is_empty() {
+            return Err(StoreError::BackupDamaged { problems });
+        }
         return Ok(BackupReport { segment_count: copied_lengths.len(), byte_count });
     }
     Err(StoreError::BackupInterrupted { attempt_count: MAX_BACKUP_ATTEMPTS })

@@ -25,6 +25,16 @@ pub struct CheckReport {
 
 /// Reads every live record, recomputes every post ID and verifies every signature. It changes nothing.
 pub fn check_store(disk: &dyn Disk) -> Result<CheckReport> {
+    check_records(disk, CheckDepth::Signatures)
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum CheckDepth {
+    Ids,
+    Signatures,
+}
+
+pub(crate) fn check_records(disk: &dyn Disk, depth: CheckDepth) -> Result<CheckReport> {
     let Recovery { index, report: open_report, mut problems, .. } = Recovery::read_disk(disk, false)?;
     if open_report.was_empty {
         return Err(StoreError::NotAStore);
@@ -47,7 +57,7 @@ pub fn check_store(disk: &dyn Disk) -> Result<CheckReport> {
     for (&number, indexed) in &index.tangles {
         let Some(id) = indexed.id else { continue };
         let reader = TangleReader { disk, id, number, indexed };
-        let (intact_count, count) = (count_intact_posts(reader)?, indexed.get_count());
+        let (intact_count, count) = (count_intact_posts(reader, depth)?, indexed.get_count());
         report.post_count += u64::from(intact_count);
         let problem = if intact_count < count {
             format!("tangle {id}: {} of {count} posts are damaged", count - intact_count)
@@ -62,13 +72,17 @@ pub fn check_store(disk: &dyn Disk) -> Result<CheckReport> {
     Ok(report)
 }
 
-fn count_intact_posts(reader: TangleReader) -> Result<u32> {
+fn count_intact_posts(reader: TangleReader, depth: CheckDepth) -> Result<u32> {
+    let count_valid = |posts: Vec<Post>| match depth {
+        CheckDepth::Ids => posts.len(),
+        CheckDepth::Signatures => verify_posts(posts).0.len(),
+    };
     let (mut batch, mut intact_count) = (Vec::<Post>::new(), 0);
     reader.scan_posts(None, |_, posts| {
         batch.extend(posts);
         if batch.len() >= MAX_BATCH_POSTS {
-            intact_count += verify_posts(std::mem::take(&mut batch)).0.len();
+            intact_count += count_valid(std::mem::take(&mut batch));
         }
     })?;
-    Ok((intact_count + verify_posts(batch).0.len()) as u32)
+    Ok((intact_count + count_valid(batch)) as u32)
 }

@@ -35,6 +35,8 @@ pub enum StoreError {
     Loading { tangle: TangleId },
     #[error("the backup destination already contains a store; use an empty directory")]
     DestinationNotEmpty,
+    #[error("the store is damaged, and the backup has only what is intact: {}", problems.join("; "))]
+    BackupDamaged { problems: Vec<String> },
     #[error("the store's index changed during each of {attempt_count} backup attempts; retry at a lower write rate")]
     BackupInterrupted { attempt_count: usize },
     #[error("store I/O failed: {0}")]

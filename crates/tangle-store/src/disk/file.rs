@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -18,6 +18,7 @@ const LOCK_FILE_NAME: &str = "lock";
 #[derive(Debug)]
 pub struct FileDisk {
     directory: PathBuf,
+    directory_file: File,
     /// `None` when read-only.
     lock: Option<File>,
     open_files: Mutex<HashMap<FileName, Arc<File>>>,
@@ -30,8 +31,9 @@ impl FileDisk {
         let to_error = |cause| StoreError::Directory { directory: directory.clone(), cause };
         create_private_directory(&directory).map_err(to_error)?;
         let lock = get_write_options().create(true).open(directory.join(LOCK_FILE_NAME)).map_err(to_error)?;
+        let directory_file = File::open(&directory).map_err(to_error)?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { directory, lock: Some(lock), open_files: Mutex::default() }),
+            Ok(()) => Ok(Self { directory, directory_file, lock: Some(lock), open_files: Mutex::default() }),
             Err(TryLockError::WouldBlock) => Err(StoreError::Locked { directory }),
             Err(TryLockError::Error(source)) => Err(to_error(source)),
         }
@@ -40,8 +42,8 @@ impl FileDisk {
     /// Opens an existing directory without its lock, as the source of an online backup. Writes fail.
     pub fn open_read_only(directory: impl AsRef<Path>) -> Result<Self> {
         let directory = directory.as_ref().to_owned();
-        match fs::read_dir(&directory) {
-            Ok(_) => Ok(Self { directory, lock: None, open_files: Mutex::default() }),
+        match fs::read_dir(&directory).and_then(|_| File::open(&directory)) {
+            Ok(directory_file) => Ok(Self { directory, directory_file, lock: None, open_files: Mutex::default() }),
             Err(cause) => Err(StoreError::Directory { directory, cause }),
         }
     }
@@ -68,9 +70,26 @@ impl FileDisk {
             let oldest = open_files.keys().copied().filter(|name| *name != FileName::Temporary).min();
             open_files.retain(|name, _| Some(*name) != oldest);
         }
+        // A file that is missing with its whole directory is unreadable, and not lost.
+        self.check_directory()?;
         let file = Arc::new(get_write_options().open(self.get_path(name))?);
         open_files.insert(name, file.clone());
         Ok(file)
+    }
+
+    /// Fails if `path` no longer names the open `file`. Writes to such a file succeed, and are lost with the process.
+    fn check_path(file: &File, path: &Path) -> io::Result<()> {
+        let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        match fs::metadata(path).map(get_identity) {
+            Ok(identity) if identity == get_identity(file.metadata()?) => Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Err(io::Error::other(format!("{} was deleted or replaced while in use", path.display()))),
+        }
+    }
+
+    /// Fails if the directory was deleted, moved or unmounted since it was locked.
+    fn check_directory(&self) -> io::Result<()> {
+        Self::check_path(&self.directory_file, &self.directory)
     }
 
     /// Returns the path of a file whose directory entry is about to change.
@@ -78,6 +97,7 @@ impl FileDisk {
         if self.lock.is_none() {
             return Err(io::ErrorKind::ReadOnlyFilesystem.into());
         }
+        self.check_directory()?;
         self.lock_open_files().remove(&name);
         Ok(self.get_path(name))
     }
@@ -141,7 +161,9 @@ impl Disk for FileDisk {
     }
 
     fn sync_file(&self, name: FileName) -> io::Result<()> {
-        self.open_file(name)?.sync_data()
+        let file = self.open_file(name)?;
+        file.sync_data()?;
+        Self::check_path(&file, &self.get_path(name))
     }
 
     fn rename_file(&self, source: FileName, destination: FileName) -> io::Result<()> {
@@ -153,7 +175,8 @@ impl Disk for FileDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        File::open(&self.directory)?.sync_all()
+        self.directory_file.sync_all()?;
+        self.check_directory()
     }
 
     fn generate_marker(&self) -> [u8; 8] {

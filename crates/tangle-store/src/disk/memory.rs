@@ -12,6 +12,7 @@ use super::{Disk, FileName};
 
 /// Smaller than a real sector, so that short writes also tear out of order.
 const SECTOR_BYTES: usize = 64;
+const EIO: i32 = 5;
 
 /// A disk that tracks which contents and names are durable, and can lose the rest.
 #[derive(Debug, Default)]
@@ -30,6 +31,9 @@ struct State {
     capacity: Option<u64>,
     call_count: u64,
     failing_calls: Range<u64>,
+    read_count: u64,
+    failing_reads: Range<u64>,
+    unreadable_ranges: Vec<(FileName, Range<u64>)>,
     marker_count: u64,
 }
 
@@ -132,7 +136,10 @@ impl MemoryDisk {
 
     /// Returns an independent copy with no injected faults. Crash it and open it later to simulate a rollback.
     pub fn copy_contents(&self) -> Self {
-        Self { state: Mutex::new(State { capacity: None, failing_calls: 0..0, ..self.lock_state().clone() }) }
+        let state = State { capacity: None, failing_calls: 0..0, ..self.lock_state().clone() };
+        let copy = Self { state: Mutex::new(state) };
+        copy.clear_read_errors();
+        copy
     }
 
     /// Limits the total size of the files. A write past the limit is partial and fails with `StorageFull`.
@@ -147,6 +154,26 @@ impl MemoryDisk {
 
     pub fn get_call_count(&self) -> u64 {
         self.lock_state().call_count
+    }
+
+    /// Makes the reads whose numbers are in `reads` fail with `EIO`. `get_read_count` returns the next read's number.
+    pub fn set_failing_reads(&self, reads: Range<u64>) {
+        self.lock_state().failing_reads = reads;
+    }
+
+    pub fn get_read_count(&self) -> u64 {
+        self.lock_state().read_count
+    }
+
+    /// Makes every read that overlaps `range` of a file fail with `EIO`, until `clear_read_errors`.
+    pub fn set_unreadable_range(&self, name: FileName, range: Range<u64>) {
+        self.lock_state().unreadable_ranges.push((name, range));
+    }
+
+    pub fn clear_read_errors(&self) {
+        let mut state = self.lock_state();
+        state.failing_reads = 0..0;
+        state.unreadable_ranges.clear();
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -180,9 +207,14 @@ impl Disk for MemoryDisk {
     }
 
     fn read_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let range = offset as usize..offset as usize + buffer.len();
-        buffer
-            .copy_from_slice(self.start_call()?.get_inode(name)?.data.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
+        let (mut state, end) = (self.start_call()?, offset + buffer.len() as u64);
+        state.read_count += 1;
+        let overlaps = |(file, range): &(_, Range<u64>)| *file == name && range.start < end && offset < range.end;
+        if state.failing_reads.contains(&(state.read_count - 1)) || state.unreadable_ranges.iter().any(overlaps) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
+        let data = &state.get_inode(name)?.data;
+        buffer.copy_from_slice(data.get(offset as usize..end as usize).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
 

@@ -65,6 +65,7 @@ pub trait Disk: Send + Sync {
     fn create_file(&self, name: FileName) -> io::Result<()>;
     fn write_at(&self, name: FileName, offset: u64, data: &[u8]) -> io::Result<()>;
     fn set_length(&self, name: FileName, length: u64) -> io::Result<()>;
+    /// Fails if the file is no longer in the directory, where the next process would look for it.
     fn sync_file(&self, name: FileName) -> io::Result<()>;
     fn rename_file(&self, source: FileName, destination: FileName) -> io::Result<()>;
     fn remove_file(&self, name: FileName) -> io::Result<()>;
@@ -100,8 +101,8 @@ pub trait Disk: Send + Sync {
     }
 }
 
-/// Returns whether a read error means that the data is gone, as opposed to a transient failure such as `EMFILE`.
+/// Returns whether a read error proves that the data is gone. Data behind any other error, `EIO` included, may be
+/// readable later, and must stay untouched.
 pub(crate) fn is_data_loss(error: &io::Error) -> bool {
-    const EIO: i32 = 5;
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) || error.raw_os_error() == Some(EIO)
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tangle_core::Post;
-use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreError, StoreEvent, StoreOptions, check_store};
+use tangle_store::{
+    Disk, FileName, MemoryDisk, Store, StoreError, StoreEvent, StoreOptions, back_up_store, check_store,
+};
 
 use crate::support::*;
 
@@ -179,4 +181,45 @@ fn a_damaged_post_in_the_replayed_log_is_removed_when_the_store_opens() {
     let mut store = open_store(&disk);
     assert_eq!(store.get_durable_count(&feed.id), 4);
     assert!(store.run_until_idle().unwrap().contains(&StoreEvent::Damaged { tangle: feed.id }));
+}
+
+#[test]
+fn a_failed_read_is_an_error_and_deletes_nothing() {
+    let (intact_disk, feed) = (create_disk(), Feed::new(1, 30, 300));
+    commit_one_by_one(&mut Store::open(intact_disk.clone(), get_small_options()).unwrap(), &feed);
+    let use_store = |disk: &Arc<MemoryDisk>| {
+        let mut store = Store::open(disk.clone(), get_small_options())?;
+        let result = store.read_posts(&feed.id, 0..u32::MAX, usize::MAX);
+        store.put_value(b"key", vec![1; 5000]);
+        for _ in 0..3 {
+            store.continue_scrub();
+            store.run_until_idle()?;
+        }
+        assert_eq!((store.get_statistics().damage_count, store.get_open_report().may_have_lost_data()), (0, false));
+        store.close().and(result)
+    };
+    let (first_read, counted_disk) = (intact_disk.get_read_count(), Arc::new(intact_disk.copy_contents()));
+    use_store(&counted_disk).unwrap();
+    for (read, count) in
+        (first_read..counted_disk.get_read_count()).flat_map(|read| [(read, 1), (read, 2), (read, 999)])
+    {
+        let disk = Arc::new(intact_disk.copy_contents());
+        disk.set_failing_reads(read..read + count);
+        match use_store(&disk) {
+            Ok(posts) => assert_eq!(posts, feed.get_posts(..)),
+            Err(error) => assert!(matches!(error, StoreError::Io(_)), "read {read}: {error}"),
+        }
+        disk.clear_read_errors();
+        assert_eq!(use_store(&disk).unwrap(), feed.get_posts(..), "read {read}");
+    }
+}
+
+#[test]
+fn backup_of_a_store_with_a_zeroed_block_fails_and_the_copy_shows_the_damage() {
+    let (disk, backup, feed) = (create_disk(), create_disk(), Feed::new(1, 100, 200));
+    commit_one_by_one(&mut open_store(&disk), &feed);
+    disk.write_at(SEGMENT, 8192, &[0; 4096]).unwrap();
+    let message = back_up_store(&*disk, &*backup).unwrap_err().to_string();
+    assert!(message.contains("damaged") && message.contains(&feed.id.to_string()), "{message}");
+    assert_eq!(check_store(&*backup).unwrap().damaged_tangles, [feed.id]);
 }

@@ -120,3 +120,22 @@ fn store_of_format_version_1_is_readable() {
     assert_eq!(store.get_held_count(&feed.id).unwrap(), 1);
     assert_eq!(store.list_values(b""), [(&b"kept"[..], &b"value"[..])]);
 }
+
+#[test]
+fn nothing_is_durable_in_a_deleted_or_replaced_directory() {
+    let remove_directory = |path: &Path| fs::remove_dir_all(path);
+    let replace_directory = |path: &Path| fs::rename(path, path.with_extension("old")).and(fs::create_dir(path));
+    let remove_segment = |path: &Path| fs::remove_file(path.join("00000001.log"));
+    for change in [remove_directory, replace_directory, remove_segment] {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("store");
+        let mut store = open_store(&Arc::new(FileDisk::open(&directory).unwrap()));
+        commit_one_by_one(&mut store, &Feed::new(1, 1, 10));
+        change(&directory).unwrap();
+        store.put_value(b"key", vec![1]);
+        for _ in 0..2 {
+            let message = store.run_until_idle().unwrap_err().to_string();
+            assert!(message.contains("was deleted or replaced"), "{message}");
+        }
+    }
+}

@@ -10,7 +10,7 @@ use tangle_sync::{ControlMessage, Frame};
 use super::{REPAIR_TIMEOUT, Scenario};
 use crate::modified_client::connection::Connection;
 use crate::modified_client::{collect_receipts, copy_credentials, find_post, sign_child};
-use crate::support::{assert_contains, create_harness};
+use crate::support::{assert_contains, collect_ids, create_harness};
 
 const POST_TEXT: &[u8] = b"a post that the relays must keep";
 
@@ -237,4 +237,26 @@ fn a_mailbox_message_survives_wiping_every_relay_in_turn() -> Result<()> {
     };
     assert_eq!(connection.wait_for_frame(read_message), Some(expected));
     Ok(())
+}
+
+#[test]
+fn relays_whose_directories_were_deleted_give_no_receipt() -> Result<()> {
+    let mut scenario = Scenario::start(3)?;
+    scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;
+    for relay in &scenario.fleet.network.relays {
+        // The removal fails if the relay creates a file meanwhile.
+        scenario
+            .wait_until("the directory is deleted", || Ok(std::fs::remove_dir_all(&relay.data_directory).is_ok()))?;
+    }
+    let id = scenario.owner.api.publish(&scenario.feed, "after the deletion")?.id;
+    scenario.wait_until("a commit fails", || Ok(scenario.sum_metric("write_failures_total")? >= 3))?;
+    assert_eq!(scenario.owner.api.get_status()?.unsaved_count, 1);
+    assert_eq!(scenario.fleet.run_network_command(&["status"])?["is_fully_replicated"], false);
+
+    scenario.fleet.network.relays.iter_mut().for_each(|relay| relay.process.kill());
+    scenario.fleet.network.start_relays()?;
+    scenario.wait_until("the member has the post", || {
+        Ok(collect_ids(&scenario.member.api.list_posts(&scenario.feed)?).contains(&id))
+    })?;
+    scenario.wait_until_saved()
 }
