@@ -42,6 +42,8 @@ pub(crate) const PEER_KEEPALIVE: Keepalive =
     Keepalive { interval: Duration::from_secs(1), timeout: Duration::from_secs(3) };
 /// The interval at which receipts are requested again.
 pub(crate) const RECEIPT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval at which background work that could not read the disk is retried.
+pub(crate) const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval at which a failed commit is retried.
 pub(crate) const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// How long an operation waits to catch up before it signs a revocation or gives up on a lookup.

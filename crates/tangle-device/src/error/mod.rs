@@ -7,6 +7,8 @@
 mod definition;
 
 mod app;
+mod feed;
+mod network;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,6 +18,8 @@ use tangle_store::StoreError;
 
 pub use self::app::AppError;
 pub use self::definition::{ErrorKind, ErrorParameters};
+pub use self::feed::FeedError;
+pub use self::network::NetworkError;
 
 /// The result of a device operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -93,6 +97,8 @@ macro_rules! combine_errors {
 
 combine_errors! {
     App(AppError),
+    Feed(FeedError),
+    Network(NetworkError),
 }
 
 impl From<StoreError> for Error {
@@ -108,24 +114,22 @@ impl From<StoreError> for Error {
 
 impl From<ComposeError> for Error {
     fn from(error: ComposeError) -> Self {
-        let message = error.to_string();
-        match error {
-            ComposeError::Rejected(Rejection::SubjectKeyNotAdded { .. } | Rejection::SubjectNotGranted { .. }) => {
-                Self::NotFound(message)
+        Self::Feed(match error {
+            ComposeError::Rejected(
+                rejection @ (Rejection::SubjectKeyNotAdded { .. } | Rejection::SubjectNotGranted { .. }),
+            ) => FeedError::UnknownSubject { rejection },
+            ComposeError::Rejected(rejection) => FeedError::Unauthorized { rejection },
+            ComposeError::EmptyTangle(feed) => FeedError::NoGrant { feed },
+            ComposeError::Format(_) | ComposeError::WrongKind { .. } => {
+                FeedError::MalformedPost { detail: error.to_string() }
             }
-            ComposeError::Rejected(_) => Self::Forbidden(message),
-            ComposeError::EmptyTangle(feed) => Self::Forbidden(format!(
-                "this requires a role in feed {feed}, such as `writer` to post, and no grant has reached this device; \
-                 ask an admin for one, or wait until the device is current"
-            )),
-            ComposeError::Format(_) | ComposeError::WrongKind { .. } => Self::InvalidInput(message),
-        }
+        })
     }
 }
 
 impl From<TicketError> for Error {
     fn from(error: TicketError) -> Self {
-        Self::InvalidInput(error.to_string())
+        NetworkError::InvalidTicket { detail: error.to_string() }.into()
     }
 }
 

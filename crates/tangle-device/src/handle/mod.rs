@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use self::driver::{Driver, run_blocking};
 use crate::error::log_failure;
 use crate::limits::CATCH_UP_TIMEOUT;
-use crate::{DeviceNode, Error, Result, Status, SyncReport};
+use crate::{DeviceNode, Error, ErrorKind, Result, Status, SyncReport};
 
 /// A running device. Clones share it. The methods need a Tokio runtime with timers; by default the device has its own threads.
 ///
@@ -43,12 +43,7 @@ impl Device {
     /// Commits pending writes, stops the device's threads and unlocks the data directory.
     pub async fn shutdown(&self) {
         let device = self.clone();
-        let close = move || {
-            let Some(mut node) = device.0.driver.stop().transpose()? else { return Ok(()) };
-            log_failure("store the overviews of feeds", node.store_overviews());
-            node.store_outbox_bounds();
-            Ok(node.into_store().close()?)
-        };
+        let close = move || device.0.driver.stop().transpose()?.map_or(Ok(()), DeviceNode::close);
         log_failure("shut down cleanly", run_blocking(close).await);
     }
 
@@ -99,7 +94,7 @@ impl Device {
     /// Runs the read-only `operation`, and returns once everything that it may have seen is on disk.
     ///
     /// Graphs run ahead of the disk, so a role or a label can stem from a post that is not shown yet. A post that has
-    /// just stopped being held is in neither state until its commit, so [`Error::NotFound`] is checked again after it.
+    /// just stopped being held is in neither state until its commit, so [`ErrorKind::NotFound`] is checked again after it.
     /// While the disk cannot be written, the call does not wait, and fails in these two cases.
     pub async fn read_committed<T: Send + 'static>(
         &self,
@@ -110,7 +105,9 @@ impl Device {
             self.0.driver.call_and_wait(read, |node, read| read.check_completion(node))
         };
         match read_once(operation.clone()).await? {
-            PendingRead { result: Err(Error::NotFound(_)), barrier: Some(_), .. } => read_once(operation).await?.result,
+            PendingRead { result: Err(error), barrier: Some(_), .. } if error.get_kind() == ErrorKind::NotFound => {
+                read_once(operation).await?.result
+            }
             read => read.result,
         }
     }
@@ -247,7 +244,7 @@ impl<T> PendingRead<T> {
             return Ok(true);
         }
         let Err(error) = check_writes(node) else { return Ok(false) };
-        let is_unconfirmed = matches!(self.result, Err(Error::NotFound(_)))
+        let is_unconfirmed = self.result.as_ref().is_err_and(|error| error.get_kind() == ErrorKind::NotFound)
             || node.get_store().has_used_uncommitted_control(self.use_count);
         if is_unconfirmed { Err(error) } else { Ok(true) }
     }

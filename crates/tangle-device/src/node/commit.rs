@@ -1,15 +1,13 @@
-//! Acting on the store's events, and the barriers and imports that callers wait for.
+//! The barriers and imports that callers wait for, and the retries of failed commits.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use tangle_core::{Post, TangleId};
-use tangle_store::{BarrierId, IngestReport, Source, StoreEvent, SubmissionId};
-use tangle_sync::{Io, Time};
+use tangle_store::{BarrierId, IngestReport, Store, StoreEvent, SubmissionId};
+use tangle_sync::Time;
 
-use super::{DeviceNode, IMPORT_SOURCE, LOCAL_SOURCE, take_due_timer};
-use crate::error::log_failure;
+use super::{Context, DeviceNode, IMPORT_SOURCE, take_due_timer};
 use crate::limits::WRITE_RETRY_INTERVAL;
 use crate::{Error, ImportReport, Result};
 
@@ -20,8 +18,36 @@ pub struct ImportId(SubmissionId);
 #[derive(Default)]
 pub(super) struct Commits {
     imports: BTreeMap<SubmissionId, Option<IngestReport>>,
-    pub retry_time: Option<Duration>,
+    retry_time: Option<Duration>,
     pub received_post_count: u64,
+}
+
+impl Commits {
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.retry_time
+    }
+
+    pub fn retry_failed_writes(&mut self, store: &mut Store, now: Time) {
+        if take_due_timer(&mut self.retry_time, now) {
+            store.retry_writes();
+        }
+    }
+
+    pub fn handle_store_event(&mut self, context: &mut Context, now: Time, event: StoreEvent) {
+        match event {
+            StoreEvent::Ingested { submission, report, .. } => {
+                if let Some(result) = self.imports.get_mut(&submission) {
+                    *result = Some(report);
+                }
+            }
+            StoreEvent::BarrierReached { barrier } => context.reached_barrier = Some(barrier),
+            StoreEvent::WriteFailed { error } => {
+                tracing::error!(%error, "cannot write to the store");
+                self.retry_time = Some(now.monotonic + WRITE_RETRY_INTERVAL);
+            }
+            _ => {}
+        }
+    }
 }
 
 impl DeviceNode {
@@ -60,105 +86,22 @@ impl DeviceNode {
         }))
     }
 
-    /// Stores what follows from the new log entries in the same commit as the entries.
-    pub(super) fn handle_appends(&mut self) {
-        while let appends = self.get_store_mut().take_appends()
-            && !appends.is_empty()
-        {
-            for (tangle, range) in appends {
-                log_failure("update the outbox", self.add_to_outbox(tangle, range.clone()));
-                let result = self.get_store_mut().copy_linked_revocations(tangle, range, IMPORT_SOURCE);
-                log_failure("copy key revocations", result.map_err(Error::from));
-            }
-        }
-    }
-
     /// Commits on the calling thread. Only for a node that no driver runs yet.
     pub(super) fn commit_blocking(&mut self, now: Time) -> Result<()> {
+        self.propagate_changes(now);
         for event in self.get_store_mut().run_until_idle()? {
-            if let StoreEvent::Committed { tangle, range, source, first_sequence } = event {
-                self.handle_committed(now, tangle, range, source, first_sequence)?;
-            }
+            self.handle_store_event(now, event);
         }
         Ok(())
     }
 
-    pub(super) fn handle_store_event(&mut self, now: Time, io: &mut dyn Io, event: StoreEvent) {
-        match event {
-            StoreEvent::Committed { tangle, range, source, first_sequence } => {
-                log_failure("process a commit", self.handle_committed(now, tangle, range, source, first_sequence));
-                self.recheck_peers(now, io, &tangle);
-            }
-            StoreEvent::Ingested { submission, report, .. } => {
-                if let Some(result) = self.commits.imports.get_mut(&submission) {
-                    *result = Some(report);
-                }
-            }
-            StoreEvent::BarrierReached { barrier } => self.context.reached_barrier = Some(barrier),
-            StoreEvent::WriteFailed { error } => {
-                tracing::error!(%error, "cannot write to the store");
-                self.commits.retry_time = Some(now.monotonic + WRITE_RETRY_INTERVAL);
-            }
-            StoreEvent::Loaded { .. } => {}
-            StoreEvent::WriteRecovered => self.feed_list.has_pending_follows = true,
-            StoreEvent::Damaged { tangle } => {
-                self.discard_overviews();
-                log_failure("rebuild the outbox", self.rebuild_outbox(tangle));
-                log_failure("read the feed list", self.refresh_feed_list());
-            }
+    /// Stores what makes the next start fast, commits, and closes the store.
+    pub fn close(mut self) -> Result<()> {
+        crate::error::log_failure("store the overviews of feeds", self.store_overviews());
+        for (tangle, range) in self.get_store_mut().take_appends() {
+            self.outbox.handle_append(&mut self.context, tangle, range);
         }
-    }
-
-    pub(super) fn retry_failed_writes(&mut self, now: Time) {
-        if take_due_timer(&mut self.commits.retry_time, now) {
-            self.get_store_mut().retry_writes();
-        }
-    }
-
-    fn handle_committed(
-        &mut self,
-        now: Time,
-        tangle: TangleId,
-        range: Range<u32>,
-        source: Source,
-        sequence: u64,
-    ) -> Result<()> {
-        self.record_activity(now, tangle, sequence, source == LOCAL_SOURCE);
-        self.outbox.request_receipt(tangle);
-        if source == LOCAL_SOURCE {
-            return Ok(());
-        }
-        self.commits.received_post_count += range.len() as u64;
-        if tangle == self.context.identity.id {
-            self.context.refresh_identity()?;
-            self.propagate_changes(now);
-        } else if self.context.identity.feed_lists.contains(&tangle) {
-            self.refresh_feed_list()?;
-        }
-        self.handle_control_posts(now, tangle, range)
-    }
-
-    /// Acts on the control posts of a feed that other devices signed.
-    fn handle_control_posts(&mut self, now: Time, feed: TangleId, range: Range<u32>) -> Result<()> {
-        let identity = self.context.identity.id;
-        let Some(graph) = self.context.engine.get_store_mut().get_graph(&feed)?.filter(|graph| graph.is_feed()) else {
-            return Ok(());
-        };
-        let mut control_posts = graph.iterate_control_posts(range).peekable();
-        if control_posts.peek().is_none() {
-            return Ok(());
-        }
-        let unknown_posts: Vec<_> = control_posts
-            .filter(|post| post.tangle() == identity && !self.context.identity.log.contains(&post.id()))
-            .cloned()
-            .collect();
-        if !unknown_posts.is_empty() {
-            self.get_store_mut().insert_verified(identity, unknown_posts, IMPORT_SOURCE)?;
-            self.context.refresh_identity()?;
-            self.propagate_changes(now);
-        }
-        self.retry_refused_tangle(now, feed);
-        self.schedule_notice(now, feed)?;
-        self.complete_join(feed)
+        self.outbox.close(&mut self.context);
+        Ok(self.into_store().close()?)
     }
 }

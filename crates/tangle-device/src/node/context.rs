@@ -14,7 +14,8 @@ use tangle_sync::{Engine, Time};
 use super::LOCAL_SOURCE;
 use super::clock::Clock;
 use super::identity::IdentityState;
-use crate::{Error, Result};
+use crate::Result;
+use crate::error::FeedError;
 
 /// The most significant of the identity log's new posts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,7 +84,17 @@ impl Context {
 
     /// Tells whether `key` signs on this device.
     pub fn is_local_key(&self, key: &PublicKey) -> bool {
-        *key == self.key || self.app_keys.contains(key) || self.identity.local_recovery_key == Some(*key)
+        is_local_key(key, self.key, &self.app_keys, &self.identity)
+    }
+
+    /// Calls `read` with the graph of `tangle`, uncommitted posts included, and with [`is_local_key`](Self::is_local_key).
+    pub fn read_own_posts<T>(
+        &mut self,
+        tangle: &TangleId,
+        read: impl FnOnce(&Graph, &dyn Fn(&PublicKey) -> bool) -> T,
+    ) -> Result<T> {
+        let is_local = |key: &PublicKey| is_local_key(key, self.key, &self.app_keys, &self.identity);
+        Ok(self.engine.get_store_mut().read_uncommitted_graph(tangle, |graph| read(graph, &is_local))?)
     }
 
     /// Returns the person's role in `feed`.
@@ -101,11 +112,7 @@ impl Context {
         build: impl FnOnce(&mut Composer, &Graph) -> Result<Composition, ComposeError>,
     ) -> Result<Vec<PostId>> {
         if signer.is_none() && self.identity.is_revoked() {
-            return Err(Error::Forbidden(format!(
-                "this device's key {} has been revoked and signs no more posts; link or recover the device in a new \
-                 data directory",
-                self.key
-            )));
+            return Err(FeedError::KeyRevoked { key: self.key }.into());
         }
         let mut composer = Composer {
             secret_key: signer.unwrap_or(&self.secret_key),
@@ -149,6 +156,15 @@ impl Context {
         self.record_change();
         Ok(())
     }
+}
+
+fn is_local_key(
+    key: &PublicKey,
+    device_key: PublicKey,
+    app_keys: &BTreeSet<PublicKey>,
+    identity: &IdentityState,
+) -> bool {
+    *key == device_key || app_keys.contains(key) || identity.local_recovery_key == Some(*key)
 }
 
 #[cfg(test)]

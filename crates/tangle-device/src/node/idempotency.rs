@@ -7,8 +7,9 @@ use tangle_core::{PostId, TangleId};
 use tangle_store::Store;
 
 use super::values::{Table, encode_record};
+use crate::error::FeedError;
 use crate::limits::MAX_IDEMPOTENT_POSTS;
-use crate::{Error, PublishRequest, Result};
+use crate::{PublishRequest, Result};
 
 const RESULTS: Table<ResultRecord> = Table::new("idempotency/1/");
 
@@ -40,9 +41,7 @@ impl IdempotentRequest {
 
     pub fn find_result(&self, store: &Store) -> Result<Option<Vec<PostId>>> {
         match RESULTS.get(store, &self.key_hash) {
-            Some(record) if record.content_hash != self.content_hash => Err(Error::Conflict(
-                "the idempotency key was already used for different content; use a new key for each request".into(),
-            )),
+            Some(record) if record.content_hash != self.content_hash => Err(FeedError::IdempotencyKeyReused.into()),
             record => Ok(record.map(|record| record.ids)),
         }
     }

@@ -10,7 +10,7 @@ use tangle_sync::Time;
 use super::DeviceNode;
 use super::values::Table;
 use crate::error::log_failure;
-use crate::{Error, Result};
+use crate::{ErrorKind, Result};
 
 /// The number of `revoke_key` posts for which a feed is known to need no notice. It spares loading every feed.
 const CHECKED_COUNTS: Table<usize> = Table::new("notice/1/");
@@ -145,7 +145,9 @@ impl DeviceNode {
             match result {
                 Ok(ids) => id = Some(ids[0]),
                 // Only a later control post can change that, and it schedules another check.
-                Err(Error::Forbidden(reason)) => tracing::warn!(%feed, reason, "cannot post a key notice"),
+                Err(error) if error.get_kind() == ErrorKind::Forbidden => {
+                    tracing::warn!(%feed, %error, "cannot post a key notice")
+                }
                 Err(error) => return Err(error),
             }
         }

@@ -7,8 +7,9 @@ use tangle_sync::Time;
 
 use super::DeviceNode;
 use super::idempotency::IdempotentRequest;
+use crate::error::FeedError;
 use crate::limits::{MAX_NAME_BYTES, MAX_PUBLISH_POSTS};
-use crate::{Error, PublishRequest, Result, body};
+use crate::{PublishRequest, Result, body};
 
 impl DeviceNode {
     /// Signs one post for each body of `request`, and returns their IDs.
@@ -36,7 +37,7 @@ impl DeviceNode {
     /// Creates a feed and follows it.
     pub fn create_feed(&mut self, now: Time, name: &str, is_public: bool) -> Result<TangleId> {
         let body = body::encode_feed_name(check_name("feed name", name)?);
-        self.check_feed_limit()?;
+        self.feed_list.check_capacity()?;
         let feed = self.post_feed_root(now, is_public, body)?;
         self.follow_feed(now, feed)?;
         Ok(feed)
@@ -70,28 +71,25 @@ impl DeviceNode {
     }
 }
 
-fn check_bodies(request: &PublishRequest) -> Result<()> {
-    let post_count = request.bodies.len();
-    let max_count = if request.is_merge { 1 } else { MAX_PUBLISH_POSTS };
-    if post_count == 0 {
-        return Err(Error::InvalidInput("the request has no posts".into()));
-    }
-    if post_count > max_count {
-        return Err(Error::TooLarge(format!("the request has {post_count} posts; the limit is {max_count}")));
-    }
-    match request.bodies.iter().find(|body| body.len() > MAX_BODY_BYTES) {
-        Some(body) => Err(Error::TooLarge(format!("a body has {} bytes; the limit is {MAX_BODY_BYTES}", body.len()))),
-        None => Ok(()),
+fn check_bodies(request: &PublishRequest) -> Result<(), FeedError> {
+    let (post_count, limit) = (request.bodies.len(), if request.is_merge { 1 } else { MAX_PUBLISH_POSTS });
+    match request.bodies.iter().map(Bytes::len).max() {
+        None => Err(FeedError::NoPosts),
+        Some(_) if post_count > limit => Err(FeedError::TooManyPosts { post_count, limit }),
+        Some(byte_count) if byte_count > MAX_BODY_BYTES => {
+            Err(FeedError::BodyTooLarge { byte_count, limit: MAX_BODY_BYTES })
+        }
+        Some(_) => Ok(()),
     }
 }
 
 /// Returns `name` if it is neither blank nor too long. `subject` names it in the error.
-pub(super) fn check_name<'a>(subject: &str, name: &'a str) -> Result<&'a str> {
+pub(super) fn check_name<'a>(subject: &'static str, name: &'a str) -> Result<&'a str> {
     if name.trim().is_empty() {
-        return Err(Error::InvalidInput(format!("the {subject} is empty")));
+        return Err(FeedError::EmptyName { subject }.into());
     }
     if name.len() > MAX_NAME_BYTES {
-        return Err(Error::TooLarge(format!("the {subject} has {} bytes; the limit is {MAX_NAME_BYTES}", name.len())));
+        return Err(FeedError::NameTooLong { subject, byte_count: name.len(), limit: MAX_NAME_BYTES }.into());
     }
     Ok(name)
 }

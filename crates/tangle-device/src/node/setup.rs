@@ -169,23 +169,28 @@ impl DeviceNode {
         let mut node = Self {
             apps: apps::Apps::load(&mut context),
             commits: Default::default(),
-            feed_list: Default::default(),
+            feed_list: super::feed_list::FeedList::load(context.get_store()),
             subscriptions: Default::default(),
-            outbox: Default::default(),
+            outbox: super::outbox::Outbox::load(&mut context),
+            audit: Default::default(),
             idempotency: idempotency::IdempotencyKeys::load(context.get_store()),
             notices: Default::default(),
             rename: super::rename::Rename::load(context.get_store()),
-            gateway: gateway::Gateway::load(context.engine.get_store(), options.is_online, &mut context.rng),
+            gateway: gateway::Gateway::load(&mut context, options.is_online),
             peers: peer::Peers::new(&context.secret_key, options.listen_addresses),
             invites: invite::Invites::load(context.get_store()),
             view: Default::default(),
             context,
         };
         node.update_subscription(record.identity);
-        node.refresh_feed_list()?;
-        node.load_outbox();
+        match node.feed_list.refresh(&mut node.context) {
+            // The repair runs once the node does.
+            Err(_) if node.feed_list.lists.iter().any(|list| node.get_store().is_damaged(list)) => {}
+            result => result?,
+        }
+        node.propagate_changes(Time::default());
         node.schedule_all_notices(Time::default(), true);
-        node.load_activity();
+        node.subscriptions.load_activity(node.context.get_store());
         if node.get_store().get_open_report().is_damaged {
             node.discard_overviews();
         }
@@ -211,7 +216,7 @@ impl DeviceNode {
             node.set_network(network)?;
         }
         if let Some(roster) = roster {
-            crate::error::log_failure("use the roster", node.adopt_roster(roster));
+            crate::error::log_failure("use the roster", node.gateway.adopt_roster(&mut node.context, roster));
         }
         Ok(node)
     }
@@ -230,7 +235,7 @@ impl DeviceNode {
 
     /// Creates the feed list, and with `name` the personal feed. A recovery has no `name`: the identity has its own.
     fn create_first_feeds(&mut self, now: Time, recovery_key: &SecretKey, name: Option<&str>) -> Result<()> {
-        let feed_list = self.create_feed_list(now)?;
+        let feed_list = super::feed_list::create_feed_list(&mut self.context, now)?;
         let personal_feed =
             name.map(|name| self.post_feed_root(now, false, crate::body::encode_feed_name(name))).transpose()?;
         let record = ProfileRecord {

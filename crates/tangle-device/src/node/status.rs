@@ -14,7 +14,6 @@ impl DeviceNode {
             .subscriptions
             .get_stale_count()
             .saturating_sub(own_tangles.filter(|tangle| !self.is_tangle_current(tangle)).count());
-        let session = self.gateway.session.as_ref().filter(|_| self.gateway.is_connected());
         Status {
             identity: self.context.identity.id,
             key: self.context.key,
@@ -26,10 +25,10 @@ impl DeviceNode {
             network: self.gateway.get_network_ticket().map(|ticket| ticket.to_string()),
             is_revoked: self.context.identity.is_revoked(),
             is_online: self.gateway.is_online,
-            is_connected: session.is_some(),
+            is_connected: self.gateway.is_connected(),
             is_relay_expected: self.is_relay_expected(),
             is_current: self.is_current(),
-            relay_address: session.map(|session| session.address.clone()),
+            relay_address: self.gateway.get_connected_address().map(str::to_owned),
             local_peer_count: self.peers.list_live_connections().count(),
             feed_count: self.feed_list.followed.len(),
             current_feed_count: self.feed_list.followed.len().saturating_sub(stale_feed_count),
@@ -54,7 +53,7 @@ impl DeviceNode {
 
     /// Returns why the latest attempt to reach a relay failed, until one succeeds.
     pub fn get_relay_error(&self) -> Option<&str> {
-        self.gateway.dialer.last_error.as_deref()
+        self.gateway.get_last_error()
     }
 
     pub fn list_feeds(&mut self) -> Result<Vec<FeedStatus>> {
@@ -94,12 +93,13 @@ impl DeviceNode {
 
     fn find_delivery_problem(&self) -> Option<DeliveryProblem> {
         use DeliveryProblemCause::*;
-        let since_ms = self.outbox.get_oldest_timestamp()?;
+        let since_ms = self.outbox.get_oldest_timestamp().or(self.outbox.get_read_error().map(|_| 0))?;
         let gateway = &self.gateway;
-        let session = gateway.session.as_ref();
         let refusal = self.outbox.list_tangles().find_map(|tangle| self.subscriptions.get_refusal(tangle));
         let (cause, message) = if let Some(error) = self.get_store().get_write_error() {
             (StorageFailed, format!("the disk cannot be written ({error}); free some space or repair it"))
+        } else if let Some(error) = self.outbox.get_read_error() {
+            (StorageFailed, format!("the disk cannot be read ({error}); repair it"))
         } else if gateway.network.is_none() {
             (
                 NoNetwork,
@@ -109,11 +109,15 @@ impl DeviceNode {
             (Offline, "this device is set to offline; set it online, or sync directly".into())
         } else if let Some(refusal) = refusal {
             (Refused, format!("a relay refused the posts ({}); they are kept and offered again", refusal.reason))
-        } else if session.is_some_and(|session| session.key_status == Some(KeyStatus::Unknown)) {
+        } else if gateway.get_key_status() == Some(KeyStatus::Unknown) {
             (Refused, "the relays do not accept this device's key; link or recover the device again".into())
+        } else if let Some(refusal) = gateway.get_refusal() {
+            (Refused, format!("a relay refused this device: {}", refusal.reason))
         } else if !gateway.is_connected() {
             let error = self.get_relay_error()?;
             (RelaysUnreachable, format!("no relay is reachable ({error}); check the connection, or ask the operator"))
+        } else if self.outbox.get_held_count() > 0 && self.is_current() {
+            (StorageFailed, "damage to the disk took a post that they follow, and the relays lack it; sync directly with a device that has it".into())
         } else if gateway.is_stalled() {
             (
                 TooFewReceipts,

@@ -1,17 +1,19 @@
 //! The tangles that the device syncs with its gateway, one channel each, and whether they are current.
 
 use std::cmp::Reverse;
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tangle_core::{IdentityId, TangleId};
+use tangle_store::Store;
+use tangle_sync::limits::DEVICE_KEEPALIVE;
 use tangle_sync::{
-    ChannelId, CloseReason, ControlMessage, EngineEvent, Io, OpenOptions, Reader, Readiness, Refusal, Time,
-    send_control_message,
+    ChannelId, CloseReason, ConnectionId, ControlMessage, Engine, EngineEvent, Io, OpenOptions, Reader, Readiness,
+    Refusal, Salt, Time, send_control_message,
 };
 
-use super::DeviceNode;
+use super::outbox::{Outbox, list_kept_receipts};
+use super::{Context, DeviceNode};
 use crate::limits::CATCH_UP_TIMEOUT;
 
 /// A channel that ends again before it is current waits this much longer each time, up to `MAX_REOPEN_DELAY`.
@@ -21,21 +23,45 @@ const MAX_REOPEN_DELAY: Duration = Duration::from_secs(1);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(300);
 /// A tangle that changed this shortly before a disconnect, or after it, may not be a prefix of a home's log.
 const HINT_WINDOW: Duration = Duration::from_millis(500);
-/// The reconciliation hints in one flight. Each loads a graph and costs bytes.
+/// The reconciliation hints in one flight. Each reads a graph and costs bytes.
 const MAX_HINT_COUNT: usize = 16;
 /// The arrivals that order the first flight after a start.
-const LOADED_ARRIVAL_COUNT: usize = 100_000;
+const LOADED_ARRIVAL_COUNT: usize = 2048;
 
-#[derive(Default)]
+/// Why a tangle has a channel. A flight opens channels in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Purpose {
+    /// The identity log or a feed list.
+    Account,
+    /// Something else needs the tangle for a while. The device can be current without it.
+    Temporary,
+    Feed,
+}
+
+/// How far a tangle has come on its present channel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Progress {
+    #[default]
+    Syncing,
+    /// The channel has brought all that its home has, but that home has not caught up.
+    Synced,
+    Current,
+}
+
 struct Subscription {
-    channel: Option<ChannelId>,
-    is_current: bool,
-    /// Whether the channel has brought all that the home has, even if that home has not caught up.
-    is_synced: bool,
+    purpose: Purpose,
     /// The arrival sequence number of the latest commit.
     activity: u64,
     /// The time of the latest commit that may have raced with posts at the homes.
     race_time: Option<Duration>,
+    session: SessionState,
+}
+
+/// The part of a subscription that ends with the connection.
+#[derive(Default)]
+struct SessionState {
+    channel: Option<ChannelId>,
+    progress: Progress,
     failure_count: u32,
     reopen_time: Option<Duration>,
     refusal: Option<Refusal>,
@@ -44,7 +70,7 @@ struct Subscription {
 #[derive(Default)]
 pub(super) struct Subscriptions {
     tangles: BTreeMap<TangleId, Subscription>,
-    /// The followed tangles that are not current.
+    /// The tangles that are neither temporary nor current.
     stale: BTreeSet<TangleId>,
     /// The tangles whose channel the next flush opens.
     unopened: BTreeSet<TangleId>,
@@ -65,8 +91,29 @@ impl Subscriptions {
         self.stale.len()
     }
 
+    pub fn are_all_current(&self) -> bool {
+        self.stale.is_empty()
+    }
+
+    pub fn is_current(&self, tangle: &TangleId) -> bool {
+        self.get_progress(tangle) == Progress::Current
+    }
+
+    pub fn is_synced(&self, tangle: &TangleId) -> bool {
+        self.get_progress(tangle) >= Progress::Synced
+    }
+
     pub fn get_refusal(&self, tangle: &TangleId) -> Option<&Refusal> {
-        self.tangles.get(tangle)?.refusal.as_ref()
+        self.tangles.get(tangle)?.session.refusal.as_ref()
+    }
+
+    pub fn is_looked_up(&self, tangle: &TangleId) -> bool {
+        self.lookups.contains_key(tangle)
+    }
+
+    /// Ends the lookups whose time is over, and returns their identities.
+    pub fn take_expired_lookups(&mut self, now: Time) -> Vec<IdentityId> {
+        self.lookups.extract_if(.., |_, time| *time <= now.monotonic).map(|(identity, _)| identity).collect()
     }
 
     /// Sorts `tangles` with the most recently active first.
@@ -74,9 +121,200 @@ impl Subscriptions {
         tangles.sort_by_cached_key(|tangle| Reverse(self.tangles.get(tangle).map_or(0, |state| state.activity)));
     }
 
+    /// Starts syncing `tangle`, or without a `purpose` stops.
+    pub fn set_purpose(&mut self, tangle: TangleId, purpose: Option<Purpose>) {
+        match (purpose, self.tangles.get_mut(&tangle)) {
+            (Some(purpose), Some(state)) => state.purpose = purpose,
+            (Some(purpose), None) => {
+                let state = Subscription { purpose, activity: 0, race_time: None, session: SessionState::default() };
+                self.tangles.insert(tangle, state);
+                self.unopened.insert(tangle);
+            }
+            (None, _) => {
+                self.obsolete_channels.extend(self.tangles.remove(&tangle).and_then(|state| state.session.channel));
+                self.unopened.remove(&tangle);
+            }
+        }
+        self.update_staleness(tangle);
+    }
+
+    pub fn load_activity(&mut self, store: &Store) {
+        let after_sequence = store.get_last_sequence().saturating_sub(LOADED_ARRIVAL_COUNT as u64);
+        for arrival in store.list_arrivals(after_sequence, LOADED_ARRIVAL_COUNT) {
+            if let Some(state) = self.tangles.get_mut(&arrival.tangle) {
+                state.activity = arrival.first_sequence;
+            }
+        }
+    }
+
+    pub fn record_activity(&mut self, now: Time, tangle: TangleId, sequence: u64, is_own: bool) {
+        let Some(state) = self.tangles.get_mut(&tangle) else { return };
+        state.activity = sequence;
+        // Own posts that are made offline lie beyond the checkpoint, and leave it intact.
+        if !is_own || state.session.channel.is_some() {
+            state.race_time = Some(now.monotonic);
+        }
+    }
+
+    /// Forgets the channels of a connection that carried nothing since `disconnect_time`.
+    pub fn handle_disconnect(&mut self, disconnect_time: Duration) {
+        for (tangle, state) in &mut self.tangles {
+            state.session = SessionState::default();
+            self.unopened.insert(*tangle);
+            self.stale.extend((state.purpose != Purpose::Temporary).then_some(tangle));
+        }
+        self.reopen_times.clear();
+        self.obsolete_channels.clear();
+        self.disconnect_time = disconnect_time;
+    }
+
+    /// Closes the obsolete channels, and opens the due ones to `gateway`.
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        io: &mut dyn Io,
+        gateway: Option<(ConnectionId, Salt)>,
+        outbox: &mut Outbox,
+    ) {
+        while let Some(&(time, tangle)) = self.reopen_times.first().filter(|due| due.0 <= now.monotonic) {
+            self.reopen_times.pop_first();
+            let session = self.tangles.get_mut(&tangle).map(|state| &mut state.session);
+            if let Some(session) = session.filter(|session| session.reopen_time == Some(time)) {
+                (session.reopen_time, session.progress) = (None, Progress::Syncing);
+                self.obsolete_channels.extend(session.channel.take());
+                self.unopened.insert(tangle);
+                self.update_staleness(tangle);
+                context.record_change();
+            }
+        }
+        for channel in std::mem::take(&mut self.obsolete_channels) {
+            context.engine.close_channel(io, channel, CloseReason::Finished);
+        }
+        if let Some(gateway) = gateway.filter(|_| !self.unopened.is_empty()) {
+            self.open_channels(context, io, gateway, outbox);
+        }
+    }
+
+    /// Takes an event of a channel to the gateway. Returns whether that is the present channel of its tangle.
+    pub fn handle_event(&mut self, store: &Store, now: Time, event: &EngineEvent) -> bool {
+        let (EngineEvent::Synced { channel, tangle, .. }
+        | EngineEvent::Delivered { channel, tangle }
+        | EngineEvent::Refused { channel, tangle, .. }
+        | EngineEvent::Closed { channel, tangle, .. }) = *event
+        else {
+            return false;
+        };
+        let session = self.tangles.get_mut(&tangle).map(|state| &mut state.session);
+        let Some(session) = session.filter(|session| session.channel == Some(channel)) else { return false };
+        match event {
+            EngineEvent::Synced { status, .. } => {
+                session.failure_count = 0;
+                session.progress = if status.is_current { Progress::Current } else { Progress::Synced };
+            }
+            EngineEvent::Delivered { .. } => session.refusal = None,
+            EngineEvent::Refused { refusal, .. } => self.handle_refusal(store, now, tangle, refusal),
+            EngineEvent::Closed { reason, .. } => {
+                tracing::debug!(%tangle, %reason, "a channel to the gateway ended");
+                (session.channel, session.progress) = (None, Progress::Syncing);
+                let delay = (REOPEN_DELAY_STEP * session.failure_count).min(MAX_REOPEN_DELAY);
+                session.failure_count += 1;
+                if let CloseReason::Refused(refusal) = reason {
+                    self.handle_refusal(store, now, tangle, refusal);
+                } else {
+                    self.disconnect_time = now.monotonic.saturating_sub(DEVICE_KEEPALIVE.timeout);
+                    self.schedule_reopen(tangle, now.monotonic + delay);
+                }
+            }
+            EngineEvent::Store(_) => {}
+        }
+        self.update_staleness(tangle);
+        true
+    }
+
+    /// Opens a refused tangle again soon, because a grant may have removed the reason for the refusal.
+    pub fn retry_refused_tangle(&mut self, now: Time, tangle: TangleId) {
+        let time = now.monotonic + MAX_REOPEN_DELAY;
+        let session = self.tangles.get(&tangle).map(|state| &state.session);
+        if session.is_some_and(|session| session.refusal.is_some() && session.reopen_time > Some(time)) {
+            self.schedule_reopen(tangle, time);
+        }
+    }
+
+    fn get_progress(&self, tangle: &TangleId) -> Progress {
+        self.tangles.get(tangle).map_or(Progress::Syncing, |state| state.session.progress)
+    }
+
+    fn is_uploading(&self, engine: &Engine) -> bool {
+        let sessions = self.tangles.values().map(|state| &state.session).filter(|session| session.refusal.is_none());
+        sessions.filter_map(|session| session.channel).any(|channel| !engine.is_delivered(channel))
+    }
+
+    fn update_staleness(&mut self, tangle: TangleId) {
+        let is_required = self.tangles.get(&tangle).is_some_and(|state| state.purpose != Purpose::Temporary);
+        if is_required && !self.is_current(&tangle) {
+            self.stale.insert(tangle);
+        } else {
+            self.stale.remove(&tangle);
+        }
+    }
+
+    /// Opens all due channels in one flight, by purpose and then by recent activity.
+    fn open_channels(
+        &mut self,
+        context: &mut Context,
+        io: &mut dyn Io,
+        (connection, salt): (ConnectionId, Salt),
+        outbox: &mut Outbox,
+    ) {
+        let mut tangles = Vec::from_iter(std::mem::take(&mut self.unopened));
+        tangles.sort_by_cached_key(|tangle| {
+            self.tangles.get(tangle).map(|state| (state.purpose, Reverse(state.activity)))
+        });
+        let (batch_size, mut hint_count) = (tangles.len(), 0);
+        let race_start = self.disconnect_time.saturating_sub(HINT_WINDOW);
+        for tangle in tangles {
+            let Some(state) = self.tangles.get_mut(&tangle) else { continue };
+            if context.identity.is_revoked() || state.session.refusal.is_some() {
+                for receipt in list_kept_receipts(context.get_store(), &tangle) {
+                    send_control_message(io, connection, &ControlMessage::Receipt(receipt));
+                }
+            }
+            let has_hint = hint_count < MAX_HINT_COUNT && state.race_time.take().is_some_and(|time| time >= race_start);
+            hint_count += usize::from(has_hint);
+            let committed_count = context.get_store().get_durable_count(&tangle);
+            let options = OpenOptions {
+                tangle,
+                reader: Reader::Relay,
+                salt,
+                is_blinded: false,
+                first_unconfirmed_index: outbox.find_first_unconfirmed_index(&tangle, committed_count),
+                batch_size,
+                has_hint,
+                always_sends_synced: false,
+                readiness: Readiness::Current,
+            };
+            state.session.channel = Some(context.engine.open_channel(io, connection, options));
+            outbox.request_receipt(tangle);
+        }
+    }
+
+    fn handle_refusal(&mut self, store: &Store, now: Time, tangle: TangleId, refusal: &Refusal) {
+        let Some(state) = self.tangles.get_mut(&tangle) else { return };
+        let delay = refusal.retry_after.clamp(REOPEN_DELAY_STEP, MAX_REFUSAL_DELAY);
+        let is_first = state.session.refusal.replace(refusal.clone()).is_none();
+        if is_first {
+            tracing::warn!(%tangle, %refusal, "a relay refused a feed or its posts");
+        }
+        // The first retry presents the kept receipts, which may admit the posts at once.
+        let has_new_evidence =
+            is_first && delay > MAX_REOPEN_DELAY * 10 && !list_kept_receipts(store, &tangle).is_empty();
+        self.schedule_reopen(tangle, now.monotonic + if has_new_evidence { MAX_REOPEN_DELAY } else { delay });
+    }
+
     fn schedule_reopen(&mut self, tangle: TangleId, time: Duration) {
         if let Some(state) = self.tangles.get_mut(&tangle) {
-            if let Some(previous) = state.reopen_time.replace(time) {
+            if let Some(previous) = state.session.reopen_time.replace(time) {
                 self.reopen_times.remove(&(previous, tangle));
             }
             self.reopen_times.insert((time, tangle));
@@ -90,220 +328,28 @@ impl DeviceNode {
     ///
     /// The commit that names a new feed precedes the feed list's `Synced`, so this is never true in between.
     pub fn is_current(&self) -> bool {
-        self.subscriptions.stale.is_empty()
+        self.subscriptions.are_all_current()
     }
 
     /// Like [`is_current`](Self::is_current), for one tangle.
     pub fn is_tangle_current(&self, tangle: &TangleId) -> bool {
-        self.subscriptions.tangles.get(tangle).is_some_and(|state| state.is_current)
+        self.subscriptions.is_current(tangle)
     }
 
     /// Tells whether the device has all posts of `tangle` that the reachable relays can give. Unlike
     /// [`is_tangle_current`](Self::is_tangle_current), it also holds while too few homes run for any to be current.
     pub fn is_tangle_synced(&self, tangle: &TangleId) -> bool {
-        self.subscriptions.tangles.get(tangle).is_some_and(|state| state.is_synced)
+        self.subscriptions.is_synced(tangle)
     }
 
     /// Tells whether posts, other people's included, are still on their way to the relays. It visits every tangle.
     pub fn is_uploading(&self) -> bool {
-        let states = self.subscriptions.tangles.values().filter(|state| state.refusal.is_none());
-        states.filter_map(|state| state.channel).any(|channel| !self.context.engine.is_delivered(channel))
+        self.subscriptions.is_uploading(&self.context.engine)
     }
 
     /// Syncs the identity log of another person for some seconds.
     pub fn look_up_identity(&mut self, now: Time, identity: IdentityId) {
         self.subscriptions.lookups.insert(identity, now.monotonic + CATCH_UP_TIMEOUT);
         self.update_subscription(identity);
-    }
-
-    /// Starts or stops syncing `tangle`, after a change to any of the reasons for it.
-    pub(super) fn update_subscription(&mut self, tangle: TangleId) {
-        let is_followed = self.is_tangle_followed(&tangle);
-        let is_needed = is_followed
-            || self.outbox.get_tangle_unsaved_count(&tangle) > 0
-            || self.notices.is_pending(&tangle)
-            || self.subscriptions.lookups.contains_key(&tangle);
-        let subscriptions = &mut self.subscriptions;
-        if !is_needed {
-            subscriptions
-                .obsolete_channels
-                .extend(subscriptions.tangles.remove(&tangle).and_then(|state| state.channel));
-            subscriptions.unopened.remove(&tangle);
-        } else if let Entry::Vacant(entry) = subscriptions.tangles.entry(tangle) {
-            entry.insert(Subscription::default());
-            subscriptions.unopened.insert(tangle);
-        }
-        if is_followed && !subscriptions.tangles[&tangle].is_current {
-            subscriptions.stale.insert(tangle);
-        } else {
-            subscriptions.stale.remove(&tangle);
-        }
-    }
-
-    pub(super) fn load_activity(&mut self) {
-        let store = self.context.engine.get_store();
-        let after_sequence = store.get_last_sequence().saturating_sub(LOADED_ARRIVAL_COUNT as u64);
-        for arrival in store.list_arrivals(after_sequence, LOADED_ARRIVAL_COUNT) {
-            if let Some(state) = self.subscriptions.tangles.get_mut(&arrival.tangle) {
-                state.activity = arrival.first_sequence;
-            }
-        }
-    }
-
-    pub(super) fn record_activity(&mut self, now: Time, tangle: TangleId, sequence: u64, is_own: bool) {
-        let Some(state) = self.subscriptions.tangles.get_mut(&tangle) else { return };
-        state.activity = sequence;
-        // Own posts that are made offline lie beyond the checkpoint, and leave it intact.
-        if !is_own || state.channel.is_some() {
-            state.race_time = Some(now.monotonic);
-        }
-    }
-
-    /// Forgets the channels of a connection that carried nothing since `disconnect_time`.
-    pub(super) fn reset_subscriptions(&mut self, disconnect_time: Duration) {
-        let subscriptions = &mut self.subscriptions;
-        for (tangle, state) in &mut subscriptions.tangles {
-            *state = Subscription { activity: state.activity, race_time: state.race_time, ..Default::default() };
-            subscriptions.unopened.insert(*tangle);
-        }
-        subscriptions.reopen_times.clear();
-        subscriptions.obsolete_channels.clear();
-        subscriptions.disconnect_time = disconnect_time;
-        self.subscriptions.stale = self.list_followed_tangles().into_iter().collect();
-    }
-
-    pub(super) fn update_subscriptions(&mut self, now: Time, io: &mut dyn Io) {
-        let expired: Vec<_> = self.subscriptions.lookups.extract_if(.., |_, time| *time <= now.monotonic).collect();
-        expired.into_iter().for_each(|(identity, _)| self.update_subscription(identity));
-        while let Some(&(time, tangle)) = self.subscriptions.reopen_times.first().filter(|due| due.0 <= now.monotonic) {
-            let subscriptions = &mut self.subscriptions;
-            subscriptions.reopen_times.pop_first();
-            if let Some(state) = subscriptions.tangles.get_mut(&tangle).filter(|state| state.reopen_time == Some(time))
-            {
-                state.reopen_time = None;
-                state.is_synced = false;
-                subscriptions.obsolete_channels.extend(state.channel.take());
-                subscriptions.unopened.insert(tangle);
-                self.set_current(tangle, false);
-            }
-        }
-        for channel in std::mem::take(&mut self.subscriptions.obsolete_channels) {
-            self.context.engine.close_channel(io, channel, CloseReason::Finished);
-        }
-        if !self.subscriptions.unopened.is_empty() {
-            self.open_channels(io);
-        }
-    }
-
-    /// Opens all due channels in one flight: the identity log and the feed lists, then the feeds by recent activity.
-    fn open_channels(&mut self, io: &mut dyn Io) {
-        let Some((connection, salt)) = self.gateway.get_trusted_connection().zip(self.gateway.get_salt()) else {
-            return;
-        };
-        let mut tangles: Vec<_> = std::mem::take(&mut self.subscriptions.unopened).into_iter().collect();
-        self.subscriptions.sort_by_activity(&mut tangles);
-        tangles.sort_by_key(|tangle| self.is_feed_followed(tangle));
-        let (batch_size, mut hint_count) = (tangles.len(), 0);
-        let race_start = self.subscriptions.disconnect_time.saturating_sub(HINT_WINDOW);
-        for tangle in tangles {
-            if self.context.identity.is_revoked() || self.subscriptions.get_refusal(&tangle).is_some() {
-                for receipt in self.list_kept_receipts(&tangle) {
-                    send_control_message(io, connection, &ControlMessage::Receipt(receipt));
-                }
-            }
-            let Some(state) = self.subscriptions.tangles.get_mut(&tangle) else { continue };
-            let has_hint = hint_count < MAX_HINT_COUNT && state.race_time.take().is_some_and(|time| time >= race_start);
-            hint_count += usize::from(has_hint);
-            let durable_count = self.context.engine.get_store().get_durable_count(&tangle);
-            let options = OpenOptions {
-                tangle,
-                reader: Reader::Relay,
-                salt,
-                is_blinded: false,
-                first_unconfirmed_index: self.outbox.find_first_unconfirmed_index(&tangle, durable_count),
-                batch_size,
-                has_hint,
-                always_sends_synced: false,
-                readiness: Readiness::Current,
-            };
-            state.channel = Some(self.context.engine.open_channel(io, connection, options));
-            self.outbox.request_receipt(tangle);
-        }
-    }
-
-    pub(super) fn handle_subscription_event(&mut self, now: Time, event: EngineEvent) {
-        let (EngineEvent::Synced { channel, tangle, .. }
-        | EngineEvent::Delivered { channel, tangle }
-        | EngineEvent::Refused { channel, tangle, .. }
-        | EngineEvent::Closed { channel, tangle, .. }) = event
-        else {
-            return;
-        };
-        let subscriptions = &mut self.subscriptions;
-        let Some(state) = subscriptions.tangles.get_mut(&tangle).filter(|state| state.channel == Some(channel)) else {
-            return;
-        };
-        match event {
-            EngineEvent::Synced { status, .. } => {
-                state.failure_count = 0;
-                state.is_synced = true;
-                self.set_current(tangle, status.is_current);
-                self.resume_notices(tangle);
-                if status.is_current && tangle == self.context.identity.id {
-                    crate::error::log_failure("complete the recovery", self.finish_recovery(now));
-                }
-            }
-            EngineEvent::Delivered { .. } => state.refusal = None,
-            EngineEvent::Refused { refusal, .. } => self.handle_refusal(now, tangle, refusal),
-            EngineEvent::Closed { reason, .. } => {
-                tracing::debug!(%tangle, %reason, "a channel to the gateway ended");
-                state.channel = None;
-                state.is_synced = false;
-                let delay = (REOPEN_DELAY_STEP * state.failure_count).min(MAX_REOPEN_DELAY);
-                state.failure_count += 1;
-                match reason {
-                    CloseReason::Refused(refusal) => self.handle_refusal(now, tangle, refusal),
-                    _ => {
-                        subscriptions.disconnect_time =
-                            now.monotonic.saturating_sub(tangle_sync::limits::DEVICE_KEEPALIVE.timeout);
-                        subscriptions.schedule_reopen(tangle, now.monotonic + delay);
-                    }
-                }
-                self.set_current(tangle, false);
-            }
-            EngineEvent::Store(_) => {}
-        }
-    }
-
-    fn handle_refusal(&mut self, now: Time, tangle: TangleId, refusal: Refusal) {
-        let Some(state) = self.subscriptions.tangles.get_mut(&tangle) else { return };
-        let delay = refusal.retry_after.clamp(REOPEN_DELAY_STEP, MAX_REFUSAL_DELAY);
-        let is_first = state.refusal.is_none();
-        if is_first {
-            tracing::warn!(%tangle, %refusal, "a relay refused a feed or its posts");
-        }
-        state.refusal = Some(refusal);
-        // The first retry presents the kept receipts, which may admit the posts at once.
-        let has_new_evidence =
-            is_first && delay > MAX_REOPEN_DELAY * 10 && !self.list_kept_receipts(&tangle).is_empty();
-        self.subscriptions
-            .schedule_reopen(tangle, now.monotonic + if has_new_evidence { MAX_REOPEN_DELAY } else { delay });
-    }
-
-    /// Opens a refused tangle again soon, because a grant may have removed the reason for the refusal.
-    pub(super) fn retry_refused_tangle(&mut self, now: Time, tangle: TangleId) {
-        let time = now.monotonic + MAX_REOPEN_DELAY;
-        let is_waiting = |state: &Subscription| state.refusal.is_some() && state.reopen_time > Some(time);
-        if self.subscriptions.tangles.get(&tangle).is_some_and(is_waiting) {
-            self.subscriptions.schedule_reopen(tangle, time);
-        }
-    }
-
-    fn set_current(&mut self, tangle: TangleId, is_current: bool) {
-        if let Some(state) = self.subscriptions.tangles.get_mut(&tangle) {
-            state.is_current = is_current;
-            self.update_subscription(tangle);
-            self.context.record_change();
-        }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tangle_core::{KeyLevel, Kind, PublicKey, Role, SecretKey, TangleId};
-use tangle_device::{DeviceNode, Error, Member, RecoveryPhrase};
+use tangle_device::{DeviceNode, Member, RecoveryPhrase};
 use tangle_virtual::HostId;
 
 use crate::support::{TIMEOUT, World, open_store};
@@ -37,7 +37,7 @@ fn each_feed_gets_one_notice_after_catching_up_even_if_unfollowed_or_joined_late
 
     world.restart_device(phone, true);
     world.network.run_for(TIMEOUT);
-    assert!(matches!(world.publish(laptop, followed, 1), Err(Error::Forbidden(_))));
+    assert_eq!(world.publish(laptop, followed, 1).unwrap_err().get_cause(), "key_revoked");
     let later = world.create_feed(other_person);
     world.call(phone, |node, now| node.follow_feed(now, later)).unwrap();
     world.network.run_for(TIMEOUT);

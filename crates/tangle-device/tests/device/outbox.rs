@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tangle_core::{Receipt, SecretKey};
-use tangle_device::{DeliveryProblemCause, DeviceNode, Error, OwnPostState, PublishRequest};
+use tangle_device::{DeliveryProblemCause, DeviceNode, OwnPostState, PublishRequest};
 use tangle_sync::{ConnectionId, ControlMessage, Event, Io, Keepalive, Node, send_control_message};
 use tangle_virtual::Stop;
 
@@ -143,7 +143,7 @@ fn an_idempotency_key_is_bound_to_its_content_and_feed() {
     };
     let ids = publish(feed, "text").unwrap();
     assert_eq!(publish(feed, "text").unwrap(), ids);
-    assert!(matches!(publish(feed, "other text"), Err(Error::Conflict(_))));
+    assert_eq!(publish(feed, "other text").unwrap_err().get_cause(), "idempotency_key_reused");
     assert_ne!(publish(other_feed, "text").unwrap(), ids);
 }
 

@@ -20,6 +20,7 @@ const MAX_FAILURE_DELAY: Duration = Duration::from_millis(300);
 const ADDRESS_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Fallback addresses are tried, and the network counts as unreachable, after this many attempts at most.
 const ROUND_LENGTH: usize = 4;
+const MAX_AVOIDANCE: Duration = Duration::from_secs(300);
 
 struct Candidate {
     address: String,
@@ -38,6 +39,10 @@ pub(in crate::node) struct Dialer {
     pub next_attempt_time: Option<Duration>,
     /// Why the latest attempt or connection failed.
     pub last_error: Option<String>,
+    /// The addresses that have refused, each with the time until which it counts as a fallback.
+    avoided: BTreeMap<String, Duration>,
+    /// The refusals since the last success.
+    refusal_count: usize,
 }
 
 impl Dialer {
@@ -59,8 +64,24 @@ impl Dialer {
         self.failure_count as usize >= self.candidates.len().clamp(1, ROUND_LENGTH)
     }
 
+    /// Tells whether as many relays in a row have refused as [`has_failed`](Self::has_failed) needs failures.
+    pub fn is_refused(&self) -> bool {
+        self.refusal_count >= self.candidates.len().clamp(1, ROUND_LENGTH)
+    }
+
+    /// For `retry_after`, tries `address` only after others have failed.
+    pub fn record_refusal(&mut self, now: Time, address: &str, retry_after: Duration) {
+        self.refusal_count += 1;
+        self.avoided.insert(address.to_owned(), now.monotonic + retry_after.min(MAX_AVOIDANCE));
+    }
+
+    pub fn record_success(&mut self) {
+        (self.last_error, self.refusal_count) = (None, 0);
+    }
+
     /// Lets every address be tried at once.
     pub fn clear_delays(&mut self) {
+        self.refusal_count = 0;
         self.candidates.iter_mut().for_each(|candidate| candidate.ready_time = Duration::ZERO);
     }
 
@@ -69,12 +90,15 @@ impl Dialer {
         if self.next_attempt_time.is_some_and(|time| time > now.monotonic) {
             return;
         }
-        let primary_count = self.candidates.iter().filter(|candidate| !candidate.is_fallback).count();
+        self.avoided.retain(|_, time| *time > now.monotonic);
+        let is_primary =
+            |candidate: &Candidate| !candidate.is_fallback && !self.avoided.contains_key(&candidate.address);
+        let primary_count = self.candidates.iter().filter(|candidate| is_primary(candidate)).count();
         let uses_fallbacks = self.attempt_count as usize >= primary_count.min(ROUND_LENGTH);
         let count = self.candidates.len();
         let eligible = (0..count).map(|offset| (self.next_index + offset) % count).filter(|&index| {
             let candidate = &self.candidates[index];
-            (uses_fallbacks || !candidate.is_fallback) && Some(candidate.address.as_str()) != excluded_address
+            (uses_fallbacks || is_primary(candidate)) && Some(candidate.address.as_str()) != excluded_address
         });
         let Some(index) = eligible.min_by_key(|&index| self.candidates[index].ready_time.max(now.monotonic)) else {
             self.next_attempt_time = None;

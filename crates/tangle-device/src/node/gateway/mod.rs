@@ -3,20 +3,19 @@
 mod dialer;
 mod network;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
 use tangle_core::{NetworkTicket, PublicKey, SignedRoster};
 use tangle_sync::limits::{DEVICE_KEEPALIVE, GATEWAY_SILENCE};
 use tangle_sync::{
-    ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason, Frame, FrameError, Io, KeyStatus, Refusal, Salt,
-    Time, admit_all, send_control_message,
+    ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason, Io, KeyStatus, Refusal, Salt, Time,
+    send_control_message,
 };
 
 pub(super) use self::dialer::Dialer;
-use super::DeviceNode;
-use super::invite::Route;
-use crate::error::log_failure;
+use super::{Context, take_due_timer};
 
 /// A gateway that leaves the device waiting for one to one and a half times this long is replaced, if another relay
 /// answers. It may be cut off from the homes. Homes fail over faster than this.
@@ -25,42 +24,64 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 const WELCOME_TIMEOUT: Duration = Duration::from_millis(750);
 /// Each timeout doubles with each replacement that does not help, up to this many times.
 const MAX_STALL_DOUBLINGS: u32 = 3;
-/// A relay that refused the connection is avoided for its retry time, up to this long.
+/// A relay that refused the connection is not tried for its retry time, up to this long, even if all others fail.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
 /// A gateway is replaced after one to two times this long, if another relay answers. One that was removed from the
 /// roster would otherwise keep its devices for good, by not telling them.
 const SESSION_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 
+/// What the other components must know of the connection.
+pub(super) enum GatewayEvent {
+    /// There is a new connection to a relay of the roster.
+    Connected,
+    /// The connection has ended, and carried nothing since `last_input_time`.
+    Disconnected {
+        last_input_time: Duration,
+    },
+    RosterChanged,
+}
+
+#[derive(Default)]
 pub(super) struct Gateway {
     pub is_online: bool,
     pub network: Option<NetworkTicket>,
     pub roster: Option<SignedRoster>,
-    pub dialer: Dialer,
-    pub session: Option<Session>,
-    /// When the device, which waits for the gateway, starts to look for another.
-    stall_time: Option<Duration>,
+    dialer: Dialer,
+    session: Option<Session>,
+    /// The connections of ended sessions, which the next flush closes.
+    obsolete_connections: Vec<ConnectionId>,
+    /// The latest refusal in place of a `Welcome`, until a relay sends one.
+    refusal: Option<Refusal>,
+    /// The gateways in a row that were replaced after their `Welcome`, and before it.
     replacement_count: u32,
-    /// The gateways in a row that were replaced before their `Welcome`.
     unanswered_count: u32,
+    events: VecDeque<GatewayEvent>,
 }
 
-pub(super) struct Session {
+struct Session {
     connection: ConnectionId,
-    pub address: String,
+    address: String,
     key: PublicKey,
     salt: Salt,
     /// Whether the roster lists `key`. Until then, the peer learns no feed IDs and no posts.
     is_trusted: bool,
     hello_time: Duration,
     /// From the latest `Welcome`.
-    pub key_status: Option<KeyStatus>,
-    /// The latest refusal of the connection or of a request.
-    pub refusal: Option<Refusal>,
-    is_stalled: bool,
+    key_status: Option<KeyStatus>,
+    /// The last control message, if it was a refusal.
+    refusal: Option<Refusal>,
+    wait: Wait,
     /// `None` once the session's lifetime is over.
     expiry_time: Option<Duration>,
-    /// Whether the owner went offline, even if it has gone online again since.
-    is_obsolete: bool,
+}
+
+/// Whether the device waits for something from its gateway.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wait {
+    None,
+    /// The device looks for another gateway if there is no progress by this time.
+    Until(Duration),
+    Stalled,
 }
 
 impl Gateway {
@@ -69,279 +90,268 @@ impl Gateway {
     }
 
     pub fn get_trusted_connection(&self) -> Option<ConnectionId> {
-        self.session
-            .as_ref()
-            .filter(|session| session.is_trusted && !session.is_obsolete)
-            .map(|session| session.connection)
+        self.get_trusted_session().map(|session| session.connection)
     }
 
     pub fn get_salt(&self) -> Option<Salt> {
-        self.session.as_ref().map(|session| session.salt)
+        self.get_trusted_session().map(|session| session.salt)
+    }
+
+    /// Returns what the latest `Welcome` of a trusted relay said of the device's key.
+    pub fn get_key_status(&self) -> Option<KeyStatus> {
+        self.get_trusted_session()?.key_status
     }
 
     pub fn is_connected(&self) -> bool {
-        self.get_trusted_connection().is_some()
-            && self.session.as_ref().is_some_and(|session| session.key_status.is_some())
+        self.get_key_status().is_some()
+    }
+
+    pub fn get_connected_address(&self) -> Option<&str> {
+        self.session.as_ref().filter(|_| self.is_connected()).map(|session| session.address.as_str())
+    }
+
+    /// Returns why the latest attempt to reach a relay failed, until one succeeds.
+    pub fn get_last_error(&self) -> Option<&str> {
+        self.dialer.last_error.as_deref()
+    }
+
+    /// Returns why a relay has declined to serve this device, until one accepts it.
+    pub fn get_refusal(&self) -> Option<&Refusal> {
+        self.refusal.as_ref()
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.replacement_count > 0 || self.session.as_ref().is_some_and(|session| session.is_stalled)
+        self.replacement_count > 0 || self.session.as_ref().is_some_and(|session| session.wait == Wait::Stalled)
+    }
+
+    pub fn uses_relays(&self) -> bool {
+        self.is_online && self.network.is_some()
+    }
+
+    pub fn is_relay_expected(&self) -> bool {
+        self.uses_relays()
+            && (self.is_connected()
+                || !self.dialer.is_refused() && (self.session.is_some() || !self.dialer.has_failed()))
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        let expiry_time = self.session.as_ref().and_then(|session| session.expiry_time);
-        [self.stall_time, self.dialer.next_attempt_time, expiry_time].into_iter().flatten().min()
+        let session_times = self.session.iter().flat_map(|session| match session.wait {
+            Wait::Until(time) => [session.expiry_time, Some(time)],
+            Wait::None | Wait::Stalled => [session.expiry_time, None],
+        });
+        session_times.chain([self.dialer.next_attempt_time]).flatten().min()
     }
 
-    fn record_progress(&mut self) {
-        self.stall_time = None;
+    pub fn poll_event(&mut self) -> Option<GatewayEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn record_progress(&mut self) {
         if let Some(session) = &mut self.session {
-            session.is_stalled = false;
+            session.wait = Wait::None;
         }
     }
-}
 
-impl DeviceNode {
-    /// Opens or closes the relay connection.
-    pub fn set_online(&mut self, now: Time, is_online: bool) {
-        if self.gateway.is_online == is_online {
-            return;
+    pub fn set_online(&mut self, context: &mut Context, now: Time, is_online: bool) {
+        if std::mem::replace(&mut self.is_online, is_online) != is_online {
+            self.dialer.clear_delays();
+            self.take_session(context, now.monotonic);
+            context.record_change();
         }
-        self.gateway.is_online = is_online;
-        self.gateway.dialer.clear_delays();
-        if let Some(session) = self.gateway.session.as_mut().filter(|session| !session.is_obsolete) {
-            session.is_obsolete = true;
-            self.reset_subscriptions(now.monotonic);
-        }
-        self.context.record_change();
     }
 
-    /// Tells whether the device is connected to a relay or may be soon, so that waiting for one is worthwhile.
-    pub fn is_relay_expected(&self) -> bool {
-        self.uses_relays() && (self.gateway.session.is_some() || !self.gateway.dialer.has_failed())
-    }
-
-    /// Tells whether the device is online and has a network.
-    pub fn uses_relays(&self) -> bool {
-        self.gateway.is_online && self.gateway.network.is_some()
-    }
-
-    pub(super) fn update_gateway(&mut self, now: Time, io: &mut dyn Io) {
-        if let Some(session) = self.gateway.session.take_if(|session| session.is_obsolete) {
-            io.close(session.connection);
-            self.context.engine.remove_connection(session.connection);
-        }
-        let is_waiting = self.is_waiting_for_gateway();
-        let uses_relays = self.uses_relays();
-        let gateway = &mut self.gateway;
-        if let Some(session) = &mut gateway.session {
-            super::take_due_timer(&mut session.expiry_time, now);
-            if session.expiry_time.is_none() && gateway.dialer.has_failed() {
-                session.expiry_time = Some(now.monotonic + SESSION_LIFETIME);
+    /// Dials if there is no session, or if it should be replaced. `is_waiting` tells whether a feed or a receipt is due.
+    pub fn flush(&mut self, context: &mut Context, now: Time, io: &mut dyn Io, is_waiting: bool) {
+        self.obsolete_connections.drain(..).for_each(|connection| io.close(connection));
+        let is_waiting = is_waiting || !self.is_connected();
+        let Some(session) = &mut self.session else {
+            if self.uses_relays() {
+                return self.dialer.dial(now, io, None);
             }
+            self.replacement_count = 0;
+            return self.dialer.stop(io);
+        };
+        take_due_timer(&mut session.expiry_time, now);
+        if session.expiry_time.is_none() && self.dialer.has_failed() {
+            session.expiry_time = Some(now.monotonic + SESSION_LIFETIME);
         }
-        match &mut gateway.session {
-            None if uses_relays => {
-                gateway.stall_time = None;
-                gateway.dialer.dial(now, io, None);
+        let needs_replacement = io.is_silent(session.connection) || session.expiry_time.is_none();
+        session.wait = match session.wait {
+            _ if !is_waiting || needs_replacement => Wait::None,
+            Wait::None => {
+                let (timeout, count) = match session.key_status {
+                    Some(_) => (STALL_TIMEOUT, self.replacement_count),
+                    None => (WELCOME_TIMEOUT, self.unanswered_count),
+                };
+                let timeout = timeout * (1 << count.min(MAX_STALL_DOUBLINGS));
+                Wait::Until(now.monotonic + timeout.mul_f64(context.rng.random_range(1.0..1.5)))
             }
-            Some(session) if io.is_silent(session.connection) || session.expiry_time.is_none() => {
-                gateway.stall_time = None;
-                gateway.dialer.dial(now, io, Some(&session.address));
-            }
-            Some(session) if is_waiting => {
-                session.is_stalled |= super::take_due_timer(&mut gateway.stall_time, now);
-                if session.is_stalled {
-                    return gateway.dialer.dial(now, io, Some(&session.address));
-                }
-                gateway.dialer.stop(io);
-                if gateway.stall_time.is_none() {
-                    let (timeout, count) = match session.key_status {
-                        Some(_) => (STALL_TIMEOUT, gateway.replacement_count),
-                        None => (WELCOME_TIMEOUT, gateway.unanswered_count),
-                    };
-                    let timeout = timeout * (1 << count.min(MAX_STALL_DOUBLINGS));
-                    gateway.stall_time = Some(now.monotonic + timeout.mul_f64(self.context.rng.random_range(1.0..1.5)));
-                }
-            }
-            _ => {
-                gateway.record_progress();
-                gateway.replacement_count = 0;
-                gateway.dialer.stop(io);
-            }
+            Wait::Until(time) if time > now.monotonic => session.wait,
+            Wait::Until(_) | Wait::Stalled => Wait::Stalled,
+        };
+        if needs_replacement || session.wait == Wait::Stalled {
+            return self.dialer.dial(now, io, Some(&session.address));
         }
+        if !is_waiting {
+            self.replacement_count = 0;
+        }
+        self.dialer.stop(io);
     }
 
-    fn is_waiting_for_gateway(&self) -> bool {
-        let awaits_receipts =
-            || self.outbox.list_tangles().any(|tangle| self.subscriptions.get_refusal(tangle).is_none());
-        !self.gateway.is_connected() || !self.is_current() || awaits_receipts()
-    }
-
-    /// Sends `Hello`. The channels follow in the same flight, from the flush after this event.
-    pub(super) fn start_session(
+    /// Returns whether `connection` was an attempt at a session. If so, sends `Hello`. The channels follow in the same
+    /// flight, from the flush after this event.
+    pub fn handle_connected(
         &mut self,
+        context: &mut Context,
         now: Time,
         io: &mut dyn Io,
         connection: ConnectionId,
-        address: String,
         info: &ConnectionInfo,
-    ) {
-        match &self.gateway.session {
-            Some(session) if io.is_silent(session.connection) => {
-                io.close(session.connection);
-                self.end_session(now, "the relay is silent", GATEWAY_SILENCE);
-            }
-            Some(session) if session.is_stalled => {
-                // A missing `Welcome` says nothing about the homes of the feeds.
-                let count = match session.key_status {
-                    Some(_) => &mut self.gateway.replacement_count,
-                    None => &mut self.gateway.unanswered_count,
-                };
-                *count += 1;
-                self.close_session(now, io, "the relay made no progress");
-            }
-            Some(session) if session.expiry_time.is_none() => self.close_session(now, io, "the session has expired"),
-            // The gateway has recovered since the attempt began.
-            Some(session) if !session.is_obsolete => return io.close(connection),
-            _ => self.close_session(now, io, "the device went offline"),
+    ) -> bool {
+        let Some(address) = self.dialer.handle_connected(io, connection) else { return false };
+        if !self.is_online || !self.end_replaced_session(context, now, io) {
+            io.close(connection);
+            return true;
         }
         io.set_keepalive(connection, DEVICE_KEEPALIVE);
         io.watch_silence(connection, GATEWAY_SILENCE);
-        send_control_message(io, connection, &self.create_hello());
+        send_control_message(io, connection, &self.create_hello(context));
         // The salt is random, so devices that connected together do not move together.
         let jitter = SESSION_LIFETIME * u32::from(u16::from_le_bytes([info.salt[0], info.salt[1]])) / (1 << 16);
-        self.gateway.session = Some(Session {
+        self.session = Some(Session {
             connection,
             address,
             key: info.peer_key,
             salt: info.salt,
-            is_trusted: self.gateway.is_in_roster(&info.peer_key),
+            is_trusted: false,
             hello_time: now.monotonic,
             key_status: None,
             refusal: None,
-            is_stalled: false,
+            wait: Wait::None,
             expiry_time: Some(now.monotonic + SESSION_LIFETIME + jitter),
-            is_obsolete: !self.gateway.is_online,
         });
-        self.gateway.stall_time = None;
-        self.invites.refresh_time = Some(now.monotonic);
-        self.context.record_change();
+        self.trust_session_if_listed();
+        context.record_change();
+        true
     }
 
-    pub(super) fn create_hello(&self) -> ControlMessage {
+    pub fn create_hello(&self, context: &Context) -> ControlMessage {
         ControlMessage::Hello {
-            identity: Some(self.context.identity.id),
-            identity_log: self.context.identity.encoded_log.clone(),
-            roster_version: self.gateway.roster.as_ref().map_or(0, |signed| signed.roster.version),
+            identity: Some(context.identity.id),
+            identity_log: context.identity.encoded_log.clone(),
+            roster_version: self.roster.as_ref().map_or(0, |signed| signed.roster.version),
         }
     }
 
     /// Returns whether `connection` was the session or an attempt at one.
-    pub(super) fn handle_gateway_closed(
+    pub fn handle_closed(
         &mut self,
+        context: &mut Context,
         now: Time,
         connection: ConnectionId,
         reason: &DisconnectReason,
     ) -> bool {
-        if !self.gateway.is_session(connection) {
-            return self.gateway.dialer.handle_closed(now, connection, reason, &mut self.context.rng);
+        if !self.is_session(connection) {
+            return self.dialer.handle_closed(now, connection, reason, &mut context.rng);
         }
         let silence = if *reason == DisconnectReason::TimedOut { DEVICE_KEEPALIVE.timeout } else { Duration::ZERO };
-        self.end_session(now, &reason.to_string(), silence);
+        self.end_session(context, now, &reason.to_string(), silence);
         true
     }
 
-    fn close_session(&mut self, now: Time, io: &mut dyn Io, cause: &str) {
-        if let Some(session) = &self.gateway.session {
-            io.close(session.connection);
-            self.end_session(now, cause, Duration::ZERO);
-        }
-    }
-
-    fn end_session(&mut self, now: Time, cause: &str, silence: Duration) {
-        let Some(session) = self.gateway.session.take() else { return };
-        let refusal = session.refusal.filter(|_| session.key_status.is_none());
-        let (cause, retry_after) =
-            refusal.as_ref().map_or((cause, Duration::ZERO), |refusal| (&refusal.reason, refusal.retry_after));
-        tracing::info!(address = session.address, cause, "disconnected from the relay");
-        self.gateway.dialer.record_failure(
-            now,
-            &session.address,
-            cause,
-            retry_after.min(MAX_REFUSAL_DELAY),
-            &mut self.context.rng,
-        );
-        self.context.engine.remove_connection(session.connection);
-        self.reset_subscriptions(now.monotonic.saturating_sub(silence));
-        self.context.record_change();
-    }
-
-    pub(super) fn handle_gateway_frame(&mut self, now: Time, io: &mut dyn Io, frame: Result<Frame, FrameError>) {
-        match frame {
-            Ok(Frame::Channel { channel, body }) => {
-                // Live posts of other feeds must not hide that a catch-up or an upload is stalled.
-                let is_awaited =
-                    |tangle| !self.is_tangle_current(&tangle) || !self.context.engine.is_delivered(channel);
-                let is_awaited = self.context.engine.get_tangle(channel).is_some_and(is_awaited);
-                self.context.engine.handle_message(io, channel, &body, &mut admit_all);
-                if is_awaited && self.context.engine.get_tangle(channel).is_some() {
-                    self.gateway.record_progress();
-                }
-            }
-            Ok(Frame::Control(message)) => self.handle_gateway_message(now, io, message),
-            Ok(Frame::Broadcast { .. } | Frame::Relay(_)) => self.close_session(now, io, "it sent a frame for relays"),
-            Err(error) => self.close_session(now, io, &error.to_string()),
-        }
-    }
-
-    fn handle_gateway_message(&mut self, now: Time, io: &mut dyn Io, message: ControlMessage) {
-        let Some(session) = &mut self.gateway.session else { return };
+    /// Acts on a message about the connection itself, and returns any other.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        message: ControlMessage,
+    ) -> Option<ControlMessage> {
+        let session = self.session.as_mut()?;
+        session.refusal = None;
         match message {
             ControlMessage::Welcome { unix_ms, status } => {
-                let is_first = session.key_status.replace(status).is_none();
-                if is_first {
+                if session.key_status.replace(status).is_none() {
                     tracing::info!(address = session.address, ?status, "connected to a relay");
-                    self.context
-                        .engine
-                        .enable_large_window(session.connection, now.monotonic.saturating_sub(session.hello_time));
+                    let round_trip = now.monotonic.saturating_sub(session.hello_time);
+                    context.engine.enable_large_window(session.connection, round_trip);
+                    (self.unanswered_count, session.wait) = (0, Wait::None);
                 }
-                if is_first {
-                    self.gateway.unanswered_count = 0;
-                    self.gateway.record_progress();
+                self.refusal = None;
+                self.dialer.record_success();
+                if session.is_trusted {
+                    context.clock.record_relay_time(context.engine.get_store_mut(), now, unix_ms);
                 }
-                self.gateway.dialer.last_error = None;
-                self.record_clock(now, unix_ms);
-                self.context.record_change();
+                context.record_change();
             }
-            ControlMessage::Roster(roster) => {
-                let key = session.key;
-                match self.adopt_roster(roster) {
-                    Ok(()) if self.gateway.is_in_roster(&key) => self.trust_session(now),
-                    Ok(()) => self.close_session(now, io, "the relay is not in the roster"),
-                    Err(error) => self.close_session(now, io, &error.to_string()),
-                }
-            }
-            ControlMessage::Receipt(receipt) => {
-                if log_failure("apply a receipt", self.handle_receipt(&receipt)) == Some(true) && self.is_current() {
-                    self.gateway.record_progress();
-                }
-            }
-            ControlMessage::MailboxMessage { mailbox, message } => {
-                self.handle_mailbox_message(now, Route::Gateway, &mailbox, &message)
-            }
+            ControlMessage::Roster(roster) => match self.adopt_roster(context, roster) {
+                Ok(()) if self.trust_session_if_listed() => {}
+                Ok(()) => self.close_session(context, now, "the relay is not in the roster"),
+                Err(error) => self.close_session(context, now, &error.to_string()),
+            },
             ControlMessage::Refused(refusal) => {
                 tracing::debug!(%refusal, "the relay refused a request");
                 session.refusal = Some(refusal);
             }
-            _ => self.close_session(now, io, "it sent a message that only devices send"),
+            message => return Some(message),
         }
+        None
     }
 
-    fn trust_session(&mut self, now: Time) {
-        if let Some(session) = self.gateway.session.as_mut().filter(|session| !session.is_trusted) {
+    pub fn close_session(&mut self, context: &mut Context, now: Time, cause: &str) {
+        self.end_session(context, now, cause, Duration::ZERO);
+    }
+
+    fn get_trusted_session(&self) -> Option<&Session> {
+        self.session.as_ref().filter(|session| session.is_trusted)
+    }
+
+    /// Returns whether the roster lists the session's key.
+    fn trust_session_if_listed(&mut self) -> bool {
+        let is_listed = self.session.as_ref().is_some_and(|session| self.is_in_roster(&session.key));
+        if let Some(session) = self.session.as_mut().filter(|session| is_listed && !session.is_trusted) {
             session.is_trusted = true;
-            self.invites.refresh_time = Some(now.monotonic);
+            self.events.push_back(GatewayEvent::Connected);
         }
+        is_listed
+    }
+
+    /// Makes room for a new session. Returns false if the present gateway has recovered since the attempt began.
+    fn end_replaced_session(&mut self, context: &mut Context, now: Time, io: &dyn Io) -> bool {
+        let Some(session) = &self.session else { return true };
+        if io.is_silent(session.connection) {
+            self.end_session(context, now, "the relay is silent", GATEWAY_SILENCE);
+        } else if session.wait == Wait::Stalled {
+            // A missing `Welcome` says nothing about the homes of the feeds.
+            match session.key_status {
+                Some(_) => self.replacement_count += 1,
+                None => self.unanswered_count += 1,
+            }
+            self.close_session(context, now, "the relay made no progress");
+        } else if session.expiry_time.is_none() {
+            self.close_session(context, now, "the session has expired");
+        }
+        self.session.is_none()
+    }
+
+    fn end_session(&mut self, context: &mut Context, now: Time, cause: &str, silence: Duration) {
+        let Some(session) = self.take_session(context, now.monotonic.saturating_sub(silence)) else { return };
+        let cause = session.refusal.as_ref().map_or(cause, |refusal| &refusal.reason);
+        tracing::info!(address = session.address, cause, "disconnected from the relay");
+        let refusal = session.refusal.as_ref().filter(|_| session.key_status.is_none());
+        let delay = refusal.map_or(Duration::ZERO, |refusal| refusal.retry_after.min(MAX_REFUSAL_DELAY));
+        self.dialer.record_failure(now, &session.address, cause, delay, &mut context.rng);
+        if let Some(refusal) = &session.refusal {
+            self.dialer.record_refusal(now, &session.address, refusal.retry_after);
+        }
+        self.refusal = refusal.cloned().or(self.refusal.take());
+    }
+
+    fn take_session(&mut self, context: &mut Context, last_input_time: Duration) -> Option<Session> {
+        let session = self.session.take()?;
+        self.obsolete_connections.push(session.connection);
+        context.engine.remove_connection(session.connection);
+        self.events.push_back(GatewayEvent::Disconnected { last_input_time });
+        context.record_change();
+        Some(session)
     }
 }

@@ -1,14 +1,14 @@
-//! What the device remembers of its relay network: the ticket, the roster and the clock offset.
+//! What the device remembers of its relay network: the ticket and the roster.
 
 use rand::Rng;
 use tangle_core::{NetworkTicket, PublicKey, SignedRoster};
-use tangle_store::Store;
 use tangle_sync::Time;
 
-use super::{Dialer, Gateway};
-use crate::node::DeviceNode;
+use super::{Gateway, GatewayEvent};
+use crate::Result;
+use crate::error::NetworkError;
 use crate::node::values::Setting;
-use crate::{Error, Result};
+use crate::node::{Context, DeviceNode};
 
 const NETWORK: Setting<NetworkTicket> = Setting::new("network/1");
 const ROSTER: Setting<SignedRoster> = Setting::new("roster/1");
@@ -16,18 +16,10 @@ const ROSTER: Setting<SignedRoster> = Setting::new("roster/1");
 const TICKET_ADDRESS_COUNT: usize = 3;
 
 impl Gateway {
-    pub fn load(store: &Store, is_online: bool, rng: &mut impl Rng) -> Self {
-        let mut gateway = Self {
-            is_online,
-            network: NETWORK.get(store),
-            roster: ROSTER.get(store),
-            dialer: Dialer::default(),
-            session: None,
-            stall_time: None,
-            replacement_count: 0,
-            unanswered_count: 0,
-        };
-        gateway.update_addresses(rng);
+    pub fn load(context: &mut Context, is_online: bool) -> Self {
+        let store = context.get_store();
+        let mut gateway = Self { is_online, network: NETWORK.get(store), roster: ROSTER.get(store), ..Self::default() };
+        gateway.update_addresses(&mut context.rng);
         gateway
     }
 
@@ -45,6 +37,41 @@ impl Gateway {
         Some(ticket)
     }
 
+    pub fn set_network(&mut self, context: &mut Context, network: NetworkTicket) -> Result<()> {
+        self.check_same_network(&network)?;
+        if network.addresses.is_empty() {
+            return Err(NetworkError::NoRelayAddresses.into());
+        }
+        NETWORK.put(context.get_store_mut(), &network);
+        self.network = Some(network);
+        self.update_addresses(&mut context.rng);
+        context.record_change();
+        Ok(())
+    }
+
+    pub fn check_same_network(&self, network: &NetworkTicket) -> Result<()> {
+        let ticket_operator = network.operator_key;
+        match self.network.as_ref().map(|own| own.operator_key).filter(|key| *key != ticket_operator) {
+            Some(device_operator) => Err(NetworkError::OtherNetwork { ticket_operator, device_operator }.into()),
+            None => Ok(()),
+        }
+    }
+
+    /// Takes `roster` if the operator signed it and it is newer than the present one.
+    pub fn adopt_roster(&mut self, context: &mut Context, roster: SignedRoster) -> Result<()> {
+        let Some(network) = &self.network else { return Ok(()) };
+        let verified = roster.verify(&network.operator_key);
+        let version = verified.map_err(|error| NetworkError::InvalidRoster { detail: error.to_string() })?.version;
+        if self.roster.as_ref().is_none_or(|present| present.roster.version < version) {
+            ROSTER.put(context.get_store_mut(), &roster);
+            self.roster = Some(roster);
+            self.update_addresses(&mut context.rng);
+            self.events.push_back(GatewayEvent::RosterChanged);
+            context.record_change();
+        }
+        Ok(())
+    }
+
     fn list_roster_addresses(&self) -> Vec<String> {
         let relays = self.roster.iter().flat_map(|signed| &signed.roster.relays);
         relays.filter(|relay| !relay.is_draining).map(|relay| relay.address.clone()).collect()
@@ -59,45 +86,30 @@ impl Gateway {
 impl DeviceNode {
     /// Gives the device a relay network, or new addresses for the one that it has.
     pub fn set_network(&mut self, network: NetworkTicket) -> Result<()> {
-        self.check_same_network(&network)?;
-        if network.addresses.is_empty() {
-            return Err(Error::InvalidInput("the network ticket has no relay addresses".into()));
-        }
-        NETWORK.put(self.get_store_mut(), &network);
-        self.gateway.network = Some(network);
-        self.gateway.update_addresses(&mut self.context.rng);
-        self.context.record_change();
-        Ok(())
+        self.gateway.set_network(&mut self.context, network)
+    }
+
+    /// Opens or closes the relay connection.
+    pub fn set_online(&mut self, now: Time, is_online: bool) {
+        self.gateway.set_online(&mut self.context, now, is_online);
+        self.propagate_changes(now);
+    }
+
+    /// Tells whether the device is connected to a relay or may be soon, so that waiting for one is worthwhile.
+    pub fn is_relay_expected(&self) -> bool {
+        self.gateway.is_relay_expected()
+    }
+
+    /// Tells whether the device is online and has a network.
+    pub fn uses_relays(&self) -> bool {
+        self.gateway.uses_relays()
+    }
+
+    pub(in crate::node) fn create_hello(&self) -> tangle_sync::ControlMessage {
+        self.gateway.create_hello(&self.context)
     }
 
     pub(in crate::node) fn check_same_network(&self, network: &NetworkTicket) -> Result<()> {
-        match self.gateway.network.as_ref().filter(|own| own.operator_key != network.operator_key) {
-            Some(own) => Err(Error::Conflict(format!(
-                "the ticket is for the network of operator {}, but this device uses that of operator {}; use another \
-                 data directory for a second network",
-                network.operator_key, own.operator_key
-            ))),
-            None => Ok(()),
-        }
-    }
-
-    /// Takes `roster` if the operator signed it and it is newer than the present one.
-    pub(in crate::node) fn adopt_roster(&mut self, roster: SignedRoster) -> Result<()> {
-        let Some(network) = &self.gateway.network else { return Ok(()) };
-        let version =
-            roster.verify(&network.operator_key).map_err(|error| Error::InvalidInput(error.to_string()))?.version;
-        if self.gateway.roster.as_ref().is_none_or(|present| present.roster.version < version) {
-            ROSTER.put(self.get_store_mut(), &roster);
-            self.gateway.roster = Some(roster);
-            self.gateway.update_addresses(&mut self.context.rng);
-            self.context.record_change();
-        }
-        Ok(())
-    }
-
-    pub(super) fn record_clock(&mut self, now: Time, relay_unix_ms: u64) {
-        if self.gateway.get_trusted_connection().is_some() {
-            self.context.clock.record_relay_time(self.context.engine.get_store_mut(), now, relay_unix_ms);
-        }
+        self.gateway.check_same_network(network)
     }
 }

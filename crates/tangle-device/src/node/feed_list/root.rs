@@ -7,9 +7,9 @@ use bytes::Bytes;
 use tangle_core::{Composition, Graph, Header, Kind, Post, TangleId, VerifiedPost, sign_post};
 use tangle_sync::Time;
 
-use super::{DeviceNode, IMPORT_SOURCE};
+use crate::Result;
+use crate::node::{Context, IMPORT_SOURCE};
 use crate::profile::ProfileRecord;
-use crate::{Error, Result};
 
 /// Returns the header of the feed list that the key added by entry `index` creates, and that header's causal past.
 fn build_root(log: &Graph, index: u32) -> Option<(Header, Vec<VerifiedPost>)> {
@@ -40,28 +40,25 @@ fn find_root(log: &Graph, list: TangleId) -> Option<Vec<Post>> {
     })
 }
 
-impl DeviceNode {
-    /// Signs the root of a feed list. The last post of the identity log must be the `add_key` of this device's key.
-    pub(super) fn create_feed_list(&mut self, now: Time) -> Result<VerifiedPost> {
-        let (header, mut posts) = build_root(&self.context.identity.log, self.context.identity.log.len() - 1)
-            .ok_or_else(|| Error::Conflict("the identity log does not end with this device's key".into()))?;
-        let root =
-            sign_post(header, Bytes::new(), &self.context.secret_key).map_err(tangle_core::ComposeError::from)?;
-        posts.push(root.clone());
-        let composition = Composition { tangle: root.id(), posts, ids: vec![root.id()] };
-        self.sign_posts(now, self.context.identity.id, None, |_, _| Ok(composition))?;
-        Ok(root)
-    }
+/// Signs the root of a feed list. The last post of the identity log must be the `add_key` of this device's key.
+pub(in crate::node) fn create_feed_list(context: &mut Context, now: Time) -> Result<VerifiedPost> {
+    let log = &context.identity.log;
+    let (header, mut posts) = build_root(log, log.len() - 1).expect("the identity log ends with an `add_key`");
+    let root = sign_post(header, Bytes::new(), &context.secret_key).map_err(tangle_core::ComposeError::from)?;
+    posts.push(root.clone());
+    let composition = Composition { tangle: root.id(), posts, ids: vec![root.id()] };
+    context.sign_posts(now, context.identity.id, None, |_, _| Ok(composition))?;
+    Ok(root)
+}
 
-    /// Submits the root of `list` unless the store has it.
-    pub(super) fn restore_feed_list_root(&mut self, list: TangleId) -> Result<()> {
-        if !self.get_store().contains_tangle(&list)
-            && let Some(posts) = find_root(&self.context.identity.log, list)
-        {
-            self.get_store_mut().submit(list, posts, IMPORT_SOURCE)?;
-        }
-        Ok(())
+/// Submits the root of `list` unless the store has it.
+pub(super) fn restore_root(context: &mut Context, list: TangleId) -> Result<()> {
+    if !context.get_store().contains_tangle(&list)
+        && let Some(posts) = find_root(&context.identity.log, list)
+    {
+        context.get_store_mut().submit(list, posts, IMPORT_SOURCE)?;
     }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -72,7 +69,7 @@ mod tests {
     use tangle_store::{MemoryDisk, Store, StoreOptions};
 
     use super::*;
-    use crate::NodeOptions;
+    use crate::{DeviceNode, NodeOptions};
 
     #[test]
     fn linked_device_can_write_the_feed_list_without_any_sync() {
@@ -85,6 +82,6 @@ mod tests {
 
         linked.follow_feed(now, TangleId::from_bytes([3; 32])).unwrap();
         let list = first.get_feed_list_id().unwrap();
-        assert_eq!(linked.get_store_mut().get_graph(&list).unwrap().map(Graph::get_content_count), Some(1));
+        assert_eq!(linked.get_store_mut().read_uncommitted_graph(&list, Graph::get_content_count).unwrap(), 1);
     }
 }

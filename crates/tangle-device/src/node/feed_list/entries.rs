@@ -1,0 +1,135 @@
+//! What the posts of one feed list say, updated from each commit and stored so that a start reads few of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tangle_core::{Graph, PostId, TangleId};
+use tangle_store::Store;
+
+use crate::Result;
+use crate::node::outbox::list_recent_past;
+use crate::node::values::Table;
+
+const SNAPSHOTS: Table<ListEntries> = Table::new("feed-list/1/");
+/// A start reads at most this many posts of a list, and one more for each eight of its feeds.
+const MAX_SNAPSHOT_LAG: u32 = 256;
+/// The posts whose bodies are in memory at a time.
+const BATCH_SIZE: u32 = 1024;
+const FOLLOW_TAG: u8 = 1;
+const UNFOLLOW_TAG: u8 = 2;
+
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    pub feed: TangleId,
+    pub is_followed: bool,
+}
+
+impl Entry {
+    pub fn encode(self) -> Bytes {
+        [&[if self.is_followed { FOLLOW_TAG } else { UNFOLLOW_TAG }], &self.feed.as_bytes()[..]].concat().into()
+    }
+
+    fn decode(body: &[u8]) -> Option<Self> {
+        let (&tag, feed) = body.split_first().filter(|(tag, _)| matches!(**tag, FOLLOW_TAG | UNFOLLOW_TAG))?;
+        Some(Self { feed: TangleId::from_bytes(feed.try_into().ok()?), is_followed: tag == FOLLOW_TAG })
+    }
+}
+
+/// The effect of the first `count` log entries of a list.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct ListEntries {
+    count: u32,
+    /// The last of those entries. If the log has another one there, a repair has renumbered it.
+    anchor: Option<PostId>,
+    /// For each feed with an entry that counts, the log indexes of the follows that no later entry has in its past.
+    follows: BTreeMap<TangleId, Vec<u32>>,
+    /// The feeds of the entries that are concurrent with the revocation of their key.
+    ignored_feeds: BTreeSet<TangleId>,
+    snapshot_count: u32,
+}
+
+impl ListEntries {
+    pub fn load(store: &Store, list: &TangleId) -> Self {
+        SNAPSHOTS.get(store, &list.0).unwrap_or_default()
+    }
+
+    pub fn get_count(&self) -> u32 {
+        self.count
+    }
+
+    /// Returns whether the list follows `feed`, or `None` if none of its entries for `feed` counts.
+    pub fn is_followed(&self, feed: &TangleId) -> Option<bool> {
+        self.follows.get(feed).map(|follows| !follows.is_empty())
+    }
+
+    /// Lists the feeds that any entry names, the earliest followed first.
+    pub fn list_feeds(&self) -> Vec<TangleId> {
+        let mut feeds: Vec<_> = self.follows.iter().collect();
+        feeds.sort_by_key(|(_, follows)| follows.first());
+        feeds.into_iter().map(|(feed, _)| feed).chain(&self.ignored_feeds).copied().collect()
+    }
+
+    /// Reads the newly committed entries, and adds the feeds that they may have changed to `changed_feeds`.
+    pub fn catch_up(&mut self, store: &mut Store, list: &TangleId, changed_feeds: &mut Vec<TangleId>) -> Result<()> {
+        let (end, is_outdated) = store.read_graph(list, |graph| (graph.len(), self.is_outdated(graph)))?;
+        if is_outdated {
+            let mut entries = Self::default();
+            entries.read_entries(store, list, end, changed_feeds)?;
+            *self = entries;
+        }
+        self.read_entries(store, list, end, changed_feeds)?;
+        if self.count - self.snapshot_count > MAX_SNAPSHOT_LAG + self.follows.len() as u32 / 8 {
+            self.snapshot_count = self.count;
+            SNAPSHOTS.put(store, &list.0, self);
+        }
+        Ok(())
+    }
+
+    /// Tells whether a repair, or a new revocation and its labels, may have changed entries that have been read.
+    fn is_outdated(&self, graph: &Graph) -> bool {
+        self.anchor.is_some_and(|anchor| {
+            self.count > graph.len()
+                || graph.get_id(self.count - 1) != anchor
+                || graph
+                    .iterate_control_posts(self.count..graph.len())
+                    .any(|post| post.kind().is_revocation() || matches!(post.kind(), tangle_core::Kind::KeyNotice))
+        })
+    }
+
+    fn read_entries(&mut self, store: &mut Store, list: &TangleId, end: u32, feeds: &mut Vec<TangleId>) -> Result<()> {
+        while self.count < end {
+            let range = self.count..end.min(self.count + BATCH_SIZE);
+            let (indexes, anchor) = store.read_graph(list, |graph| {
+                (Vec::from_iter(range.clone().filter(|&index| graph.is_content(index))), graph.get_id(range.end - 1))
+            })?;
+            for (index, body) in indexes.iter().zip(store.read_bodies(list, &indexes)?) {
+                let Some(entry) = Entry::decode(&body) else { continue };
+                let (follows, id) = store
+                    .read_graph(list, |graph| (self.evaluate_entry(graph, *index, entry), graph.get_id(*index)))?;
+                match follows {
+                    Some(follows) => drop(self.follows.insert(entry.feed, follows)),
+                    None => drop(self.ignored_feeds.insert(entry.feed)),
+                }
+                (self.count, self.anchor) = (index + 1, Some(id));
+                feeds.push(entry.feed);
+            }
+            (self.count, self.anchor) = (range.end, Some(anchor));
+        }
+        Ok(())
+    }
+
+    /// Returns the feed's follows after `entry`, or `None` if it does not count.
+    fn evaluate_entry(&self, graph: &Graph, index: u32, entry: Entry) -> Option<Vec<u32>> {
+        if graph.is_concurrent_with_revocation(index) {
+            return None;
+        }
+        let mut follows = self.follows.get(&entry.feed).cloned().unwrap_or_default();
+        if let Some(&lowest_index) = follows.first() {
+            let past = list_recent_past(graph, index, lowest_index);
+            follows.retain(|follow| past.binary_search_by(|ancestor| follow.cmp(ancestor)).is_err());
+        }
+        follows.extend(entry.is_followed.then_some(index));
+        Some(follows)
+    }
+}

@@ -1,0 +1,257 @@
+//! The feeds that the person follows.
+//!
+//! The feed list is a members-only feed without grants. Each content post follows or unfollows one feed, and replaces
+//! the entries for that feed in its causal past. A device that cannot write to it yet keeps its changes locally.
+
+mod entries;
+mod root;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tangle_core::{Graph, KeyLevel, TangleId};
+use tangle_store::Store;
+use tangle_sync::Time;
+
+use self::entries::{Entry, ListEntries};
+pub(super) use self::root::create_feed_list;
+use super::values::Table;
+use super::{Context, DeviceNode, take_due_timer};
+use crate::Result;
+use crate::error::{ErrorKind, FeedError, log_failure};
+use crate::limits::{MAX_FOLLOWED_FEEDS, READ_RETRY_INTERVAL};
+
+/// Whether each feed is followed, for the changes that are not in the feed list yet.
+const PENDING_FOLLOWS: Table<bool> = Table::new("follow/1/");
+/// The followed feeds in which a new ID is looked up, to refuse an identity's without a connection.
+const MAX_SEARCHED_FEEDS: usize = 64;
+
+/// An own change that the committed lists do not show yet.
+#[derive(Clone, Copy)]
+struct LocalChange {
+    is_followed: bool,
+    /// The list that it was posted to, and that list's length afterwards.
+    position: Option<(TangleId, u32)>,
+}
+
+#[derive(Default)]
+pub(crate) struct FeedList {
+    pub followed: BTreeSet<TangleId>,
+    /// The feeds that were followed once. The person may still have a role there.
+    pub unfollowed: BTreeSet<TangleId>,
+    /// The feed lists that this device's key syncs. A later one overrides an earlier one.
+    pub lists: Vec<TangleId>,
+    /// Grows whenever `followed` or `lists` changes.
+    pub generation: u64,
+    entries: BTreeMap<TangleId, ListEntries>,
+    /// The feeds of this device's key, if it is an app key.
+    scope: Vec<TangleId>,
+    local_changes: BTreeMap<TangleId, LocalChange>,
+    /// When to read the lists again and to post the local changes.
+    retry_time: Option<std::time::Duration>,
+    /// The tangles for which the result of `is_followed` or `is_list` has changed.
+    changed_tangles: BTreeSet<TangleId>,
+}
+
+impl FeedList {
+    pub fn load(store: &Store) -> Self {
+        let changes = PENDING_FOLLOWS.list(store).into_iter();
+        let changes = changes
+            .map(|(feed, is_followed)| (TangleId::from_bytes(feed), LocalChange { is_followed, position: None }));
+        Self { local_changes: changes.collect(), ..Self::default() }
+    }
+
+    pub fn is_followed(&self, feed: &TangleId) -> bool {
+        self.followed.contains(feed)
+    }
+
+    pub fn is_list(&self, tangle: &TangleId) -> bool {
+        self.lists.contains(tangle)
+    }
+
+    pub fn check_followed(&self, feed: &TangleId) -> Result<()> {
+        Ok(self.is_followed(feed).then_some(()).ok_or(FeedError::NotFollowed { feed: *feed })?)
+    }
+
+    pub fn check_capacity(&self) -> Result<()> {
+        let limit = MAX_FOLLOWED_FEEDS;
+        Ok((self.followed.len() < limit).then_some(()).ok_or(FeedError::TooManyFeeds { limit })?)
+    }
+
+    pub fn get_next_timeout(&self) -> Option<std::time::Duration> {
+        self.retry_time
+    }
+
+    pub fn poll_changed_tangle(&mut self) -> Option<TangleId> {
+        self.changed_tangles.pop_first()
+    }
+
+    pub fn follow(&mut self, context: &mut Context, now: Time, feed: TangleId) -> Result<()> {
+        if self.is_followed(&feed) {
+            return Ok(());
+        }
+        self.check_capacity()?;
+        if context.identity.feed_lists.contains(&feed) || self.is_known_identity(context.get_store_mut(), &feed)? {
+            return Err(FeedError::NotAFeed { id: feed }.into());
+        }
+        self.add_entry(context, now, Entry { feed, is_followed: true })
+    }
+
+    pub fn unfollow(&mut self, context: &mut Context, now: Time, feed: TangleId) -> Result<()> {
+        self.check_followed(&feed)?;
+        self.add_entry(context, now, Entry { feed, is_followed: false })
+    }
+
+    /// Takes in what has changed in the identity log and in the committed lists. A failure is retried by `flush`.
+    pub fn refresh(&mut self, context: &mut Context) -> Result<()> {
+        let mut feeds = Vec::new();
+        self.read_identity(context, &mut feeds);
+        let results = Vec::from_iter(self.entries.iter_mut().map(|(list, entries)| {
+            root::restore_root(context, *list)?;
+            entries.catch_up(context.get_store_mut(), list, &mut feeds)
+        }));
+        feeds.extend(self.local_changes.keys());
+        let is_read = |(list, count)| self.entries.get(&list).is_none_or(|entries| entries.get_count() >= count);
+        self.local_changes.retain(|_, change| !change.position.is_some_and(is_read));
+        feeds.into_iter().for_each(|feed| self.update_feed(context, feed));
+        let result: Result<()> = results.into_iter().collect();
+        if result.is_err() || self.local_changes.values().any(|change| change.position.is_none()) {
+            self.retry_time.get_or_insert_default();
+        }
+        result
+    }
+
+    pub fn flush(&mut self, context: &mut Context, now: Time) {
+        if !take_due_timer(&mut self.retry_time, now) {
+            return;
+        }
+        let result = self.refresh(context).and_then(|()| {
+            let unposted = self.local_changes.iter().filter(|(_, change)| change.position.is_none());
+            let entries =
+                Vec::from_iter(unposted.map(|(&feed, change)| Entry { feed, is_followed: change.is_followed }));
+            entries.into_iter().try_for_each(|entry| self.add_entry(context, now, entry))
+        });
+        self.retry_time =
+            log_failure("update the feed list", result).is_none().then_some(now.monotonic + READ_RETRY_INTERVAL);
+    }
+
+    fn read_identity(&mut self, context: &Context, changed_feeds: &mut Vec<TangleId>) {
+        let identity = &context.identity;
+        let own_key = identity.log.list_keys(&identity.id).into_iter().find(|info| info.key == context.key);
+        let can_read_lists =
+            !own_key.as_ref().is_some_and(|key| matches!(key.level, KeyLevel::App | KeyLevel::Recovery));
+        self.scope = own_key.map(|key| key.scope).unwrap_or_default();
+        changed_feeds.extend(&self.scope);
+        if !can_read_lists || self.lists == identity.feed_lists {
+            return;
+        }
+        self.lists = identity.feed_lists.clone();
+        self.generation += 1;
+        self.changed_tangles.extend(&self.lists);
+        for list in &self.lists {
+            let entries = self.entries.entry(*list).or_insert_with(|| ListEntries::load(context.get_store(), list));
+            changed_feeds.extend(entries.list_feeds());
+        }
+    }
+
+    fn is_known_identity(&self, store: &mut Store, id: &TangleId) -> Result<bool> {
+        if store.contains_tangle(id) {
+            return Ok(store.read_uncommitted_graph(id, Graph::is_identity_log)?);
+        }
+        let mut feeds = self.followed.iter().take(MAX_SEARCHED_FEEDS);
+        Ok(feeds.any(|feed| store.read_graph(feed, |graph| graph.get_role(id).is_some()).unwrap_or(false)))
+    }
+
+    fn add_entry(&mut self, context: &mut Context, now: Time, entry: Entry) -> Result<()> {
+        let Entry { feed, is_followed } = entry;
+        let position = self.post_entry(context, now, entry)?;
+        match position {
+            Some(_) => PENDING_FOLLOWS.delete(context.get_store_mut(), &feed.0),
+            None => PENDING_FOLLOWS.put(context.get_store_mut(), &feed.0, &is_followed),
+        }
+        self.local_changes.insert(feed, LocalChange { is_followed, position });
+        self.update_feed(context, feed);
+        Ok(())
+    }
+
+    /// Returns `None` if the device's key cannot write to the list at present.
+    fn post_entry(&self, context: &mut Context, now: Time, entry: Entry) -> Result<Option<(TangleId, u32)>> {
+        let list = (self.find_deciding_list(&entry.feed).map(|(list, _)| list))
+            .or_else(|| self.lists.iter().copied().find(|list| context.get_store().contains_tangle(list)));
+        let Some(list) = list.filter(|_| context.identity.is_live_device()) else { return Ok(None) };
+        match context
+            .sign_posts(now, list, None, |composer, graph| composer.compose_content(graph, vec![entry.encode()]))
+        {
+            Ok(_) => Ok(Some((list, context.get_store_mut().read_uncommitted_graph(&list, Graph::len)?))),
+            Err(error) if error.get_kind() == ErrorKind::Forbidden => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns the last list with an entry for `feed`, and whether that list follows it.
+    fn find_deciding_list(&self, feed: &TangleId) -> Option<(TangleId, bool)> {
+        self.lists.iter().rev().find_map(|list| Some((*list, self.entries.get(list)?.is_followed(feed)?)))
+    }
+
+    fn update_feed(&mut self, context: &mut Context, feed: TangleId) {
+        let is_followed = (self.local_changes.get(&feed).map(|change| change.is_followed))
+            .or_else(|| self.find_deciding_list(&feed).map(|(_, is_followed)| is_followed))
+            .unwrap_or_else(|| self.scope.contains(&feed));
+        let Self { followed, unfollowed, .. } = self;
+        let (added_to, removed_from) = if is_followed { (followed, unfollowed) } else { (unfollowed, followed) };
+        if added_to.insert(feed) {
+            removed_from.remove(&feed);
+            self.generation += 1;
+            self.changed_tangles.insert(feed);
+            context.record_change();
+        }
+    }
+}
+
+impl DeviceNode {
+    /// Returns the followed feeds in ID order, without the feed list.
+    pub fn list_followed_feeds(&self) -> Vec<TangleId> {
+        self.feed_list.followed.iter().copied().collect()
+    }
+
+    /// Returns the person's first feed list. A recovery without a network starts another.
+    pub fn get_feed_list_id(&self) -> Option<TangleId> {
+        self.feed_list.lists.first().copied()
+    }
+
+    pub fn is_feed_list(&self, tangle: &TangleId) -> bool {
+        self.context.identity.feed_lists.contains(tangle)
+    }
+
+    pub fn is_feed_followed(&self, feed: &TangleId) -> bool {
+        self.feed_list.is_followed(feed)
+    }
+
+    /// Follows `feed` on all of the person's devices. An ID that turns out to be an identity's is unfollowed again.
+    pub fn follow_feed(&mut self, now: Time, feed: TangleId) -> Result<()> {
+        let result = self.feed_list.follow(&mut self.context, now, feed);
+        self.propagate_changes(now);
+        result
+    }
+
+    /// Stops following `feed` on all of the person's devices. Its posts stay on disk, and own ones are still sent.
+    pub fn unfollow_feed(&mut self, now: Time, feed: TangleId) -> Result<()> {
+        let result = self.feed_list.unfollow(&mut self.context, now, feed);
+        self.propagate_changes(now);
+        result
+    }
+
+    pub(crate) fn check_followed(&self, feed: &TangleId) -> Result<()> {
+        self.feed_list.check_followed(feed)
+    }
+
+    /// Tells whether the device keeps `tangle` current and shares it with direct peers.
+    pub(super) fn is_tangle_followed(&self, tangle: &TangleId) -> bool {
+        *tangle == self.context.identity.id || self.feed_list.is_followed(tangle) || self.feed_list.is_list(tangle)
+    }
+
+    /// Returns the identity log, the feed lists and the followed feeds.
+    pub(super) fn list_followed_tangles(&self) -> Vec<TangleId> {
+        let feeds = self.feed_list.lists.iter().chain(&self.feed_list.followed);
+        [&self.context.identity.id].into_iter().chain(feeds).copied().collect()
+    }
+}

@@ -1,0 +1,379 @@
+//! Own posts that lack two receipts.
+//!
+//! The posts themselves are in their tangle's log and travel on its channel. The outbox only tracks their receipts. A
+//! receipt covers its post's causal past, so the device asks for the newest unsaved post of each tangle.
+//!
+//! An own post counts as saved only if it is committed, the outbox lacks it, and its tangle is not unread.
+
+mod posts;
+mod record;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tangle_core::{PostId, Receipt, TangleId};
+use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
+use tangle_sync::{ConnectionId, ControlMessage, Io, Time, send_control_message};
+
+pub(super) use self::posts::list_recent_past;
+use self::posts::{TangleOutbox, UnsavedPost, list_own_posts};
+pub(super) use self::record::list_kept_receipts;
+use self::record::{BOUNDS, Bounds, ReceiptWriter};
+use super::{Context, DeviceNode, take_due_timer};
+use crate::limits::{READ_RETRY_INTERVAL, RECEIPT_RETRY_INTERVAL};
+use crate::{Error, OwnPostState, Result};
+
+/// The stored bounds include at most this many needless log entries, which a start after a crash visits.
+const MAX_BOUNDS_LAG: u32 = 1024;
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    /// None is empty.
+    tangles: BTreeMap<TangleId, TangleOutbox>,
+    /// Never iterated, so its order affects nothing.
+    locations: HashMap<PostId, (TangleId, u32)>,
+    /// The stored bounds of every tangle with own posts.
+    bounds: BTreeMap<TangleId, Option<Bounds>>,
+    /// The tangles that could not be searched for unsaved posts. Their bounds stay until a search succeeds.
+    unread_tangles: BTreeMap<TangleId, Error>,
+    read_retry_time: Option<Duration>,
+    due_tangles: BTreeSet<TangleId>,
+    repeat_time: Option<Duration>,
+    receipts: ReceiptWriter,
+    /// The tangles for which the result of `has_unsaved_posts` may have changed.
+    changed_tangles: BTreeSet<TangleId>,
+}
+
+impl Outbox {
+    pub fn load(context: &mut Context) -> Self {
+        let mut outbox = Self::default();
+        outbox.bounds.extend(record::load_bounds(context.get_store_mut()));
+        outbox.changed_tangles.extend(outbox.bounds.keys());
+        if context.get_store().get_open_report().is_damaged {
+            // The damage may have taken any tangle's bounds.
+            for tangle in context.get_store().list_tangles() {
+                outbox.handle_repair(context, tangle);
+            }
+            return outbox;
+        }
+        let unsaved = outbox.bounds.iter().filter(|(_, bounds)| bounds.is_some());
+        for tangle in Vec::from_iter(unsaved.map(|(tangle, _)| *tangle)) {
+            outbox.read_tangle(context, tangle);
+        }
+        outbox
+    }
+
+    /// An unread tangle counts as at least one post.
+    pub fn get_unsaved_count(&self) -> u64 {
+        self.list_tangles().map(|tangle| self.get_tangle_unsaved_count(tangle)).sum()
+    }
+
+    pub fn get_tangle_unsaved_count(&self, tangle: &TangleId) -> u64 {
+        let known_count = self.tangles.get(tangle).map_or(0, TangleOutbox::get_count) as u64;
+        known_count.max(self.unread_tangles.contains_key(tangle).into())
+    }
+
+    pub fn has_unsaved_posts(&self, tangle: &TangleId) -> bool {
+        self.get_tangle_unsaved_count(tangle) > 0
+    }
+
+    pub fn has_own_posts(&self, tangle: &TangleId) -> bool {
+        self.bounds.contains_key(tangle)
+    }
+
+    /// Lists the tangles with unsaved posts.
+    pub fn list_tangles(&self) -> impl Iterator<Item = &TangleId> {
+        self.tangles.keys().chain(self.unread_tangles.keys().filter(|tangle| !self.tangles.contains_key(tangle)))
+    }
+
+    pub fn get_oldest_timestamp(&self) -> Option<u64> {
+        self.tangles.values().filter_map(TangleOutbox::get_oldest_timestamp).min()
+    }
+
+    /// Counts the unsaved posts that wait for an ancestor that damage has taken.
+    pub fn get_held_count(&self) -> usize {
+        self.tangles.values().map(|outbox| outbox.held_posts.len()).sum()
+    }
+
+    pub fn get_read_error(&self) -> Option<&Error> {
+        self.unread_tangles.values().next()
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        [self.repeat_time, self.read_retry_time, self.receipts.sync_time].into_iter().flatten().min()
+    }
+
+    pub fn poll_changed_tangle(&mut self) -> Option<TangleId> {
+        self.changed_tangles.pop_first()
+    }
+
+    /// Returns the state of a committed `post` that this device signed.
+    pub fn get_post_state(&self, tangle: &TangleId, post: &PostId) -> OwnPostState {
+        let is_held = || self.tangles.get(tangle).is_some_and(|outbox| outbox.held_posts.contains_key(post));
+        let receipt_count = match self.locations.get(post) {
+            Some((tangle, index)) => self.tangles[tangle].posts[index].relay.is_some().into(),
+            None if self.unread_tangles.contains_key(tangle) || is_held() => 0,
+            None => 2,
+        };
+        OwnPostState { receipt_count, is_saved: receipt_count == 2 }
+    }
+
+    /// Returns the log index from which a relay probably lacks the entries below `committed_count`.
+    pub fn find_first_unconfirmed_index(&self, tangle: &TangleId, committed_count: u32) -> Option<u32> {
+        self.tangles.get(tangle)?.find_first_unconfirmed_index(committed_count)
+    }
+
+    /// Asks for the tangle's receipts in the next flush, if it has unsaved posts.
+    pub fn request_receipt(&mut self, tangle: TangleId) {
+        if self.tangles.contains_key(&tangle) {
+            self.due_tangles.insert(tangle);
+        }
+    }
+
+    /// Adds the own posts among the new log entries `range`, before their commit starts. They also come from peers, to
+    /// a device that was restored from a backup.
+    pub fn handle_append(&mut self, context: &mut Context, tangle: TangleId, range: Range<u32>) {
+        let result = context.read_own_posts(&tangle, |graph, is_local| list_own_posts(graph, range.clone(), is_local));
+        let has_bounds = matches!(self.bounds.get(&tangle), Some(Some(_)));
+        match result {
+            Ok(posts) => {
+                let needs_bounds = !has_bounds && !posts.is_empty();
+                self.add_posts(tangle, posts);
+                if needs_bounds || self.are_bounds_lagging(&tangle, range.end) {
+                    self.tighten_bounds(context, tangle, range.end);
+                }
+            }
+            Err(error) => {
+                if !has_bounds {
+                    self.store_bounds(context, tangle, Some(Bounds { tail_index: range.start, ..Bounds::default() }));
+                }
+                self.mark_unread(tangle, error);
+            }
+        }
+    }
+
+    /// Searches the whole tangle again, because its log indexes have changed.
+    pub fn handle_repair(&mut self, context: &mut Context, tangle: TangleId) {
+        let had_own_posts = self.bounds.insert(tangle, Some(Bounds::default())).is_some();
+        self.read_tangle(context, tangle);
+        if had_own_posts
+            || self.has_unsaved_posts(&tangle)
+            || !list_kept_receipts(context.get_store(), &tangle).is_empty()
+        {
+            self.store_bounds(context, tangle, Some(Bounds::default()));
+        } else {
+            self.bounds.remove(&tangle);
+        }
+    }
+
+    /// Tells whether `receipt` names an unsaved post, so that it is worth verifying.
+    pub fn is_awaited(&self, receipt: &Receipt) -> bool {
+        receipt.post_ids.iter().any(|id| self.locations.contains_key(id))
+    }
+
+    /// Applies a verified receipt of a relay of the roster. Returns whether it confirmed anything new.
+    pub fn handle_receipt(&mut self, context: &mut Context, now: Time, receipt: &Receipt) -> Result<bool> {
+        let mut has_progressed = false;
+        for id in &receipt.post_ids {
+            let Some(&(tangle, _)) = self.locations.get(id) else { continue };
+            if self.apply_receipt(context, tangle, id, receipt)? {
+                has_progressed = true;
+                let count = context.get_store().get_durable_count(&tangle);
+                if !self.receipts.keep_receipt(context.get_store_mut(), now, tangle, receipt)
+                    || self.are_bounds_lagging(&tangle, count)
+                {
+                    self.tighten_bounds(context, tangle, count);
+                }
+            }
+        }
+        Ok(has_progressed)
+    }
+
+    /// Runs the due timers, and sends the due requests to `gateway`.
+    pub fn flush(&mut self, context: &mut Context, now: Time, io: &mut dyn Io, gateway: Option<ConnectionId>) {
+        self.receipts.sync_if_due(context.get_store_mut(), now);
+        if take_due_timer(&mut self.read_retry_time, now) {
+            for tangle in Vec::from_iter(self.unread_tangles.keys().copied()) {
+                self.read_tangle(context, tangle);
+            }
+            self.read_retry_time = (!self.unread_tangles.is_empty()).then_some(now.monotonic + READ_RETRY_INTERVAL);
+        }
+        let Some(gateway) = gateway.filter(|_| !self.tangles.is_empty()) else {
+            self.repeat_time = None;
+            return;
+        };
+        let is_repeat = take_due_timer(&mut self.repeat_time, now);
+        if is_repeat {
+            self.due_tangles.extend(self.tangles.keys());
+        }
+        self.repeat_time.get_or_insert(now.monotonic + RECEIPT_RETRY_INTERVAL);
+        let mut requests = Vec::new();
+        for tangle in std::mem::take(&mut self.due_tangles) {
+            let Some(outbox) = self.tangles.get_mut(&tangle) else { continue };
+            let ids = outbox.select_requests(context.get_store().get_durable_count(&tangle), is_repeat);
+            requests.extend(ids.into_iter().map(|id| (tangle, id)));
+        }
+        send_receipt_requests(io, gateway, &requests);
+    }
+
+    /// Makes every stored bound exact, so that the next start reads nothing of a tangle whose posts are saved.
+    pub fn close(&mut self, context: &mut Context) {
+        let unsaved = self.bounds.iter().filter(|(_, bounds)| bounds.is_some());
+        for tangle in Vec::from_iter(unsaved.map(|(tangle, _)| *tangle)) {
+            match self.has_unsaved_posts(&tangle) {
+                true => self.tighten_bounds(context, tangle, context.get_store().get_durable_count(&tangle)),
+                false => self.store_bounds(context, tangle, None),
+            }
+        }
+    }
+
+    /// Replaces the tangle's unsaved posts with those that its bounds and its kept receipts leave.
+    fn read_tangle(&mut self, context: &mut Context, tangle: TangleId) {
+        match self.try_read_tangle(context, tangle) {
+            Ok(()) => drop(self.unread_tangles.remove(&tangle)),
+            Err(error) => self.mark_unread(tangle, error),
+        }
+        self.changed_tangles.insert(tangle);
+    }
+
+    fn try_read_tangle(&mut self, context: &mut Context, tangle: TangleId) -> Result<()> {
+        let bounds = self.bounds.get(&tangle).cloned().flatten().unwrap_or_default();
+        let (posts, held_posts) = context.read_own_posts(&tangle, |graph, is_local| {
+            let held = graph.list_held_posts().into_iter();
+            let held = held.filter(|post| post.tangle() == tangle && is_local(&post.header().key));
+            (
+                bounds.list_ranges(graph).map(|range| list_own_posts(graph, range, is_local)),
+                BTreeMap::from_iter(held.map(|post| (post.id(), post.header().timestamp))),
+            )
+        })?;
+        for post in self.tangles.remove(&tangle).unwrap_or_default().posts.values() {
+            self.locations.remove(&post.id);
+        }
+        if !held_posts.is_empty() {
+            self.tangles.entry(tangle).or_default().held_posts = held_posts;
+        }
+        posts.into_iter().for_each(|posts| self.add_posts(tangle, posts));
+        for receipt in list_kept_receipts(context.get_store(), &tangle) {
+            for id in &receipt.post_ids {
+                self.apply_receipt(context, tangle, id, &receipt)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn mark_unread(&mut self, tangle: TangleId, error: Error) {
+        if !self.unread_tangles.contains_key(&tangle) {
+            tracing::warn!(%tangle, %error, "cannot read the outbox; the tangle's own posts count as unsaved");
+            self.read_retry_time = Some(Duration::ZERO);
+            self.changed_tangles.insert(tangle);
+        }
+        self.unread_tangles.insert(tangle, error);
+    }
+
+    /// `posts` ascend by log index.
+    fn add_posts(&mut self, tangle: TangleId, posts: Vec<(u32, UnsavedPost)>) {
+        if posts.is_empty() {
+            return;
+        }
+        let outbox = self.tangles.entry(tangle).or_default();
+        self.locations.reserve(posts.len());
+        for (index, post) in &posts {
+            self.locations.insert(post.id, (tangle, *index));
+            outbox.held_posts.remove(&post.id);
+        }
+        if outbox.posts.is_empty() {
+            // Building from sorted entries is several times faster than inserting them.
+            outbox.posts = posts.into_iter().collect();
+            self.changed_tangles.insert(tangle);
+        } else {
+            posts.into_iter().for_each(|(index, post)| _ = outbox.posts.entry(index).or_insert(post));
+        }
+        self.due_tangles.insert(tangle);
+    }
+
+    /// Applies what `receipt` says of the post `id` in `tangle`. Returns whether that is new.
+    fn apply_receipt(
+        &mut self,
+        context: &mut Context,
+        tangle: TangleId,
+        id: &PostId,
+        receipt: &Receipt,
+    ) -> Result<bool> {
+        let Some(&(_, index)) = self.locations.get(id).filter(|location| location.0 == tangle) else {
+            return Ok(false);
+        };
+        let outbox = self.tangles.get_mut(&tangle).expect("every location has its outbox");
+        let confirmed = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
+            let is_at_index = index < graph.len() && graph.get_id(index) == *id;
+            if is_at_index { outbox.list_confirmed_indexes(graph, index, receipt.relay_key) } else { Vec::new() }
+        })?;
+        for &index in &confirmed {
+            if let Some(saved) = outbox.add_receipt(index, receipt.relay_key) {
+                self.locations.remove(&saved);
+            }
+        }
+        if outbox.get_count() == 0 {
+            self.tangles.remove(&tangle);
+            self.changed_tangles.insert(tangle);
+            self.locations.shrink_to(self.locations.len() * 4);
+        } else if outbox.get_range().start < index && !outbox.posts.contains_key(&index) {
+            self.due_tangles.insert(tangle);
+        }
+        Ok(!confirmed.is_empty())
+    }
+
+    fn get_range(&self, tangle: &TangleId) -> Range<u32> {
+        self.tangles.get(tangle).map_or(0..0, TangleOutbox::get_range)
+    }
+
+    fn are_bounds_lagging(&self, tangle: &TangleId, entry_count: u32) -> bool {
+        let Some(Some(bounds)) = self.bounds.get(tangle) else { return false };
+        let covered_count = bounds.range.len() as u32 + entry_count.saturating_sub(bounds.tail_index);
+        covered_count > self.get_range(tangle).len() as u32 + MAX_BOUNDS_LAG
+    }
+
+    /// Stores bounds that exclude the saved posts among the first `examined_count` entries.
+    fn tighten_bounds(&mut self, context: &mut Context, tangle: TangleId, examined_count: u32) {
+        if self.unread_tangles.contains_key(&tangle) {
+            return;
+        }
+        let range = self.get_range(&tangle);
+        let tail_index = examined_count.max(range.end);
+        let bounds = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
+            let anchor = Some(graph.get_id(tail_index.checked_sub(1).filter(|index| *index < graph.len())?));
+            Some(Bounds { range, tail_index, anchor })
+        });
+        self.store_bounds(context, tangle, Some(bounds.ok().flatten().unwrap_or_default()));
+    }
+
+    fn store_bounds(&mut self, context: &mut Context, tangle: TangleId, bounds: Option<Bounds>) {
+        BOUNDS.put(context.get_store_mut(), &tangle.0, &bounds);
+        self.bounds.insert(tangle, bounds);
+    }
+}
+
+pub(super) fn send_receipt_requests(io: &mut dyn Io, gateway: ConnectionId, posts: &[(TangleId, PostId)]) {
+    for posts in posts.chunks(MAX_RECEIPT_REQUEST_IDS) {
+        send_control_message(io, gateway, &ControlMessage::ReceiptRequest(posts.to_vec()));
+    }
+}
+
+impl DeviceNode {
+    /// Returns the state of `post` in `tangle`, or `None` if it is not a valid or unsaved post that this device signed.
+    pub fn get_own_post_state(&mut self, tangle: &TangleId, post: &PostId) -> Option<OwnPostState> {
+        let outbox = &self.outbox;
+        let is_own = outbox.locations.contains_key(post)
+            || outbox.tangles.get(tangle).is_some_and(|outbox| outbox.held_posts.contains_key(post))
+            || (self.context.get_store_mut())
+                .read_graph(tangle, |graph| graph.get_index(post).map(|index| graph.get_author(index).1))
+                .is_ok_and(|key| key.is_some_and(|key| self.context.is_local_key(&key)));
+        is_own.then(|| outbox.get_post_state(tangle, post))
+    }
+
+    /// Returns the number of own posts that lack two receipts.
+    pub fn get_unsaved_count(&self) -> u64 {
+        self.outbox.get_unsaved_count()
+    }
+}

@@ -1,0 +1,111 @@
+//! The unsaved posts of one tangle, and the effect of a receipt on them.
+
+use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::Range;
+
+use tangle_core::{Graph, PostId, PublicKey};
+
+/// The entries that an `Open` may send although the relay probably has them. Beyond that it reconciles.
+const MAX_RESENT_ENTRIES: usize = 256;
+
+pub(super) struct UnsavedPost {
+    pub id: PostId,
+    pub timestamp: u64,
+    /// The relay of the post's one receipt.
+    pub relay: Option<PublicKey>,
+}
+
+#[derive(Default)]
+pub(super) struct TangleOutbox {
+    /// By log index.
+    pub posts: BTreeMap<u32, UnsavedPost>,
+    /// The timestamps of the own posts that are outside the log, because damage has taken an ancestor.
+    pub held_posts: BTreeMap<PostId, u64>,
+    /// Asked for again until it is saved, so that a long upload under constant publishing still yields receipts.
+    oldest_requested_index: Option<u32>,
+}
+
+impl TangleOutbox {
+    pub fn get_count(&self) -> usize {
+        self.posts.len() + self.held_posts.len()
+    }
+
+    pub fn get_oldest_timestamp(&self) -> Option<u64> {
+        let first = self.posts.values().next().map(|post| post.timestamp);
+        first.or_else(|| self.held_posts.values().min().copied())
+    }
+
+    /// Returns the smallest range of log entries that has all of `posts`.
+    pub fn get_range(&self) -> Range<u32> {
+        let (first, last) = (self.posts.keys().next(), self.posts.keys().next_back());
+        first.zip(last).map_or(0..0, |(first, last)| *first..last + 1)
+    }
+
+    /// Returns the log index from which a relay probably lacks the entries below `committed_count`.
+    pub fn find_first_unconfirmed_index(&self, committed_count: u32) -> Option<u32> {
+        let unconfirmed = self.posts.range(..committed_count).rev().take_while(|(_, post)| post.relay.is_none());
+        let own_entries = unconfirmed.zip(1..).take_while(|((index, _), own_count)| {
+            (committed_count - **index) as usize - own_count <= MAX_RESENT_ENTRIES
+        });
+        let ((&index, _), own_count) = own_entries.last()?;
+        let was_offered = self.oldest_requested_index.is_some();
+        (own_count <= MAX_RESENT_ENTRIES || !was_offered).then_some(index)
+    }
+
+    /// Returns the posts below `committed_count` to request receipts for.
+    pub fn select_requests(&mut self, committed_count: u32, is_repeat: bool) -> Vec<PostId> {
+        let Some((&newest_index, newest)) = self.posts.range(..committed_count).next_back() else { return Vec::new() };
+        match self.oldest_requested_index.and_then(|index| self.posts.get(&index)) {
+            Some(oldest) if is_repeat && oldest.id != newest.id => return vec![oldest.id, newest.id],
+            Some(_) => {}
+            None => self.oldest_requested_index = Some(newest_index),
+        }
+        vec![newest.id]
+    }
+
+    /// Lists the posts that a receipt of `relay` for entry `index` newly confirms.
+    pub fn list_confirmed_indexes(&self, graph: &Graph, index: u32, relay: PublicKey) -> Vec<u32> {
+        // Stopping at a post that this relay has confirmed keeps the walk short. A fork that it misses is asked for.
+        let unconfirmed = self.posts.range(..=index).rev().take_while(|(_, post)| post.relay != Some(relay));
+        let Some((&lowest_index, _)) = unconfirmed.last() else { return Vec::new() };
+        let mut past = list_recent_past(graph, index, lowest_index);
+        past.retain(|index| self.posts.contains_key(index));
+        past
+    }
+
+    /// Adds a receipt of another relay than before. Returns the post's ID if it is saved now.
+    pub fn add_receipt(&mut self, index: u32, relay: PublicKey) -> Option<PostId> {
+        self.posts.get_mut(&index)?.relay.replace(relay)?;
+        self.posts.remove(&index).map(|post| post.id)
+    }
+}
+
+/// Lists entry `index` and its ancestors by parents down to `lowest_index`, descending.
+pub(in crate::node) fn list_recent_past(graph: &Graph, index: u32, lowest_index: u32) -> Vec<u32> {
+    let (mut queue, mut past) = (BinaryHeap::from([index]), Vec::new());
+    while let Some(index) = queue.pop() {
+        if past.last() != Some(&index) {
+            queue.extend(graph.get_parents(index).iter().filter(|&&parent| parent >= lowest_index));
+            past.push(index);
+        }
+    }
+    past
+}
+
+/// Lists the tangle's own posts among the entries `range` whose key `is_local`.
+pub(super) fn list_own_posts(
+    graph: &Graph,
+    range: Range<u32>,
+    is_local: impl Fn(&PublicKey) -> bool,
+) -> Vec<(u32, UnsavedPost)> {
+    let is_own = |index: &u32| {
+        is_local(&graph.get_author(*index).1)
+            && graph.get_control_post(*index).is_none_or(|post| post.tangle() == graph.tangle())
+    };
+    let describe_post = |index| {
+        // An `identity_root` has no time of its own.
+        let timestamp = graph.get_timestamp(if index == 0 { graph.len() - 1 } else { index });
+        (index, UnsavedPost { id: graph.get_id(index), timestamp, relay: None })
+    };
+    (range.start..range.end.min(graph.len())).filter(is_own).map(describe_post).collect()
+}
