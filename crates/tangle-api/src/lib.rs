@@ -10,6 +10,7 @@ mod error;
 mod extract;
 pub mod limits;
 mod openapi;
+mod parameters;
 mod routes;
 mod server;
 pub mod types;

@@ -39,6 +39,7 @@ pub struct IdsResponse {
 
 /// The body of `PUT /v1/profile`, which returns [`IdResponse`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct NameRequest {
     pub name: String,
 }

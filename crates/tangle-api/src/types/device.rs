@@ -25,6 +25,7 @@ pub struct DeviceKey {
 
 /// The body of `POST /v1/devices/invites`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct DeviceInviteRequest {
     /// `standard`, the default, or `manage`.
     #[serde(default)]
@@ -80,6 +81,7 @@ pub struct FeedMembers {
 
 /// The body of `POST /v1/apps`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct CreateAppRequest {
     pub name: String,
     /// The feeds of the app key's scope.

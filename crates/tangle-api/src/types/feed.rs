@@ -7,6 +7,7 @@ use super::Role;
 
 /// The body of `POST /v1/feeds`, which returns [`IdResponse`](super::IdResponse).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct CreateFeedRequest {
     pub name: String,
     #[serde(default)]
@@ -57,6 +58,7 @@ pub struct Member {
 
 /// The body of `POST /v1/feeds/{feed}/grants`, which returns [`IdResponse`](super::IdResponse).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct GrantRequest {
     /// Identity IDs, `contact` tickets, or names or ID prefixes of people known in the feed.
     pub identities: Vec<String>,
@@ -65,6 +67,7 @@ pub struct GrantRequest {
 
 /// The body of `POST /v1/feeds/{feed}/revocations`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct RevocationRequest {
     /// The same forms as in a grant.
     pub identities: Vec<String>,
@@ -91,6 +94,7 @@ pub struct LapsedMemberList {
 
 /// The body of `POST /v1/feeds/{feed}/restorations`, which returns the restored members as [`MemberList`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct RestorationRequest {
     /// The lapsed members to grant again. The default is all of them.
     #[serde(default)]

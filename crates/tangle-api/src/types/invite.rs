@@ -7,6 +7,7 @@ use super::Role;
 
 /// The body of `POST /v1/feeds/{feed}/invites`, which returns [`Invite`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct CreateInviteRequest {
     /// The default is `writer`.
     #[serde(default)]
@@ -43,6 +44,7 @@ pub struct InviteList {
 
 /// The body of `POST /v1/joins`, which returns [`Join`], and of `POST /v1/qr-codes`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct TicketRequest {
     pub ticket: String,
     /// How long to wait for the other device, in seconds. The default is 0.

@@ -44,6 +44,7 @@ pub enum PostState {
 
 /// The body of `POST /v1/feeds/{feed}/posts`, which returns [`Post`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct CreatePostRequest {
     /// At most 65,536 bytes of UTF-8.
     pub text: String,
@@ -72,6 +73,7 @@ pub enum WaitCondition {
 
 /// The body of `POST /v1/feeds/{feed}/posts/batch`, which returns [`IdsResponse`](super::IdsResponse).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct CreatePostBatchRequest {
     /// At most 1,000 posts.
     pub posts: Vec<CreatePostRequest>,
@@ -79,12 +81,14 @@ pub struct CreatePostBatchRequest {
 
 /// The body of `PATCH /v1/posts/{id}`. It and `DELETE /v1/posts/{id}` return the changed [`Post`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct EditPostRequest {
     pub text: String,
 }
 
 /// The body of `PUT /v1/posts/{id}/visibility`, which returns the changed [`Post`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct VisibilityRequest {
     pub is_hidden: bool,
 }

@@ -74,6 +74,7 @@ pub struct DeliveryProblem {
 
 /// The body of `PUT /v1/network`, which returns [`Status`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct NetworkRequest {
     pub is_online: bool,
     /// A network ticket, for a device that was initialized without one.
@@ -83,6 +84,7 @@ pub struct NetworkRequest {
 
 /// The body of `POST /v1/sync`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct SyncRequest {
     /// The other device's `peer_ticket`.
     pub peer: String,
@@ -150,6 +152,7 @@ pub struct WebLogin {
 
 /// The body of `POST /v1/web-logins/redemptions`, the only call that needs no token.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct WebLoginRedemption {
     pub code: String,
 }

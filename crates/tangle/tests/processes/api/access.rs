@@ -73,8 +73,8 @@ fn an_app_token_reaches_only_its_scope() -> Result<()> {
     let created: Value = owner.api.call("POST", "/v1/apps", json!({"name": "bot", "feeds": ["Garden"]}))?;
     let app = ApiClient::new(&owner.api.url, created["token"].as_str().unwrap());
 
-    let body = json!({"text": "x", "posts": [{"text": "x"}]});
     for (method, template) in list_routes(&app)? {
+        let body = if template.ends_with("/batch") { json!({"posts": [{"text": "x"}]}) } else { json!({"text": "x"}) };
         if method == "GET" && ["/v1/status", "/v1/feeds", "/v1/events"].contains(&template.as_str()) {
             continue;
         }

@@ -3,6 +3,7 @@
 mod access;
 mod changes;
 mod events;
+mod parameters;
 mod posts;
 
 use serde_json::Value;
