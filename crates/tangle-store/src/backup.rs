@@ -6,9 +6,9 @@ use std::io;
 use serde::Serialize;
 
 use crate::check::{CheckDepth, check_records};
-use crate::disk::{Disk, FileName};
+use crate::disk::{Disk, FileName, read_if_intact};
 use crate::limits::MAX_BACKUP_ATTEMPTS;
-use crate::log::recovery::{check_format_file, read_if_intact, write_format_file};
+use crate::log::recovery::{check_format_file, write_format_file};
 use crate::log::snapshot::SNAPSHOT_FILES;
 use crate::{Result, StoreError};
 

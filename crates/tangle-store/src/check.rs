@@ -3,9 +3,9 @@
 use serde::Serialize;
 use tangle_core::{Post, TangleId, verify_posts};
 
-use crate::disk::Disk;
+use crate::disk::{Disk, read_if_intact};
 use crate::limits::MAX_BATCH_POSTS;
-use crate::log::recovery::{Recovery, read_if_intact};
+use crate::log::recovery::Recovery;
 use crate::log::snapshot::{SNAPSHOT_FILES, decode_snapshot};
 use crate::reader::TangleReader;
 use crate::{Result, StoreError};

@@ -10,7 +10,7 @@ use tangle_core::{
     append_serialized,
 };
 
-use crate::log::snapshot::take_value;
+use crate::serialization::take_value;
 
 const SIGNATURE_BYTES: usize = 64;
 

@@ -15,6 +15,7 @@ use crate::log::snapshot::{encode_snapshot, write_snapshot};
 use crate::log::writer::LogWriter;
 use crate::operation::{Operation, ValueChange, build_frame};
 use crate::store::loading::{LoadRequest, LoadResult};
+use crate::store::maintenance::{MaintenanceOutcome, MaintenanceTask};
 use crate::verification::{Chunk, Priority, VerifiedChunk, verify_chunks};
 
 /// The kind of thread that a job belongs on.
@@ -24,6 +25,8 @@ pub enum Lane {
     Compute,
     /// Blocking writes. At most one is in flight.
     Disk,
+    /// Blocking reads and writes that no commit waits for. At most one is in flight.
+    Maintenance,
 }
 
 /// Every job must be run, and its result passed to [`Store::complete_job`](crate::Store::complete_job).
@@ -38,6 +41,7 @@ pub(crate) enum Task {
     /// Does no work. Its round trip lets the owner serve other tangles before insertion into this one continues.
     Resume(TangleId),
     Load(Box<LoadRequest>),
+    Maintain(Box<MaintenanceTask>),
     Function(Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>),
     Disk {
         disk: Arc<dyn Disk>,
@@ -57,6 +61,7 @@ pub(crate) enum Outcome {
     Verified(Priority, Vec<VerifiedChunk>),
     Resumed(TangleId),
     Loaded(Box<LoadResult>),
+    Maintained(Box<MaintenanceOutcome>),
     Output(Box<dyn Any + Send>),
     Disk { writer: LogWriter, outcome: DiskOutcome },
 }
@@ -80,6 +85,7 @@ impl Job {
         match self.0 {
             Task::Verify(..) | Task::Resume(_) | Task::Load(_) | Task::Function(_) => Lane::Compute,
             Task::Disk { .. } => Lane::Disk,
+            Task::Maintain(_) => Lane::Maintenance,
         }
     }
 
@@ -112,6 +118,7 @@ impl Job {
             Task::Verify(priority, chunks) => Outcome::Verified(priority, verify_chunks(chunks)),
             Task::Resume(tangle) => Outcome::Resumed(tangle),
             Task::Load(request) => Outcome::Loaded(Box::new(request.run())),
+            Task::Maintain(task) => Outcome::Maintained(Box::new(task.run())),
             Task::Function(function) => Outcome::Output(function()),
             Task::Disk { disk, mut writer, task } => {
                 let outcome =

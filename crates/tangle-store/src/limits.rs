@@ -2,6 +2,8 @@
 
 /// The on-disk format that this crate reads and writes.
 pub const FORMAT_VERSION: u32 = 1;
+/// The layout of the rows of `put_rows`. Rows with another version are discarded when a store is opened.
+pub const ROW_VERSION: u32 = 1;
 /// Signatures in one verification job.
 pub const MAX_BATCH_POSTS: usize = 1024;
 /// A submission of at most this many new posts overtakes the backlogs of other tangles.
@@ -16,12 +18,14 @@ pub const MAX_STORED_REJECTIONS: usize = 100_000;
 pub const TARGET_RECORD_BYTES: usize = 32 << 10;
 /// Bytes that one compaction job moves, which bounds how long it delays a commit.
 pub const MAX_COMPACTION_STEP_BYTES: usize = 2 << 20;
+/// Bytes that one maintenance job writes between two syncs.
+pub const MAX_MAINTENANCE_STEP_BYTES: usize = 1 << 20;
 /// Bytes that one scrub job reads.
 pub const MAX_SCRUB_STEP_BYTES: usize = 1 << 20;
 /// Bytes of intact posts after a damaged record that a repair keeps. The rest is fetched again.
 pub const MAX_SALVAGED_BYTES: usize = 256 << 20;
 /// File descriptors that a store keeps open.
-pub const MAX_OPEN_FILES: usize = 64;
+pub const MAX_OPEN_FILES: usize = 128;
 /// Passes of an online backup. Each pass copies only what the previous ones lack.
 pub const MAX_BACKUP_ATTEMPTS: usize = 100;
 /// What a post costs in memory beyond its body and ancestor lists, for the byte limits.

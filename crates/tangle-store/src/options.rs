@@ -1,5 +1,8 @@
 //! Configurable limits of a store.
 
+use crate::disk::TreeName;
+use crate::tree::TreeOptions;
+
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
     /// Graphs are evicted, least recently used first, when together they exceed this size.
@@ -16,6 +19,10 @@ pub struct StoreOptions {
     pub verification_concurrency: usize,
     /// Whether to keep the store-wide arrival sequence of `list_arrivals`.
     pub tracks_arrivals: bool,
+    /// The cache of each of the two indexes.
+    pub index_cache_bytes: usize,
+    /// An index writes its changes to disk when they take this much memory.
+    pub max_memtable_bytes: usize,
     /// A segment is sealed when it reaches this size.
     pub segment_bytes: u32,
     /// The zeros that a small commit writes beyond the end of the log, to make the next syncs cheaper.
@@ -37,6 +44,8 @@ impl StoreOptions {
             max_held_bytes: 512 << 20,
             verification_concurrency: 8,
             tracks_arrivals: true,
+            index_cache_bytes: 1 << 20,
+            max_memtable_bytes: 1 << 20,
             segment_bytes: 32 << 20,
             preallocated_bytes: 32 << 10,
             snapshot_interval_bytes: 4 << 20,
@@ -48,10 +57,17 @@ impl StoreOptions {
         Self {
             max_held_bytes: 2 << 30,
             tracks_arrivals: false,
+            index_cache_bytes: 16 << 20,
+            max_memtable_bytes: 4 << 20,
             snapshot_interval_bytes: 16 << 20,
             compacts_eagerly: false,
             ..Self::for_device()
         }
+    }
+
+    pub(crate) fn get_tree_options(&self, name: TreeName, layout_version: u32) -> TreeOptions {
+        let absorbed_bytes = self.max_memtable_bytes as u64 / 16;
+        TreeOptions { name, layout_version, cache_bytes: self.index_cache_bytes, absorbed_bytes }
     }
 }
 

@@ -8,8 +8,7 @@ use std::io;
 
 use tangle_core::append_serialized;
 
-use crate::disk::{Disk, FileName};
-use crate::log::recovery::read_if_intact;
+use crate::disk::{Disk, FileName, read_if_intact};
 
 const HEADER_BYTES: usize = 8;
 /// The file is rewritten when its garbage exceeds this plus the size of its live records.

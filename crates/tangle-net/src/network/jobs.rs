@@ -32,6 +32,7 @@ pub(crate) struct JobRunner {
     compute_pool: ThreadPool,
     decoding_pool: ThreadPool,
     disk_pool: ThreadPool,
+    maintenance_pool: ThreadPool,
     notifier: LoopSender<Notification>,
     running_count: usize,
     may_run_inline: bool,
@@ -50,6 +51,7 @@ impl JobRunner {
             // Posts are freed on other threads, and the allocator keeps that memory for the thread that decoded them.
             decoding_pool: ThreadPool::new("tangle-decode", MAX_DECODING_THREADS, 0),
             disk_pool: ThreadPool::new("tangle-disk", 1, 0),
+            maintenance_pool: ThreadPool::new("tangle-maintain", 1, 0),
             notifier,
             running_count: 0,
             may_run_inline: true,
@@ -80,6 +82,7 @@ impl JobRunner {
                 return None;
             }
             Lane::Disk => &self.disk_pool,
+            Lane::Maintenance => &self.maintenance_pool,
         };
         self.running_count += 1;
         let notifier = self.notifier.clone();

@@ -1,6 +1,6 @@
 //! A store directory on the file system.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -21,7 +21,16 @@ pub struct FileDisk {
     directory_file: File,
     /// `None` when read-only.
     lock: Option<File>,
-    open_files: Mutex<HashMap<FileName, Arc<File>>>,
+    open_files: Mutex<OpenFiles>,
+}
+
+#[derive(Debug, Default)]
+struct OpenFiles {
+    /// Each with the value of `use_count` at its last use.
+    files: HashMap<FileName, (Arc<File>, u64)>,
+    /// The files with writes since their last sync. They stay open, so that the sync sees write errors.
+    unsynced: HashSet<FileName>,
+    use_count: u64,
 }
 
 impl FileDisk {
@@ -52,7 +61,7 @@ impl FileDisk {
         self.directory.join(name.to_string())
     }
 
-    fn lock_open_files(&self) -> MutexGuard<'_, HashMap<FileName, Arc<File>>> {
+    fn lock_open_files(&self) -> MutexGuard<'_, OpenFiles> {
         self.open_files.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -61,20 +70,24 @@ impl FileDisk {
             // Not cached: the process that holds the lock may replace the file.
             return File::open(self.get_path(name)).map(Arc::new);
         }
-        let mut open_files = self.lock_open_files();
-        if let Some(file) = open_files.get(&name) {
-            return Ok(file.clone());
-        }
-        if open_files.len() >= MAX_OPEN_FILES {
-            // Closes the oldest segment. A file that is being written stays open, so that its fsync sees write errors.
-            let oldest = open_files.keys().copied().filter(|name| *name != FileName::Temporary).min();
-            open_files.retain(|name, _| Some(*name) != oldest);
+        {
+            let OpenFiles { files, use_count, .. } = &mut *self.lock_open_files();
+            *use_count += 1;
+            if let Some((file, last_use)) = files.get_mut(&name) {
+                *last_use = *use_count;
+                return Ok(file.clone());
+            }
         }
         // A file that is missing with its whole directory is unreadable, and not lost.
         self.check_directory()?;
         let file = Arc::new(get_write_options().open(self.get_path(name))?);
-        open_files.insert(name, file.clone());
-        Ok(file)
+        let OpenFiles { files, unsynced, use_count } = &mut *self.lock_open_files();
+        if files.len() >= MAX_OPEN_FILES {
+            let synced = files.iter().filter(|(name, _)| !unsynced.contains(name));
+            let least_recent = synced.min_by_key(|(_, (_, last_use))| last_use).map(|(name, _)| *name);
+            files.retain(|name, _| Some(*name) != least_recent);
+        }
+        Ok(files.entry(name).or_insert((file, *use_count)).0.clone())
     }
 
     /// Fails if `path` no longer names the open `file`. Writes to such a file succeed, and are lost with the process.
@@ -98,7 +111,9 @@ impl FileDisk {
             return Err(io::ErrorKind::ReadOnlyFilesystem.into());
         }
         self.check_directory()?;
-        self.lock_open_files().remove(&name);
+        let open_files = &mut *self.lock_open_files();
+        open_files.files.remove(&name);
+        open_files.unsynced.remove(&name);
         Ok(self.get_path(name))
     }
 }
@@ -136,6 +151,21 @@ impl Disk for FileDisk {
         self.open_file(name)?.read_exact_at(buffer, offset)
     }
 
+    #[cfg(target_os = "linux")]
+    fn read_cached_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        use rustix::io::{Errno, ReadWriteFlags, preadv2};
+
+        let (file, end) = (self.open_file(name)?, offset + buffer.len() as u64);
+        match preadv2(&file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+            Ok(length) if length == buffer.len() => Ok(()),
+            Ok(_) if file.metadata()?.len() < end => Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(_) | Err(Errno::INTR) => Err(io::ErrorKind::WouldBlock.into()),
+            // Some file systems, such as tmpfs, do not support the flag.
+            Err(Errno::OPNOTSUPP) => file.read_exact_at(buffer, offset),
+            Err(error) => Err(error.into()),
+        }
+    }
+
     /// Tolerates a file that the lock's holder truncates or replaces meanwhile, as it does during an online backup.
     fn read_to_end(&self, name: FileName, offset: u64) -> io::Result<Vec<u8>> {
         let mut file = File::open(self.get_path(name))?;
@@ -153,6 +183,7 @@ impl Disk for FileDisk {
     }
 
     fn write_at(&self, name: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.lock_open_files().unsynced.insert(name);
         self.open_file(name)?.write_all_at(data, offset)
     }
 
@@ -163,6 +194,7 @@ impl Disk for FileDisk {
     fn sync_file(&self, name: FileName) -> io::Result<()> {
         let file = self.open_file(name)?;
         file.sync_data()?;
+        self.lock_open_files().unsynced.remove(&name);
         Self::check_path(&file, &self.get_path(name))
     }
 

@@ -1,6 +1,6 @@
 //! A deterministic in-memory disk with fault injection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -12,6 +12,7 @@ use super::{Disk, FileName};
 
 /// Smaller than a real sector, so that short writes also tear out of order.
 const SECTOR_BYTES: usize = 64;
+const CACHE_PAGE_BYTES: u64 = 512;
 const EIO: i32 = 5;
 
 /// A disk that tracks which contents and names are durable, and can lose the rest.
@@ -34,6 +35,8 @@ struct State {
     read_count: u64,
     failing_reads: Range<u64>,
     unreadable_ranges: Vec<(FileName, Range<u64>)>,
+    /// The pages that were read since `drop_cache`. `None` if everything is cached.
+    cached_pages: Option<BTreeSet<(FileName, u64)>>,
     marker_count: u64,
 }
 
@@ -170,6 +173,11 @@ impl MemoryDisk {
         self.lock_state().unreadable_ranges.push((name, range));
     }
 
+    /// Makes `read_cached_at` fail with `WouldBlock` for all bytes until `read_at` has read them.
+    pub fn drop_cache(&self) {
+        self.lock_state().cached_pages = Some(BTreeSet::new());
+    }
+
     pub fn clear_read_errors(&self) {
         let mut state = self.lock_state();
         state.failing_reads = 0..0;
@@ -197,6 +205,10 @@ impl MemoryDisk {
     }
 }
 
+fn iterate_pages(name: FileName, range: Range<u64>) -> impl Iterator<Item = (FileName, u64)> {
+    (range.start / CACHE_PAGE_BYTES..range.end.div_ceil(CACHE_PAGE_BYTES)).map(move |page| (name, page))
+}
+
 impl Disk for MemoryDisk {
     fn list_files(&self) -> io::Result<Vec<FileName>> {
         Ok(self.start_call()?.directory.keys().copied().collect())
@@ -213,9 +225,20 @@ impl Disk for MemoryDisk {
         if state.failing_reads.contains(&(state.read_count - 1)) || state.unreadable_ranges.iter().any(overlaps) {
             return Err(io::Error::from_raw_os_error(EIO));
         }
+        if let Some(cached_pages) = &mut state.cached_pages {
+            cached_pages.extend(iterate_pages(name, offset..end));
+        }
         let data = &state.get_inode(name)?.data;
         buffer.copy_from_slice(data.get(offset as usize..end as usize).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
+    }
+
+    fn read_cached_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut pages = iterate_pages(name, offset..offset + buffer.len() as u64);
+        if self.lock_state().cached_pages.as_ref().is_some_and(|cached| !pages.all(|page| cached.contains(&page))) {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        self.read_at(name, offset, buffer)
     }
 
     fn create_file(&self, name: FileName) -> io::Result<()> {

@@ -1,10 +1,12 @@
 //! The directory that a store lives in, as a trait, so that tests and the simulator can inject faults.
 
+mod access;
 mod file;
 mod memory;
 
 use std::{fmt, io};
 
+pub(crate) use access::{DiskReader, FileAppender};
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
 
@@ -23,6 +25,19 @@ pub enum FileName {
     Unsynced,
     /// The next version of `Unsynced`, until it is renamed.
     UnsyncedTemporary,
+    /// Like `Temporary`, for the maintenance lane.
+    MaintenanceTemporary,
+    /// The list of an index's runs.
+    Manifest(TreeName),
+    /// Sorted rows of an index.
+    Run(TreeName, u32),
+}
+
+/// A rebuildable index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum TreeName {
+    /// What the store's users derive from each tangle's log.
+    Rows,
 }
 
 impl FileName {
@@ -33,6 +48,9 @@ impl FileName {
             None if name == "temporary" => Self::Temporary,
             None if name == "unsynced" => Self::Unsynced,
             Some(("unsynced", "new")) => Self::UnsyncedTemporary,
+            Some(("maintenance", "new")) => Self::MaintenanceTemporary,
+            Some(("rows", "manifest")) => Self::Manifest(TreeName::Rows),
+            Some((number, "rows")) => Self::Run(TreeName::Rows, number.parse().ok()?),
             Some(("index", copy)) => Self::Snapshot(copy.parse().ok()?),
             Some((number, "log")) => Self::Segment(number.parse().ok()?),
             _ => return None,
@@ -50,6 +68,9 @@ impl fmt::Display for FileName {
             Self::Temporary => formatter.write_str("temporary"),
             Self::Unsynced => formatter.write_str("unsynced"),
             Self::UnsyncedTemporary => formatter.write_str("unsynced.new"),
+            Self::MaintenanceTemporary => formatter.write_str("maintenance.new"),
+            Self::Manifest(TreeName::Rows) => formatter.write_str("rows.manifest"),
+            Self::Run(TreeName::Rows, number) => write!(formatter, "{number:08}.rows"),
         }
     }
 }
@@ -72,6 +93,11 @@ pub trait Disk: Send + Sync {
     fn sync_directory(&self) -> io::Result<()>;
     /// Returns the frame marker of a new segment. Authors of posts must not be able to predict it.
     fn generate_marker(&self) -> [u8; 8];
+
+    /// Like `read_at`, but fails with `WouldBlock` instead of waiting for the medium, where the system can tell.
+    fn read_cached_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_at(name, offset, buffer)
+    }
 
     /// Reads from `offset` to the end of the file.
     fn read_to_end(&self, name: FileName, offset: u64) -> io::Result<Vec<u8>> {
@@ -105,4 +131,12 @@ pub trait Disk: Send + Sync {
 /// readable later, and must stay untouched.
 pub(crate) fn is_data_loss(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+}
+
+/// Reads from `offset` to the end, or returns `None` if the file is missing or too short.
+pub(crate) fn read_if_intact(disk: &dyn Disk, name: FileName, offset: u64) -> io::Result<Option<Vec<u8>>> {
+    match disk.read_to_end(name, offset) {
+        Err(error) if is_data_loss(&error) => Ok(None),
+        result => result.map(Some),
+    }
 }

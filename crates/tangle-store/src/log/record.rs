@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{TangleId, append_serialized};
 
 use crate::disk::{Disk, FileName, is_data_loss};
+use crate::serialization::compute_checksum;
 
 /// Two records are read with one call when at most this many bytes lie between them.
 const MAX_READ_GAP_BYTES: u32 = 4 << 10;
@@ -105,10 +106,6 @@ impl Record {
     pub fn get_payload(&self) -> Option<&Bytes> {
         (compute_checksum(&self.payload) == self.payload_checksum).then_some(&self.payload)
     }
-}
-
-pub(crate) fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
-    crc32fast::hash(bytes).to_le_bytes()
 }
 
 /// Appends a record to `output`, and returns the length of its head.

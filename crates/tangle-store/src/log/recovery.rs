@@ -9,7 +9,7 @@ use super::frame::{LogPosition, MARKER_BYTES, Marker, check_frame, decode_change
 use super::index::Index;
 use super::record::{RecordKind, TangleNumber};
 use super::snapshot::{SNAPSHOT_FILES, decode_snapshot};
-use crate::disk::{Disk, FileName, is_data_loss};
+use crate::disk::{Disk, FileName, read_if_intact};
 use crate::limits::FORMAT_VERSION;
 use crate::{OpenReport, Result, StoreError};
 
@@ -42,14 +42,6 @@ pub(crate) fn check_format_file(disk: &dyn Disk) -> Result<()> {
         Some(FORMAT_VERSION) => Ok(()),
         Some(found) => Err(StoreError::UnsupportedVersion { found, supported: FORMAT_VERSION }),
         None => Err(StoreError::NotAStore),
-    }
-}
-
-/// Reads from `offset` to the end, or returns `None` if the file is missing, too short or unreadable for good.
-pub(crate) fn read_if_intact(disk: &dyn Disk, name: FileName, offset: u64) -> io::Result<Option<Vec<u8>>> {
-    match disk.read_to_end(name, offset) {
-        Err(error) if is_data_loss(&error) => Ok(None),
-        result => result.map(Some),
     }
 }
 

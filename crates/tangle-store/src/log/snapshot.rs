@@ -4,13 +4,12 @@
 
 use std::io;
 
-use serde::Deserialize;
-
 use tangle_core::append_serialized;
 
 use super::index::{ArrivalRun, Extent, Index};
-use super::record::{Location, TangleNumber, compute_checksum};
+use super::record::{Location, TangleNumber};
 use crate::disk::{Disk, FileName};
+use crate::serialization::{compute_checksum, take_value};
 
 pub(crate) const SNAPSHOT_FILES: [FileName; 2] = [FileName::Snapshot(0), FileName::Snapshot(1)];
 
@@ -103,11 +102,4 @@ fn decode_location(input: &mut &[u8], previous: &mut Location) -> Option<Locatio
         length: head_length + payload_length,
     };
     Some(*previous)
-}
-
-/// Deserializes one value and advances `input` past it.
-pub(crate) fn take_value<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Option<T> {
-    let (value, rest) = postcard::take_from_bytes(input).ok()?;
-    *input = rest;
-    Some(value)
 }

@@ -57,6 +57,11 @@ impl CommitQueue {
         commit_number <= self.durable_number
     }
 
+    /// Returns the number of the commit after which everything that was queued so far is durable.
+    pub fn get_last_needed_number(&self) -> u64 {
+        self.last_needed_number
+    }
+
     pub fn get_pending_bytes(&self) -> usize {
         self.open.bytes + self.in_flight.as_ref().map_or(0, |commit| commit.bytes)
     }

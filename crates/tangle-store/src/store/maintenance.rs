@@ -4,12 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use super::Store;
-use crate::job::DiskTask;
+use crate::disk::{Disk, FileName};
+use crate::job::{DiskTask, Task};
 use crate::log::compaction::select_segment;
 use crate::log::frame::LogPosition;
 use crate::log::index::Change;
 use crate::log::record::TangleNumber;
 use crate::log::scrub::{ScrubCursor, ScrubStep};
+use crate::tree::{MergeOutcome, MergeTask};
 
 /// The log grows by at least this many times the snapshot's size between snapshots, which bounds their cost.
 const LOG_BYTES_PER_SNAPSHOT_BYTE: u64 = 8;
@@ -37,6 +39,7 @@ pub(super) struct Maintenance {
     is_idle: bool,
     /// The segment being emptied. Its first step changes the figures by which it was selected.
     compacted_segment: Option<u32>,
+    is_task_running: bool,
     scrub_cursor: ScrubCursor,
     is_scrub_step_due: bool,
     is_scrub_pass_complete: bool,
@@ -64,7 +67,46 @@ impl Maintenance {
     }
 }
 
+pub(crate) enum MaintenanceTask {
+    MergeRows(Box<MergeTask>),
+    RemoveFiles(Arc<dyn Disk>, Vec<FileName>),
+}
+
+pub(crate) struct MaintenanceOutcome(Option<MergeOutcome>);
+
+impl MaintenanceTask {
+    pub fn run(self) -> MaintenanceOutcome {
+        match self {
+            Self::MergeRows(task) => return MaintenanceOutcome(Some(task.run())),
+            Self::RemoveFiles(disk, names) => names.into_iter().for_each(|name| drop(disk.remove_file(name))),
+        }
+        MaintenanceOutcome(None)
+    }
+}
+
 impl Store {
+    pub(super) fn start_maintenance_task(&mut self) -> Option<Task> {
+        if self.maintenance.is_task_running || self.maintenance.backoff_commit_count > 0 {
+            return None;
+        }
+        let obsolete_files = self.rows.tree.take_obsolete_files();
+        let task = match obsolete_files.is_empty() {
+            true => MaintenanceTask::MergeRows(Box::new(
+                self.start_row_flush().or_else(|| self.rows.tree.start_merge(u64::MAX))?,
+            )),
+            false => MaintenanceTask::RemoveFiles(self.disk.clone(), obsolete_files),
+        };
+        self.maintenance.is_task_running = true;
+        Some(Task::Maintain(Box::new(task)))
+    }
+
+    pub(super) fn finish_maintenance_task(&mut self, outcome: MaintenanceOutcome) {
+        self.maintenance.is_task_running = false;
+        if let Some(Err(error)) = outcome.0.map(|outcome| self.finish_row_task(outcome)) {
+            self.postpone_maintenance(&error);
+        }
+    }
+
     pub(super) fn start_overdue_maintenance(&mut self) -> Option<DiskTask> {
         (self.maintenance.commit_count >= COMMITS_PER_MAINTENANCE_JOB).then(|| self.start_maintenance())?
     }
@@ -142,6 +184,7 @@ impl Store {
 
     /// Makes recovery able to tell damage to the last commit from a torn write, by a snapshot or a frame after it.
     pub(super) fn request_shutdown_writes(&mut self) {
+        self.rows.is_flush_requested |= self.rows.tree.get_unfrozen_bytes() > 0;
         let maintenance = &mut self.maintenance;
         if self.counters.commit_count == 0 || maintenance.bytes_since_snapshot == 0 {
             return;

@@ -5,10 +5,11 @@ mod graphs;
 mod held;
 mod ingest;
 pub(crate) mod loading;
-mod maintenance;
+pub(crate) mod maintenance;
 mod read;
 mod repair;
 mod revocations;
+mod rows;
 mod search;
 mod values;
 
@@ -22,14 +23,17 @@ use self::commit::CommitQueue;
 use self::graphs::{GraphCache, LoadedGraph};
 use self::ingest::IngestQueue;
 use self::maintenance::Maintenance;
-use crate::disk::Disk;
+use self::rows::{RowStore, TangleRows};
+use crate::disk::{Disk, TreeName};
 use crate::job::{Outcome, Task};
+use crate::limits::ROW_VERSION;
 use crate::log::index::{Index, IndexedTangle};
 use crate::log::record::{RecordKind, TangleNumber};
 use crate::log::recovery::Recovery;
 use crate::log::writer::LogWriter;
 use crate::operation::Operation;
 use crate::reader::TangleReader;
+use crate::tree::Tree;
 use crate::unsynced::UnsyncedValues;
 use crate::verification::VerificationQueue;
 use crate::{Job, JobResult, OpenReport, Result, StoreError, StoreEvent, StoreOptions, StoreStatistics};
@@ -57,6 +61,7 @@ pub struct Store {
     submission_count: u64,
     commits: CommitQueue,
     unsynced: UnsyncedValues,
+    rows: RowStore,
     maintenance: Maintenance,
     /// Tangles that await repair. Nothing is inserted into them.
     damaged_tangles: BTreeSet<TangleId>,
@@ -70,6 +75,7 @@ struct TangleState {
     /// `None` until something of the tangle is written.
     number: Option<TangleNumber>,
     loaded: Option<Box<LoadedGraph>>,
+    rows: Option<TangleRows>,
     /// `None` if no submission is pending.
     ingest: Option<Box<IngestQueue>>,
     /// The number of the commit with the tangle's latest operation.
@@ -100,6 +106,11 @@ impl Store {
         };
         let mut store = Self {
             unsynced: UnsyncedValues::load(&*disk)?,
+            rows: RowStore::new(Tree::open(
+                disk.clone(),
+                &disk.list_files()?,
+                options.get_tree_options(TreeName::Rows, ROW_VERSION),
+            )?),
             disk,
             writer: Some(writer),
             tangles: index.tangles.iter().filter_map(get_state).collect(),
@@ -122,6 +133,7 @@ impl Store {
         let large_tangles =
             store.index.tangles.values().filter(is_large).filter_map(|indexed| Some((indexed.id?, None)));
         store.graph_cache.large_tangles = large_tangles.collect();
+        store.load_row_spaces()?;
         store.repair_gaps()?;
         store.repair_suspect_entries(suspect_entries)?;
         Ok(store)
@@ -141,7 +153,7 @@ impl Store {
     pub fn poll_job(&mut self) -> Option<Job> {
         let verification = self.verification.start_batch().map(|(priority, chunks)| Task::Verify(priority, chunks));
         let task = verification.or_else(|| self.start_disk_task());
-        task.or_else(|| self.ready_tasks.pop_front()).map(Job)
+        task.or_else(|| self.ready_tasks.pop_front()).or_else(|| self.start_maintenance_task()).map(Job)
     }
 
     pub fn complete_job(&mut self, result: JobResult) {
@@ -151,6 +163,7 @@ impl Store {
                 chunks.into_iter().for_each(|chunk| self.receive_verified_chunk(chunk));
             }
             Outcome::Loaded(result) => self.finish_load(*result),
+            Outcome::Maintained(outcome) => self.finish_maintenance_task(*outcome),
             Outcome::Resumed(tangle) => self.resume_submissions(&tangle),
             Outcome::Output(_) => panic!("the output of `Job::from_function` belongs to the store's owner"),
             Outcome::Disk { writer, outcome } => self.finish_disk_task(writer, outcome),
@@ -236,6 +249,7 @@ impl Store {
         self.unload_graph(tangle);
         self.graph_cache.large_tangles.remove(tangle);
         self.damaged_tangles.remove(tangle);
+        self.clear_rows(tangle);
         self.tangles.remove(tangle);
     }
 

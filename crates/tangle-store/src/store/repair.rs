@@ -95,6 +95,7 @@ impl Store {
         Arc::make_mut(&mut self.index).truncate_tangle(number, count);
         self.commits.push_operation(Operation::Bare(RecordKind::Truncate { tangle: number, count }), 0);
         self.unload_graph(tangle);
+        self.clear_rows(tangle);
         self.tangles.entry(*tangle).or_default().checkpoint = None;
         self.install_graph(tangle, graph, held);
         self.rewrite_held(tangle);

@@ -6,6 +6,7 @@ mod files;
 mod held;
 mod ingest;
 mod loading;
+mod rows;
 mod space;
 mod support;
 mod unsynced;

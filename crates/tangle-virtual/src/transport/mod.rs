@@ -131,7 +131,7 @@ impl Transport {
     pub fn draw_job_delay(&mut self, lane: Lane) -> Duration {
         self.rng.random_range(match lane {
             Lane::Compute => self.options.compute_job_time.clone(),
-            Lane::Disk => self.options.disk_job_time.clone(),
+            Lane::Disk | Lane::Maintenance => self.options.disk_job_time.clone(),
         })
     }
 

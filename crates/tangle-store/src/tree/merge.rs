@@ -1,0 +1,94 @@
+//! Merges memtables and adjacent runs into one run, in steps of bounded size.
+
+use std::io;
+use std::sync::Arc;
+
+use super::manifest::Manifest;
+use super::memtable::Cell;
+use super::reader::{MergingCursor, Version};
+use super::run::{Run, RunReader};
+use super::space::{SpaceSet, split_key};
+use super::writer::RunWriter;
+use crate::disk::FileName;
+use crate::limits::MAX_MAINTENANCE_STEP_BYTES;
+
+pub(super) struct Merge {
+    pub inputs: Version,
+    /// No older run exists, so tombstones are dropped.
+    has_oldest_run: bool,
+    pub live_spaces: Arc<SpaceSet>,
+    cursor: MergingCursor,
+    writer: RunWriter,
+}
+
+impl Merge {
+    pub fn new(inputs: Version, has_oldest_run: bool, live_spaces: Arc<SpaceSet>, writer: RunWriter) -> Self {
+        Self { cursor: MergingCursor::new(&inputs, &[]), inputs, has_oldest_run, live_spaces, writer }
+    }
+
+    pub fn is_flush(&self) -> bool {
+        !self.inputs.memtables.is_empty()
+    }
+
+    pub fn get_output_name(&self) -> FileName {
+        self.writer.file.get_name()
+    }
+
+    pub fn get_input_bytes(&self) -> u64 {
+        self.inputs.runs.iter().map(Run::get_byte_count).sum()
+    }
+
+    /// Returns the new run after the last step. A flush has only one.
+    fn run_step(&mut self, reader: &RunReader) -> io::Result<Option<Run>> {
+        while let Some((full_key, mut cell)) = self.cursor.read_next(reader, Some(&self.live_spaces))? {
+            let space = split_key(&full_key).0;
+            cell.is_fresh |= self.has_oldest_run;
+            if cell.is_redundant() || !self.live_spaces.contains_any(&(space..=space)) {
+                continue;
+            }
+            let value = cell.value.map(|value| reader.load_value(value, space)).transpose()?;
+            self.writer.push_cell(&full_key, &Cell { value, is_fresh: cell.is_fresh });
+            if self.writer.file.buffer.len() >= MAX_MAINTENANCE_STEP_BYTES {
+                self.writer.file.sync_buffer(&*reader.disk.disk)?;
+                if !self.is_flush() {
+                    return Ok(None);
+                }
+            }
+        }
+        self.writer.finish(&*reader.disk.disk).map(Some)
+    }
+}
+
+/// One step of a merge, to be run on the maintenance lane.
+pub(crate) struct MergeTask {
+    pub(super) merge: Merge,
+    pub(super) reader: RunReader,
+    /// The present runs, and the header to write with the new ones. No manifest is written with an empty header.
+    pub(super) manifest: Manifest,
+    pub(super) layout_version: u32,
+}
+
+pub(crate) struct MergeOutcome {
+    pub(super) merge: Merge,
+    /// The new manifest, after the last step.
+    pub(super) result: io::Result<Option<Manifest>>,
+}
+
+impl MergeTask {
+    pub fn run(self) -> MergeOutcome {
+        let Self { mut merge, reader, mut manifest, layout_version } = self;
+        let disk = &*reader.disk.disk;
+        // Removing the output at once frees space on a full disk.
+        let step = merge.run_step(&reader).inspect_err(|_| drop(disk.remove_file(merge.get_output_name())));
+        let result = step.and_then(|run| {
+            let Some(run) = run else { return Ok(None) };
+            let start = manifest.runs.iter().position(|run| merge.inputs.runs.contains(run)).unwrap_or(0);
+            manifest.runs.splice(start..start + merge.inputs.runs.len(), [run]);
+            if !manifest.header.is_empty() {
+                manifest.write_file(disk, reader.tree, layout_version)?;
+            }
+            Ok(Some(manifest))
+        });
+        MergeOutcome { merge, result }
+    }
+}

@@ -1,0 +1,277 @@
+//! A log-structured merge tree for rebuildable indexes. `docs/storage-format.md` gives the byte layout.
+//!
+//! It has no write-ahead log: after a crash it has the rows of its last flush, and its owner derives the rest again
+//! from the post log. It has no threads either. Its owner runs one [`MergeTask`] at a time.
+
+mod block;
+mod cache;
+mod filter;
+mod manifest;
+mod memtable;
+mod merge;
+mod reader;
+mod run;
+mod space;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+
+use smallvec::SmallVec;
+
+use self::cache::BlockCache;
+use self::manifest::Manifest;
+pub(crate) use self::memtable::Cell;
+use self::memtable::Memtable;
+use self::merge::Merge;
+pub(crate) use self::merge::{MergeOutcome, MergeTask};
+pub(crate) use self::reader::TreeReader;
+use self::reader::Version;
+use self::run::{Run, RunReader};
+use self::space::SpaceSet;
+pub(crate) use self::space::{DamagedRows, Space, build_key};
+use self::writer::RunWriter;
+use crate::disk::{Disk, DiskReader, FileName, TreeName};
+
+/// The key of a row, of at most 16 KiB. Keys are compared as byte strings.
+pub type RowKey = SmallVec<[u8; 24]>;
+
+/// The space that always exists.
+pub(crate) const GLOBAL_SPACE: Space = 0;
+/// All runs are merged once this fraction of their bytes belongs to removed spaces.
+const GARBAGE_DIVISOR: u64 = 4;
+
+#[derive(Clone, Copy)]
+pub(crate) struct TreeOptions {
+    pub name: TreeName,
+    /// Files with another version are discarded.
+    pub layout_version: u32,
+    pub cache_bytes: usize,
+    /// A flush also rewrites the newest runs, up to this size in total.
+    pub absorbed_bytes: u64,
+}
+
+pub(crate) struct Tree {
+    options: TreeOptions,
+    reader: TreeReader,
+    /// Its first memtable takes the writes. The others are frozen, and await a flush.
+    version: Arc<Version>,
+    header: Vec<u8>,
+    spaces: Arc<SpaceSet>,
+    /// `spaces` at the last freeze, and at the last flushed one. A crash brings back a space that was removed later.
+    frozen_spaces: Arc<SpaceSet>,
+    flushed_spaces: Option<Arc<SpaceSet>>,
+    next_run: u32,
+    /// Unfinished merges. Each has newer runs than the one before it, and goes first.
+    merges: Vec<Merge>,
+    /// Lowered when a merge fills the disk.
+    max_merge_bytes: u64,
+    garbage_bytes: u64,
+    has_unfrozen_removal: bool,
+    /// Files that the manifest on disk may need, until the next one is durable.
+    orphans: Vec<FileName>,
+    /// Former versions, oldest first, each with the files that no later one needs.
+    retired: VecDeque<(Weak<Version>, Vec<FileName>)>,
+}
+
+impl Tree {
+    /// Reads the manifest. Without a usable one, the tree and its header are empty. `files` lists the disk.
+    pub fn open(disk: Arc<dyn Disk>, files: &[FileName], options: TreeOptions) -> io::Result<Self> {
+        let Manifest { header, runs } =
+            Manifest::read_file(&*disk, options.name, options.layout_version)?.unwrap_or_default();
+        let numbers = files.iter().filter_map(|name| match *name {
+            FileName::Run(tree, number) if tree == options.name => Some(number),
+            _ => None,
+        });
+        let unlisted = numbers.clone().filter(|number| runs.iter().all(|run| run.number != *number));
+        let orphans = unlisted.map(|number| FileName::Run(options.name, number)).collect();
+        let next_run = numbers.chain(runs.iter().map(|run| run.number)).max().unwrap_or(0) + 1;
+        let version = Arc::new(Version { memtables: vec![Arc::default()], runs });
+        let cache = Some(Arc::new(BlockCache::new(options.cache_bytes)));
+        let runs = RunReader { disk: DiskReader::new(disk), tree: options.name, cache };
+        let mut tree = Self {
+            options,
+            reader: TreeReader { runs, current: Arc::new(Mutex::new(version.clone())) },
+            version,
+            header,
+            spaces: Arc::default(),
+            frozen_spaces: Arc::default(),
+            flushed_spaces: None,
+            next_run,
+            merges: Vec::new(),
+            max_merge_bytes: u64::MAX,
+            garbage_bytes: 0,
+            has_unfrozen_removal: false,
+            orphans,
+            retired: VecDeque::new(),
+        };
+        tree.add_space(GLOBAL_SPACE);
+        Ok(tree)
+    }
+
+    /// Returns the header of the last flush.
+    pub fn get_header(&self) -> &[u8] {
+        &self.header
+    }
+
+    pub fn get_reader(&self) -> &TreeReader {
+        &self.reader
+    }
+
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.version.runs.iter().map(Run::get_byte_count).sum()
+    }
+
+    /// Returns the memory of the rows that were put since the last freeze.
+    pub fn get_unfrozen_bytes(&self) -> usize {
+        self.version.memtables[0].estimate_bytes()
+    }
+
+    /// Merges keep only the rows of added spaces. The owner adds its spaces again after each `open`.
+    pub fn add_space(&mut self, space: Space) {
+        Arc::make_mut(&mut self.spaces).insert_space(space);
+    }
+
+    /// Lets merges drop the rows of `space`, which take about `estimated_bytes`. The space must not be used again.
+    pub fn remove_space(&mut self, space: Space, estimated_bytes: u64) {
+        Arc::make_mut(&mut self.spaces).remove_space(space);
+        self.garbage_bytes += estimated_bytes;
+        self.has_unfrozen_removal = true;
+    }
+
+    /// Returns whether a flush would let a merge free much space.
+    pub fn needs_flush_to_reclaim(&self) -> bool {
+        self.has_unfrozen_removal && self.has_much_garbage()
+    }
+
+    fn has_much_garbage(&self) -> bool {
+        self.garbage_bytes > self.get_disk_bytes() / GARBAGE_DIVISOR
+    }
+
+    pub fn put_cell(&mut self, space: Space, key: &[u8], cell: Cell) {
+        self.version.memtables[0].put_cell(build_key(space, key), cell);
+    }
+
+    /// Forgets all rows. No task may be in flight.
+    pub fn clear_rows(&mut self) {
+        self.abandon_merges();
+        self.orphans.extend(self.version.runs.iter().map(|run| FileName::Run(self.options.name, run.number)));
+        self.install_version(Version { memtables: vec![Arc::default()], runs: Vec::new() }, Vec::new());
+    }
+
+    /// Makes a crash before the next flush leave an empty tree. It needs no free space.
+    pub fn remove_manifest(&mut self) -> io::Result<()> {
+        self.reader.runs.disk.disk.remove_file(FileName::Manifest(self.options.name))?;
+        self.reader.runs.disk.disk.sync_directory()
+    }
+
+    /// Ends the set of changes that the next flush writes.
+    pub fn freeze_rows(&mut self) {
+        let mut version = Version::clone(&self.version);
+        version.memtables.insert(0, Arc::default());
+        self.install_version(version, Vec::new());
+        (self.frozen_spaces, self.has_unfrozen_removal) = (self.spaces.clone(), false);
+    }
+
+    pub fn has_frozen_rows(&self) -> bool {
+        self.version.memtables.len() > 1
+    }
+
+    /// Returns the task that makes the frozen rows and `header` durable together.
+    pub fn start_flush(&mut self, header: Vec<u8>) -> MergeTask {
+        let totals = self.iterate_run_totals();
+        let run_count = totals.take_while(|(_, total)| *total <= self.options.absorbed_bytes).count();
+        let merge = self.create_merge(self.version.memtables[1..].to_vec(), run_count, self.frozen_spaces.clone());
+        self.create_task(merge, header)
+    }
+
+    /// Returns the next step of a merge of at most `max_bytes`, if one is due. A run is merged with all newer ones
+    /// once they are as large as it, so the number of runs and the rewrites of a row are logarithmic.
+    pub fn start_merge(&mut self, max_bytes: u64) -> Option<MergeTask> {
+        let live_spaces = self.flushed_spaces.clone()?;
+        let max_bytes = max_bytes.min(self.max_merge_bytes);
+        let reclaimed_bytes = (self.has_much_garbage() && !self.has_frozen_rows()).then(|| self.get_disk_bytes());
+        let totals = (1..).zip(self.iterate_run_totals()).take_while(|(_, (_, total))| *total <= max_bytes);
+        let due = totals.filter(|(_, (bytes, total))| *total >= 2 * bytes || Some(*total) == reclaimed_bytes).last();
+        let merge = match due {
+            Some((run_count, _)) => self.create_merge(Vec::new(), run_count, live_spaces),
+            None => self.merges.pop_if(|merge| merge.get_input_bytes() <= max_bytes)?,
+        };
+        Some(self.create_task(merge, self.header.clone()))
+    }
+
+    /// After an error the tree is as before the merge, and frozen rows stay frozen.
+    pub fn finish_task(&mut self, MergeOutcome { merge, result }: MergeOutcome) -> io::Result<()> {
+        match result {
+            Ok(None) => self.merges.push(merge),
+            Ok(Some(Manifest { header, runs })) => {
+                let mut memtables = self.version.memtables.clone();
+                if merge.is_flush() {
+                    memtables.truncate(memtables.len() - merge.inputs.memtables.len());
+                    self.flushed_spaces = Some(merge.live_spaces);
+                }
+                let mut obsolete = if header.is_empty() { Vec::new() } else { std::mem::take(&mut self.orphans) };
+                obsolete.extend(merge.inputs.runs.iter().map(|run| FileName::Run(self.options.name, run.number)));
+                self.header = header;
+                self.install_version(Version { memtables, runs }, obsolete);
+            }
+            Err(error) => {
+                if error.kind() == io::ErrorKind::StorageFull && !merge.is_flush() {
+                    self.max_merge_bytes = merge.get_input_bytes() / 2;
+                }
+                self.orphans.push(merge.get_output_name());
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Cancels the unfinished merges. `take_obsolete_files` then returns their outputs.
+    pub fn abandon_merges(&mut self) {
+        let outputs = self.merges.drain(..).map(|merge| merge.get_output_name()).collect();
+        self.retired.push_front((Weak::new(), outputs));
+    }
+
+    /// Returns the files that neither the manifest nor any reader needs.
+    pub fn take_obsolete_files(&mut self) -> Vec<FileName> {
+        let pop_unused = || self.retired.pop_front_if(|(version, _)| version.strong_count() == 0);
+        std::iter::from_fn(pop_unused).flat_map(|(_, files)| files).collect()
+    }
+
+    /// Yields the size of each run that is newer than all unfinished merges, and the total size up to it.
+    fn iterate_run_totals(&self) -> impl Iterator<Item = (u64, u64)> {
+        let first_busy_run = self.merges.last().map(|merge| &merge.inputs.runs[0]);
+        self.version.runs.iter().take_while(move |run| Some(*run) != first_busy_run).scan(0, |total, run| {
+            *total += run.get_byte_count();
+            Some((run.get_byte_count(), *total))
+        })
+    }
+
+    fn create_merge(&mut self, memtables: Vec<Arc<Memtable>>, run_count: usize, live_spaces: Arc<SpaceSet>) -> Merge {
+        // Each flush raises the limit, so a merge that filled the disk is tried again after as many new bytes.
+        let new_bytes: usize = memtables.iter().map(|memtable| memtable.estimate_bytes()).sum();
+        self.max_merge_bytes = self.max_merge_bytes.saturating_add(new_bytes as u64);
+        let has_oldest_run = run_count == self.version.runs.len();
+        if has_oldest_run {
+            self.garbage_bytes = 0;
+        }
+        let inputs = Version { memtables, runs: self.version.runs[..run_count].to_vec() };
+        self.next_run += 1;
+        Merge::new(inputs, has_oldest_run, live_spaces, RunWriter::new(self.options.name, self.next_run - 1))
+    }
+
+    fn create_task(&self, merge: Merge, header: Vec<u8>) -> MergeTask {
+        let reader = RunReader { cache: None, ..self.reader.runs.clone() };
+        let manifest = Manifest { header, runs: self.version.runs.clone() };
+        MergeTask { merge, reader, manifest, layout_version: self.options.layout_version }
+    }
+
+    fn install_version(&mut self, version: Version, obsolete_files: Vec<FileName>) {
+        self.retired.push_back((Arc::downgrade(&self.version), obsolete_files));
+        self.version = Arc::new(version);
+        *self.reader.current.lock().unwrap_or_else(PoisonError::into_inner) = self.version.clone();
+    }
+}

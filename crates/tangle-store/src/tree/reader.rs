@@ -1,0 +1,142 @@
+//! Reads the latest version of rows from all memtables and runs of a tree.
+
+use std::io;
+use std::ops::Bound;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use bytes::Bytes;
+
+use super::RowKey;
+use super::filter::KeyHash;
+use super::memtable::{Cell, Memtable};
+use super::run::{LazyValue, Run, RunCursor, RunReader};
+use super::space::{Space, SpaceSet, build_key, split_key};
+
+/// The parts of a tree, newest first. No file that a version needs is removed while the version is referenced.
+#[derive(Clone, Default)]
+pub(super) struct Version {
+    pub memtables: Vec<Arc<Memtable>>,
+    pub runs: Vec<Run>,
+}
+
+/// A handle that reads a tree from any thread.
+#[derive(Clone)]
+pub(crate) struct TreeReader {
+    pub(super) runs: RunReader,
+    pub(super) current: Arc<Mutex<Arc<Version>>>,
+}
+
+impl TreeReader {
+    pub fn without_blocking(mut self) -> Self {
+        self.runs.disk.may_block = false;
+        self
+    }
+
+    pub fn pin_version(&self) -> PinnedTree<'_> {
+        PinnedTree { runs: &self.runs, version: self.current.lock().unwrap_or_else(PoisonError::into_inner).clone() }
+    }
+}
+
+/// Keeps the tree's present files from being removed, and those that its rows refer to.
+#[derive(Clone)]
+pub(crate) struct PinnedTree<'a> {
+    runs: &'a RunReader,
+    version: Arc<Version>,
+}
+
+impl<'a> PinnedTree<'a> {
+    pub fn get_row(&self, space: Space, key: &[u8]) -> io::Result<Option<Bytes>> {
+        let full_key = build_key(space, key);
+        if let Some(cell) = self.version.memtables.iter().find_map(|memtable| memtable.get_cell(&full_key)) {
+            return Ok(cell.value);
+        }
+        let hash = KeyHash::new(&full_key);
+        for run in &self.version.runs {
+            if let Some(cell) = self.runs.find_cell(run, &full_key, hash)? {
+                return cell.value.map(|value| self.runs.load_value(value, space)).transpose();
+            }
+        }
+        Ok(None)
+    }
+
+    /// Yields the rows of `space` from `start_key` on whose keys share its first `prefix_length` bytes. An error is
+    /// the last item.
+    pub fn scan_rows(
+        &self,
+        space: Space,
+        start_key: &[u8],
+        prefix_length: usize,
+    ) -> impl Iterator<Item = io::Result<(RowKey, Bytes)>> + use<'a> {
+        let (pinned, prefix) = (self.clone(), build_key(space, &start_key[..prefix_length]));
+        let mut cursor = Some(MergingCursor::new(&self.version, &build_key(space, start_key)));
+        std::iter::from_fn(move || {
+            let row = pinned.read_next_row(cursor.as_mut()?, &prefix).transpose();
+            cursor.take_if(|_| !matches!(row, Some(Ok(_))));
+            row
+        })
+    }
+
+    fn read_next_row(&self, cursor: &mut MergingCursor, prefix: &[u8]) -> io::Result<Option<(RowKey, Bytes)>> {
+        while let Some((full_key, cell)) = cursor.read_next(self.runs, None)?.filter(|row| row.0.starts_with(prefix)) {
+            if let Some(value) = cell.value {
+                let (space, key) = split_key(&full_key);
+                return Ok(Some((RowKey::from_slice(key), self.runs.load_value(value, space)?)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Yields the newest cell of each key in ascending order, tombstones included. It must not be used after an error.
+pub(super) struct MergingCursor {
+    /// Newest first. An exhausted input is removed.
+    inputs: Vec<Input>,
+}
+
+struct Input {
+    source: Source,
+    /// `None` if the next cell has not been read yet.
+    head: Option<(RowKey, Cell<LazyValue>)>,
+}
+
+enum Source {
+    Memtable(Arc<Memtable>, Bound<RowKey>),
+    Run(RunCursor),
+}
+
+impl MergingCursor {
+    pub fn new(version: &Version, start_key: &[u8]) -> Self {
+        let start = Bound::Included(RowKey::from_slice(start_key));
+        let memtables = version.memtables.iter().map(|memtable| Source::Memtable(memtable.clone(), start.clone()));
+        let runs = version.runs.iter().map(|run| Source::Run(RunCursor::new(*run, start_key)));
+        Self { inputs: memtables.chain(runs).map(|source| Input { source, head: None }).collect() }
+    }
+
+    pub fn read_next(
+        &mut self,
+        reader: &RunReader,
+        live_spaces: Option<&SpaceSet>,
+    ) -> io::Result<Option<(RowKey, Cell<LazyValue>)>> {
+        for input in self.inputs.iter_mut().filter(|input| input.head.is_none()) {
+            input.head = match &mut input.source {
+                Source::Run(cursor) => cursor.read_next(reader, live_spaces)?,
+                Source::Memtable(memtable, start) => {
+                    memtable.find_next(start.as_ref().map(RowKey::as_slice)).map(|(key, cell)| {
+                        *start = Bound::Excluded(RowKey::from_slice(&key));
+                        (key, Cell { value: cell.value.map(LazyValue::Loaded), is_fresh: cell.is_fresh })
+                    })
+                }
+            };
+        }
+        self.inputs.retain(|input| input.head.is_some());
+        let get_key = |index: &usize| self.inputs[*index].head.as_ref().map(|(key, _)| key.as_slice());
+        let newest = (0..self.inputs.len()).min_by_key(get_key);
+        let Some((key, mut cell)) = newest.and_then(|index| self.inputs[index].head.take()) else { return Ok(None) };
+        for input in &mut self.inputs {
+            if let Some((_, older)) = input.head.take_if(|(other_key, _)| *other_key == key) {
+                cell.is_fresh = older.is_fresh;
+            }
+        }
+        Ok(Some((key, cell)))
+    }
+}

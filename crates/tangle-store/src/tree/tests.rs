@@ -1,0 +1,120 @@
+//! Compares a tree with a map under random writes, flushes, merges, failures and crashes.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::reader::PinnedTree;
+use super::*;
+use crate::MemoryDisk;
+
+const SPACE_COUNT: Space = 4;
+const OPTIONS: TreeOptions =
+    TreeOptions { name: TreeName::Rows, layout_version: 1, cache_bytes: 1 << 20, absorbed_bytes: 4096 };
+
+type Model = BTreeMap<(Space, RowKey), Bytes>;
+
+fn open_tree(disk: &Arc<MemoryDisk>) -> Tree {
+    let mut tree = Tree::open(disk.clone(), &disk.list_files().unwrap(), OPTIONS).unwrap();
+    (0..SPACE_COUNT).for_each(|space| tree.add_space(space));
+    tree
+}
+
+fn flush_tree(tree: &mut Tree) -> io::Result<()> {
+    tree.freeze_rows();
+    let task = tree.start_flush(vec![1]);
+    tree.finish_task(task.run())
+}
+
+fn merge_runs(tree: &mut Tree, disk: &MemoryDisk, step_count: usize) -> io::Result<()> {
+    for _ in 0..step_count {
+        let Some(task) = tree.start_merge(u64::MAX) else { break };
+        tree.finish_task(task.run())?;
+    }
+    tree.take_obsolete_files().into_iter().for_each(|name| drop(disk.remove_file(name)));
+    Ok(())
+}
+
+fn read_rows(tree: &PinnedTree) -> Model {
+    let scan_space =
+        |space| tree.scan_rows(space, &[], 0).map(move |row| row.map(|(key, value)| ((space, key), value)));
+    (0..SPACE_COUNT).flat_map(scan_space).collect::<io::Result<_>>().unwrap()
+}
+
+#[test]
+fn a_tree_equals_its_model_and_a_crash_leaves_a_whole_flush() {
+    for seed in 0..12 {
+        let (disk, mut rng) = (Arc::new(MemoryDisk::new()), ChaCha8Rng::seed_from_u64(seed));
+        let (mut tree, mut model, mut possible_models) = (open_tree(&disk), Model::new(), vec![Model::new()]);
+        for _ in 0..60 {
+            for _ in 0..rng.random_range(0..600) {
+                let key = RowKey::from_slice(&rng.random_range(0..900u32).to_be_bytes()[rng.random_range(0..3)..]);
+                let row = (rng.random_range(0..SPACE_COUNT), key);
+                assert_eq!(tree.get_reader().pin_version().get_row(row.0, &row.1).unwrap(), model.get(&row).cloned());
+                let value = (rng.random_ratio(2, 3))
+                    .then(|| Bytes::from(vec![rng.random(); [0, 9, 128, 3000][rng.random_range(0..4)]]));
+                let is_fresh = model.remove(&row).is_none() && rng.random();
+                tree.put_cell(row.0, &row.1, Cell { value: value.clone(), is_fresh });
+                model.extend(value.map(|value| (row, value)));
+            }
+            let reader = tree.get_reader().clone();
+            let pinned = reader.pin_version();
+            let failing_call = disk.get_call_count() + rng.random_range(0..200);
+            disk.set_failing_calls(failing_call..failing_call + rng.random_range(0..2));
+            if flush_tree(&mut tree).is_ok() {
+                possible_models.clear();
+            }
+            possible_models.push(model.clone());
+            let _ = merge_runs(&mut tree, &disk, rng.random_range(0..3));
+            disk.set_failing_calls(0..0);
+            assert!(read_rows(&pinned) == model && read_rows(&reader.pin_version()) == model, "seed {seed}");
+            if rng.random_ratio(1, 8) {
+                disk.crash(rng.random());
+                tree = open_tree(&disk);
+                model = read_rows(&tree.get_reader().pin_version());
+                assert!(possible_models.contains(&model), "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn runs_stay_few_and_a_lookup_reads_one_leaf() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut tree = open_tree(&disk);
+    let get_key = |number: u32| number.wrapping_mul(0x9e37_79b9).to_be_bytes();
+    for number in 0..200_000 {
+        tree.put_cell(1, &get_key(number), Cell::new(Some(Bytes::from_static(&[7; 40]))));
+        if number % 1000 == 999 {
+            flush_tree(&mut tree).and_then(|()| merge_runs(&mut tree, &disk, usize::MAX)).unwrap();
+            assert!(disk.list_files().unwrap().len() <= 9);
+        }
+    }
+    let (tree, first_read) = (tree.get_reader().pin_version(), disk.get_read_count());
+    for number in (0..400_000).step_by(100) {
+        assert_eq!(tree.get_row(1, &get_key(number)).unwrap().is_some(), number < 200_000);
+    }
+    let read_count = disk.get_read_count() - first_read;
+    assert!(read_count < 2400, "{read_count} reads for 2,000 present and 2,000 absent keys");
+}
+
+#[test]
+fn a_merge_names_the_damaged_spaces_and_succeeds_without_them() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut tree = open_tree(&disk);
+    for _ in 0..2 {
+        for number in 0..8000u32 {
+            tree.put_cell(number % SPACE_COUNT, &number.to_be_bytes(), Cell::new(Some(Bytes::from_static(&[7; 20]))));
+        }
+        flush_tree(&mut tree).unwrap();
+    }
+    let name = FileName::Run(TreeName::Rows, 1);
+    disk.corrupt_byte(name, disk.get_length(name).unwrap() * 5 / 8).unwrap();
+    let error = merge_runs(&mut tree, &disk, 1).unwrap_err();
+    assert_eq!(DamagedRows::find_in(&error).unwrap().spaces, 2..=2);
+    tree.remove_space(2, 0);
+    flush_tree(&mut tree).and_then(|()| merge_runs(&mut tree, &disk, 1)).unwrap();
+    assert_eq!(read_rows(&tree.get_reader().pin_version()).len(), 6000);
+}
