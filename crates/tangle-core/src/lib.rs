@@ -7,14 +7,13 @@ mod compose;
 mod envelope;
 mod graph;
 mod id;
-mod index_table;
 mod key;
 mod key_proof;
 pub mod limits;
+mod paging;
 mod post;
 mod receipt;
 mod roster;
-mod segmented_vec;
 mod serialize;
 mod ticket;
 mod verify;
@@ -28,6 +27,7 @@ pub use graph::*;
 pub use id::{IdPrefix, IdentityId, PostId, TangleId};
 pub use key::{PublicKey, SecretKey, Signature};
 pub use key_proof::{KeyProof, KeyProofError};
+pub use paging::{PageFault, PageKey, PageSource, catch_page_fault};
 pub use post::{
     BodyDigest, ClearBody, FORMAT_VERSION, FormatError, Header, KeyLevel, Kind, Part, PartsRoot, Post, PostBody, Role,
     VerifiedPost, create_identity_root, derive_identity_id, sign_consent, sign_post, verify_consent,

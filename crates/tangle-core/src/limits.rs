@@ -34,9 +34,9 @@ pub const MAX_RELAY_FIELD_BYTES: usize = 300;
 /// Maximum length of a ticket's text. A contact ticket carries a whole identity log.
 pub const MAX_TICKET_BYTES: usize = 16 * 1024 * 1024;
 
-/// Number of rejections that a graph remembers. A forgotten post is judged again if it returns.
+/// Number of rejections that a graph remembers. A forgotten post is authorized again if it returns.
 pub const MAX_REMEMBERED_REJECTIONS: usize = 16_384;
 /// Number of parents up to which an honest device adds a sample of a feed's heads to a post.
 pub const SAMPLED_PARENT_COUNT: usize = 8;
 /// Memory for the cached causal pasts that decide the `concurrent_with_revocation` label, per graph.
-pub const MAX_PAST_CACHE_BYTES: usize = 8 * 1024 * 1024;
+pub const MAX_PAST_CACHE_BYTES: usize = 1024 * 1024;

@@ -41,7 +41,6 @@ impl<'a> TangleReader<'a> {
     /// Rebuilds the graph from metadata alone. After damage it is shorter than the indexed log.
     pub fn restore_graph(self) -> io::Result<Graph> {
         let mut graph = Graph::new(self.id);
-        graph.reserve(self.indexed.get_count() as usize);
         for result in self.read_extents(&self.indexed.extents, ReadMode::Metadata) {
             let (extent, record) = result?;
             let record = record.filter(|_| extent.first_index == graph.len());

@@ -6,9 +6,12 @@
 
 use smallvec::SmallVec;
 
-use super::{Authority, Control, ControlSet, NONE, Proofs, Subject};
+use super::{Authority, Cancellers, Control, ControlSet, NONE, Proofs, Subject};
 use crate::limits::MAX_PROOF_CHAIN_LENGTH;
 use crate::{KeyLevel, Kind, Post, Role};
+
+/// Computing a grant's cancellers again costs less than writing its page, up to this many steps.
+const MAX_REPEATED_STEPS: u64 = 64;
 
 /// Returns the suffix of the ascending `controls` that starts at `minimum`.
 fn get_suffix(controls: &[u32], minimum: u32) -> impl ExactSizeIterator<Item = u32> {
@@ -16,11 +19,11 @@ fn get_suffix(controls: &[u32], minimum: u32) -> impl ExactSizeIterator<Item = u
 }
 
 /// Iterates over the distinct `indexes`, which are below `bound`.
-fn deduplicate_indexes(indexes: impl Iterator<Item = u32>, bound: usize) -> impl Iterator<Item = u32> {
+fn deduplicate_indexes(indexes: impl Iterator<Item = u32>, bound: u32) -> impl Iterator<Item = u32> {
     let mut seen = Vec::new();
     indexes.filter(move |&index| {
         if seen.is_empty() {
-            seen = vec![0u64; bound.div_ceil(64)];
+            seen = vec![0u64; bound.div_ceil(64) as usize];
         }
         let (word, bit) = (&mut seen[index as usize / 64], 1 << (index % 64));
         std::mem::replace(word, *word | bit) & bit == 0
@@ -35,7 +38,7 @@ impl Authority {
                 self.iterate_chain(grant).take_while(|&grant| self.is_stale(grant)).collect();
             chain.iter().rev().for_each(|&grant| self.update_cancellers(grant));
         }
-        self.get_grant(grant).cancellers.get()
+        self.get_grant(grant).cancellers.get().revocations
     }
 
     /// Returns the first revocation in `history` that cancels `grant`.
@@ -57,7 +60,7 @@ impl Authority {
                 return false;
             }
             let Some(last) = self.sets.find_last_common(self.get_cancellers(grant), history) else { return true };
-            if self.get_grant_subject(grant).revocations.binary_search(&last).is_ok() {
+            if self.get_grant_subject(grant).get_details().revocations.binary_search(&last).is_ok() {
                 witness = Some(last);
             }
             false
@@ -70,7 +73,7 @@ impl Authority {
         let mut revocations = Vec::new();
         for grant in grants {
             let is_covering = |revocation: &u32| {
-                self.get_grant_subject(grant).revocations.binary_search(revocation).is_ok()
+                self.get_grant_subject(grant).get_details().revocations.binary_search(revocation).is_ok()
                     && self.is_cancelled_directly(grant, *revocation)
             };
             if !revocations.last().is_some_and(is_covering) {
@@ -112,7 +115,7 @@ impl Authority {
     /// those that cancel its role (R3), and its author's notices of its key's revocation (R4).
     pub fn list_ending_revocations(&self, proofs: Proofs, minimum: u32) -> Vec<u32> {
         let mut revocations = self.list_cancellers(proofs.role_grant, minimum);
-        let notices = get_suffix(&self.get_grant_subject(proofs.role_grant).notices, minimum);
+        let notices = get_suffix(&self.get_grant_subject(proofs.role_grant).get_details().notices, minimum);
         revocations
             .extend(notices.filter(|&notice| self.is_cancelled(proofs.key_grant, self.get_control(notice).history)));
         revocations
@@ -123,14 +126,18 @@ impl Authority {
     }
 
     fn is_stale(&self, grant: u32) -> bool {
-        self.get_grant(grant).examined_count.get() < self.revocation_bound
+        self.get_grant(grant).cancellers.get().examined_count < self.revocation_bound
     }
 
     /// Evaluates the revocations that are new to `grant`, whose proof must be up to date. For a role
     /// this also updates key grants, which depend on no role, so the calls nest at most twice.
     fn update_cancellers(&self, grant_index: u32) {
         let grant = self.get_grant(grant_index);
-        let minimum = grant.examined_count.get();
+        let unstored = self.unstored_cancellers.borrow().get(&grant_index).copied();
+        let known = unstored.into_iter().fold(grant.cancellers.get(), |left, right| {
+            std::cmp::max_by_key(left, right, |cancellers| cancellers.examined_count)
+        });
+        let (minimum, initial_step_count) = (known.examined_count, self.sets.get_step_count());
         let mut cancellers = match grant.is_key {
             true => self.list_cancellers(grant.proof, minimum),
             false => self.list_ending_revocations(self.get_control(grant.control).proofs, minimum),
@@ -138,16 +145,34 @@ impl Authority {
         if !(grant.is_key && grant.get_level() == KeyLevel::App) {
             cancellers.retain(|&revocation| !self.sets.contains(self.get_control(revocation).history, grant.control));
         }
-        let revocations = get_suffix(&self.get_grant_subject(grant_index).revocations, minimum);
+        let revocations = get_suffix(&self.get_grant_subject(grant_index).get_details().revocations, minimum);
         self.sets.add_steps(revocations.len() + cancellers.len());
         cancellers.extend(revocations.filter(|&revocation| self.is_cancelled_directly(grant_index, revocation)));
         cancellers.sort();
-        grant.cancellers.set(self.sets.insert_members(grant.cancellers.get(), &cancellers));
-        grant.examined_count.set(self.revocation_bound);
+        let revocations = self.sets.insert_members(known.revocations, &cancellers);
+        grant.cancellers.set(Cancellers { revocations, examined_count: self.revocation_bound });
+        let is_costly = !cancellers.is_empty() || self.sets.get_step_count() - initial_step_count > MAX_REPEATED_STEPS;
+        if is_costly && grant_index < self.grants.get_stored_count() {
+            self.unstored_cancellers.borrow_mut().insert(grant_index, grant.cancellers.get());
+        }
+    }
+
+    /// Turns the unstored cancellers into changes of their rows. Returns false if some must wait for their pages.
+    pub fn store_cancellers(&mut self) -> bool {
+        let unstored = self.unstored_cancellers.get_mut();
+        let grants: Vec<u32> = unstored.keys().copied().filter(|&grant| self.grants.request_row(grant)).collect();
+        for (grant, cancellers) in grants.iter().filter_map(|grant| unstored.remove_entry(grant)) {
+            self.grants.get_mut(grant).cancellers.set(cancellers);
+        }
+        unstored.is_empty()
     }
 
     fn is_shielded(&self, grant_control: u32, revoker_grant: u32) -> bool {
-        let word = self.shielded_grants.get(&(revoker_grant, grant_control / 64));
+        let word = self
+            .get_grant_subject(revoker_grant)
+            .get_details()
+            .shielded_grants
+            .get(&(revoker_grant, grant_control / 64));
         word.is_some_and(|word| word >> (grant_control % 64) & 1 == 1)
     }
 
@@ -159,24 +184,30 @@ impl Authority {
         count: usize,
         is_candidate: fn(&Control) -> bool,
     ) -> Vec<u32> {
-        self.sets.add_steps(count.min(self.controls.len()));
-        if count <= self.controls.len() {
+        self.sets.add_steps(count.min(self.controls.len() as usize));
+        if count <= self.controls.len() as usize {
             return deduplicate_indexes(controls, self.controls.len()).collect();
         }
         let is_selected = |control: &Control| control.proofs.role_grant != NONE && is_candidate(control);
-        (0..self.controls.len() as u32).filter(|&control| is_selected(self.get_control(control))).collect()
+        (0..self.controls.len()).filter(|&control| is_selected(self.get_control(control))).collect()
     }
 
     /// R2 spares, or *shields*, a grant whose past cancels the revoker's role. Evaluating that on demand
     /// would recurse through R2 without bound, so it is recorded when the later of the two posts arrives.
-    /// `post`, with control index `index`, must not have been added yet.
-    pub(super) fn record_shielded_grants(&mut self, post: &Post, index: u32, past: ControlSet, proofs: Proofs) {
-        let (Kind::Grant { identities, .. } | Kind::Revoke { identities, .. }) = post.kind() else { return };
+    /// `post`, with control index `index`, must not have been added yet. Returns (revoker's grant, `grant` post) pairs.
+    pub(super) fn list_shielded_grants(
+        &self,
+        post: &Post,
+        index: u32,
+        past: ControlSet,
+        proofs: Proofs,
+    ) -> Vec<(u32, u32)> {
+        let (Kind::Grant { identities, .. } | Kind::Revoke { identities, .. }) = post.kind() else { return Vec::new() };
         let subjects: Vec<&Subject> =
             identities.iter().filter_map(|identity| self.find_subject(&post.tangle(), &identity.0)).collect();
-        let pairs: Vec<(u32, u32)> = if matches!(post.kind(), Kind::Grant { .. }) {
-            let revocations = subjects.iter().flat_map(|subject| subject.revocations.iter().copied());
-            let count = subjects.iter().map(|subject| subject.revocations.len()).sum();
+        if matches!(post.kind(), Kind::Grant { .. }) {
+            let revocations = subjects.iter().flat_map(|subject| subject.get_details().revocations.iter().copied());
+            let count = subjects.iter().map(|subject| subject.get_details().revocations.len()).sum();
             let revokers = self
                 .list_candidates(revocations, count, |control| control.first_grant == NONE)
                 .into_iter()
@@ -187,7 +218,7 @@ impl Authority {
                 .map(|revoker| (revoker, index))
                 .collect()
         } else if self.get_cancellers(proofs.role_grant) == ControlSet::EMPTY {
-            return;
+            Vec::new()
         } else {
             let controls =
                 subjects.iter().flat_map(|subject| &subject.grants).map(|&grant| self.get_grant(grant).control);
@@ -197,9 +228,14 @@ impl Authority {
                 .filter(|&control| self.is_cancelled(proofs.role_grant, self.get_control(control).history))
                 .map(|control| (proofs.role_grant, control))
                 .collect()
-        };
+        }
+    }
+
+    pub(super) fn record_shielded_grants(&mut self, pairs: Vec<(u32, u32)>) {
         for (revoker, control) in pairs {
-            *self.shielded_grants.entry((revoker, control / 64)).or_default() |= 1 << (control % 64);
+            let subject = self.subjects.get_mut(self.grants.get(revoker).subject);
+            *subject.get_details_mut().shielded_grants.entry((revoker, control / 64)).or_default() |=
+                1 << (control % 64);
         }
     }
 }

@@ -8,22 +8,30 @@ use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::index_table::get_allocated_bytes;
+use crate::paging::{PagedTable, Row, Table, get_allocated_bytes};
 
 /// The most entries of `Nodes::recent`: 64 KiB, which stays in the CPU's cache.
 const MAX_RECENT_COUNT: usize = 8192;
 const FANOUT: usize = 16;
 const HEIGHT_SHIFT: u32 = 29;
+/// The number of the leaf with every bit set. It has no row, so a recent history needs no old page.
+const FULL_LEAF: u32 = 1;
+const FIRST_STORED_NODE: u32 = 2;
 
 /// The words of a leaf, or the child node numbers of an inner node. Node 0 is all zeros.
 type Node = [u32; FANOUT];
 type NodeList = SmallVec<[u32; 16]>;
 
+impl Row for Node {
+    const PAGE_ROW_COUNT: u32 = 16;
+}
+
 /// A handle to a set in a [`SetArena`]: the least sufficient height, and the root's node number.
 /// Equal sets may have different handles, except for the empty set.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ControlSet(u32);
 
 impl ControlSet {
@@ -61,17 +69,19 @@ fn get_required_height(member: u32) -> u32 {
 }
 
 /// Owns the nodes. Creating a set changes no existing one, so every method takes `&self`.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct SetArena {
     nodes: RefCell<Nodes>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Nodes {
-    /// Node `n` is at index `n - 1`.
-    nodes: Vec<Node>,
-    /// A direct-mapped cache of (hash, node number). A miss only costs a duplicate node.
+    /// Node `n` is at index `n - FIRST_STORED_NODE`.
+    nodes: Table<Node>,
+    /// A direct-mapped cache of (hash, node number) for the nodes that are not in pages. A miss only costs a duplicate node.
+    #[serde(skip)]
     recent: Vec<(u32, u32)>,
+    #[serde(skip)]
     step_count: Cell<u64>,
 }
 
@@ -148,21 +158,38 @@ impl SetArena {
         members
     }
 
-    pub fn estimate_memory_bytes(&self) -> usize {
+    pub fn get_table_mut(&mut self) -> &mut dyn PagedTable {
+        &mut self.nodes.get_mut().nodes
+    }
+
+    /// Must follow the move of the nodes into pages, so that creating a node never reads one.
+    pub fn forget_recent_nodes(&mut self) {
+        self.nodes.get_mut().recent = Vec::new();
+    }
+
+    pub fn estimate_changed_bytes(&self) -> usize {
         let nodes = self.nodes.borrow();
-        get_allocated_bytes(&nodes.nodes) + get_allocated_bytes(&nodes.recent)
+        nodes.nodes.estimate_changed_bytes() + get_allocated_bytes(&nodes.recent)
     }
 }
 
 impl Nodes {
     fn get(&self, node: u32) -> &Node {
         self.step_count.update(|count| count + 1);
-        self.nodes.get((node as usize).wrapping_sub(1)).unwrap_or(&[0; FANOUT])
+        match node {
+            0 => &[0; FANOUT],
+            FULL_LEAF => &[u32::MAX; FANOUT],
+            _ => self.nodes.get(node - FIRST_STORED_NODE),
+        }
     }
 
     /// Returns the number of a nonzero node.
     fn intern_node(&mut self, node: Node) -> u32 {
-        if self.recent.len() <= self.nodes.len().min(MAX_RECENT_COUNT - 1) {
+        if are_equal(&node, &[u32::MAX; FANOUT]) {
+            return FULL_LEAF;
+        }
+        let new_count = (self.nodes.len() - self.nodes.get_stored_count()) as usize;
+        if self.recent.len() <= new_count.min(MAX_RECENT_COUNT - 1) {
             self.recent = vec![(0, 0); (2 * self.recent.len()).max(4)];
         }
         let hash = FixedState::default().hash_one(node);
@@ -171,10 +198,10 @@ impl Nodes {
         if recent_tag == tag && are_equal(self.get(recent_number), &node) {
             return recent_number;
         }
-        self.nodes.push(node);
-        assert!(self.nodes.len() < 1 << HEIGHT_SHIFT, "the authorization states of one tangle exceed 32 GiB");
-        self.recent[slot] = (tag, self.nodes.len() as u32);
-        self.nodes.len() as u32
+        let number = self.nodes.push(node) + FIRST_STORED_NODE;
+        assert!(number < 1 << HEIGHT_SHIFT, "the authorization states of one tangle exceed 32 GiB");
+        self.recent[slot] = (tag, number);
+        number
     }
 
     /// Returns the root of `set` as a tree of `height`, which is at least its own.

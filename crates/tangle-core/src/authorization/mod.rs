@@ -2,134 +2,79 @@
 //!
 //! Control posts have dense indexes in the order of their acceptance. A post's **history** is the set
 //! of control posts in its causal past, and each grant caches the set of revocations that cancel it.
-//! Judging a post is therefore two membership tests and two intersection tests.
+//! Authorizing a post is therefore two membership tests and two intersection tests.
 
 mod cancellation;
 mod control_set;
 mod permissions;
+mod recording;
 mod rejection;
+mod rows;
 
-use std::cell::Cell;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 
-use foldhash::HashMap;
-use smallvec::SmallVec;
+use serde::{Deserialize, Serialize};
 
-pub(crate) use control_set::{ControlSet, SetArena};
-pub use rejection::{Action, Rejection};
-
-use crate::index_table::{IndexTable, get_allocated_bytes};
-use crate::{IdentityId, KeyLevel, Kind, Post, PostId, PublicKey, Role, TangleId, VerifiedPost};
-
-/// The absence of a control, grant or log index.
-pub(crate) const NONE: u32 = u32::MAX;
-
-/// The grant indexes of a post's `key_proof` and `role_proof`, or [`NONE`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Proofs {
-    pub key_grant: u32,
-    pub role_grant: u32,
-}
-
-impl Proofs {
-    pub const ABSENT: Self = Self { key_grant: NONE, role_grant: NONE };
-}
-
-/// A valid control post.
-#[derive(Clone)]
-pub(crate) struct Control {
-    pub id: PostId,
-    pub post: VerifiedPost,
-    /// The control posts in the causal past, and the post itself.
-    pub history: ControlSet,
-    /// [`NONE`] for an identity post that no valid post of the feed links yet.
-    pub log_index: u32,
-    pub proofs: Proofs,
-    /// The post's first grant, or [`NONE`].
-    first_grant: u32,
-    /// In a `revoke`, the rank of `kept_role`; otherwise 0.
-    kept_rank: u8,
-}
-
-/// What one control post gives to one subject.
-#[derive(Clone)]
-pub(crate) struct Grant {
-    pub control: u32,
-    pub subject: u32,
-    /// The grant that this one was issued under; [`NONE`] for a root's grant.
-    pub proof: u32,
-    /// The discriminant of the [`KeyLevel`] or [`Role`].
-    pub rank: u8,
-    /// The number of grants in the proof chain, without the root's.
-    depth: u8,
-    pub is_key: bool,
-    /// For a key: the role grant that its last post used. It saves a lookup.
-    recent_role_grant: Cell<u32>,
-    /// The revocations below control index `examined_count` that cancel this grant.
-    cancellers: Cell<ControlSet>,
-    examined_count: Cell<u32>,
-}
-
-impl Grant {
-    pub fn get_level(&self) -> KeyLevel {
-        [KeyLevel::App, KeyLevel::Standard, KeyLevel::Manage, KeyLevel::Recovery][usize::from(self.rank) - 1]
-    }
-
-    pub fn get_role(&self) -> Role {
-        [Role::Reader, Role::Writer, Role::Admin, Role::Owner][usize::from(self.rank) - 1]
-    }
-}
-
-/// A key of an identity log, or an identity in a feed. All lists are ascending.
-#[derive(Clone)]
-pub(crate) struct Subject {
-    name: (TangleId, [u8; 32]),
-    pub grants: SmallVec<[u32; 4]>,
-    /// The grants that a revoker could lack seniority over.
-    admin_grants: SmallVec<[u32; 4]>,
-    /// The control indexes of the `revoke_key` or `revoke` posts that name the subject.
-    pub revocations: SmallVec<[u32; 4]>,
-    /// The control indexes of the identity's `key_notice` posts.
-    pub notices: SmallVec<[u32; 4]>,
-}
-
-impl Subject {
-    pub fn get_tangle(&self) -> TangleId {
-        self.name.0
-    }
-
-    pub fn get_key(&self) -> PublicKey {
-        PublicKey(self.name.1)
-    }
-
-    pub fn get_identity(&self) -> IdentityId {
-        PostId(self.name.1)
-    }
-}
+pub(crate) use self::control_set::{ControlSet, SetArena};
+pub(crate) use self::recording::PreparedControl;
+pub use self::rejection::{Action, Rejection};
+use self::rows::Cancellers;
+pub(crate) use self::rows::{Control, Grant, NONE, Proofs, Subject, estimate_post_bytes, get_present};
+use crate::paging::{PagedTable, PrefixIndex, Table};
+use crate::{IdentityId, Kind, Post, PostId, TangleId, VerifiedPost};
 
 /// The valid control posts of one graph, with their grants and revocations. It only grows.
-#[derive(Clone, Default)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Authority {
+    tangle: TangleId,
     pub sets: SetArena,
-    pub controls: Vec<Control>,
-    pub grants: Vec<Grant>,
-    pub subjects: Vec<Subject>,
-    control_table: IndexTable,
-    subject_table: IndexTable,
+    pub controls: Table<Control>,
+    /// By control index.
+    posts: Table<VerifiedPost>,
+    pub grants: Table<Grant>,
+    subjects: Table<Subject>,
+    /// The subjects that have ever had a role, in the order of their first grants.
+    members: Table<u32>,
+    /// Those of `members` that have ever been the owner or an admin.
+    admins: Table<u32>,
+    control_ids: PrefixIndex,
+    subject_names: PrefixIndex,
     /// One more than the control index of the last revocation.
     revocation_bound: u32,
-    /// A sparse bitmap, keyed by (role grant, control index / 64), of the `grant` posts whose past
-    /// cancels that role grant. See `record_shielded_grants`.
-    shielded_grants: HashMap<(u32, u32), u64>,
-    post_bytes: usize,
+    /// By stored grant: cancellers that are too costly to compute again after the eviction of its page.
+    #[serde(skip)]
+    unstored_cancellers: RefCell<BTreeMap<u32, Cancellers>>,
 }
 
 impl Authority {
+    pub fn new(tangle: TangleId) -> Self {
+        Self {
+            tangle,
+            sets: SetArena::default(),
+            controls: Table::default(),
+            posts: Table::default(),
+            grants: Table::default(),
+            subjects: Table::default(),
+            members: Table::default(),
+            admins: Table::default(),
+            control_ids: PrefixIndex::default(),
+            subject_names: PrefixIndex::default(),
+            revocation_bound: 0,
+            unstored_cancellers: RefCell::default(),
+        }
+    }
+
     pub fn get_control(&self, control: u32) -> &Control {
-        &self.controls[control as usize]
+        self.controls.get(control)
+    }
+
+    pub fn get_post(&self, control: u32) -> &VerifiedPost {
+        self.posts.get(control)
     }
 
     pub fn get_grant(&self, grant: u32) -> &Grant {
-        &self.grants[grant as usize]
+        self.grants.get(grant)
     }
 
     /// Returns the control post that issues `grant`.
@@ -138,33 +83,48 @@ impl Authority {
     }
 
     pub fn get_grant_subject(&self, grant: u32) -> &Subject {
-        &self.subjects[self.get_grant(grant).subject as usize]
+        self.subjects.get(self.get_grant(grant).subject)
+    }
+
+    /// Returns the key or the identity that issued `grant`. A root's grant is issued by its subject.
+    pub fn get_grant_issuer(&self, grant: u32) -> &Subject {
+        self.get_grant_subject(get_present(self.get_grant(grant).proof).unwrap_or(grant))
     }
 
     /// Returns the feeds of an app key's grant.
     pub fn get_scope(&self, key_grant: u32) -> &[TangleId] {
-        match self.get_grant_control(key_grant).post.kind() {
+        match self.get_post(self.get_grant(key_grant).control).kind() {
             Kind::AddKey { scope, .. } => scope,
             _ => &[],
         }
     }
 
+    /// Iterates over the subjects that have ever had a role, in the order of their first grants.
+    pub fn iterate_members(&self) -> impl Iterator<Item = &Subject> {
+        (0..self.members.len()).map(|index| self.subjects.get(*self.members.get(index)))
+    }
+
+    /// Iterates over the subjects that have ever been the owner or an admin.
+    pub fn iterate_admins(&self) -> impl Iterator<Item = &Subject> {
+        (0..self.admins.len()).map(|index| self.subjects.get(*self.admins.get(index)))
+    }
+
     /// Iterates from `grant` along its proofs to the root's grant.
     pub fn iterate_chain(&self, grant: u32) -> impl Iterator<Item = u32> {
-        let get_present = |grant: u32| (grant != NONE).then_some(grant);
         std::iter::successors(get_present(grant), move |&grant| get_present(self.get_grant(grant).proof))
     }
 
     pub fn find_control(&self, id: &PostId) -> Option<u32> {
-        self.control_table.find_index(id, |control| &self.get_control(control).id)
+        self.control_ids.find_index(id.get_prefix(), |control| self.get_control(control).id == *id)
     }
 
     fn find_subject_index(&self, tangle: &TangleId, name: &[u8; 32]) -> Option<u32> {
-        self.subject_table.find_index(&(*tangle, *name), |subject| &self.subjects[subject as usize].name)
+        let is_match = |subject| self.subjects.get(subject).name == (*tangle, *name);
+        self.subject_names.find_index(Subject::hash_name(tangle, name), is_match)
     }
 
     pub fn find_subject(&self, tangle: &TangleId, name: &[u8; 32]) -> Option<&Subject> {
-        self.find_subject_index(tangle, name).map(|subject| &self.subjects[subject as usize])
+        self.find_subject_index(tangle, name).map(|subject| self.subjects.get(subject))
     }
 
     /// Iterates over a subject's grants in `history`, live or not, in the order of their acceptance.
@@ -174,14 +134,22 @@ impl Authority {
         name: &[u8; 32],
         history: ControlSet,
     ) -> impl DoubleEndedIterator<Item = u32> + Clone + use<'a> {
-        let grants = self.find_subject(tangle, name).map_or(&[][..], |subject| &subject.grants);
+        self.filter_grants(self.find_subject(tangle, name).map_or(&[][..], |subject| &subject.grants), history)
+    }
+
+    /// Iterates over those of `grants` that are in `history`.
+    pub fn filter_grants<'a>(
+        &'a self,
+        grants: &'a [u32],
+        history: ControlSet,
+    ) -> impl DoubleEndedIterator<Item = u32> + Clone + use<'a> {
         grants.iter().copied().filter(move |&grant| self.sets.contains(history, self.get_grant(grant).control))
     }
 
     /// Returns the grant that control post `proof` issues, if it grants a key.
     pub fn get_key_grant(&self, proof: u32) -> Option<u32> {
-        let grant = self.get_control(proof).first_grant;
-        self.grants.get(grant as usize)?.is_key.then_some(grant)
+        let control = self.get_control(proof);
+        get_present(control.first_grant).filter(|_| control.is_identity_post())
     }
 
     /// Returns the grant of the signing key that the post's `key_proof` names.
@@ -192,10 +160,14 @@ impl Authority {
 
     /// Returns the role that post `proof` grants to `identity`.
     pub fn find_role_grant(&self, proof: &PostId, identity: &IdentityId) -> Option<u32> {
-        let control = self.find_control(proof)?;
-        let grants = &self.find_subject(&self.get_control(control).post.tangle(), &identity.0)?.grants;
-        let position = grants.binary_search_by_key(&control, |&grant| self.get_grant(grant).control).ok()?;
-        Some(grants[position]).filter(|&grant| !self.get_grant(grant).is_key)
+        let grants = &self.find_subject(&self.tangle, &identity.0)?.grants;
+        // Most members have one grant, which saves the lookup of `proof`.
+        let last = grants.last().filter(|&&grant| self.get_grant_control(grant).id == *proof);
+        let grant = last.or_else(|| {
+            let control = self.find_control(proof)?;
+            grants.get(grants.binary_search_by_key(&control, |&grant| self.get_grant(grant).control).ok()?)
+        });
+        grant.copied().filter(|&grant| !self.get_grant(grant).is_key)
     }
 
     /// Like `find_role_grant`, for the identity that owns `key_grant`.
@@ -207,111 +179,22 @@ impl Authority {
         Some(recent.get())
     }
 
-    /// Reads the memory that a post under `key_grant` is judged by. The result has no meaning.
-    pub fn touch_key_grant(&self, key_grant: u32) -> u32 {
-        let (grant, (tangle, key)) = (self.get_grant(key_grant), &self.get_grant_subject(key_grant).name);
-        let role_grant = self.grants.get(grant.recent_role_grant.get() as usize);
-        u32::from(tangle.0[0] ^ key[31]) ^ role_grant.map_or(0, |grant| grant.control)
+    /// Lists the tables in the order of their numbers.
+    pub fn list_tables(&mut self) -> [&mut dyn PagedTable; 9] {
+        let Self { sets, controls, posts, grants, subjects, members, admins, control_ids, subject_names, .. } = self;
+        [sets.get_table_mut(), controls, posts, grants, subjects, members, admins, control_ids, subject_names]
     }
 
-    /// Records a valid control post whose causal past has the control posts `past`. Returns its index.
-    pub fn add_control(&mut self, post: &VerifiedPost, past: ControlSet, proofs: Proofs) -> u32 {
-        let index = self.controls.len() as u32;
-        self.record_shielded_grants(post, index, past, proofs);
-        self.post_bytes += estimate_post_bytes(post);
-        let kept_rank = if let Kind::Revoke { kept_role: Some(role), .. } = post.kind() { *role as u8 } else { 0 };
-        self.controls.push(Control {
-            id: post.id(),
-            post: if post.body().is_empty() { post.clone() } else { post.detach() },
-            history: self.sets.insert_members(past, &[index]),
-            log_index: NONE,
-            proofs,
-            first_grant: NONE,
-            kept_rank,
-        });
-        self.control_table.insert_index(index, |control| &self.controls[control as usize].id);
-
-        let tangle = post.tangle();
-        match post.kind() {
-            Kind::IdentityRoot => self.add_grant(post, &post.header().key.0, KeyLevel::Recovery as u8, NONE),
-            Kind::AddKey { key, level, .. } => self.add_grant(post, &key.0, *level as u8, proofs.key_grant),
-            Kind::FeedRoot { .. } => self.add_grant(post, &post.identity().0, Role::Owner as u8, NONE),
-            Kind::Grant { identities, role } => {
-                identities
-                    .iter()
-                    .for_each(|identity| self.add_grant(post, &identity.0, *role as u8, proofs.role_grant));
-            }
-            Kind::RevokeKey { keys } => keys.iter().for_each(|key| self.add_revocation(&tangle, &key.0, index)),
-            Kind::Revoke { identities, .. } => {
-                identities.iter().for_each(|identity| self.add_revocation(&tangle, &identity.0, index));
-            }
-            Kind::KeyNotice => {
-                let author = self.get_grant(proofs.role_grant).subject;
-                self.subjects[author as usize].notices.push(index);
-            }
-            Kind::IdentityMerge | Kind::Content | Kind::Merge => {}
-        }
-        if post.kind().is_revocation() {
-            self.revocation_bound = index + 1;
-        }
-        index
+    pub fn estimate_changed_bytes(&self) -> usize {
+        self.sets.estimate_changed_bytes()
+            + self.controls.estimate_changed_bytes()
+            + self.posts.estimate_changed_bytes()
+            + self.grants.estimate_changed_bytes()
+            + self.subjects.estimate_changed_bytes()
+            + self.members.estimate_changed_bytes()
+            + self.admins.estimate_changed_bytes()
+            + self.control_ids.estimate_changed_bytes()
+            + self.subject_names.estimate_changed_bytes()
+            + self.unstored_cancellers.borrow().len() * 2 * size_of::<(u32, Cancellers)>()
     }
-
-    fn intern_subject(&mut self, tangle: &TangleId, name: &[u8; 32]) -> u32 {
-        self.find_subject_index(tangle, name).unwrap_or_else(|| {
-            let index = self.subjects.len() as u32;
-            let [grants, admin_grants, revocations, notices] = Default::default();
-            self.subjects.push(Subject { name: (*tangle, *name), grants, admin_grants, revocations, notices });
-            self.subject_table.insert_index(index, |subject| &self.subjects[subject as usize].name);
-            index
-        })
-    }
-
-    /// Adds a grant to the last control post, which is `post`.
-    fn add_grant(&mut self, post: &Post, name: &[u8; 32], rank: u8, proof: u32) {
-        let (index, control) = (self.grants.len() as u32, self.controls.len() - 1);
-        let subject = self.intern_subject(&post.tangle(), name);
-        self.subjects[subject as usize].grants.push(index);
-        if matches!(post.kind(), Kind::Grant { role: Role::Admin, .. }) {
-            self.subjects[subject as usize].admin_grants.push(index);
-        }
-        self.controls[control].first_grant = self.controls[control].first_grant.min(index);
-        self.grants.push(Grant {
-            control: control as u32,
-            subject,
-            proof,
-            rank,
-            depth: if proof == NONE { 0 } else { self.get_grant(proof).depth.saturating_add(1) },
-            is_key: post.kind().is_in_identity_log(),
-
-            recent_role_grant: Cell::new(NONE),
-            cancellers: Cell::default(),
-            examined_count: Cell::new(if proof == NONE { u32::MAX } else { 0 }),
-        });
-    }
-
-    fn add_revocation(&mut self, tangle: &TangleId, name: &[u8; 32], control: u32) {
-        let subject = self.intern_subject(tangle, name);
-        self.subjects[subject as usize].revocations.push(control);
-    }
-
-    pub fn estimate_memory_bytes(&self) -> usize {
-        self.sets.estimate_memory_bytes()
-            + get_allocated_bytes(&self.controls)
-            + get_allocated_bytes(&self.grants)
-            + get_allocated_bytes(&self.subjects)
-            + self.control_table.estimate_memory_bytes()
-            + self.subject_table.estimate_memory_bytes()
-            + self.shielded_grants.capacity() * size_of::<((u32, u32), u64)>()
-            + self.post_bytes
-    }
-}
-
-/// Returns about the memory that a detached post occupies.
-pub(crate) fn estimate_post_bytes(post: &Post) -> usize {
-    /// The shared allocation with the ID, signature and header, and the allocator's overhead.
-    const FIXED_BYTES: usize = 512;
-    let header = post.header();
-    let subject_count = header.kind.get_subject_count();
-    FIXED_BYTES + (header.parents.len() + header.links.len() + subject_count) * size_of::<PostId>() + post.body().len()
 }

@@ -70,8 +70,8 @@ impl Authority {
         Ok(Proofs { key_grant, role_grant })
     }
 
-    /// Judges a post whose ancestors are valid and of the right tangles, and have the control posts `past`.
-    pub fn judge_post(&self, post: &Post, past: ControlSet) -> Result<Proofs, Rejection> {
+    /// Authorizes a post whose ancestors are valid and of the right tangles, and have the control posts `past`.
+    pub fn authorize_post(&self, post: &Post, past: ControlSet) -> Result<Proofs, Rejection> {
         let proofs = self.resolve_proofs(post)?;
         if proofs == Proofs::ABSENT {
             return Ok(proofs);
@@ -199,7 +199,8 @@ impl Authority {
         if grants.clone().next().is_none() {
             return Err(Rejection::SubjectNotGranted { identity: *identity });
         }
-        let admin_grants = self.find_subject(feed, &identity.0).into_iter().flat_map(|subject| &subject.admin_grants);
+        let admin_grants =
+            self.find_subject(feed, &identity.0).into_iter().flat_map(|subject| &subject.get_details().admin_grants);
         let senior_grants = admin_grants.copied().filter(|&grant| {
             !self.has_seniority(revoker, grant) && self.sets.contains(past, self.get_grant(grant).control)
         });

@@ -31,8 +31,7 @@ impl Ancestors {
         for index in sets.list_members(feed.history, ancestors.history, 0).into_iter().rev() {
             if !sets.contains(ancestors.history, index) {
                 let control = feed.authority.get_control(index);
-                let is_link = control.post.tangle() != feed.tangle();
-                if is_link { &mut ancestors.links } else { &mut ancestors.parents }.push(control.id);
+                if control.is_identity_post() { &mut ancestors.links } else { &mut ancestors.parents }.push(control.id);
                 ancestors.history = sets.compute_union([ancestors.history, control.history]);
             }
         }
@@ -41,10 +40,13 @@ impl Ancestors {
 
     /// Links the heads of `identity_log` that `feed` lacks. The others are already in the past.
     pub fn link_identity_log(&mut self, feed: &Graph, identity_log: &Graph) {
-        let is_new = |id: &PostId| feed.get_index(id).is_none();
+        let is_new = |id: &PostId| !feed.contains_control(id);
+        let link_count = self.links.len();
         self.links.extend(identity_log.list_heads().into_iter().map(|head| identity_log.get_id(head)).filter(is_new));
-        let controls = identity_log.iterate_identity_controls(&identity_log.tangle());
-        self.identity_posts.extend(controls.filter(|control| is_new(&control.id)).map(|control| control.post.clone()));
+        if self.links.len() > link_count {
+            let posts = identity_log.iterate_identity_posts(&identity_log.tangle());
+            self.identity_posts.extend(posts.filter(|post| is_new(&post.id())).cloned());
+        }
     }
 }
 

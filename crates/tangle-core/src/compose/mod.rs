@@ -52,10 +52,10 @@ pub enum ComposeError {
 fn select_role_grant(feed: &Graph, identity: &IdentityId) -> Option<u32> {
     let (authority, mut grants) = (&feed.authority, feed.iterate_role_grants(identity));
     let Some(first) = feed.find_live_role_grant(identity) else { return grants.next_back() };
-    let owner = feed.get_root()?.identity();
     let owner_grants = grants.rev().filter(|&grant| {
+        let issuer = authority.iterate_chain(grant).nth(1).unwrap_or(grant);
         authority.get_grant(grant).rank == authority.get_grant(first).rank
-            && authority.get_grant_control(grant).post.identity() == owner
+            && authority.get_grant(issuer).get_role() == Role::Owner
     });
     authority.find_live_grant(owner_grants, feed.history).or(Some(first))
 }
@@ -95,12 +95,22 @@ impl<'a> Composer<'a> {
 
     /// Composes one `content` post for each body, each a parent of the next.
     pub fn compose_content(&mut self, feed: &Graph, bodies: Vec<Bytes>) -> Result<Composition, ComposeError> {
-        self.compose_sequence(feed, bodies.into_iter().map(|body| (Kind::Content, body)).collect(), &[])
+        self.compose_sequence(feed, bodies.into_iter().map(|body| (Kind::Content, body)).collect(), &[], &[])
     }
 
     /// Composes any feed post but a root. A `revoke` or `key_notice` has all heads in its past.
     pub fn compose_feed_post(&mut self, feed: &Graph, kind: Kind, body: Bytes) -> Result<Composition, ComposeError> {
-        self.compose_sequence(feed, vec![(kind, body)], &[])
+        self.compose_sequence(feed, vec![(kind, body)], &[], &[])
+    }
+
+    /// Composes a `merge` that also has the distinct entries `required_parents` in its past.
+    pub fn compose_merge(
+        &mut self,
+        feed: &Graph,
+        body: Bytes,
+        required_parents: &[u32],
+    ) -> Result<Composition, ComposeError> {
+        self.compose_sequence(feed, vec![(Kind::Merge, body)], &[], required_parents)
     }
 
     /// Composes a `grant` (`ids[0]`), and a `revoke` for the subjects that it demotes. The grant links
@@ -129,7 +139,7 @@ impl<'a> Composer<'a> {
         if !demoted.is_empty() {
             drafts.push((Kind::Revoke { identities: demoted, kept_role: Some(role) }, Bytes::new()));
         }
-        self.compose_sequence(feed, drafts, &subject_logs)
+        self.compose_sequence(feed, drafts, &subject_logs, &[])
     }
 
     fn compose_sequence(
@@ -137,18 +147,21 @@ impl<'a> Composer<'a> {
         feed: &Graph,
         drafts: Vec<(Kind, Bytes)>,
         subject_logs: &[Graph],
+        required_parents: &[u32],
     ) -> Result<Composition, ComposeError> {
         let identity_log = self.merge_identity_log(feed);
         let Some(mut signer) = self.authorize_drafts(feed, &identity_log, &drafts)? else {
             return Ok(Composition { tangle: feed.tangle(), posts: Vec::new(), ids: Vec::new() });
         };
         let heads_per_post = SAMPLED_PARENT_COUNT - 1;
-        let (parents, spare_heads) = if drafts.iter().any(|(kind, _)| kind.is_revocation()) {
+        let (mut parents, spare_heads) = if drafts.iter().any(|(kind, _)| kind.is_revocation()) {
             (feed.list_heads(), Vec::new())
         } else {
             let previous = feed.get_latest_post(&signer.identity, &self.secret_key.public_key());
             sample_parents(feed, previous, (drafts.len() - 1) * heads_per_post, self.rng)
         };
+        parents.retain(|parent| !required_parents.contains(parent));
+        parents.extend(required_parents);
         let mut ancestors = Ancestors::new(feed, &parents);
         subject_logs.iter().chain([&*identity_log]).for_each(|log| ancestors.link_identity_log(feed, log));
         signer.composition.posts = ancestors.identity_posts;
@@ -189,10 +202,10 @@ impl<'a> Composer<'a> {
     /// Returns the identity log together with the identity's posts that only `feed` has.
     fn merge_identity_log(&self, feed: &Graph) -> Cow<'a, Graph> {
         let mut log = Cow::Borrowed(self.identity_log);
-        let controls = feed.iterate_identity_controls(&log.tangle());
+        let controls = feed.list_identity_controls(&log.tangle()).into_iter();
         let missing: Vec<VerifiedPost> = controls
-            .filter(|control| log.get_index(&control.id).is_none())
-            .map(|control| control.post.clone())
+            .filter(|&control| !log.contains_control(&feed.authority.get_control(control).id))
+            .map(|control| feed.authority.get_post(control).clone())
             .collect();
         if !missing.is_empty() {
             log.to_mut().insert(missing);

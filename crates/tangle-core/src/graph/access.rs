@@ -1,6 +1,9 @@
 //! Who may read and write, given every post in the log.
 
+use foldhash::HashSet;
+
 use super::{Graph, KeyInfo, Member, Principal, PrincipalError, ReadAccess, WriteStatus};
+use crate::authorization::Subject;
 use crate::{IdentityId, KeyLevel, PublicKey, Role};
 
 impl Graph {
@@ -65,11 +68,7 @@ impl Graph {
         if self.authority.find_live_grant(grants.clone(), self.history).is_some() {
             return ReadAccess::Full;
         }
-        let revocations = self.authority.list_covering_cancellers(grants, self.history);
-        let mut indexes: Vec<u32> =
-            revocations.iter().map(|&control| self.authority.get_control(control).log_index).collect();
-        indexes.sort_unstable();
-        indexes.dedup();
+        let indexes = self.list_log_indexes(self.authority.list_covering_cancellers(grants, self.history));
         if indexes.is_empty() { ReadAccess::None } else { ReadAccess::Past(indexes) }
     }
 
@@ -113,23 +112,70 @@ impl Graph {
         self.find_live_role_grant(identity).map(|grant| self.authority.get_grant(grant).get_role())
     }
 
-    /// Iterates over the identities that have ever had a role, in the log order of their first grants.
-    pub(super) fn iterate_granted_identities(&self) -> impl Iterator<Item = IdentityId> {
-        let subjects = self.authority.subjects.iter().filter(|subject| subject.get_tangle() == self.tangle);
-        subjects.map(|subject| subject.get_identity())
-    }
-
     /// Returns the identities with a live role, in the log order of their first grants.
     pub fn list_members(&self) -> Vec<Member> {
-        let create_member = |identity| Some(Member { identity, role: self.get_role(&identity)? });
-        self.iterate_granted_identities().filter_map(create_member).collect()
+        self.authority.iterate_members().filter_map(|subject| self.find_member(subject)).collect()
+    }
+
+    /// Returns the owner and the admins, in the log order of their first grants.
+    pub fn list_admins(&self) -> Vec<Member> {
+        let members = self.authority.iterate_admins().filter_map(|subject| self.find_member(subject));
+        members.filter(|member| member.role >= Role::Admin).collect()
+    }
+
+    fn find_member(&self, subject: &Subject) -> Option<Member> {
+        let authority = &self.authority;
+        let grant =
+            authority.find_highest_grant(authority.filter_grants(&subject.grants, self.history), self.history)?;
+        Some(Member { identity: subject.get_identity(), role: authority.get_grant(grant).get_role() })
+    }
+
+    /// Returns the `grant` and `revoke` posts that name `identity`, and the root for the owner, ascending.
+    pub fn list_role_changes(&self, identity: &IdentityId) -> Vec<u32> {
+        let Some(subject) = self.authority.find_subject(&self.tangle, &identity.0) else { return Vec::new() };
+        let grants = subject.grants.iter().map(|&grant| self.authority.get_grant(grant).control);
+        self.list_log_indexes(grants.chain(subject.get_details().revocations.iter().copied()))
+    }
+
+    /// Returns the revocations that cancel the role which entry `grant_index` gives to `identity`, ascending.
+    pub fn list_role_cancellers(&self, identity: &IdentityId, grant_index: u32) -> Vec<u32> {
+        let is_match = |&grant: &u32| self.authority.get_grant_control(grant).log_index == grant_index;
+        let grants = self.iterate_role_grants(identity).filter(is_match);
+        self.list_log_indexes(grants.flat_map(|grant| self.authority.list_cancellers(grant, 0)))
+    }
+
+    /// Returns the first revocation that cancels the identity's latest role grant.
+    pub fn find_role_revocation(&self, identity: &IdentityId) -> Option<u32> {
+        let revocation =
+            self.authority.find_canceller(self.iterate_role_grants(identity).next_back()?, self.history)?;
+        Some(self.authority.get_control(revocation).log_index)
+    }
+
+    /// Returns the distinct log indexes of the visible ones of `controls`, ascending.
+    fn list_log_indexes(&self, controls: impl IntoIterator<Item = u32>) -> Vec<u32> {
+        let indexes = controls.into_iter().map(|control| self.authority.get_control(control).log_index);
+        let mut indexes: Vec<u32> = indexes.filter(|&index| index < self.len()).collect();
+        indexes.sort_unstable();
+        indexes.dedup();
+        indexes
+    }
+
+    /// Returns the length of [`Graph::list_members`]. It visits the members only after a new control post.
+    pub fn get_member_count(&self) -> u32 {
+        if self.member_count.get().0 != self.history {
+            self.member_count.set((self.history, self.list_members().len() as u32));
+        }
+        self.member_count.get().1
     }
 
     /// Returns the identity's keys that the log knows, live or not, starting with the recovery key.
     pub fn list_keys(&self, identity: &IdentityId) -> Vec<KeyInfo> {
-        let subjects = self.authority.subjects.iter().filter(|subject| subject.get_tangle() == *identity);
-        let grants = subjects.filter_map(|subject| self.select_key_grant(identity, &subject.get_key()));
-        grants.map(|grant| self.describe_key(grant)).collect()
+        let (authority, mut subjects) = (&self.authority, HashSet::default());
+        let controls = self.list_identity_controls(identity).into_iter();
+        let grants = controls.filter_map(|control| authority.get_key_grant(control));
+        let first_grants = grants.filter(|&grant| subjects.insert(authority.get_grant(grant).subject));
+        let keys = first_grants.map(|grant| authority.get_grant_subject(grant).get_key());
+        keys.filter_map(|key| self.select_key_grant(identity, &key)).map(|grant| self.describe_key(grant)).collect()
     }
 
     pub(super) fn describe_key(&self, grant: u32) -> KeyInfo {
@@ -139,7 +185,7 @@ impl Graph {
             level: actor.level,
             scope: actor.scope.to_vec(),
             grant: control.id,
-            added_by: control.post.header().key,
+            added_by: self.authority.get_grant_issuer(grant).get_key(),
             revoked_by: self.find_canceller_id(grant),
         }
     }

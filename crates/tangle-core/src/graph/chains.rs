@@ -1,11 +1,14 @@
-//! Groups the log by signing key, for reconciliation: 4 bytes a post.
+//! Groups the log by signing key, for reconciliation.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
 
 use super::Graph;
-use super::log::{EntryKind, NewEntry};
-use crate::PostId;
-use crate::authorization::{Authority, NONE};
-use crate::index_table::get_allocated_bytes;
-use crate::segmented_vec::SegmentedVec;
+use super::log::NewEntry;
+use crate::authorization::{Authority, NONE, get_present};
+use crate::paging::{PagedTable, Row, Table};
+use crate::{IdentityId, PostId, PublicKey};
 
 /// The posts of one tangle that are signed under one key grant, in log order.
 ///
@@ -23,67 +26,115 @@ pub struct Chain {
     pub tip_timestamp: u64,
 }
 
-#[derive(Clone, Default)]
+/// A chain's `key_proof` and `is_linked`.
+type ChainName = (PostId, bool);
+
+impl Row for ChainName {
+    const PAGE_ROW_COUNT: u32 = 128;
+}
+
+/// The part of a chain that each post changes. It is apart from the name so that fewer bytes are written again.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct ChainEnd {
+    length: u32,
+    tip: u32,
+    tip_timestamp: u64,
+}
+
+impl Row for ChainEnd {
+    const PAGE_ROW_COUNT: u32 = 64;
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct ChainIndex {
-    chains: Vec<Chain>,
-    /// By key grant and `is_linked`: an index into `chains`, or [`NONE`].
-    chain_indexes: Vec<[u32; 2]>,
-    /// By log index: the previous post of the same chain, or [`NONE`].
-    predecessors: SegmentedVec<u32>,
+    names: Table<ChainName>,
+    ends: Table<ChainEnd>,
 }
 
 impl ChainIndex {
-    /// Records the next log entry.
-    pub fn append_entry(&mut self, entry: &NewEntry, authority: &Authority) {
-        let is_linked = entry.kind == EntryKind::Linked;
-        let key_grant = match entry.proofs.key_grant {
-            NONE => authority
-                .find_control(&entry.id)
-                .and_then(|root| authority.get_key_grant(root))
-                .expect("only an identity_root has no key_proof, and it grants its own key"),
-            key_grant => key_grant,
-        };
-        if self.chain_indexes.len() <= key_grant as usize {
-            self.chain_indexes.resize(key_grant as usize + 1, [NONE; 2]);
+    /// Returns the last post under `key_grant`. It reads all that `append_entry` does for the next one.
+    pub fn find_tip(&self, key_grant: u32, is_linked: bool, authority: &Authority) -> Option<u32> {
+        let chain = get_present(authority.get_grant(key_grant).chain_indexes[usize::from(is_linked)]);
+        if chain.is_none() {
+            authority.get_grant_control(key_grant);
         }
-        let chain_index = &mut self.chain_indexes[key_grant as usize][usize::from(is_linked)];
-        if *chain_index == NONE {
-            *chain_index = self.chains.len() as u32;
-            self.chains.push(Chain {
-                key_proof: authority.get_grant_control(key_grant).id,
-                is_linked,
-                length: 0,
-                tip: NONE,
-                tip_timestamp: 0,
-            });
-        }
-        let chain = &mut self.chains[*chain_index as usize];
-        chain.length += 1;
-        chain.tip_timestamp = entry.timestamp;
-        self.predecessors.push(std::mem::replace(&mut chain.tip, self.predecessors.len()));
+        Some(self.ends.get(chain?).tip)
     }
 
-    /// Returns the last post of the graph's own tangle under `key_grant`.
-    pub fn find_own_tip(&self, key_grant: u32) -> Option<u32> {
-        let [chain_index, _] = *self.chain_indexes.get(key_grant as usize)?;
-        self.chains.get(chain_index as usize).map(|chain| chain.tip)
+    /// Records log entry `index`, and returns its predecessor or [`NONE`].
+    pub fn append_entry(&mut self, index: u32, entry: &NewEntry, authority: &mut Authority) -> u32 {
+        let is_linked = entry.kind.is_linked();
+        let key_grant = get_present(entry.proofs.key_grant)
+            .or_else(|| authority.get_key_grant(entry.kind.get_control()?))
+            .expect("only an identity_root has no key_proof, and it grants its own key");
+        let mut chain = authority.get_grant(key_grant).chain_indexes[usize::from(is_linked)];
+        if chain == NONE {
+            chain = self.names.push((authority.get_grant_control(key_grant).id, is_linked));
+            self.ends.push(ChainEnd { length: 0, tip: NONE, tip_timestamp: 0 });
+            authority.grants.get_mut(key_grant).chain_indexes[usize::from(is_linked)] = chain;
+        }
+        let end = self.ends.get_mut(chain);
+        std::mem::replace(end, ChainEnd { length: end.length + 1, tip: index, tip_timestamp: entry.timestamp }).tip
     }
 
-    pub fn estimate_memory_bytes(&self) -> usize {
-        get_allocated_bytes(&self.chains)
-            + get_allocated_bytes(&self.chain_indexes)
-            + self.predecessors.estimate_memory_bytes()
+    pub fn list_tables(&mut self) -> [&mut dyn PagedTable; 2] {
+        [&mut self.names, &mut self.ends]
+    }
+
+    pub fn estimate_changed_bytes(&self) -> usize {
+        self.names.estimate_changed_bytes() + self.ends.estimate_changed_bytes()
     }
 }
 
 impl Graph {
-    /// Returns the chains that partition the log.
-    pub fn list_chains(&self) -> &[Chain] {
-        &self.chains.chains
+    /// Returns the chains that partition the log, in the order of their first posts. It reads a row for each.
+    pub fn list_chains(&self) -> Vec<Chain> {
+        let mut chains = Vec::with_capacity(self.chains.ends.len() as usize);
+        chains.extend(self.iterate_chains());
+        chains
+    }
+
+    /// Iterates over the result of [`Graph::list_chains`].
+    pub fn iterate_chains(&self) -> impl Iterator<Item = Chain> {
+        (0..self.chains.ends.len()).map_while(|index| self.get_chain(index))
+    }
+
+    /// Returns element `index` of [`Graph::list_chains`].
+    #[inline]
+    pub fn get_chain(&self, index: u32) -> Option<Chain> {
+        let (key_proof, is_linked) = *(index < self.chains.names.len()).then(|| self.chains.names.get(index))?;
+        let ChainEnd { mut length, mut tip, mut tip_timestamp } = *self.chains.ends.get(index);
+        while tip >= self.visible_count {
+            tip = self.get_chain_predecessor(tip)?;
+            (length, tip_timestamp) = (length - 1, self.get_timestamp(tip));
+        }
+        Some(Chain { key_proof, is_linked, length, tip, tip_timestamp })
     }
 
     /// Returns the post before `index` in its chain, or `None` for the first.
     pub fn get_chain_predecessor(&self, index: u32) -> Option<u32> {
-        Some(self.chains.predecessors[index]).filter(|&predecessor| predecessor != NONE)
+        get_present(self.log.get_entry(index).chain_predecessor)
+    }
+
+    /// Iterates backwards over the posts of the graph's own tangle under `key_grant`, down to index `minimum`.
+    fn iterate_own_chain(&self, key_grant: u32, minimum: u32) -> impl Iterator<Item = u32> {
+        let tip = self.chains.find_tip(key_grant, false, &self.authority).filter(|&tip| tip >= minimum);
+        let get_next = move |&index: &u32| self.get_chain_predecessor(index).filter(|&next| next >= minimum);
+        std::iter::successors(tip, get_next).skip_while(|&index| index >= self.len())
+    }
+
+    /// Returns the key's last post in this tangle's log.
+    pub fn get_latest_post(&self, identity: &IdentityId, key: &PublicKey) -> Option<u32> {
+        self.iterate_key_grants(identity, key).filter_map(|grant| self.iterate_own_chain(grant, 0).next()).max()
+    }
+
+    /// Returns the number of `content` posts among the entries `range` that `identity` did not write. It visits only
+    /// the posts of that identity from the start of `range` on.
+    pub fn count_content_by_others(&self, identity: &IdentityId, range: Range<u32>) -> u32 {
+        let controls = self.list_identity_controls(identity).into_iter();
+        let key_grants = controls.filter_map(|control| self.authority.get_key_grant(control));
+        let own_posts = key_grants.flat_map(|grant| self.iterate_own_chain(grant, range.start));
+        let own_count = own_posts.filter(|&index| index < range.end && self.is_content(index)).count();
+        self.count_content(range) - own_count as u32
     }
 }

@@ -2,57 +2,80 @@
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
+use std::ops::Range;
 
-use foldhash::HashSet;
-
-use super::log::{EntryKind, Log, OrderTimes};
+use super::log::{EntryKind, Log, OrderPosition, ZONE_LEVEL_COUNT, get_zone_length};
 use super::{Graph, PageFilter};
-use crate::PostId;
-use crate::index_table::get_allocated_bytes;
 
-fn get_sort_key(log: &Log, index: u32) -> (OrderTimes, u32, u64, &PostId) {
+type SortKey = (OrderPosition, [u8; 32]);
+
+fn get_sort_key(log: &Log, index: u32) -> SortKey {
     let entry = log.get_entry(index);
-    (entry.order_times, entry.depth, log.get_timestamp(index), log.get_id(index))
+    (entry.get_order_position(), entry.id.0)
 }
 
-/// The sorted log indexes. Only a page request builds or updates it, so a relay never pays for it.
-#[derive(Clone, Default)]
-pub(super) struct DisplayIndex {
-    sorted: Vec<u32>,
-    /// The length of the log prefix that `sorted` covers.
-    covered_count: u32,
+/// A best-first search through the log's zones, which yields entries by descending key. For the ascending display
+/// order, it inverts every key.
+struct OrderedScan<'a> {
+    log: &'a Log,
+    is_inverted: bool,
+    filter: PageFilter,
+    /// Only entries below this key are yielded.
+    bound: Option<SortKey>,
+    /// The greatest key that a zone may contain, its level and its number.
+    candidates: BinaryHeap<(SortKey, u32, u32)>,
 }
 
-impl DisplayIndex {
-    /// Merges the new entries in from the end, which moves each old index at most once.
-    fn merge_new_entries(&mut self, log: &Log) {
-        let mut added: Vec<(u64, u32)> = (self.covered_count..log.len())
-            .filter(|&index| log.get_entry(index).kind != EntryKind::Linked)
-            .map(|index| (log.get_entry(index).order_times.get_first(), index))
-            .collect();
-        added.sort_unstable_by(|left, right| {
-            left.0.cmp(&right.0).then_with(|| get_sort_key(log, left.1).cmp(&get_sort_key(log, right.1)))
-        });
-        let mut end = self.sorted.len();
-        self.sorted.resize(end + added.len(), 0);
-        for (rank, &(_, index)) in added.iter().enumerate().rev() {
-            let start = count_preceding(log, &self.sorted[..end], index);
-            self.sorted.copy_within(start..end, start + rank + 1);
-            self.sorted[start + rank] = index;
-            end = start;
+impl<'a> OrderedScan<'a> {
+    fn new(graph: &'a Graph, start: Option<u32>, is_inverted: bool, filter: PageFilter) -> Self {
+        let mut scan = Self { log: &graph.log, is_inverted, filter, bound: None, candidates: BinaryHeap::new() };
+        scan.bound = start.map(|index| scan.orient_key(get_sort_key(scan.log, index)));
+        let mut covered_count = 0;
+        for level in (0..=ZONE_LEVEL_COUNT).rev() {
+            let length = get_zone_length(level);
+            scan.add_candidates(level, covered_count / length..graph.len() / length);
+            covered_count = graph.len() / length * length;
         }
-        self.covered_count = log.len();
+        scan
     }
 
-    pub fn estimate_memory_bytes(&self) -> usize {
-        get_allocated_bytes(&self.sorted)
+    fn orient_key(&self, (position, id): SortKey) -> SortKey {
+        if self.is_inverted { (position.map(|word| !word), id.map(|byte| !byte)) } else { (position, id) }
+    }
+
+    /// Returns the least and the greatest key that a zone may contain, or `None` if the filter excludes all of it.
+    fn get_key_range(&self, level: u32, number: u32) -> Option<[SortKey; 2]> {
+        if level == 0 {
+            let kind = self.log.get_entry(number).kind;
+            let is_selected = kind == EntryKind::Content || (self.filter == PageFilter::AllKinds && !kind.is_linked());
+            return is_selected.then(|| [self.orient_key(get_sort_key(self.log, number)); 2]);
+        }
+        let zone = self.log.zones.get_zone(level, number)?;
+        let [first, last] = [(zone.first, [0; 32]), (zone.last, [u8::MAX; 32])].map(|key| self.orient_key(key));
+        (zone.has_content || self.filter == PageFilter::AllKinds).then(|| [first.min(last), first.max(last)])
+    }
+
+    fn add_candidates(&mut self, level: u32, numbers: Range<u32>) {
+        for number in numbers {
+            if let Some([least, greatest]) = self.get_key_range(level, number)
+                && self.bound.is_none_or(|bound| least < bound)
+            {
+                self.candidates.push((greatest, level, number));
+            }
+        }
     }
 }
 
-/// Returns the number of `sorted` entries that precede entry `index`.
-fn count_preceding(log: &Log, sorted: &[u32], index: u32) -> usize {
-    let is_preceding = |&other: &u32| get_sort_key(log, other) < get_sort_key(log, index);
-    if sorted.last().is_none_or(is_preceding) { sorted.len() } else { sorted.partition_point(is_preceding) }
+impl Iterator for OrderedScan<'_> {
+    type Item = u32;
+
+    fn next(&mut self) -> Option<u32> {
+        loop {
+            let (_, level, number) = self.candidates.pop()?;
+            let Some(lower_level) = level.checked_sub(1) else { return Some(number) };
+            self.add_candidates(lower_level, number * get_zone_length(1)..(number + 1) * get_zone_length(1));
+        }
+    }
 }
 
 impl Graph {
@@ -63,43 +86,13 @@ impl Graph {
 
     /// Returns, in display order, the first `limit` posts after entry `after`, or from the start.
     pub fn list_page_after(&self, after: Option<u32>, limit: usize, filter: PageFilter) -> Vec<u32> {
-        let mut display_index = self.display_index.borrow_mut();
-        display_index.merge_new_entries(&self.log);
-        let start = after.map_or(0, |after| count_preceding(&self.log, &display_index.sorted, after));
-        let candidates = display_index.sorted[start..].iter().copied().filter(|&index| Some(index) != after);
-        self.select_page(candidates, limit, filter)
+        OrderedScan::new(self, after, true, filter).take(limit).collect()
     }
 
     /// Returns, in display order, the last `limit` posts before entry `before`, or before the end.
     pub fn list_page_before(&self, before: Option<u32>, limit: usize, filter: PageFilter) -> Vec<u32> {
-        let mut page = if let Some(before) = before {
-            let mut display_index = self.display_index.borrow_mut();
-            display_index.merge_new_entries(&self.log);
-            let end = count_preceding(&self.log, &display_index.sorted, before);
-            self.select_page(display_index.sorted[..end].iter().rev().copied(), limit, filter)
-        } else {
-            self.select_page(self.iterate_from_newest(), limit, filter)
-        };
+        let mut page: Vec<u32> = OrderedScan::new(self, before, false, filter).take(limit).collect();
         page.reverse();
         page
-    }
-
-    fn select_page(&self, candidates: impl Iterator<Item = u32>, limit: usize, filter: PageFilter) -> Vec<u32> {
-        candidates.filter(|&index| filter == PageFilter::AllKinds || self.is_content(index)).take(limit).collect()
-    }
-
-    /// Iterates in descending order without the sorted index. Children sort after their parents, so
-    /// the next post is always a head or a parent of a post that has been returned.
-    fn iterate_from_newest(&self) -> impl Iterator<Item = u32> {
-        let create_item = |index| (get_sort_key(&self.log, index), index);
-        let mut frontier: BinaryHeap<_> = self.list_heads().into_iter().map(create_item).collect();
-        let mut visited = HashSet::default();
-        std::iter::from_fn(move || {
-            let (_, index) = frontier.pop()?;
-            frontier.extend(
-                self.get_parents(index).iter().copied().filter(|&parent| visited.insert(parent)).map(create_item),
-            );
-            Some(index)
-        })
     }
 }

@@ -1,7 +1,7 @@
 //! The posts that wait for an ancestor, or for a valid post that links them.
 //!
 //! An ancestor is *available* when it is valid, or when it is a held identity post whose own ancestors
-//! are available. Such identity posts are judged only when a feed post needs them, so that a stranger
+//! are available. Such identity posts are authorized only when a feed post needs them, so that a stranger
 //! cannot add to a feed's permanent state.
 
 use std::cmp::Reverse;
@@ -46,13 +46,13 @@ pub(super) struct HeldPool {
     /// In arrival order. A slot is never reused, so `dependents` may name vacant ones.
     slots: Vec<Option<HeldPost>>,
     slot_by_id: HashMap<PostId, u32>,
-    /// For each ancestor that has not been judged, the slots of the posts that name it.
+    /// For each ancestor that has no verdict, the slots of the posts that name it.
     dependents: HashMap<PostId, SlotList>,
     /// The keys of `dependents` that are not held.
     missing: HashSet<PostId>,
     /// The slots of the graph's own posts whose ancestors are all available.
     ready_slots: VecDeque<u32>,
-    /// The stack of the available identity posts that are being judged. It is empty unless an insertion is paused.
+    /// The stack of the available identity posts that are being authorized. It is empty unless an insertion is paused.
     pub pending_identity_slots: Vec<u32>,
     byte_count: usize,
 }
@@ -77,10 +77,10 @@ impl HeldPool {
         post.header().parents.iter().filter_map(|parent| self.find_slot(parent)).filter(is_same_log).collect()
     }
 
-    /// Holds `post`, whose ancestors `unjudged` have no verdict yet.
-    pub fn insert_post(&mut self, post: HeldPost, unjudged: &[PostId]) {
+    /// Holds `post`, whose ancestors `awaited` have no verdict yet.
+    pub fn insert_post(&mut self, post: HeldPost, awaited: &[PostId]) {
         let (slot, id) = (self.slots.len() as u32, post.post.id());
-        for ancestor in unjudged {
+        for ancestor in awaited {
             self.dependents.entry(*ancestor).or_default().push(slot);
             if !self.slot_by_id.contains_key(ancestor) {
                 self.missing.insert(*ancestor);
@@ -125,7 +125,7 @@ impl HeldPool {
         }
     }
 
-    /// Handles posts whose ancestors are all available: an own post is ready to be judged, and a
+    /// Handles posts whose ancestors are all available: an own post is ready to be authorized, and a
     /// linked one becomes available itself.
     fn propagate_completion(&mut self, mut complete_slots: SlotList) {
         while let Some(slot) = complete_slots.pop() {
@@ -143,24 +143,26 @@ impl HeldPool {
         !self.ready_slots.is_empty()
     }
 
-    pub fn take_ready_post(&mut self) -> Option<VerifiedPost> {
+    /// Returns the next own post whose ancestors are all available. It stays the next one until it is removed.
+    pub fn find_ready_post(&mut self) -> Option<VerifiedPost> {
         loop {
-            let slot = self.ready_slots.pop_front()?;
-            if let Some(post) = self.remove_post(slot) {
-                return Some(post);
+            if let Some(held) = self.get_slot(*self.ready_slots.front()?) {
+                return Some(held.post.clone());
             }
+            self.ready_slots.pop_front();
         }
+    }
+
+    /// Tells whether `id` has no verdict, given that a held post names it.
+    pub fn is_awaited(&self, id: &PostId) -> bool {
+        self.dependents.contains_key(id)
     }
 
     pub fn is_mostly_vacant(&self) -> bool {
         self.slots.len() > 2 * self.slot_by_id.len()
     }
 
-    pub fn into_posts(self) -> impl Iterator<Item = VerifiedPost> {
-        self.slots.into_iter().flatten().map(|held| held.post)
-    }
-
-    fn iterate_posts(&self) -> impl Iterator<Item = &VerifiedPost> {
+    pub fn iterate_posts(&self) -> impl Iterator<Item = &VerifiedPost> {
         self.slots.iter().flatten().map(|held| &held.post)
     }
 }
@@ -177,19 +179,16 @@ impl Graph {
 
     pub fn get_held_post(&self, id: &PostId) -> Option<&VerifiedPost> {
         let held = self.held.find_post(id).map(|held| &held.post);
-        held.or_else(|| self.find_unlinked_control(id).map(|control| &self.authority.get_control(control).post))
+        held.or_else(|| self.unlinked_controls.get(id).map(|(_, post)| post))
     }
 
     pub(super) fn find_unlinked_control(&self, id: &PostId) -> Option<u32> {
-        if self.unlinked_controls.is_empty() {
-            return None;
-        }
-        self.authority.find_control(id).filter(|control| self.unlinked_controls.contains(control))
+        self.unlinked_controls.get(id).map(|(control, _)| *control)
     }
 
     /// Returns every held post. Inserting them into the restored graph holds them again.
     pub fn list_held_posts(&self) -> Vec<VerifiedPost> {
-        let unlinked = self.unlinked_controls.iter().map(|&control| &self.authority.get_control(control).post);
+        let unlinked = self.unlinked_controls.values().map(|(_, post)| post);
         unlinked.chain(self.held.iterate_posts()).cloned().collect()
     }
 
@@ -213,7 +212,7 @@ impl Graph {
     }
 
     /// Forgets held posts, in time linear in the number of all held posts. This is not a verdict.
-    /// An identity post that has already been judged valid stays.
+    /// An identity post that has already been authorized stays.
     pub fn discard_held(&mut self, ids: &[PostId]) {
         let slots: Vec<u32> = ids.iter().filter_map(|id| self.held.find_slot(id)).collect();
         if !slots.is_empty() {
@@ -225,6 +224,7 @@ impl Graph {
     /// If the held posts exceed a limit, discards them down to 7/8 of both limits and returns their IDs.
     /// Posts of keys that the log does not know go first, then those of the keys with the most held
     /// posts, so that neither a stranger nor one member can displace the posts of the others.
+    /// After a page fault, nothing has been discarded.
     pub fn trim_held(&mut self, max_count: usize, max_bytes: usize) -> Vec<PostId> {
         let (mut count, mut byte_count) = (self.held.slot_by_id.len(), self.held.byte_count);
         if count <= max_count && byte_count <= max_bytes {

@@ -19,7 +19,9 @@ impl Graph {
         }
         let mut members: Option<Box<[_]>> =
             (!self.is_public()).then(|| self.list_members().iter().map(|member| member.identity).collect());
-        let keys = self.authority.subjects.iter().filter(|subject| subject.get_tangle() != self.tangle);
+        let keys = (0..self.authority.grants.len())
+            .map(|grant| self.authority.get_grant_subject(grant))
+            .filter(|subject| subject.get_tangle() != self.tangle);
         let revoked = keys.filter(|subject| {
             self.select_key_grant(&subject.get_tangle(), &subject.get_key()).is_some_and(|grant| !self.is_live(grant))
         });

@@ -1,15 +1,13 @@
 //! The most recent rejections of a graph.
 
-use std::collections::VecDeque;
-
-use foldhash::HashMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use crate::limits::MAX_REMEMBERED_REJECTIONS;
 use crate::{PostId, Rejection};
 
 #[derive(Clone, Default)]
 pub(super) struct RejectedPosts {
-    rejections: HashMap<PostId, Rejection>,
+    rejections: BTreeMap<PostId, Rejection>,
     order: VecDeque<PostId>,
 }
 
@@ -35,6 +33,6 @@ impl RejectedPosts {
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {
-        self.rejections.capacity() * size_of::<(PostId, Rejection)>() + self.order.capacity() * size_of::<PostId>()
+        2 * self.rejections.len() * size_of::<(PostId, Rejection)>() + self.order.capacity() * size_of::<PostId>()
     }
 }

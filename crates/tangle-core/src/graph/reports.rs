@@ -3,7 +3,7 @@
 use foldhash::HashSet;
 
 use super::{Graph, KeyInfo, LapseCause, LapsedGrant, Member};
-use crate::authorization::NONE;
+use crate::authorization::{NONE, Subject};
 use crate::{IdentityId, Kind, PostId, PublicKey, Role};
 
 impl Graph {
@@ -40,13 +40,15 @@ impl Graph {
 
     /// Returns one live grant for each subject that has one whose proofs lead to one of `sources`.
     fn list_live_grants_issued_under(&self, sources: impl Iterator<Item = u32>) -> Vec<u32> {
-        let mut is_reached = vec![false; self.authority.grants.len()];
+        let mut is_reached = vec![false; self.authority.grants.len() as usize];
         sources.for_each(|grant| is_reached[grant as usize] = true);
         let (mut grants, mut subjects) = (Vec::new(), HashSet::default());
-        for (index, grant) in self.authority.grants.iter().enumerate().filter(|(_, grant)| grant.proof != NONE) {
+        let first_source = is_reached.iter().position(|&is_source| is_source).unwrap_or(is_reached.len());
+        let candidates = (first_source..is_reached.len()).map(|index| (index, self.authority.get_grant(index as u32)));
+        for (index, grant) in candidates.filter(|(_, grant)| grant.proof != NONE) {
             let control = self.authority.get_control(grant.control);
             let is_derived = is_reached[grant.proof as usize] || is_reached[control.proofs.key_grant as usize];
-            if is_derived && control.log_index != NONE {
+            if is_derived && control.log_index < self.len() {
                 is_reached[index] = true;
                 if !subjects.contains(&grant.subject) && self.is_live(index as u32) {
                     subjects.insert(grant.subject);
@@ -73,7 +75,7 @@ impl Graph {
                 Some(LapsedGrant { identity, role, grant: grant.id, revocation: revocation.id, cause })
             })
         };
-        self.iterate_granted_identities().filter_map(find_lapsed_grant).collect()
+        self.authority.iterate_members().map(Subject::get_identity).filter_map(find_lapsed_grant).collect()
     }
 
     /// Returns `None` if a revocation whose author still has its right names the subject of `grant`.
@@ -83,7 +85,7 @@ impl Graph {
         let mut first_cause = None;
         for revocation in authority.list_cancellers(grant, 0) {
             let mut cause = LapseCause::IssuerRevoked;
-            if subject.revocations.binary_search(&revocation).is_ok()
+            if subject.get_details().revocations.binary_search(&revocation).is_ok()
                 && authority.is_cancelled_directly(grant, revocation)
             {
                 let proofs = authority.get_control(revocation).proofs;
@@ -107,16 +109,17 @@ impl Graph {
         let Some(role_grant) = self.find_live_role_grant(&identity) else { return Vec::new() };
         let is_covered = |control: u32| {
             let is_in_past_of = |other: u32| authority.sets.contains(authority.get_control(other).history, control);
-            authority.get_grant_subject(role_grant).notices.iter().rev().copied().any(is_in_past_of)
+            let notices = authority.get_grant_subject(role_grant).get_details().notices.iter().rev().copied();
+            notices.filter(|&notice| authority.sets.contains(self.history, notice)).any(is_in_past_of)
                 || self
                     .iterate_role_grants(&identity)
                     .map(|grant| authority.get_grant(grant).control)
                     .all(is_in_past_of)
         };
         identity_log
-            .iterate_identity_controls(&identity)
-            .filter(|control| matches!(control.post.kind(), Kind::RevokeKey { .. }))
-            .map(|control| control.id)
+            .iterate_identity_posts(&identity)
+            .filter(|post| matches!(post.kind(), Kind::RevokeKey { .. }))
+            .map(|post| post.id())
             .filter(|id| !authority.find_control(id).is_some_and(is_covered))
             .collect()
     }

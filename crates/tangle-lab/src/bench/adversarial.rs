@@ -65,7 +65,7 @@ fn measure_case(name: &'static str, history: &AdversarialHistory) -> anyhow::Res
             step_budget = MAX_INSERTION_STEPS;
             let (cpu_time, outcome) = measure_thread_cpu(|| graph.insert_within_budget(&mut batch, &mut step_budget));
             (total, slowest) = (total + cpu_time, slowest.max(cpu_time));
-            rejected_count += outcome.rejected.len();
+            rejected_count += outcome.0.rejected.len();
         }
     }
     let actual = (graph.len() as usize, rejected_count, graph.get_held_count());

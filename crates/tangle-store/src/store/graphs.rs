@@ -79,7 +79,7 @@ impl Store {
         }
         self.load_graph(tangle)?;
         let loaded = self.tangles.get_mut(tangle).and_then(|state| state.loaded.as_mut());
-        Ok(loaded.expect("the graph is loaded").graph.read_prefix(count, read))
+        Ok(loaded.expect("the graph is loaded").graph.read_prefix(count, read).map_err(|fault| fault.error)?)
     }
 
     /// Chooses what a call does when it needs the disk: wait for it, or with `is_parking` start a job and fail with

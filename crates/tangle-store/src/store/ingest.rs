@@ -280,7 +280,7 @@ impl Store {
         // Only a graph with held posts can append posts of other submissions.
         let own_ids: Option<HashSet<PostId>> =
             (loaded.graph.get_held_count() > 0).then(|| posts.iter().map(|post| post.id()).collect());
-        let outcome = loaded.graph.insert_within_budget(posts, step_budget);
+        let (outcome, _) = loaded.graph.insert_within_budget(posts, step_budget);
         self.graph_cache.record_use(loaded);
 
         let source = submission.source;

@@ -4,7 +4,6 @@ use std::cell::{Cell, RefCell};
 
 use super::Log;
 use crate::graph::Checkpoint;
-use crate::index_table::get_allocated_bytes;
 
 /// Fewer heads are sorted faster than their memory is worth.
 const MIN_CACHED_HEAD_COUNT: usize = 256;
@@ -17,12 +16,12 @@ pub(super) struct CheckpointCache {
     /// The last checkpoints computed for a proper prefix and for the whole log.
     checkpoints: [Cell<Checkpoint>; 2],
     /// A length of the log, and its heads at that length, ascending by ID. A sync needs several digests of that log.
-    sorted_heads: RefCell<(u32, Vec<Head>)>,
+    sorted_heads: RefCell<(u32, Box<[Head]>)>,
 }
 
 impl CheckpointCache {
     pub fn estimate_memory_bytes(&self) -> usize {
-        get_allocated_bytes(&self.sorted_heads.borrow().1)
+        size_of_val(&self.sorted_heads.borrow().1[..])
     }
 }
 
@@ -35,17 +34,7 @@ impl Log {
         if let Some(cached) = checkpoints.iter().map(Cell::get).find(|cached| cached.count == count) {
             return cached;
         }
-        // Scans the shorter side for the entries below `count` that have no child below `count`.
-        let is_head = |&index: &u32| index < count && self.get_entry(index).first_child >= count;
-        let digest = if count <= self.len() - count {
-            self.hash_heads((0..count).filter(is_head), |_| false)
-        } else {
-            let later_edges = (count..self.len()).flat_map(|index| self.get_edges(index));
-            let mut former_heads: Vec<u32> = later_edges.copied().filter(is_head).collect();
-            former_heads.sort_unstable();
-            former_heads.dedup();
-            self.hash_heads(former_heads.into_iter(), |index| index < count)
-        };
+        let digest = self.hash_heads(self.list_former_heads(count).into_iter(), |index| index < count);
         let checkpoint = Checkpoint { count, digest };
         checkpoints[usize::from(count == self.len())].set(checkpoint);
         checkpoint
@@ -57,13 +46,13 @@ impl Log {
             return Some(self.get_checkpoint(remaining_count));
         }
         let excluded = removed.iter().copied().chain(count..self.len());
-        let mut edges: Vec<u32> = excluded.flat_map(|index| self.get_edges(index)).copied().collect();
+        let mut edges: Vec<u32> = excluded.flat_map(|index| &self.get_entry(index).edges).copied().collect();
         edges.sort_unstable();
-        let runs = edges.chunk_by(PartialEq::eq).filter(|run| run.len() == self.child_counts[run[0] as usize] as usize);
+        let runs = edges.chunk_by(PartialEq::eq).filter(|run| run.len() == self.get_entry(run[0]).child_count as usize);
         // The entries whose children are all excluded.
         let former_heads: Vec<u32> = runs.map(|run| run[0]).collect();
         let has_no_remaining_child =
-            |index: &u32| self.child_counts[*index as usize] == 0 || former_heads.binary_search(index).is_ok();
+            |index: &u32| self.get_entry(*index).child_count == 0 || former_heads.binary_search(index).is_ok();
         let remains = |index: u32| index < count && removed.binary_search(&index).is_err();
         removed.iter().all(has_no_remaining_child).then(|| {
             let digest = self.hash_heads(former_heads.iter().copied().filter(|&index| remains(index)), remains);
@@ -75,9 +64,14 @@ impl Log {
     fn hash_heads(&self, indexes: impl Iterator<Item = u32>, is_included: impl Fn(u32) -> bool) -> [u8; 32] {
         let mut cache = self.checkpoint_cache.sorted_heads.borrow_mut();
         if cache.0 != self.len() {
-            *cache = (self.len(), self.sort_by_id(self.iterate_heads()));
+            *cache = (
+                self.len(),
+                sort_by_id(self.heads.iterate_heads().map(|head| (head.id.0, head.index)).collect()).into(),
+            );
         }
-        let mut others = self.sort_by_id(indexes).into_iter().map(|(id, _)| id).peekable();
+        // In a loop of their own, the reads of the IDs overlap.
+        let others = Vec::from_iter(indexes).into_iter().map(|index| (self.get_entry(index).id.0, index)).collect();
+        let mut others = sort_by_id(others).into_iter().map(|(id, _)| id).peekable();
         let mut ids = Vec::with_capacity(cache.1.len() + others.len());
         for (id, _) in cache.1.iter().filter(|(_, index)| is_included(*index)) {
             while let Some(other) = others.next_if(|other| (get_sort_key(other), other) < (get_sort_key(id), id)) {
@@ -91,19 +85,15 @@ impl Log {
         }
         blake3::hash(ids.as_flattened()).into()
     }
+}
 
-    fn sort_by_id(&self, indexes: impl Iterator<Item = u32>) -> Vec<Head> {
-        // In a loop of their own, the reads of the IDs overlap.
-        let heads: Vec<Head> = Vec::from_iter(indexes).into_iter().map(|index| (self.get_id(index).0, index)).collect();
-        let create_key = |((id, _), position): (&Head, u64)| u64::from(get_sort_key(id)) << 32 | position;
-        let mut keys: Vec<u64> = heads.iter().zip(0..).map(create_key).collect();
-        keys.sort_unstable();
-        let mut sorted: Vec<Head> = keys.into_iter().map(|key| heads[key as u32 as usize]).collect();
-        sorted
-            .chunk_by_mut(|left, right| get_sort_key(&left.0) == get_sort_key(&right.0))
-            .for_each(<[_]>::sort_unstable);
-        sorted
-    }
+fn sort_by_id(heads: Vec<Head>) -> Vec<Head> {
+    let create_key = |((id, _), position): (&Head, u64)| u64::from(get_sort_key(id)) << 32 | position;
+    let mut keys: Vec<u64> = heads.iter().zip(0..).map(create_key).collect();
+    keys.sort_unstable();
+    let mut sorted: Vec<Head> = keys.into_iter().map(|key| heads[key as u32 as usize]).collect();
+    sorted.chunk_by_mut(|left, right| get_sort_key(&left.0) == get_sort_key(&right.0)).for_each(<[_]>::sort_unstable);
+    sorted
 }
 
 /// Returns the ID's first bytes, which compare faster than the ID.

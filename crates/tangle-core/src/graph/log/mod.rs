@@ -1,53 +1,86 @@
-//! The valid posts in arrival order: 108 bytes a post, 4 bytes an edge, and a hash index.
+//! The valid posts in arrival order, and the indexes over them.
 
 mod checkpoint;
+mod heads;
 mod order_times;
+mod zones;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use self::checkpoint::CheckpointCache;
+use self::heads::Heads;
 pub(super) use self::order_times::OrderTimes;
+pub(super) use self::zones::{OrderPosition, ZONE_LEVEL_COUNT, ZoneIndex, get_zone_length};
 use crate::authorization::{ControlSet, NONE, Proofs};
-use crate::index_table::{IndexTable, get_allocated_bytes};
-use crate::segmented_vec::SegmentedVec;
+use crate::paging::{PagedTable, PrefixIndex, Row, Table};
 use crate::{IdPrefix, PostId};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum EntryKind {
     Content,
     Merge,
-    /// A control post of the graph's own tangle.
-    Control,
-    /// An identity post in a feed's log.
-    Linked,
+    /// A control post of the graph's own tangle, with its control index.
+    Control(u32),
+    /// An identity post in a feed's log, with its control index.
+    Linked(u32),
 }
 
-/// Restored entries enter the hash index in groups of this size, so that their cache misses overlap.
-const INDEXING_GROUP_SIZE: usize = 64;
-/// From this size the hash index moves to a larger table in steps, so that no append takes milliseconds.
-const MIN_GRADUAL_GROWTH_ENTRIES: usize = 1 << 14;
-const ENTRIES_MOVED_PER_APPEND: usize = 32;
+impl EntryKind {
+    pub fn is_linked(self) -> bool {
+        matches!(self, Self::Linked(_))
+    }
 
-/// What a child reads from its parent.
-#[derive(Clone)]
+    pub fn get_control(self) -> Option<u32> {
+        match self {
+            Self::Control(control) | Self::Linked(control) => Some(control),
+            Self::Content | Self::Merge => None,
+        }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Entry {
+    pub id: PostId,
+    pub kind: EntryKind,
+    pub timestamp: u64,
     pub order_times: OrderTimes,
     pub depth: u32,
     /// The control posts in the causal past, including this post if it is one.
     pub history: ControlSet,
+    pub proofs: Proofs,
+    /// The previous post of the same chain, or [`NONE`].
+    pub chain_predecessor: u32,
     /// The first entry that names this one as a parent or link, or [`NONE`].
-    first_child: u32,
-    pub kind: EntryKind,
+    pub first_child: u32,
+    child_count: u32,
+    /// The number of heads of the log that ends with this entry.
+    pub head_count: u32,
+    /// The number of control and `merge` posts before this entry.
+    non_content_count: u32,
+    parent_count: u16,
+    /// The parents and then the links.
+    edges: SmallVec<[u32; 4]>,
 }
 
-#[derive(Clone)]
-struct EntryDetail {
-    timestamp: u64,
-    proofs: Proofs,
-    /// The entry's parents and then its links start at this position of `Log::edges`.
-    edge_start: u32,
-    parent_count: u16,
-    link_count: u16,
+impl Entry {
+    pub fn get_parents(&self) -> &[u32] {
+        &self.edges[..self.parent_count.into()]
+    }
+
+    pub fn get_links(&self) -> &[u32] {
+        &self.edges[self.parent_count.into()..]
+    }
+}
+
+impl Row for Entry {
+    const PAGE_ROW_COUNT: u32 = 32;
+
+    fn estimate_heap_bytes(&self) -> usize {
+        if self.edges.spilled() { self.edges.capacity() * size_of::<u32>() } else { 0 }
+    }
 }
 
 pub(super) struct NewEntry<'a> {
@@ -60,23 +93,26 @@ pub(super) struct NewEntry<'a> {
     pub proofs: Proofs,
 }
 
-#[derive(Clone, Default)]
+/// A control or `merge` post.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct NonContentEntry {
+    index: u32,
+    /// The control posts in the log before it.
+    earlier_controls: ControlSet,
+}
+
+impl Row for NonContentEntry {
+    const PAGE_ROW_COUNT: u32 = 128;
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Log {
-    ids: SegmentedVec<PostId>,
-    entries: SegmentedVec<Entry>,
-    details: SegmentedVec<EntryDetail>,
-    edges: SegmentedVec<u32>,
-    /// By log index: the number of edges that name the entry.
-    child_counts: Vec<u32>,
-    /// Indexes a prefix of `ids` that lacks fewer than [`INDEXING_GROUP_SIZE`].
-    table: IndexTable,
-    /// While a large `table` is nearly full: its successor, which indexes a growing prefix of `ids`.
-    next_table: Option<Box<IndexTable>>,
-    /// Ascending: every entry without a child, and a bounded number of former heads.
-    head_candidates: Vec<u32>,
-    head_count: usize,
-    /// Ascending: the control and `merge` posts.
-    non_content_indexes: Vec<u32>,
+    entries: Table<Entry>,
+    ids: PrefixIndex,
+    non_content_entries: Table<NonContentEntry>,
+    pub zones: ZoneIndex,
+    heads: Heads,
+    #[serde(skip)]
     checkpoint_cache: CheckpointCache,
 }
 
@@ -85,140 +121,107 @@ impl Log {
         self.entries.len()
     }
 
+    /// Returns the number of entries that are in pages.
+    pub fn get_stored_count(&self) -> u32 {
+        self.entries.get_stored_count()
+    }
+
+    #[inline]
     pub fn get_entry(&self, index: u32) -> &Entry {
-        &self.entries[index]
-    }
-
-    pub fn get_timestamp(&self, index: u32) -> u64 {
-        self.details[index].timestamp
-    }
-
-    pub fn get_id(&self, index: u32) -> &PostId {
-        &self.ids[index]
-    }
-
-    pub fn get_proofs(&self, index: u32) -> Proofs {
-        self.details[index].proofs
+        self.entries.get(index)
     }
 
     #[inline]
     pub fn find_index(&self, id: &PostId) -> Option<u32> {
-        let find_unindexed = || (self.table.len() as u32..self.len()).find(|&index| self.get_id(index) == id);
-        self.find_indexed(id).or_else(find_unindexed)
+        self.ids.find_index(id.get_prefix(), |index| self.get_entry(index).id == *id)
     }
 
-    /// Like `find_index`, but may miss the latest entries.
+    /// Like `find_index`, among the entries that are not in pages yet and the latest heads. It reads no page.
     #[inline]
-    pub fn find_indexed(&self, id: &PostId) -> Option<u32> {
-        self.table.find_index(id, |index| self.get_id(index))
+    pub fn find_recent_index(&self, id: &PostId) -> Option<u32> {
+        let find_new = || self.ids.find_new_index(id.get_prefix(), |index| self.get_entry(index).id == *id);
+        self.heads.find_latest(id).or_else(find_new)
     }
 
-    /// Iterates over the entries that share the hashed prefix of `id`, and over a few others.
-    pub fn iterate_candidates(&self, id: &PostId) -> impl Iterator<Item = u32> {
-        self.table.iterate_candidates(id).chain(self.table.len() as u32..self.len())
+    /// Like `find_index`, for an ID that is often a recent head's.
+    #[inline]
+    pub fn find_parent_index(&self, id: &PostId) -> Option<u32> {
+        self.heads.find_latest(id).or_else(|| self.find_index(id))
     }
 
     /// Returns the one entry with `prefix` that `is_eligible`, or `None` if there is none or several.
     pub fn find_by_prefix(&self, prefix: &IdPrefix, is_eligible: impl Fn(u32) -> bool) -> Option<u32> {
-        let key = PostId(std::array::from_fn(|offset| prefix[offset % prefix.len()]));
-        let candidates = self.iterate_candidates(&key);
-        let mut matches = candidates.filter(|&index| self.get_id(index).get_prefix() == *prefix && is_eligible(index));
-        matches.next().filter(|_| matches.next().is_none())
+        let first = self.ids.find_index(*prefix, &is_eligible)?;
+        self.ids.find_index(*prefix, |index| index != first && is_eligible(index)).is_none().then_some(first)
     }
 
-    /// Like `find_index`, for an ID that is often the last entry's.
-    pub fn find_parent_index(&self, id: &PostId) -> Option<u32> {
-        self.len().checked_sub(1).filter(|&last| self.get_id(last) == id).or_else(|| self.find_index(id))
+    /// Returns the entries whose IDs start with one of `prefixes`, ascending.
+    pub fn list_by_prefixes(&self, prefixes: RangeInclusive<IdPrefix>) -> Vec<u32> {
+        self.ids.list_range(prefixes)
     }
 
-    /// Adds the remaining entries to the hash index, which makes lookups of absent IDs faster.
-    pub fn update_table(&mut self) {
-        let (get_id, entry_count) = (|index: u32| &self.ids[index], self.ids.len() as usize);
-        if entry_count == self.table.len() {
-            return;
+    /// Returns the number of control and `merge` posts among the first `count` entries.
+    pub fn count_non_content(&self, count: u32) -> u32 {
+        match count {
+            0 => 0,
+            _ if count >= self.len() => self.non_content_entries.len(),
+            _ => self.get_entry(count).non_content_count,
         }
-        let free_count = self.table.capacity().saturating_sub(entry_count);
-        if entry_count >= MIN_GRADUAL_GROWTH_ENTRIES && free_count < entry_count / ENTRIES_MOVED_PER_APPEND {
-            let next_table =
-                self.next_table.get_or_insert_with(|| IndexTable::with_capacity(3 * entry_count / 2).into());
-            next_table.extend_dense_table(entry_count.saturating_sub(free_count * ENTRIES_MOVED_PER_APPEND), get_id);
-            if let Some(next_table) = self.next_table.take_if(|_| free_count == 0) {
-                self.table = *next_table;
-            }
-        }
-        self.table.grow_dense_table(entry_count, get_id);
-        self.table.extend_dense_table(entry_count, get_id);
     }
 
-    /// Returns the parents and then the links.
-    pub fn get_edges(&self, index: u32) -> &[u32] {
-        let detail = &self.details[index];
-        self.edges.get_slice(detail.edge_start, usize::from(detail.parent_count + detail.link_count))
+    pub fn iterate_non_content_indexes(&self, range: Range<u32>) -> impl DoubleEndedIterator<Item = &u32> {
+        let rows = self.count_non_content(range.start)..self.count_non_content(range.end);
+        rows.map(|row| &self.non_content_entries.get(row).index)
     }
 
-    pub fn split_edges(&self, index: u32) -> (&[u32], &[u32]) {
-        self.get_edges(index).split_at(self.details[index].parent_count.into())
+    /// Returns the control posts among the first `count` entries, or `None` if only `content` posts follow them.
+    pub fn find_controls_before(&self, count: u32) -> Option<ControlSet> {
+        let row = Some(self.count_non_content(count)).filter(|&row| row < self.non_content_entries.len())?;
+        Some(self.non_content_entries.get(row).earlier_controls)
     }
 
-    pub fn get_head_count(&self) -> usize {
-        self.head_count
-    }
-
-    pub fn get_content_count(&self) -> u32 {
-        self.len() - self.non_content_indexes.len() as u32
-    }
-
-    pub fn list_non_content_indexes(&self, range: Range<u32>) -> &[u32] {
-        let count_below = |bound| self.non_content_indexes.partition_point(|&index| index < bound);
-        &self.non_content_indexes[count_below(range.start)..count_below(range.end.max(range.start))]
-    }
-
-    pub fn iterate_heads(&self) -> impl Iterator<Item = u32> {
-        self.head_candidates.iter().copied().filter(|&index| self.child_counts[index as usize] == 0)
-    }
-
-    pub fn reserve(&mut self, entry_count: usize) {
-        self.next_table = None;
-        self.table.grow_dense_table(self.ids.len() as usize + entry_count, |index| &self.ids[index]);
-    }
-
-    /// Appends a post that is not in the log, and returns its index.
-    pub fn append_entry(&mut self, entry: NewEntry) -> u32 {
+    /// Appends a post that is not in the log, and returns its index. It reads only the entries of its ancestors.
+    pub fn append_entry(&mut self, entry: NewEntry, chain_predecessor: u32, earlier_controls: ControlSet) -> u32 {
         let NewEntry { id, kind, timestamp, parents, links, history, proofs } = entry;
         let index = self.len();
         let (mut inherited_times, mut depth) = (OrderTimes::default(), 0);
-        for &parent in parents {
-            let parent = self.get_entry(parent);
-            inherited_times = inherited_times.max(parent.order_times);
-            depth = depth.max(parent.depth + 1);
+        let mut edges = SmallVec::with_capacity(parents.len() + links.len());
+        for &ancestor_index in parents.iter().chain(links) {
+            let ancestor = self.entries.get_mut(ancestor_index);
+            if edges.len() < parents.len() {
+                inherited_times = inherited_times.max(ancestor.order_times);
+                depth = depth.max(ancestor.depth + 1);
+            }
+            if ancestor.first_child == NONE {
+                ancestor.first_child = index;
+                self.heads.remove_head(ancestor_index);
+            }
+            ancestor.child_count += 1;
+            edges.push(ancestor_index);
         }
-        for &ancestor in parents.iter().chain(links) {
-            let first_child = &mut self.entries[ancestor].first_child;
-            self.head_count -= usize::from(*first_child == NONE);
-            *first_child = index.min(*first_child);
-            self.child_counts[ancestor as usize] += 1;
-        }
-        self.child_counts.push(0);
-        let edge_start = self.edges.push_slices(parents, links);
-        let (parent_count, link_count) = (parents.len() as u16, links.len() as u16);
-        self.details.push(EntryDetail { timestamp, proofs, edge_start, parent_count, link_count });
-
-        let order_times = inherited_times.derive_child(timestamp);
-        self.entries.push(Entry { order_times, depth, history, first_child: NONE, kind });
-        self.ids.push(id);
-        if self.ids.len() as usize - self.table.len() >= INDEXING_GROUP_SIZE {
-            self.update_table();
-        }
+        self.heads.push_head(index, id, kind.is_linked());
+        let entry = Entry {
+            id,
+            kind,
+            timestamp,
+            order_times: inherited_times.derive_child(timestamp),
+            depth,
+            history,
+            proofs,
+            chain_predecessor,
+            first_child: NONE,
+            child_count: 0,
+            head_count: self.heads.get_count(),
+            non_content_count: self.non_content_entries.len(),
+            parent_count: parents.len() as u16,
+            edges,
+        };
+        self.zones.add_entry(index, &entry);
+        self.ids.insert_index(id.get_prefix(), index);
         if kind != EntryKind::Content {
-            self.non_content_indexes.push(index);
+            self.non_content_entries.push(NonContentEntry { index, earlier_controls });
         }
-
-        if self.head_candidates.len() > 2 * self.head_count + 2 {
-            self.head_candidates.retain(|&index| self.entries[index].first_child == NONE);
-        }
-        self.head_candidates.push(index);
-        self.head_count += 1;
-        index
+        self.entries.push(entry)
     }
 
     pub fn list_causal_past(&self, indexes: &[u32]) -> Vec<u32> {
@@ -227,23 +230,28 @@ impl Log {
         indexes.iter().for_each(|&index| is_included[index as usize] = true);
         for index in (0..bound).rev() {
             if is_included[index as usize] {
-                self.get_edges(index).iter().for_each(|&ancestor| is_included[ancestor as usize] = true);
+                self.get_entry(index).edges.iter().for_each(|&ancestor| is_included[ancestor as usize] = true);
             }
         }
         (0..bound).filter(|&index| is_included[index as usize]).collect()
     }
 
-    pub fn estimate_memory_bytes(&self) -> usize {
-        self.ids.estimate_memory_bytes()
-            + self.entries.estimate_memory_bytes()
-            + self.details.estimate_memory_bytes()
-            + self.edges.estimate_memory_bytes()
-            + get_allocated_bytes(&self.child_counts)
-            + self.checkpoint_cache.estimate_memory_bytes()
-            + get_allocated_bytes(&self.head_candidates)
-            + get_allocated_bytes(&self.non_content_indexes)
-            + self.table.estimate_memory_bytes()
-            + self.next_table.as_ref().map_or(0, |table| table.estimate_memory_bytes())
+    /// Iterates over the tables in the order of their numbers.
+    pub fn iterate_tables(&mut self) -> impl Iterator<Item = &mut dyn PagedTable> {
+        let tables: [&mut dyn PagedTable; 3] = [&mut self.entries, &mut self.ids, &mut self.non_content_entries];
+        tables.into_iter().chain(self.zones.iterate_tables())
+    }
+
+    /// Returns about the memory that writing the tables' changes frees.
+    pub fn estimate_changed_bytes(&self) -> usize {
+        self.entries.estimate_changed_bytes()
+            + self.ids.estimate_changed_bytes()
+            + self.non_content_entries.estimate_changed_bytes()
+            + self.zones.estimate_changed_bytes()
+    }
+
+    pub fn estimate_head_bytes(&self) -> usize {
+        self.heads.estimate_memory_bytes() + self.checkpoint_cache.estimate_memory_bytes()
     }
 }
 
@@ -252,39 +260,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn large_hash_index_grows_in_small_steps_and_finds_every_entry() {
-        let (mut log, history, proofs) = (Log::default(), ControlSet::EMPTY, Proofs::ABSENT);
-        let create_id = |index: u32| PostId(blake3::hash(&index.to_le_bytes()).into());
-        for index in 0..4 * MIN_GRADUAL_GROWTH_ENTRIES as u32 {
-            let (capacity, moved_count) =
-                (log.table.capacity(), log.next_table.as_ref().map_or(0, |table| table.len()));
-            let (id, kind) = (create_id(index), EntryKind::Content);
-            log.append_entry(NewEntry { id, kind, timestamp: 0, parents: &[], links: &[], history, proofs });
-            log.update_table();
-            if capacity > MIN_GRADUAL_GROWTH_ENTRIES && log.table.capacity() > capacity {
-                assert!(log.table.len() - moved_count <= 2 * ENTRIES_MOVED_PER_APPEND);
-            }
-        }
-        assert!((0..log.len()).all(|index| log.find_index(&create_id(index)) == Some(index)));
-    }
-
-    #[test]
     fn prefix_names_an_entry_only_if_no_other_eligible_one_has_it() {
         let mut log = Log::default();
-        // Entries 3 and 90 share a prefix, and only the first is in the table.
+        // Entries 3 and 90 share a prefix.
         for number in 0..100 {
             let mut id = PostId([number; 32]);
             id.0[..8].fill(if number == 90 { 3 } else { number });
-            let (kind, proofs) = (EntryKind::Content, Proofs { key_grant: NONE, role_grant: NONE });
-            let history = ControlSet::EMPTY;
-            log.append_entry(NewEntry { id, kind, timestamp: 0, parents: &[], links: &[], history, proofs });
+            let (kind, history, proofs) = (EntryKind::Content, ControlSet::EMPTY, Proofs::ABSENT);
+            log.append_entry(
+                NewEntry { id, kind, timestamp: 0, parents: &[], links: &[], history, proofs },
+                NONE,
+                history,
+            );
         }
-        for _ in 0..2 {
-            assert_eq!(log.find_by_prefix(&[3; 8], |_| true), None);
-            assert_eq!(log.find_by_prefix(&[3; 8], |index| index < 90), Some(3));
-            assert_eq!(log.find_by_prefix(&[3; 8], |index| index > 3), Some(90));
-            assert_eq!(log.find_by_prefix(&[4; 8], |_| true), Some(4));
-            log.update_table();
-        }
+        assert_eq!(log.find_by_prefix(&[3; 8], |_| true), None);
+        assert_eq!(log.find_by_prefix(&[3; 8], |index| index < 90), Some(3));
+        assert_eq!(log.find_by_prefix(&[3; 8], |index| index > 3), Some(90));
+        assert_eq!(log.find_by_prefix(&[4; 8], |_| true), Some(4));
     }
 }

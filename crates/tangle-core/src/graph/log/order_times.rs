@@ -1,11 +1,13 @@
 //! The first key of the display order.
 
+use serde::{Deserialize, Serialize};
+
 const MAX_ORDER_TIME_COUNT: usize = 4;
 
 /// A strictly descending list of one to four timestamps, ordered lexicographically.
 ///
 /// Each entry after the first is stored plus one, so that 0 marks the end and a prefix sorts first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct OrderTimes([u64; MAX_ORDER_TIME_COUNT]);
 
 impl OrderTimes {
@@ -23,7 +25,8 @@ impl OrderTimes {
         self.max(Self(times))
     }
 
-    pub fn get_first(&self) -> u64 {
-        self.0[0]
+    /// Returns words that compare like the list.
+    pub fn to_words(self) -> [u64; MAX_ORDER_TIME_COUNT] {
+        self.0
     }
 }

@@ -91,7 +91,7 @@ fn an_exhausted_budget_leaves_released_posts_held_until_the_next_call() {
     let chain = forge_chain(&mut peer, &owner.phone, root, 100);
     peer.feed.insert(chain[1..].to_vec());
     let mut step_budget = 1000;
-    let first = peer.feed.insert_within_budget(&mut chain[..1].to_vec(), &mut step_budget).appended;
+    let first = peer.feed.insert_within_budget(&mut chain[..1].to_vec(), &mut step_budget).0.appended;
     assert!(step_budget == 0 && (1..50).contains(&first.len()));
     assert_eq!((peer.feed.get_held_count(), peer.feed.list_missing_ancestors()), (100 - first.len(), vec![]));
     peer.feed.discard_held(&[chain[99].id()]);

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use rand::Rng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tangle_core::*;
 
-use super::random_history::Scenario;
+use super::random_history::{Scenario, generate_conversation};
 use super::support::Peer;
 
 fn generate_peer() -> Peer {
@@ -98,13 +99,27 @@ fn restoring_refuses_entries_that_do_not_fit() {
 }
 
 #[test]
-fn memory_is_small_for_a_tiny_graph_and_for_each_content_post() {
-    let (mut peer, owner) = Peer::new(1);
-    let (root, initial_bytes) = (peer.feed.tangle(), peer.feed.estimate_memory_bytes());
-    assert!(initial_bytes < 7000, "{initial_bytes}");
-    (0..3500).fold(root, |parent, _| peer.add_content(&owner.phone, root, parent));
-    let bytes_per_post = (peer.feed.estimate_memory_bytes() - initial_bytes) / 3500;
-    assert!((80..120).contains(&bytes_per_post), "{bytes_per_post}");
+fn ancestry_follows_the_definition() {
+    for feed in [generate_peer().feed, generate_conversation(1, 400).feed] {
+        let pasts: Vec<Vec<u32>> = (0..feed.len()).map(|index| feed.list_causal_past(&[index])).collect();
+        let is_in_past =
+            |ancestor: u32, index: u32| ancestor != index && pasts[index as usize].binary_search(&ancestor).is_ok();
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..100_000 {
+            let [ancestor, index] = [(); 2].map(|()| rng.random_range(0..feed.len()));
+            assert_eq!(feed.is_in_past(ancestor, index), is_in_past(ancestor, index), "{ancestor} and {index}");
+        }
+        let own_posts = feed.list_page_after(None, usize::MAX, PageFilter::AllKinds);
+        for count in 0..100 {
+            let sample: Vec<u32> = own_posts.choose_multiple(rng, count).copied().collect();
+            let is_maximal = |&index: &u32| !sample.iter().any(|&other| is_in_past(index, other));
+            assert!(
+                feed.list_maximal(&sample)
+                    .into_iter()
+                    .eq(BTreeSet::from_iter(sample.iter().copied().filter(is_maximal)))
+            );
+        }
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod compose;
 mod held;
 mod key_proofs;
 mod log;
+mod paging;
 mod properties;
 mod random_history;
 mod references;

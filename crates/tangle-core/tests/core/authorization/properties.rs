@@ -12,14 +12,14 @@ const SEED_COUNT: u64 = 40;
 
 /// Everything that a user or a peer can observe, by ID instead of by log index.
 #[derive(Debug, PartialEq)]
-struct View {
+pub struct View {
     checkpoint: Checkpoint,
     order_and_labels: Vec<(PostId, bool)>,
     roles: Vec<Option<Role>>,
     writable_keys: Vec<bool>,
 }
 
-fn create_view(feed: &Graph, scenario: &Scenario) -> View {
+pub fn create_view(feed: &Graph, scenario: &Scenario) -> View {
     let order = feed.list_page_after(None, usize::MAX, PageFilter::AllKinds).into_iter();
     View {
         checkpoint: feed.get_checkpoint(feed.len()),
@@ -33,7 +33,7 @@ fn create_view(feed: &Graph, scenario: &Scenario) -> View {
     }
 }
 
-fn generate_scenario(seed: u64, post_count: usize) -> Scenario {
+pub fn generate_scenario(seed: u64, post_count: usize) -> Scenario {
     let mut scenario = Scenario::new(seed);
     (0..post_count).for_each(|_| drop(scenario.add_attacker_post()));
     scenario
@@ -102,7 +102,7 @@ fn restore_graph(original: &Graph, posts: &[VerifiedPost]) -> Graph {
 }
 
 #[test]
-fn a_restored_graph_judges_later_posts_like_the_original() {
+fn a_restored_graph_authorizes_later_posts_like_the_original() {
     for seed in 0..SEED_COUNT {
         let mut scenario = generate_scenario(seed, 150);
         let mut restored = restore_graph(&scenario.peer.feed, &scenario.peer.posts);

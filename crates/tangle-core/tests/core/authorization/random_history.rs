@@ -81,6 +81,23 @@ impl Scenario {
     }
 }
 
+/// Returns a feed of `post_count` content posts. Most follow a few recent posts, and some an old one with an old time.
+pub fn generate_conversation(seed: u64, post_count: usize) -> Peer {
+    let (mut peer, owner) = Peer::new(seed);
+    let mut ids = vec![peer.feed.tangle()];
+    for _ in 0..post_count {
+        let start = if peer.rng.random_bool(0.02) { 0 } else { ids.len().saturating_sub(4) };
+        let mut parents: Vec<PostId> = ids[start..].choose_multiple(&mut peer.rng, 2).copied().collect();
+        if peer.rng.random_bool(0.1) {
+            parents = peer.feed.list_heads().into_iter().map(|head| peer.feed.get_id(head)).collect();
+        }
+        peer.timestamp = 2000 + start as u64;
+        let post = peer.forge_post(&owner.phone, Kind::Content, Some(ids[0]), &parents, &[]);
+        ids.push(peer.insert_valid(Composition { tangle: ids[0], ids: vec![post.id()], posts: vec![post] }));
+    }
+    peer
+}
+
 /// Returns every post that grants `identity` a role, live or not.
 pub fn list_role_proofs(feed: &Graph, identity: IdentityId) -> Vec<PostId> {
     let is_proof = |post: &&VerifiedPost| match post.kind() {

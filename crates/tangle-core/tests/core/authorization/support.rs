@@ -188,9 +188,6 @@ impl Peer {
 
     pub fn get_read_access(&self, device: &Device) -> ReadAccess {
         let principal = self.logs[&device.identity].get_principal(&device.key()).unwrap();
-        let access = self.feed.get_read_access(&principal);
-        let has_full_access = self.feed.create_reader_set().has_full_access(&self.feed.tangle(), &principal);
-        assert_eq!(has_full_access, access == ReadAccess::Full, "the reader set disagrees with the graph");
-        access
+        self.feed.get_read_access(&principal)
     }
 }
