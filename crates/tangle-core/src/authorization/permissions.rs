@@ -187,7 +187,7 @@ impl Authority {
         }
     }
 
-    fn check_revocable(
+    pub fn check_revocable(
         &self,
         feed: &TangleId,
         identity: &IdentityId,

@@ -2,10 +2,10 @@
 //! post that would be rejected given everything that the device holds.
 
 mod ancestors;
+mod membership;
 mod signer;
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rand::{Rng, RngCore};
@@ -111,35 +111,6 @@ impl<'a> Composer<'a> {
         required_parents: &[u32],
     ) -> Result<Composition, ComposeError> {
         self.compose_sequence(feed, vec![(Kind::Merge, body)], &[], required_parents)
-    }
-
-    /// Composes a `grant` (`ids[0]`), and a `revoke` for the subjects that it demotes. The grant links
-    /// the valid ones of `subject_posts`, the subjects' identity logs.
-    pub fn compose_grant(
-        &mut self,
-        feed: &Graph,
-        identities: Vec<IdentityId>,
-        role: Role,
-        subject_posts: &[VerifiedPost],
-        body: Bytes,
-    ) -> Result<Composition, ComposeError> {
-        let mut posts_by_identity: BTreeMap<IdentityId, Vec<VerifiedPost>> = BTreeMap::new();
-        for post in subject_posts.iter().filter(|post| post.kind().is_in_identity_log()) {
-            posts_by_identity.entry(post.tangle()).or_default().push(post.clone());
-        }
-        let create_log = |identity: &IdentityId| {
-            let mut log = Graph::new(*identity);
-            log.insert(posts_by_identity.remove(identity)?);
-            Some(log)
-        };
-        let subject_logs: Vec<Graph> = identities.iter().filter_map(create_log).collect();
-        let demoted: Vec<IdentityId> =
-            identities.iter().copied().filter(|identity| feed.get_role(identity) > Some(role)).collect();
-        let mut drafts = vec![(Kind::Grant { identities, role }, body)];
-        if !demoted.is_empty() {
-            drafts.push((Kind::Revoke { identities: demoted, kept_role: Some(role) }, Bytes::new()));
-        }
-        self.compose_sequence(feed, drafts, &subject_logs, &[])
     }
 
     fn compose_sequence(

@@ -9,6 +9,7 @@ mod explanation;
 mod held;
 mod insert;
 mod label;
+mod lapses;
 mod links;
 mod log;
 mod lookup;

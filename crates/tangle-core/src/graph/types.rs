@@ -123,6 +123,10 @@ pub struct LapsedGrant {
     pub identity: IdentityId,
     pub role: Role,
     pub grant: PostId,
+    /// The author and the signing key of `grant`.
+    pub issuer: IdentityId,
+    pub issuer_key: PublicKey,
+    pub is_issuer_key_revoked: bool,
     pub revocation: PostId,
     pub cause: LapseCause,
 }
@@ -132,8 +136,10 @@ pub struct LapsedGrant {
 pub enum LapseCause {
     /// The issuing admin or key was revoked by a post that had not seen the grant (R3 or R4).
     IssuerRevoked,
-    /// The member was removed by an admin or key that has since been revoked.
+    /// The admin or key that took the role was revoked by a post that had not seen that removal.
     RevokerRevoked,
+    /// The admin or key that took the role was revoked only afterwards, so the removal may well be deliberate.
+    RemovedEarlier,
 }
 
 /// The reason for a post's verdict.

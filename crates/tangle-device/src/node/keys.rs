@@ -51,15 +51,19 @@ impl DeviceNode {
     /// Reports what `keys`, which the post `id` revoked, had added and is still live.
     pub fn report_key_revocation(&mut self, id: PostId, keys: &[PublicKey]) -> Result<RevocationReport> {
         let identity = self.context.identity.id;
-        let added_keys: Vec<_> =
-            self.context.identity.log.list_keys_added_by(keys).into_iter().map(|info| info.key).collect();
-        // This device's own grants are not suspect, although the revoked key may have linked it.
-        let other_keys = added_keys.iter().filter(|key| **key != self.context.key);
-        let suspect_keys: Vec<_> = keys.iter().chain(other_keys).copied().collect();
+        let added_keys: Vec<_> = self
+            .context
+            .identity
+            .log
+            .list_keys_added_by(keys, &self.context.key)
+            .into_iter()
+            .map(|info| info.key)
+            .collect();
+        let own_key = self.context.key;
         let mut added_members = Vec::new();
         for feed in self.list_followed_feeds() {
             let Some(graph) = self.get_store_mut().get_graph(&feed)? else { continue };
-            let members = graph.list_members_added_by_keys(&identity, &suspect_keys).into_iter();
+            let members = graph.list_members_added_by_keys(&identity, keys, &own_key).into_iter();
             added_members.extend(members.map(|member| Membership {
                 feed,
                 identity: member.identity,

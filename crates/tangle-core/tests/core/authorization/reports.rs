@@ -14,11 +14,12 @@ fn a_report_lists_what_a_key_added_transitively() {
     let (writer, _) = peer.add_member(&admin.phone, Role::Writer);
     peer.add_member(&owner.laptop, Role::Writer);
 
-    let keys = peer.logs[&owner.identity].list_keys_added_by(&[stolen.key()]);
+    let keys = peer.logs[&owner.identity].list_keys_added_by(&[stolen.key()], &owner.phone.key());
     assert_eq!(keys.iter().map(|info| info.key).collect::<Vec<_>>(), [added.key(), app.key()]);
     let members = [(admin.identity, Role::Admin), (writer.identity, Role::Writer)]
         .map(|(identity, role)| Member { identity, role });
-    assert_eq!(peer.feed.list_members_added_by_keys(&owner.identity, &[stolen.key()]), members);
+    assert_eq!(peer.feed.list_members_added_by_keys(&owner.identity, &[stolen.key()], &owner.phone.key()), members);
+    assert_eq!(peer.logs[&owner.identity].list_keys_added_by(&[stolen.key()], &added.key()), []);
     assert_eq!(peer.feed.list_members_added_by_admins(&[admin.identity]), members[1..]);
 }
 

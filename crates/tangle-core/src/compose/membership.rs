@@ -1,0 +1,76 @@
+//! Composes grants and removals for any number of people, all or none.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::{ComposeError, Composer, Composition};
+use crate::limits::MAX_SUBJECTS;
+use crate::{Graph, IdentityId, Kind, Member, Role, VerifiedPost};
+
+impl Composer<'_> {
+    /// Composes a `grant` (`ids[0]`), and a `revoke` for the subjects that it demotes. The grant links
+    /// the valid ones of `subject_posts`, the subjects' identity logs.
+    pub fn compose_grant(
+        &mut self,
+        feed: &Graph,
+        identities: Vec<IdentityId>,
+        role: Role,
+        subject_posts: &[VerifiedPost],
+        body: Bytes,
+    ) -> Result<Composition, ComposeError> {
+        let subject_logs = build_identity_logs(identities.iter(), subject_posts);
+        self.compose_sequence(feed, draft_grant(feed, identities, role, body), &subject_logs, &[])
+    }
+
+    /// Like [`Composer::compose_grant`], with as many posts as the roles and the limit on subjects require.
+    pub fn compose_grants(
+        &mut self,
+        feed: &Graph,
+        members: &[Member],
+        subject_posts: &[VerifiedPost],
+    ) -> Result<Composition, ComposeError> {
+        let mut drafts = Vec::new();
+        for role in [Role::Owner, Role::Admin, Role::Writer, Role::Reader] {
+            let identities: Vec<_> =
+                members.iter().filter(|member| member.role == role).map(|member| member.identity).collect();
+            drafts.extend(
+                identities.chunks(MAX_SUBJECTS).flat_map(|chunk| draft_grant(feed, chunk.to_vec(), role, Bytes::new())),
+            );
+        }
+        let subject_logs = build_identity_logs(members.iter().map(|member| &member.identity), subject_posts);
+        self.compose_sequence(feed, drafts, &subject_logs, &[])
+    }
+
+    /// Composes as many `revoke` posts as the limit on subjects requires.
+    pub fn compose_removals(&mut self, feed: &Graph, identities: &[IdentityId]) -> Result<Composition, ComposeError> {
+        if identities.len() > 1 && identities.contains(&self.identity_log.tangle()) {
+            return Err(crate::Rejection::SelfRevocationWithOthers.into());
+        }
+        let draft_removal =
+            |chunk: &[IdentityId]| (Kind::Revoke { identities: chunk.to_vec(), kept_role: None }, Bytes::new());
+        self.compose_sequence(feed, identities.chunks(MAX_SUBJECTS).map(draft_removal).collect(), &[], &[])
+    }
+}
+
+fn draft_grant(feed: &Graph, identities: Vec<IdentityId>, role: Role, body: Bytes) -> Vec<(Kind, Bytes)> {
+    let demoted: Vec<_> = identities.iter().copied().filter(|identity| feed.get_role(identity) > Some(role)).collect();
+    let mut drafts = vec![(Kind::Grant { identities, role }, body)];
+    if !demoted.is_empty() {
+        drafts.push((Kind::Revoke { identities: demoted, kept_role: Some(role) }, Bytes::new()));
+    }
+    drafts
+}
+
+fn build_identity_logs<'a>(identities: impl Iterator<Item = &'a IdentityId>, posts: &[VerifiedPost]) -> Vec<Graph> {
+    let mut posts_by_identity: BTreeMap<IdentityId, Vec<VerifiedPost>> = BTreeMap::new();
+    for post in posts.iter().filter(|post| post.kind().is_in_identity_log()) {
+        posts_by_identity.entry(post.tangle()).or_default().push(post.clone());
+    }
+    let create_log = |identity: &IdentityId| {
+        let mut log = Graph::new(*identity);
+        log.insert(posts_by_identity.remove(identity)?);
+        Some(log)
+    };
+    identities.filter_map(create_log).collect()
+}
