@@ -12,7 +12,7 @@ pub const MAX_FOLLOWED_FEEDS: usize = 8000;
 pub const MAX_PUBLISH_POSTS: usize = 1000;
 /// The most identities in one grant or revocation request. More than 1,024 take several posts.
 pub const MAX_REQUEST_IDENTITIES: usize = 10_000;
-/// The most posts in an identity log that a contact, an invite request or a direct peer presents.
+/// The most posts in an identity log that a contact or an invite message presents.
 pub const MAX_PRESENTED_IDENTITY_POSTS: usize = 4096;
 /// Idempotency keys are remembered for this many of the most recent posts that were published with one.
 pub const MAX_IDEMPOTENT_POSTS: usize = 100_000;
@@ -26,8 +26,6 @@ pub const MAX_INVITE_LIFETIME: Duration = Duration::from_secs(366 * 24 * 3600);
 pub const DEVICE_INVITE_LIFETIME: Duration = Duration::from_secs(3600);
 /// The most direct connections. At the limit, one whose peer has proved nothing makes room.
 pub const MAX_PEERS: usize = 64;
-/// The most encoded bytes of a direct peer's identity log, with the posts of it that this device has stored.
-pub const MAX_PEER_IDENTITY_BYTES: usize = 1 << 20;
 /// The most channels that a direct peer has open for one tangle. Reopening overlaps a close at most briefly.
 pub const MAX_PEER_TANGLE_CHANNELS: usize = 2;
 /// The send queue at which a direct peer is dropped. It holds the list of IDs of a million-post feed.

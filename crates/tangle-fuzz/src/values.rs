@@ -54,7 +54,7 @@ fn check_frame(frame: &Bytes) -> bool {
         Ok(Frame::Channel { body, .. } | Frame::Broadcast { body, .. }) => {
             return ChannelMessage::decode(&body).map(|message| check_round_trip(&message, &mut buffer)).is_ok();
         }
-        Ok(Frame::Relay(_)) => {}
+        Ok(Frame::Relay(_) | Frame::Unknown) => {}
         Err(_) => return false,
     }
     true

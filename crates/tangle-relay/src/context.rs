@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tangle_sync::{Engine, Io, Refusal, Time, send_relay_message};
+use tangle_sync::{Engine, Io, Refusal, RefusalCode, Time, send_relay_message};
 
 use crate::mesh::Mesh;
 use crate::message::RelayMessage;
@@ -28,7 +28,7 @@ impl Context<'_> {
     }
 
     /// Counts and logs a refusal.
-    pub fn create_refusal(&mut self, reason: impl Into<String>, retry_after: Duration) -> Refusal {
-        self.counters.record_refusal(Refusal { reason: reason.into(), retry_after })
+    pub fn create_refusal(&mut self, code: RefusalCode, reason: impl Into<String>, retry_after: Duration) -> Refusal {
+        self.counters.record_refusal(Refusal::new(code, reason, retry_after))
     }
 }

@@ -74,8 +74,8 @@ pub const MAX_PENDING_SESSIONS: usize = 8192;
 /// The most bytes that one such session, and all of them together, may send ahead.
 pub const MAX_PENDING_SESSION_BYTES: usize = 32 << 20;
 pub const MAX_PENDING_BYTES: usize = 128 << 20;
-/// The largest identity log that a gateway keeps in order to authenticate a session again after a failover.
-pub const MAX_RETAINED_LOG_BYTES: usize = 8 << 10;
+/// The largest key proof that a gateway keeps in order to authenticate a session again after a failover.
+pub const MAX_RETAINED_PROOF_BYTES: usize = 8 << 10;
 /// While all send queues together are large, a device with a queue of this size gets no further backlog.
 pub const SLOW_CONSUMER_QUEUE_BYTES: usize = 1 << 20;
 /// A tangle's broadcasts beyond this rate and burst, about 100 posts, are bulk: they wait for those of other tangles.

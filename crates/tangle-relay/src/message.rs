@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{IdentityId, PostId, PublicKey, Receipt, RelayInfo, SignedRoster, TangleId};
-use tangle_sync::{MailboxId, Reader, Refusal};
+use tangle_sync::{Features, MailboxId, Reader, Refusal};
 
 use crate::status::RelayStatus;
 
@@ -16,6 +16,7 @@ pub(crate) type SessionId = u64;
 pub(crate) enum RelayMessage {
     /// The first message of a link, in both directions. `incarnation` changes when the sender restarts.
     LinkHello {
+        features: Features,
         incarnation: u64,
         roster_version: u64,
         health: Health,
@@ -44,6 +45,9 @@ pub(crate) enum RelayMessage {
     /// From the operator: the network is new, so the relays that are unreachable have no posts.
     Bootstrap,
     Mailbox(MailboxRepair),
+    /// A message of a later release, which the receiver skips.
+    #[serde(other)]
+    Unknown,
 }
 
 /// What a relay tells the others about its fitness as a home.
@@ -79,11 +83,11 @@ pub(crate) struct DiskProgress {
 /// From a gateway to a home, on behalf of a device.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SessionRequest {
-    /// The home merges `identity_log`, answers `Authenticated`, and repeats that whenever the answer changes.
+    /// The home answers `Authenticated`, and repeats that whenever the answer changes.
     Authenticate {
         identity: IdentityId,
         key: PublicKey,
-        identity_log: Bytes,
+        key_proof: Bytes,
     },
     Receipts(Vec<(TangleId, PostId)>),
     /// The posts of a receipt that the device presented and the gateway verified.
@@ -98,6 +102,9 @@ pub(crate) enum SessionRequest {
     MailboxWatch(MailboxId),
     /// The device has disconnected.
     End,
+    /// A message of a later release, which the receiver skips.
+    #[serde(other)]
+    Unknown,
 }
 
 /// From a home to a gateway, about a device.
@@ -112,6 +119,9 @@ pub(crate) enum SessionResponse {
         message: Bytes,
     },
     Refused(Refusal),
+    /// A message of a later release, which the receiver skips.
+    #[serde(other)]
+    Unknown,
 }
 
 /// Between homes: which tangles each holds.
@@ -140,6 +150,9 @@ pub(crate) enum RepairMessage {
     Progress(DiskProgress),
     /// The sender's next `Open` hands this tangle off, and needs no posts in return.
     Handoff(TangleId),
+    /// A message of a later release, which the receiver skips.
+    #[serde(other)]
+    Unknown,
 }
 
 /// A tangle's checkpoint at the sender.
@@ -164,6 +177,9 @@ pub(crate) enum MailboxRepair {
         message: Bytes,
         retention: Duration,
     },
+    /// A message of a later release, which the receiver skips.
+    #[serde(other)]
+    Unknown,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

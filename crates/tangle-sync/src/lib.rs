@@ -18,9 +18,9 @@ pub use engine::{
     admit_all,
 };
 pub use message::{
-    Access, ChannelId, ChannelMessage, CloseReason, ControlMessage, Frame, FrameError, KeyStatus, MailboxId, Open,
-    Reader, Refusal, SyncStatus, blind_tangle_id, send_channel_body, send_channel_message, send_control_message,
-    send_relay_message,
+    Access, ChannelId, ChannelMessage, CloseReason, ControlMessage, Features, Frame, FrameError, Hello, HelloError,
+    KeyStatus, MailboxId, Open, Reader, Refusal, RefusalCode, SyncStatus, Violation, blind_tangle_id, decode_key_proof,
+    send_channel_body, send_channel_message, send_control_message, send_relay_message,
 };
 pub use node::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Io, Keepalive, Node, Salt, Time};
 pub use split_mix::mix_bits;

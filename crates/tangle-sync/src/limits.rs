@@ -7,7 +7,7 @@ use crate::node::Keepalive;
 use crate::token_bucket::Rate;
 
 /// The version of the wire protocol, which the transport's handshake compares.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 
 /// The largest frame. It exceeds [`STREAM_CHUNK_BYTES`] plus the largest post.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;

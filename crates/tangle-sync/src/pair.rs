@@ -7,8 +7,8 @@ use tangle_core::{PublicKey, TangleId};
 use tangle_store::{Job, Store};
 
 use crate::{
-    AcceptOptions, Admission, ChannelId, ChannelMessage, ConnectionId, Engine, EngineEvent, Frame, Io, Keepalive,
-    OpenOptions, Reader, Readiness, Salt, Time, admit_all,
+    AcceptOptions, Admission, ChannelId, ChannelMessage, ConnectionId, Engine, EngineEvent, Features, Frame, Io,
+    Keepalive, OpenOptions, Reader, Readiness, Salt, Time, admit_all,
 };
 
 /// The connection of a [`Pair`], at both ends.
@@ -107,7 +107,8 @@ impl End {
         self.measure_busy_time(|end| match ChannelMessage::decode(&body) {
             Ok(ChannelMessage::Open(open)) => {
                 let (reader, salt, readiness) = (end.peer.clone(), end.salt, end.readiness);
-                let options = AcceptOptions { tangle: open.tangle, reader, salt, is_proxied: end.is_home, readiness };
+                let gateway_features = end.is_home.then_some(Features::SUPPORTED);
+                let options = AcceptOptions { tangle: open.tangle, reader, salt, gateway_features, readiness };
                 end.engine.accept_channel(&mut end.io, channel, &open, options);
             }
             Ok(ChannelMessage::Live) => {}

@@ -176,6 +176,7 @@ impl DeviceNode {
                 }
                 Some(_) => gateway.close_session(context, now, "it sent a message that only devices send"),
             },
+            Ok(Frame::Unknown) => {}
             Ok(Frame::Broadcast { .. } | Frame::Relay(_)) => {
                 gateway.close_session(context, now, "it sent a frame for relays")
             }

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tangle_core::{
-    Graph, IdentityId, KeyLevel, Kind, Post, PostId, Principal, PrincipalError, PublicKey, TangleId, encode_posts,
+    Graph, IdentityId, KeyLevel, KeyProof, Kind, Post, PostId, Principal, PrincipalError, PublicKey, TangleId,
+    encode_posts,
 };
+use tangle_sync::{ControlMessage, Hello, Salt};
 
 use crate::contact::encode_contact_ticket;
 use crate::profile::{ProfileRecord, get_display_name};
@@ -23,6 +25,7 @@ pub(crate) struct IdentityState {
     pub local_recovery_key: Option<PublicKey>,
     /// The signer of each `revoke_key`.
     pub revocations: BTreeMap<PostId, PublicKey>,
+    pub key_proof: Option<KeyProof>,
     pub encoded_log: Bytes,
     pub contact: String,
 }
@@ -49,9 +52,14 @@ impl IdentityState {
             local_recovery_key: recovery_key.filter(|_| is_added_by_recovery),
             revocations: revocations.map(|post| (post.id(), post.header().key)).collect(),
             contact: encode_contact_ticket(&encoded_log),
+            key_proof: KeyProof::from_log(&log, key),
             encoded_log,
             log,
         }
+    }
+
+    pub fn create_hello(&self, roster_version: u64, salt: Salt) -> ControlMessage {
+        ControlMessage::Hello(Hello::new(Some(self.id), self.key_proof.as_ref(), roster_version, salt))
     }
 
     pub fn is_revoked(&self) -> bool {

@@ -3,16 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
-use tangle_core::{Composer, Graph, Kind, Post, PublicKey, Role, SecretKey, TangleId, decode_ticket, encode_posts};
-use tangle_device::limits::{MAX_PEER_IDENTITY_BYTES, MAX_PEER_QUEUE_BYTES};
+use tangle_core::{Graph, KeyProof, Post, PublicKey, SecretKey, TangleId, decode_ticket, encode_posts};
+use tangle_device::limits::MAX_PEER_QUEUE_BYTES;
 use tangle_device::{Contact, DeviceNode, NodeOptions};
 use tangle_store::MemoryDisk;
 use tangle_sync::pair::RecordingIo;
 use tangle_sync::{
-    Access, ChannelId, ChannelMessage, ConnectionId, ConnectionInfo, ControlMessage, Event, Frame, Node, Open, Salt,
-    SyncStatus, Time, blind_tangle_id, send_channel_message, send_control_message,
+    Access, ChannelId, ChannelMessage, ConnectionId, ConnectionInfo, ControlMessage, Event, Features, Frame, Hello,
+    Node, Open, Salt, SyncStatus, Time, blind_tangle_id, send_channel_message, send_control_message,
 };
 
 use crate::support::open_store;
@@ -73,7 +71,7 @@ impl Target {
         });
     }
 
-    /// Replaces the connection by one that presents the device's peer ticket and `log`.
+    /// Replaces the connection by one that presents the device's peer ticket and the key proof from `log`.
     fn connect(&mut self, key: PublicKey, log: &[Post]) {
         let reason = tangle_sync::DisconnectReason::ClosedByPeer;
         self.node.handle_event(NOW, Event::Closed { connection: self.connection, reason }, &mut self.io);
@@ -82,16 +80,24 @@ impl Target {
         self.node.handle_event(NOW, Event::Connected { connection: self.connection, info }, &mut self.io);
         let ticket = self.node.get_peer_ticket().unwrap();
         let (_, token, _): (PublicKey, [u8; 16], Vec<String>) = decode_ticket("peer", &ticket).unwrap();
-        let (identity, identity_log) = (Some(log[0].id()), encode_posts(log).into());
+        let hello = Hello::new(Some(log[0].id()), KeyProof::from_posts(log, &key).as_ref(), 0, SALT);
         self.deliver(|io, connection| {
             send_control_message(io, connection, &ControlMessage::Peer([&[0][..], &token].concat().into()));
-            send_control_message(io, connection, &ControlMessage::Hello { identity, identity_log, roster_version: 0 });
+            send_control_message(io, connection, &ControlMessage::Hello(hello));
         });
     }
 
     fn open_feed(&mut self, number: u64, count: u32, digest: [u8; 8]) {
         let tangle = blind_tangle_id(&self.feed, &SALT);
-        let open = Open { tangle, count, digest, window_log2: 20, will_send_synced: true, hint: &[] };
+        let open = Open {
+            tangle,
+            count,
+            digest,
+            window_log2: 20,
+            will_send_synced: true,
+            features: Features::NONE,
+            hint: &[],
+        };
         self.send_on_channel(number, &ChannelMessage::Open(open));
     }
 
@@ -106,6 +112,15 @@ impl Target {
         self.decode_frames().any(|frame| {
             matches!(frame, Frame::Channel { body, .. } if matches!(ChannelMessage::decode(&body), Ok(ChannelMessage::Posts { .. })))
         })
+    }
+
+    fn upload_identity_log(&mut self, contact: &Contact) {
+        let (tangle, features) = (blind_tangle_id(&contact.identity, &SALT), Features::NONE);
+        let digest = tangle_sync::message::shorten_digest(&[0; 32], &SALT);
+        let open = Open { tangle, count: 0, digest, window_log2: 20, will_send_synced: true, features, hint: &[] };
+        self.send_on_channel(1, &ChannelMessage::Open(open));
+        let data = encode_posts(&Vec::from_iter(contact.posts.iter().cloned().map(Post::from)));
+        self.send_on_channel(1, &ChannelMessage::Posts { is_last: true, data: &data });
     }
 
     fn decode_frames(&self) -> impl Iterator<Item = Frame> {
@@ -126,40 +141,13 @@ fn strangers_read_a_public_feed_and_leave_no_identity_log_behind() {
     let tangles = target.node.get_store().list_tangles();
     let usage = allocation_counter::measure(|| {
         for number in 1..=300 {
-            target.connect_person(number);
+            let contact = target.connect_person(number);
             assert!(target.sync_feed());
+            target.upload_identity_log(&contact);
         }
     });
     assert_eq!(target.node.get_store().list_tangles(), tangles);
     assert!(usage.bytes_current < 50_000, "{} bytes remain allocated", usage.bytes_current);
-}
-
-// root ─ add(key) ┬ merge 1 (100 kB), presented on the first connection
-//                 └ merge 2 (100 kB), presented on the second, and so on
-#[test]
-fn a_member_that_presents_ever_new_forks_of_its_identity_log_is_refused_at_the_limit() {
-    let (mut target, (mut member, key)) = (Target::start(), create_node(1));
-    let contact = get_contact(&mut member);
-    target.node.grant_role(NOW, target.feed, vec![contact.clone()], Role::Reader).unwrap();
-    let mut identity_log = Graph::new(contact.identity);
-    identity_log.insert(contact.posts.clone());
-    let rng = &mut ChaCha20Rng::seed_from_u64(1);
-    let mut composer = Composer { secret_key: &key, identity_log: &identity_log, timestamp: NOW.unix_ms, rng };
-    let present_fork = |number: u8| {
-        let fork = composer.compose_identity_post(Kind::IdentityMerge, vec![number; 100_000].into()).unwrap().posts;
-        let log: Vec<_> = contact.posts.iter().chain(&fork).map(|post| Post::clone(post)).collect();
-        target.connect(key.public_key(), &log);
-        target.sync_feed()
-    };
-    let served_count = (0..30).map(present_fork).filter(|&is_served| is_served).count();
-    assert_eq!(served_count, MAX_PEER_IDENTITY_BYTES.div_ceil(100_000));
-    assert_eq!(
-        target.node.get_store().get_durable_count(&contact.identity) as usize,
-        contact.posts.len() + served_count
-    );
-    let is_refusal =
-        |frame| matches!(frame, Frame::Control(ControlMessage::Refused(refusal)) if refusal.reason.contains("limits"));
-    assert!(target.decode_frames().any(is_refusal));
 }
 
 #[test]

@@ -11,8 +11,8 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 use rayon::prelude::*;
 use tangle_core::{
-    Checkpoint, Composer, Dictionary, Graph, IdentityId, Post, PostDecoder, PostEncoder, PostId, Role, SecretKey,
-    TangleId, VerifiedPost, encode_posts,
+    Checkpoint, Composer, Dictionary, Graph, IdentityId, KeyProof, Post, PostDecoder, PostEncoder, PostId, Role,
+    SecretKey, TangleId, VerifiedPost, encode_posts,
 };
 use tangle_device::body::Body;
 
@@ -165,8 +165,8 @@ impl Person {
         graph
     }
 
-    pub fn encode_log(&self) -> Bytes {
-        encode_chunk(&self.log)
+    pub fn create_key_proof(&self) -> Option<KeyProof> {
+        KeyProof::from_posts(&Vec::from_iter(self.log.iter().cloned().map(Post::from)), &self.key.public_key())
     }
 }
 

@@ -6,7 +6,8 @@ use tangle_core::{Graph, PostDecoder, PostId, PublicKey};
 use tangle_sync::limits::{INITIAL_UPLOAD_WINDOW_BYTES, MAX_RECEIPT_REQUEST_IDS, TRANSFER_WINDOW_BUDGET_BYTES};
 use tangle_sync::message::shorten_digest;
 use tangle_sync::{
-    ChannelId, ChannelMessage, ConnectionId, ControlMessage, Io, Open, Salt, send_channel_message, send_control_message,
+    ChannelId, ChannelMessage, ConnectionId, ControlMessage, Features, Hello, Io, Open, Salt, send_channel_message,
+    send_control_message,
 };
 
 use super::population::{Population, Tally, Upload};
@@ -83,12 +84,8 @@ impl Session {
     pub fn send_hello(&mut self, io: &mut dyn Io, population: &Population, connection: ConnectionId, salt: Salt) {
         self.connection = Some((connection, salt));
         let person = &population.people[self.person];
-        let (identity, identity_log) = (Some(person.identity), person.encode_log());
-        send_control_message(
-            io,
-            connection,
-            &ControlMessage::Hello { identity, identity_log, roster_version: u64::MAX },
-        );
+        let hello = Hello::new(Some(person.identity), person.create_key_proof().as_ref(), u64::MAX, salt);
+        send_control_message(io, connection, &ControlMessage::Hello(hello));
     }
 
     /// Opens every channel that is closed. During the setup, the checkpoints are those of empty feeds.
@@ -108,6 +105,7 @@ impl Session {
                 digest: shorten_digest(&checkpoint.digest, &salt),
                 window_log2: (TRANSFER_WINDOW_BUDGET_BYTES / 4).ilog2() as u8,
                 will_send_synced: false,
+                features: Features::REFERENCES,
                 hint: &[],
             };
             send_channel_message(io, channel, &ChannelMessage::Open(open));

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tangle_sync::{
-    ChannelId, ChannelMessage, CloseReason, ConnectionId, Open, Reader, Refusal, send_channel_body,
-    send_channel_message,
+    ChannelId, ChannelMessage, CloseReason, ConnectionId, Features, Open, Reader, Refusal, RefusalCode,
+    send_channel_body, send_channel_message,
 };
 
 use super::Gateway;
@@ -24,9 +24,11 @@ impl Gateway {
             (Ok(ChannelMessage::Open(open)), None) => {
                 let result = match session.reader.clone() {
                     Some(reader) => self.open_route(context, device, open, body.len(), reader),
-                    None => {
-                        Err(context.create_refusal("the identity log does not add this key", UNKNOWN_KEY_RETRY_DELAY))
-                    }
+                    None => Err(context.create_refusal(
+                        RefusalCode::UnknownKey,
+                        "the identity log does not add this key",
+                        UNKNOWN_KEY_RETRY_DELAY,
+                    )),
                 };
                 if let Err(refusal) = result {
                     send_channel_message(context.io, device, &ChannelMessage::Close(CloseReason::Refused(refusal)));
@@ -35,7 +37,13 @@ impl Gateway {
             // A device must never reach a home with a `ProxiedOpen`, in which it could name any reader.
             (Err(_) | Ok(ChannelMessage::Open(_) | ChannelMessage::ProxiedOpen { .. }), _) => {
                 let reason = "a channel message is malformed or out of order";
-                self.refuse_session(context, device.connection, reason, POLICY_RETRY_DELAY);
+                self.refuse_session(
+                    context,
+                    device.connection,
+                    RefusalCode::ProtocolViolation,
+                    reason,
+                    POLICY_RETRY_DELAY,
+                );
             }
             (Ok(_), None) => {}
             (Ok(ChannelMessage::Close(_)), Some(route)) => self.close_route(context, route, None, true),
@@ -69,11 +77,11 @@ impl Gateway {
         let limits = &context.options.limits;
         if session.routes.len() >= limits.max_subscriptions_per_connection {
             let reason = format!("the connection has {} subscriptions, which is the limit", session.routes.len());
-            return Err(context.create_refusal(reason, POLICY_RETRY_DELAY));
+            return Err(context.create_refusal(RefusalCode::SubscriptionLimit, reason, POLICY_RETRY_DELAY));
         }
         if self.routes.get_route_count() >= limits.max_subscriptions {
             let reason = format!("the relay has {} subscriptions, which is the limit", limits.max_subscriptions);
-            return Err(context.create_refusal(reason, POLICY_RETRY_DELAY));
+            return Err(context.create_refusal(RefusalCode::SubscriptionLimit, reason, POLICY_RETRY_DELAY));
         }
         let allocate_number = |link| context.engine.allocate_channel(link).number;
         let route = self.routes.add_route(context.mesh, device, open.tangle, allocate_number);
@@ -82,7 +90,8 @@ impl Gateway {
             return Err(refusal);
         }
         session.routes.insert(device.number, route);
-        let message = ChannelMessage::ProxiedOpen { open, reader, salt: session.salt };
+        let message =
+            ChannelMessage::ProxiedOpen { reader, salt: session.salt, gateway_features: Features::SUPPORTED, open };
         send_channel_message(context.io, route.to_channel(), &message);
         Ok(route)
     }
@@ -120,7 +129,11 @@ impl Gateway {
             Ok(ChannelMessage::Close(reason)) => self.close_route(context, id, Some(reason), false),
             Ok(ChannelMessage::Posts { .. }) if self.is_over_budget(context, device.connection) => {
                 context.counters.slow_consumer_count += 1;
-                let refusal = context.create_refusal("the connection's send queue is full", OVERLOAD_RETRY_DELAY);
+                let refusal = context.create_refusal(
+                    RefusalCode::Overloaded,
+                    "the connection's send queue is full",
+                    OVERLOAD_RETRY_DELAY,
+                );
                 self.close_route(context, id, Some(CloseReason::Refused(refusal)), true);
             }
             _ => send_channel_body(context.io, device, body),
@@ -152,7 +165,11 @@ impl Gateway {
 fn check_link_queue(context: &mut Context, link: ConnectionId) -> Result<(), Refusal> {
     // The loopback queue is emptied in every flush, so its size says nothing about load.
     if link != ConnectionId::LOOPBACK && context.io.get_queued_bytes(link) > MAX_LINK_QUEUE_BYTES {
-        return Err(context.create_refusal("the link to the feed's home is overloaded", OVERLOAD_RETRY_DELAY));
+        return Err(context.create_refusal(
+            RefusalCode::Overloaded,
+            "the link to the feed's home is overloaded",
+            OVERLOAD_RETRY_DELAY,
+        ));
     }
     Ok(())
 }

@@ -18,7 +18,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use tangle_sync::{CloseReason, ConnectionId, ControlMessage, Frame, send_control_message};
+use tangle_sync::{CloseReason, ConnectionId, ControlMessage, Frame, RefusalCode, send_control_message};
 
 use self::fan_out::FanOut;
 use self::rate_limit::RateLimiter;
@@ -95,14 +95,21 @@ impl Gateway {
     ) {
         if length > MAX_DEVICE_FRAME_BYTES {
             let reason = format!("a frame of {length} bytes exceeds the limit of {MAX_DEVICE_FRAME_BYTES}");
-            return self.refuse_session(context, connection, reason, POLICY_RETRY_DELAY);
+            return self.refuse_session(context, connection, RefusalCode::SizeLimit, reason, POLICY_RETRY_DELAY);
         }
         self.unchecked_connections.insert(connection);
         let Some(frame) = self.defer_frame(context, connection, frame, length) else { return };
         match frame {
             Frame::Channel { channel, body } if !channel.is_opener => self.forward_to_home(context, channel, &body),
             Frame::Control(message) => self.handle_request(context, connection, message, length),
-            _ => self.refuse_session(context, connection, "a device sent a relay's frame", POLICY_RETRY_DELAY),
+            Frame::Unknown => {}
+            _ => self.refuse_session(
+                context,
+                connection,
+                RefusalCode::ProtocolViolation,
+                "a device sent a relay's frame",
+                POLICY_RETRY_DELAY,
+            ),
         }
     }
 
@@ -126,8 +133,8 @@ impl Gateway {
             if has_new_roster {
                 send_control_message(context.io, connection, &roster);
             }
-            if let Err(reason) = session::check_policy(context, self.sessions[&connection].identity) {
-                self.refuse_session(context, connection, reason, POLICY_RETRY_DELAY);
+            if let Err(refusal) = session::check_policy(context, self.sessions[&connection].identity) {
+                self.close_with_refusal(context, connection, refusal);
             }
         }
     }

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tangle_core::{PostId, Receipt, TangleId};
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
-use tangle_sync::{ConnectionId, ControlMessage, MailboxId, Refusal, send_control_message, send_relay_message};
+use tangle_sync::{
+    ConnectionId, ControlMessage, MailboxId, Refusal, RefusalCode, send_control_message, send_relay_message,
+};
 
 use super::Gateway;
 use super::session::{Session, send_request};
@@ -88,7 +90,7 @@ impl Session {
     ) -> Result<(), Refusal> {
         if self.mailboxes.len() >= MAX_WATCHED_MAILBOXES && !self.mailboxes.contains_key(&mailbox) {
             let reason = format!("the connection watches {MAX_WATCHED_MAILBOXES} mailboxes, which is the limit");
-            return Err(context.create_refusal(reason, POLICY_RETRY_DELAY));
+            return Err(context.create_refusal(RefusalCode::MailboxLimit, reason, POLICY_RETRY_DELAY));
         }
         let relays = self.mailboxes.entry(mailbox).or_default();
         for relay in context.mesh.list_active(&mailbox, &mut CachedHomes::default()) {
@@ -134,7 +136,7 @@ fn put_message(
     if message.len() > MAX_MAILBOX_MESSAGE_BYTES {
         let length = message.len();
         let reason = format!("a mailbox message of {length} bytes exceeds the limit of {MAX_MAILBOX_MESSAGE_BYTES}");
-        return Err(context.create_refusal(reason, POLICY_RETRY_DELAY));
+        return Err(context.create_refusal(RefusalCode::SizeLimit, reason, POLICY_RETRY_DELAY));
     }
     for relay in context.mesh.list_active(&mailbox, &mut CachedHomes::default()) {
         send_request(context, relay, connection, SessionRequest::MailboxPut { mailbox, message: message.clone() });

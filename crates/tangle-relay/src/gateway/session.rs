@@ -8,8 +8,8 @@ use bytes::Bytes;
 use tangle_core::{IdentityId, PostId, PublicKey};
 use tangle_sync::limits::GATEWAY_KEEPALIVE;
 use tangle_sync::{
-    CloseReason, ConnectionId, ConnectionInfo, ControlMessage, Frame, KeyStatus, MailboxId, Rate, Reader, Refusal,
-    Salt, send_control_message,
+    CloseReason, ConnectionId, ConnectionInfo, ControlMessage, Features, Frame, Hello, KeyStatus, MailboxId, Rate,
+    Reader, Refusal, RefusalCode, Salt, send_control_message,
 };
 
 use super::routes::RouteId;
@@ -18,7 +18,7 @@ use super::{Gateway, get_limited_address};
 use crate::context::Context;
 use crate::limits::{
     AUTHENTICATION_TIMEOUT, MAX_DEVICE_FRAME_BYTES, MAX_PENDING_BYTES, MAX_PENDING_SESSION_BYTES, MAX_PENDING_SESSIONS,
-    MAX_RETAINED_LOG_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY,
+    MAX_RETAINED_PROOF_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY,
 };
 use crate::mesh::CachedHomes;
 use crate::message::{RelayMessage, SessionRequest, SessionResponse};
@@ -34,11 +34,11 @@ pub(super) struct Session {
     address: IpAddr,
     pub salt: Salt,
     pub identity: Option<IdentityId>,
-    identity_log: Bytes,
+    key_proof: Bytes,
     identity_homes: CachedHomes,
     /// The relay that follows the identity log for this session.
     authenticator: Option<RelayId>,
-    /// `None` until the key is known to be in the identity log.
+    /// `None` until the key is known to belong to the identity.
     pub reader: Option<Reader>,
     /// The frames, with their lengths, that arrived before the first authentication; `None` after it.
     deferred_frames: Option<Vec<(Frame, usize)>>,
@@ -54,9 +54,6 @@ pub(super) struct Session {
     pub forwarded_receipt_counts: BTreeMap<ConnectionId, usize>,
 }
 
-/// The fields of [`ControlMessage::Hello`].
-pub(crate) type Hello = (Option<IdentityId>, Bytes, u64);
-
 impl Gateway {
     pub fn open_session(
         &mut self,
@@ -65,34 +62,34 @@ impl Gateway {
         info: &ConnectionInfo,
         hello: Hello,
     ) {
-        let (identity, identity_log, roster_version) = hello;
-        let log_bytes = identity_log.len();
+        let Hello { identity, key_proof, roster_version, salt, features: _ } = hello;
+        let proof_bytes = key_proof.len();
         let session = Session {
             key: info.peer_key,
             address: get_limited_address(info.remote_ip),
-            salt: info.salt,
+            salt,
             identity,
-            identity_log,
+            key_proof,
             identity_homes: CachedHomes::default(),
             authenticator: None,
             reader: None,
             deferred_frames: Some(Vec::new()),
             speculation: None,
-            deferred_bytes: log_bytes,
+            deferred_bytes: proof_bytes,
             routes: BTreeMap::new(),
             mailboxes: BTreeMap::new(),
             receipted_posts: Vec::new(),
             forwarded_receipt_counts: BTreeMap::new(),
         };
         self.sessions.insert(connection, Box::new(session));
-        self.pending_bytes += log_bytes;
+        self.pending_bytes += proof_bytes;
         context.counters.session_count += 1;
         context.io.set_keepalive(connection, GATEWAY_KEEPALIVE);
         // Even a relay that refuses the device tells it where the others are.
         if roster_version < context.mesh.get_roster_version() {
             send_control_message(context.io, connection, &ControlMessage::Roster(context.mesh.get_roster().clone()));
         }
-        if let Err(refusal) = self.admit_session(context, connection, identity, log_bytes) {
+        if let Err(refusal) = self.admit_session(context, connection, identity, proof_bytes) {
             return self.close_with_refusal(context, connection, refusal);
         }
         self.pending_sessions.insert(connection, context.now.monotonic + AUTHENTICATION_TIMEOUT);
@@ -106,17 +103,21 @@ impl Gateway {
         context: &mut Context,
         connection: ConnectionId,
         identity: Option<IdentityId>,
-        log_bytes: usize,
+        proof_bytes: usize,
     ) -> Result<(), Refusal> {
-        check_policy(context, identity).map_err(|reason| context.create_refusal(reason, POLICY_RETRY_DELAY))?;
-        if log_bytes > MAX_DEVICE_FRAME_BYTES {
-            let reason = format!("an identity log of {log_bytes} bytes exceeds the limit of {MAX_DEVICE_FRAME_BYTES}");
-            return Err(context.create_refusal(reason, POLICY_RETRY_DELAY));
+        check_policy(context, identity)?;
+        if proof_bytes > MAX_DEVICE_FRAME_BYTES {
+            let reason = format!("a key proof of {proof_bytes} bytes exceeds the limit of {MAX_DEVICE_FRAME_BYTES}");
+            return Err(context.create_refusal(RefusalCode::SizeLimit, reason, POLICY_RETRY_DELAY));
         }
         if self.pending_sessions.len() >= MAX_PENDING_SESSIONS || self.pending_bytes > MAX_PENDING_BYTES {
-            return Err(context.create_refusal("too many devices are connecting at once", OVERLOAD_RETRY_DELAY));
+            return Err(context.create_refusal(
+                RefusalCode::Overloaded,
+                "too many devices are connecting at once",
+                OVERLOAD_RETRY_DELAY,
+            ));
         }
-        self.charge_session(context, connection, log_bytes as u64, false)
+        self.charge_session(context, connection, proof_bytes as u64, false)
     }
 
     /// Makes sure that an active relay authenticates the session, and that all active ones know of its watches.
@@ -148,10 +149,9 @@ impl Gateway {
             session.mailboxes.values_mut().for_each(|relays| relays.retain(|relay| *relay != previous));
             session.watch_mailboxes(context, connection);
         } else if relay != RelayId::LOCAL && session.deferred_frames.as_ref().is_some_and(Vec::is_empty) {
-            session.speculation = Speculation::from_identity_log(identity, session.key, &session.identity_log);
+            session.speculation = Speculation::from_key_proof(identity, session.key, &session.key_proof);
         }
-        let request =
-            SessionRequest::Authenticate { identity, key: session.key, identity_log: session.identity_log.clone() };
+        let request = SessionRequest::Authenticate { identity, key: session.key, key_proof: session.key_proof.clone() };
         send_request(context, relay, connection, request);
     }
 
@@ -172,7 +172,13 @@ impl Gateway {
         session.deferred_bytes += length + DEFERRED_FRAME_OVERHEAD_BYTES;
         self.pending_bytes += length + DEFERRED_FRAME_OVERHEAD_BYTES;
         if session.deferred_bytes > MAX_PENDING_SESSION_BYTES || self.pending_bytes > MAX_PENDING_BYTES {
-            self.refuse_session(context, connection, "too much data awaits authentication", OVERLOAD_RETRY_DELAY);
+            self.refuse_session(
+                context,
+                connection,
+                RefusalCode::Overloaded,
+                "too much data awaits authentication",
+                OVERLOAD_RETRY_DELAY,
+            );
         }
         None
     }
@@ -193,7 +199,9 @@ impl Gateway {
             SessionResponse::AuthenticationFailed(refusal) if is_authenticator => {
                 return self.close_with_refusal(context, connection, refusal);
             }
-            SessionResponse::Authenticated(_) | SessionResponse::AuthenticationFailed(_) => return,
+            SessionResponse::Authenticated(_) | SessionResponse::AuthenticationFailed(_) | SessionResponse::Unknown => {
+                return;
+            }
             SessionResponse::Receipt(receipt) => ControlMessage::Receipt(receipt),
             SessionResponse::MailboxMessage { mailbox, message } => ControlMessage::MailboxMessage { mailbox, message },
             SessionResponse::Refused(refusal) => ControlMessage::Refused(refusal),
@@ -209,7 +217,13 @@ impl Gateway {
             (Some(Reader::RevokedKey { .. }), _) => return,
             (previous, _) if *previous == reader && session.deferred_frames.is_none() => return,
             (Some(_), None) | (_, Some(Reader::Relay)) => {
-                return self.refuse_session(context, connection, "the identity log must be sent again", Duration::ZERO);
+                return self.refuse_session(
+                    context,
+                    connection,
+                    RefusalCode::UnknownKey,
+                    "the key proof must be sent again",
+                    Duration::ZERO,
+                );
             }
             (_, Some(Reader::Key(_))) => KeyStatus::Live,
             (_, Some(Reader::RevokedKey { .. })) => KeyStatus::Revoked,
@@ -217,12 +231,16 @@ impl Gateway {
         };
         session.reader = reader;
         // The copy releases the transport's read buffer.
-        let is_retained = session.identity_log.len() <= MAX_RETAINED_LOG_BYTES;
-        session.identity_log = if is_retained { Bytes::copy_from_slice(&session.identity_log) } else { Bytes::new() };
+        let is_retained = session.key_proof.len() <= MAX_RETAINED_PROOF_BYTES;
+        session.key_proof = if is_retained { Bytes::copy_from_slice(&session.key_proof) } else { Bytes::new() };
         let deferred_frames = session.deferred_frames.take().unwrap_or_default();
         self.pending_bytes -= std::mem::take(&mut session.deferred_bytes);
         self.pending_sessions.remove(&connection);
-        send_control_message(context.io, connection, &ControlMessage::Welcome { unix_ms: context.now.unix_ms, status });
+        send_control_message(
+            context.io,
+            connection,
+            &ControlMessage::Welcome { unix_ms: context.now.unix_ms, status, features: Features::SUPPORTED },
+        );
         let routes: Vec<_> = session.routes.values().copied().collect();
         if !self.confirm_speculation(context, connection) {
             routes.into_iter().for_each(|route| self.close_route(context, route, Some(CloseReason::Resync), true));
@@ -252,17 +270,17 @@ impl Gateway {
         let rate = create_rate(limits.identity_upload_bytes_per_second, SECOND, limits.identity_upload_burst_bytes);
         if let Err(delay) = self.identity_rates.take_bytes((account, is_stored), byte_count, rate, now) {
             let reason = format!("the identity exceeds the upload rate of {} bytes per second", rate.token_count);
-            return Err(context.create_refusal(reason, delay.max(OVERLOAD_RETRY_DELAY)));
+            return Err(context.create_refusal(RefusalCode::UploadRate, reason, delay.max(OVERLOAD_RETRY_DELAY)));
         }
         let rate = create_rate(limits.address_upload_bytes_per_second, SECOND, limits.address_upload_burst_bytes);
         if let Err(delay) = self.address_rates.take_bytes((session.address, is_stored), byte_count, rate, now) {
             let reason = format!("the address exceeds the upload rate of {} bytes per second", rate.token_count);
-            return Err(context.create_refusal(reason, delay.max(OVERLOAD_RETRY_DELAY)));
+            return Err(context.create_refusal(RefusalCode::UploadRate, reason, delay.max(OVERLOAD_RETRY_DELAY)));
         }
         let rate = create_rate(limits.address_storage_bytes_per_day, DAY, limits.address_storage_bytes_per_day);
         if is_stored && let Err(delay) = self.address_storage.take_bytes(session.address, byte_count, rate, now) {
             let reason = format!("the address exceeds the storage limit of {} bytes per day", rate.token_count);
-            return Err(context.create_refusal(reason, delay.max(OVERLOAD_RETRY_DELAY)));
+            return Err(context.create_refusal(RefusalCode::AddressStorage, reason, delay.max(OVERLOAD_RETRY_DELAY)));
         }
         Ok(())
     }
@@ -271,7 +289,13 @@ impl Gateway {
         let now = context.now.monotonic;
         let expired = self.pending_sessions.iter().filter(|(_, timeout)| **timeout <= now);
         for connection in expired.map(|(connection, _)| *connection).collect::<Vec<_>>() {
-            self.refuse_session(context, connection, "the identity's home did not answer", OVERLOAD_RETRY_DELAY);
+            self.refuse_session(
+                context,
+                connection,
+                RefusalCode::HomeUnavailable,
+                "the identity's home did not answer",
+                OVERLOAD_RETRY_DELAY,
+            );
         }
     }
 
@@ -279,14 +303,15 @@ impl Gateway {
         &mut self,
         context: &mut Context,
         connection: ConnectionId,
+        code: RefusalCode,
         reason: impl Into<String>,
         retry_after: Duration,
     ) {
-        let refusal = context.create_refusal(reason, retry_after);
+        let refusal = context.create_refusal(code, reason, retry_after);
         self.close_with_refusal(context, connection, refusal);
     }
 
-    fn close_with_refusal(&mut self, context: &mut Context, connection: ConnectionId, refusal: Refusal) {
+    pub(super) fn close_with_refusal(&mut self, context: &mut Context, connection: ConnectionId, refusal: Refusal) {
         send_control_message(context.io, connection, &ControlMessage::Refused(refusal));
         self.close_session(context, connection);
     }
@@ -308,17 +333,19 @@ impl Gateway {
     }
 }
 
-/// Returns the reason why the relay does not serve `identity` at all, if there is one.
-pub(super) fn check_policy(context: &Context, identity: Option<IdentityId>) -> Result<(), String> {
-    if !context.mesh.is_in_service(RelayId::LOCAL) {
-        return Err("this relay is leaving the network; connect to another one".to_owned());
-    }
-    match (identity, &context.options.allowed_identities) {
-        (Some(identity), Some(allowed)) if !allowed.contains(&identity) => {
-            Err(format!("the network is closed; ask its operator to allow identity {identity}"))
+/// Refuses if the relay does not serve `identity` at all.
+pub(super) fn check_policy(context: &mut Context, identity: Option<IdentityId>) -> Result<(), Refusal> {
+    let (code, reason) = match (identity, &context.options.allowed_identities) {
+        _ if !context.mesh.is_in_service(RelayId::LOCAL) => {
+            (RefusalCode::RelayLeaving, "this relay is leaving the network; connect to another one".to_owned())
         }
-        _ => Ok(()),
-    }
+        (Some(identity), Some(allowed)) if !allowed.contains(&identity) => (
+            RefusalCode::IdentityNotAllowed,
+            format!("the network is closed; ask its operator to allow identity {identity}"),
+        ),
+        _ => return Ok(()),
+    };
+    Err(context.create_refusal(code, reason, POLICY_RETRY_DELAY))
 }
 
 pub(super) fn send_request(context: &mut Context, relay: RelayId, connection: ConnectionId, request: SessionRequest) {

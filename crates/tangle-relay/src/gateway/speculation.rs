@@ -1,18 +1,18 @@
 //! Opening a device's channels while its authentication is still on its way, which saves a round trip between relays.
 //!
-//! The gateway presumes the principal that the unverified identity log claims, and holds everything that the homes
+//! The gateway presumes the principal that the unverified key proof claims, and holds everything that the homes
 //! answer. The device gets it only if the identity's home names the same principal. Uploads always wait.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tangle_core::{IdentityId, Kind, Principal, PublicKey, decode_posts};
-use tangle_sync::{ChannelMessage, CloseReason, ConnectionId, Frame, Reader};
+use tangle_core::{IdentityId, PublicKey};
+use tangle_sync::{ChannelMessage, CloseReason, ConnectionId, Frame, Reader, decode_key_proof};
 
 use super::Gateway;
 use super::routes::{Delivery, RouteId};
 use crate::context::Context;
-use crate::limits::{MAX_PENDING_BYTES, MAX_RETAINED_LOG_BYTES};
+use crate::limits::{MAX_PENDING_BYTES, MAX_RETAINED_PROOF_BYTES};
 
 pub(super) struct Speculation {
     reader: Reader,
@@ -21,19 +21,10 @@ pub(super) struct Speculation {
 }
 
 impl Speculation {
-    /// Returns `None` unless a short log claims that `key` is live.
-    pub fn from_identity_log(identity: IdentityId, key: PublicKey, identity_log: &Bytes) -> Option<Self> {
-        let posts =
-            (identity_log.len() <= MAX_RETAINED_LOG_BYTES).then(|| decode_posts(identity_log.clone()).ok())??;
-        if posts.iter().any(|post| matches!(post.kind(), Kind::RevokeKey { keys } if keys.contains(&key))) {
-            return None;
-        }
-        let principal = posts.iter().find_map(|post| match post.kind() {
-            Kind::AddKey { key: added, level, scope, .. } if *added == key => {
-                Some(Principal { identity, key, level: *level, scope: scope.clone() })
-            }
-            _ => None,
-        })?;
+    /// Returns `None` unless `key_proof` is short and well formed.
+    pub fn from_key_proof(identity: IdentityId, key: PublicKey, key_proof: &Bytes) -> Option<Self> {
+        let key_proof = Some(key_proof).filter(|bytes| bytes.len() <= MAX_RETAINED_PROOF_BYTES)?;
+        let principal = decode_key_proof(key_proof, &identity, &key).ok()??.get_claimed_principal();
         Some(Self { reader: Reader::Key(Arc::new(principal)), held_messages: Vec::new() })
     }
 }

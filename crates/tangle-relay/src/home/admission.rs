@@ -8,7 +8,7 @@ use std::ops::Range;
 use foldhash::HashMap;
 use tangle_core::{Graph, IdentityId, Kind, Post, PublicKey, ReadAccess, TangleId, WriteStatus};
 use tangle_store::Store;
-use tangle_sync::{Reader, Refusal, Time, Upload};
+use tangle_sync::{Reader, Refusal, RefusalCode, Time, Upload};
 
 use super::evidence::ReceiptEvidence;
 use super::{HOME_SOURCE, decode_number};
@@ -45,7 +45,8 @@ impl Admission {
             Reader::RevokedKey { identity, key } => (*identity, *key, true),
         };
         let tangle = upload.tangle;
-        let convert_error = |error| Refusal { reason: format!("{error}"), retry_after: OVERLOAD_RETRY_DELAY };
+        let convert_error =
+            |error| Refusal::new(RefusalCode::StoreUnavailable, format!("{error}"), OVERLOAD_RETRY_DELAY);
         let graph = store.get_graph(tangle).map_err(convert_error)?;
         graph.inspect(|graph| graph.prefetch_ids(upload.posts));
         let new_posts = upload.posts.iter().filter(|post| graph.is_none_or(|graph| !graph.contains(&post.id())));
@@ -86,7 +87,7 @@ impl Admission {
         if total_bytes > limits.identity_storage_bytes {
             let limit = limits.identity_storage_bytes;
             let reason = format!("the identity exceeds its storage limit of {limit} bytes on this relay");
-            return Err(Refusal { reason, retry_after: POLICY_RETRY_DELAY });
+            return Err(Refusal::new(RefusalCode::IdentityStorage, reason, POLICY_RETRY_DELAY));
         }
         *uncounted_bytes += byte_count;
         if *uncounted_bytes >= STORAGE_COUNTER_STEP_BYTES {
@@ -144,7 +145,7 @@ pub(super) fn use_drain_windows(
                  current member can still pass its posts on"
             ),
         };
-        return Err(Refusal { reason, retry_after: POLICY_RETRY_DELAY });
+        return Err(Refusal::new(RefusalCode::GracePeriodEnded, reason, POLICY_RETRY_DELAY));
     }
     Ok(())
 }

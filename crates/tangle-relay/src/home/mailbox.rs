@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tangle_store::Store;
-use tangle_sync::{ConnectionId, MailboxId};
+use tangle_sync::{ConnectionId, MailboxId, RefusalCode};
 
 use super::mailbox_repair::MailboxScan;
 use super::{Client, decode_number, list_clients_on};
@@ -34,7 +34,7 @@ pub(super) struct Mailboxes {
 impl Mailboxes {
     pub fn put_message(&mut self, context: &mut Context, client: Client, mailbox: MailboxId, message: Bytes) {
         if let Err(reason) = self.store_message(context, mailbox, message, MAILBOX_RETENTION) {
-            let refusal = context.create_refusal(reason, POLICY_RETRY_DELAY);
+            let refusal = context.create_refusal(RefusalCode::MailboxLimit, reason, POLICY_RETRY_DELAY);
             client.send_response(context, SessionResponse::Refused(refusal));
         }
     }
@@ -78,8 +78,11 @@ impl Mailboxes {
 
     pub fn add_watcher(&mut self, context: &mut Context, client: Client, mailbox: MailboxId) {
         if context.io.get_queued_bytes(client.link) > MAX_LINK_QUEUE_BYTES {
-            let refusal =
-                context.create_refusal("the link from the mailbox's home is overloaded", OVERLOAD_RETRY_DELAY);
+            let refusal = context.create_refusal(
+                RefusalCode::Overloaded,
+                "the link from the mailbox's home is overloaded",
+                OVERLOAD_RETRY_DELAY,
+            );
             return client.send_response(context, SessionResponse::Refused(refusal));
         }
         self.watchers.entry(mailbox).or_default().insert(client);

@@ -51,6 +51,7 @@ impl Mailboxes {
 
     pub fn handle_repair(&mut self, context: &mut Context, relay: RelayId, message: MailboxRepair) {
         match message {
+            MailboxRepair::Unknown => {}
             MailboxRepair::Offer(mut names) => {
                 names.retain(|name| context.engine.get_store().get_value(&get_message_key(name)).is_none());
                 if !names.is_empty() && self.has_room(context, 0) {

@@ -23,7 +23,7 @@ use crate::message::{MailboxRepair, RelayMessage, SessionId, SessionRequest, Ses
 use crate::placement::RelayId;
 use crate::replication::Replication;
 
-/// The store's source of the posts that the home submits outside a channel, such as presented identity logs.
+/// The store's source of the posts that the home submits outside a channel.
 pub(crate) const HOME_SOURCE: Source = Source(0);
 
 /// A device's session at the gateway behind `link`.
@@ -63,8 +63,8 @@ impl Home {
     ) {
         let client = Client { link, session };
         match request {
-            SessionRequest::Authenticate { identity, key, identity_log } => {
-                let hello = (identity, key, identity_log);
+            SessionRequest::Authenticate { identity, key, key_proof } => {
+                let hello = (identity, key, key_proof);
                 self.authenticator.add_client(context, replication, client, hello);
             }
             SessionRequest::Receipts(posts) => self.receipts.add_requests(context, client, posts),
@@ -75,6 +75,7 @@ impl Home {
                 self.mailboxes.put_message(context, client, mailbox, message)
             }
             SessionRequest::MailboxWatch(mailbox) => self.mailboxes.add_watcher(context, client, mailbox),
+            SessionRequest::Unknown => {}
             SessionRequest::End => {
                 self.authenticator.remove_client(replication, client);
                 self.mailboxes.remove_watcher(client);
@@ -112,9 +113,6 @@ impl Home {
                 }
             }
             StoreEvent::Loaded { tangle } => self.receipts.check_loaded_tangle(context, tangle),
-            StoreEvent::Ingested { submission, source: HOME_SOURCE, .. } => {
-                self.authenticator.finish_merge(context, replication, *submission);
-            }
             _ => {}
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Io, Keepalive, send_relay_message};
+use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Features, Io, Keepalive, send_relay_message};
 
 use super::{Link, Mesh, MeshEvent, Peer};
 use crate::limits::{
@@ -89,7 +89,12 @@ impl Mesh {
 
     fn send_hello(&self, io: &mut dyn Io, connection: ConnectionId) {
         let (roster_version, health) = (self.get_roster_version(), self.get_health(RelayId::LOCAL));
-        let hello = RelayMessage::LinkHello { incarnation: self.incarnation, roster_version, health };
+        let hello = RelayMessage::LinkHello {
+            features: Features::SUPPORTED,
+            incarnation: self.incarnation,
+            roster_version,
+            health,
+        };
         send_relay_message(io, connection, &hello);
     }
 

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tangle_sync::{ConnectionId, ConnectionInfo, Refusal};
+use tangle_sync::{ConnectionId, ConnectionInfo, Refusal, RefusalCode};
 
 use crate::context::Context;
 use crate::gateway::get_limited_address;
@@ -34,11 +34,11 @@ impl ConnectionTable {
             let address_count = self.address_counts.get(&address).copied().unwrap_or(0);
             if self.addresses.len() >= limits.max_connections {
                 let reason = format!("the relay has {} connections, which is the limit", self.addresses.len());
-                return Err(context.create_refusal(reason, POLICY_RETRY_DELAY));
+                return Err(context.create_refusal(RefusalCode::ConnectionLimit, reason, POLICY_RETRY_DELAY));
             }
             if address_count >= limits.max_connections_per_address {
                 let reason = format!("the address has {address_count} connections, which is the limit");
-                return Err(context.create_refusal(reason, POLICY_RETRY_DELAY));
+                return Err(context.create_refusal(RefusalCode::ConnectionLimit, reason, POLICY_RETRY_DELAY));
             }
             self.addresses.insert(connection, address);
             self.address_counts.insert(address, address_count + 1);

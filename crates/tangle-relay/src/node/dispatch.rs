@@ -75,16 +75,17 @@ impl Roles {
     ) -> Result<(), Violation> {
         let Some(info) = self.connections.find_unassigned(connection).cloned() else { return Ok(()) };
         let message = match frame {
-            Frame::Control(ControlMessage::Hello { identity, identity_log, roster_version }) if !info.is_outbound => {
+            Frame::Control(ControlMessage::Hello(hello)) if !info.is_outbound => {
                 self.connections.mark_assigned(connection);
-                self.gateway.open_session(context, connection, &info, (identity, identity_log, roster_version));
+                self.gateway.open_session(context, connection, &info, hello);
                 return Ok(());
             }
             Frame::Relay(payload) => postcard::from_bytes(&payload)?,
+            Frame::Unknown => return Ok(()),
             _ => return Err(Violation::Unexpected),
         };
         match message {
-            RelayMessage::LinkHello { incarnation, roster_version, health } => {
+            RelayMessage::LinkHello { features: _, incarnation, roster_version, health } => {
                 // An unlisted key stays unassigned: it may be a new relay, which is about to send a newer roster.
                 let relay = context.mesh.find_listed_relay(&info.peer_key).filter(|&id| id != RelayId::LOCAL);
                 let (io, options, hello) = (&mut *context.io, context.options, (incarnation, health));
@@ -95,6 +96,7 @@ impl Roles {
                 }
                 compare_roster_versions(context, connection, roster_version);
             }
+            RelayMessage::Unknown => {}
             RelayMessage::RosterVersion(version) => compare_roster_versions(context, connection, version),
             RelayMessage::Roster(roster) => {
                 // The new relay's `LinkHello` came too early, so it must dial again.
@@ -137,6 +139,7 @@ impl Roles {
                 return Ok(());
             }
             Frame::Relay(payload) => payload,
+            Frame::Unknown => return Ok(()),
             Frame::Control(_) => return Err(Violation::Unexpected),
         };
         match postcard::from_bytes(&payload)? {
@@ -157,6 +160,7 @@ impl Roles {
                 context.mesh.set_health(context.io, relay, health);
                 self.replication.apply_health(context.mesh, relay);
             }
+            RelayMessage::Unknown => {}
             RelayMessage::RosterVersion(version) => compare_roster_versions(context, link, version),
             RelayMessage::Roster(roster) => drop(self.offer_roster(context, roster)?),
             RelayMessage::LinkHello { .. }
@@ -176,14 +180,20 @@ impl Roles {
                 Ok(ChannelMessage::Open(open)) => {
                     return self.replication.accept_channel(context, relay, channel, &open);
                 }
-                Ok(ChannelMessage::ProxiedOpen { open, reader, salt }) => {
+                Ok(ChannelMessage::ProxiedOpen { reader, salt, gateway_features, open }) => {
                     // A device's channels arrive together, and then share one copy of its principal.
                     if self.last_reader != reader {
                         self.last_reader = reader;
                     }
                     let reader = self.last_reader.clone();
                     let readiness = self.replication.prepare_to_serve(context, &open.tangle);
-                    let options = AcceptOptions { tangle: open.tangle, reader, salt, is_proxied: true, readiness };
+                    let options = AcceptOptions {
+                        tangle: open.tangle,
+                        reader,
+                        salt,
+                        gateway_features: Some(gateway_features),
+                        readiness,
+                    };
                     context.engine.accept_channel(context.io, channel, &open, options);
                     return;
                 }

@@ -96,7 +96,8 @@ impl Replication {
             return send_channel_message(context.io, channel, &ChannelMessage::Close(CloseReason::Finished));
         }
         let readiness = self.get_replica_readiness(context, &tangle);
-        let options = AcceptOptions { tangle, reader: Reader::Relay, salt: link.salt, is_proxied: false, readiness };
+        let options =
+            AcceptOptions { tangle, reader: Reader::Relay, salt: link.salt, gateway_features: None, readiness };
         if context.engine.accept_channel(context.io, channel, open, options) {
             if let Some(existing) = existing {
                 context.engine.close_channel(context.io, existing, CloseReason::Finished);

@@ -37,6 +37,7 @@ impl Replication {
                 self.scan.is_due = true;
                 self.check_disk(context, relay, remembered);
             }
+            RepairMessage::Unknown => {}
             RepairMessage::Handoff(tangle) => peer.announced_handoff = Some(tangle),
             RepairMessage::Progress(progress) => self.history.record_report(context.mesh.get_key(relay), progress),
             RepairMessage::Offers { offers, is_inventory } => {

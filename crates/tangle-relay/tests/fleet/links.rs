@@ -70,6 +70,7 @@ fn an_open_with_a_number_in_use_does_not_block_later_repairs() {
             digest: [0; 8],
             window_log2: 16,
             will_send_synced: true,
+            features: tangle_sync::Features::NONE,
             hint: &[],
         };
         let frame = postcard::to_stdvec(&(OPENER_TAG, 1000_u64, ChannelMessage::Open(open))).unwrap().into();

@@ -8,7 +8,7 @@ use tangle_store::{Store, StoreError};
 use super::state::{ChannelKey, Delivery};
 use super::{ChannelError, Engine};
 use crate::message::{ChannelId, CloseReason, Reader};
-use crate::node::Io;
+use crate::node::{ConnectionId, Io};
 
 impl Engine {
     /// Makes a channel that was opened or accepted since the last flush send no posts. Its `Synced` has `Access::None`.
@@ -18,6 +18,19 @@ impl Engine {
             channel.is_receive_only = true;
         }
         self.run_or_abort(io, key, |engine, io| engine.update_access(io, key));
+    }
+
+    /// Replaces the reader of every channel of `connection`, as after a revocation of the peer's key.
+    pub fn set_reader(&mut self, io: &mut dyn Io, connection: ConnectionId, reader: &Reader) {
+        let keys = self.connections.get(&connection).into_iter().flat_map(|state| state.channels.values());
+        for key in keys.copied().collect::<Vec<_>>() {
+            self.run_or_abort(io, key, |engine, io| {
+                if let Some(channel) = engine.channels.get_mut(&key) {
+                    channel.reader = reader.clone();
+                }
+                engine.update_access(io, key)
+            });
+        }
     }
 
     /// Repeats the read check of a channel, and moves entries between its queue and its withheld ones accordingly.

@@ -14,7 +14,7 @@ use crate::limits::{
     MIN_WINDOW_BYTES, STREAM_CHUNK_BYTES, TARGET_QUEUE_DELAY, TRANSFER_WINDOW_BUDGET_BYTES,
     UNCOMMITTED_BYTES_PER_WORKER,
 };
-use crate::message::{ChannelMessage, send_channel_message};
+use crate::message::{ChannelMessage, Violation, send_channel_message};
 use crate::node::{ConnectionId, Io, Time};
 
 /// The `Ack`s of a stream that are timed at once: the largest budget in chunks.
@@ -55,7 +55,7 @@ impl Engine {
         let Some(channel) = self.channels.get_mut(&key) else { return Ok(false) };
         let offset = channel.inbound.received_bytes;
         if byte_count == 0 || offset >= channel.inbound.limit_bytes {
-            return Err(ChannelError::from_violation("chunk is empty or exceeds the window"));
+            return Err(Violation::WindowExceeded.into());
         }
         channel.inbound.received_bytes += byte_count as u64;
         if channel.id.is_opener && !channel.is_streaming() {

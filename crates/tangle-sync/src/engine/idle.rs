@@ -12,7 +12,7 @@ use super::shared::SharedEntries;
 use super::state::{Channel, ChannelKey, Delivery, Inbound, Outbound, Phase};
 use super::types::Readiness;
 use crate::limits::INITIAL_UPLOAD_WINDOW_BYTES;
-use crate::message::{ChannelId, Reader};
+use crate::message::{ChannelId, Features, Reader};
 use crate::node::ConnectionId;
 
 pub(super) struct IdleChannel {
@@ -20,6 +20,7 @@ pub(super) struct IdleChannel {
     number: u64,
     tangle: TangleId,
     principal: Arc<Principal>,
+    features: Features,
     shared: SharedEntries,
     sent_bytes: u64,
     acknowledged_bytes: u64,
@@ -48,6 +49,7 @@ impl Engine {
             id,
             tangle,
             reader: Reader::Key(principal),
+            features,
             is_receive_only: false,
             access: ReadAccess::Full,
             is_access_pending: false,
@@ -96,6 +98,7 @@ impl Engine {
             number: id.number,
             tangle: *tangle,
             principal: principal.clone(),
+            features: *features,
             shared: std::mem::take(shared),
             sent_bytes: *sent_bytes,
             acknowledged_bytes: *acknowledged_bytes,
@@ -113,6 +116,7 @@ impl Engine {
         let mut channel = create_channel(idle.get_id(), idle.tangle, Reader::Key(idle.principal), Readiness::Current);
         (channel.access, channel.delivery, channel.shared) = (ReadAccess::Full, Delivery::Broadcast, idle.shared);
         (channel.inbound.limit_bytes, channel.inbound.has_peer_synced) = (INITIAL_UPLOAD_WINDOW_BYTES, true);
+        channel.features = idle.features;
         channel.outbound.announced = Some(channel.get_status());
         channel.outbound.sent_bytes = idle.sent_bytes;
         channel.outbound.acknowledged_bytes = idle.acknowledged_bytes;

@@ -264,7 +264,7 @@ impl Engine {
         inputs.into_iter().try_for_each(|input| match input {
             DecodedInput::Posts(posts) => self.submit_posts(io, key, posts, admission),
             DecodedInput::Synced(status) => self.queue_synced(io, key, status),
-            DecodedInput::Invalid(error) => Err(ChannelError::from_violation(error)),
+            DecodedInput::Invalid(error) => Err(error.into()),
         })
     }
 }

@@ -282,7 +282,10 @@ impl Engine {
         self.expand_channel(key);
         match action(self, io) {
             Ok(()) => self.compact_channel(key),
-            Err(error) => self.abort_channel(io, key, error.into()),
+            Err(error) => {
+                tracing::debug!(%error, "a channel failed");
+                self.abort_channel(io, key, error.into());
+            }
         }
     }
 

@@ -13,7 +13,8 @@ use crate::limits::{
     TRANSFER_WINDOW_BUDGET_BYTES,
 };
 use crate::message::{
-    ChannelId, ChannelMessage, Open, Reader, ShortDigest, blind_tangle_id, send_channel_message, shorten_digest,
+    ChannelId, ChannelMessage, Features, Open, Reader, ShortDigest, blind_tangle_id, send_channel_message,
+    shorten_digest,
 };
 use crate::node::{ConnectionId, Io};
 use crate::reconcile::{self, LogPrefix, OpenerSummary, Reconciler, Step};
@@ -41,7 +42,13 @@ impl Engine {
             hint: open.hint.to_vec(),
             will_send_synced: open.will_send_synced,
         }));
-        channel.delivery = if options.is_proxied { Delivery::Proxied } else { Delivery::Direct };
+        channel.features = channel.features.intersection(open.features);
+        if let Some(gateway_features) = options.gateway_features {
+            (channel.delivery, channel.features) = (Delivery::Proxied, channel.features.intersection(gateway_features));
+        }
+        if channel.features != open.features {
+            send_channel_message(io, id, &ChannelMessage::Features(channel.features));
+        }
         channel.outbound.limit_bytes = 1 << u32::from(open.window_log2).min(TRANSFER_WINDOW_BUDGET_BYTES.ilog2());
         channel.inbound.limit_bytes = INITIAL_UPLOAD_WINDOW_BYTES;
         // It stays out of the connection's queue until it is known to have posts to send.
@@ -88,9 +95,10 @@ impl Engine {
         let window_log2 = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_FIRST_WINDOW_BYTES).ilog2() as u8;
         let will_send_synced = options.always_sends_synced || count < durable_count;
         let name = if options.is_blinded { blind_tangle_id(tangle, salt) } else { *tangle };
-        let open = Open { tangle: name, count, digest, window_log2, will_send_synced, hint: &hint };
 
         let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
+        let features = channel.features;
+        let open = Open { tangle: name, count, digest, window_log2, will_send_synced, features, hint: &hint };
         send_channel_message(io, channel.id, &ChannelMessage::Open(open));
         channel.phase = Phase::Opening { snapshot: Box::new(snapshot), sends_early: !has_many_authors };
         channel.inbound.limit_bytes = 1 << window_log2;
@@ -229,6 +237,7 @@ pub(super) fn create_channel(id: ChannelId, tangle: TangleId, reader: Reader, re
         id,
         tangle,
         reader,
+        features: Features::SUPPORTED,
         access: ReadAccess::None,
         is_access_pending: false,
         is_receive_only: false,

@@ -10,7 +10,7 @@ use super::state::{ChannelKey, PendingInput};
 use super::types::{Admission, Upload};
 use super::{ChannelError, Engine, EngineEvent};
 use crate::limits::{MAX_FETCH_IDS, MAX_FETCH_QUEUE_RANGES};
-use crate::message::{ChannelId, ChannelMessage, Refusal, SyncStatus, send_channel_message};
+use crate::message::{ChannelId, ChannelMessage, Refusal, SyncStatus, Violation, send_channel_message};
 use crate::node::Io;
 
 impl Engine {
@@ -32,7 +32,7 @@ impl Engine {
         body: &Bytes,
         admission: &mut Admission,
     ) -> Result<(), ChannelError> {
-        match ChannelMessage::decode(body).map_err(ChannelError::from_violation)? {
+        match ChannelMessage::decode(body)? {
             ChannelMessage::Posts { is_last, data } => {
                 self.confirm_checkpoint(io, key)?;
                 self.handle_chunk(io, key, body.slice_ref(data), is_last, admission)?;
@@ -58,10 +58,16 @@ impl Engine {
                     self.events.push_back(EngineEvent::Closed { channel: channel.id, tangle: channel.tangle, reason });
                 }
             }
+            ChannelMessage::Features(features) => {
+                if let Some(channel) = self.channels.get_mut(&key) {
+                    channel.features = channel.features.intersection(features);
+                }
+            }
+            ChannelMessage::Unknown => {}
             ChannelMessage::Open(_)
             | ChannelMessage::ProxiedOpen { .. }
             | ChannelMessage::BroadcastPosts(_)
-            | ChannelMessage::Live => return Err(ChannelError::from_violation("message is not valid on this channel")),
+            | ChannelMessage::Live => return Err(Violation::UnexpectedMessage.into()),
         }
         Ok(())
     }
@@ -109,7 +115,8 @@ impl Engine {
             return Ok(());
         }
         if let Some(connection) = self.connections.get_mut(&id.connection) {
-            connection.statistics.posts_received += posts.len() as u64;
+            connection.statistics.posts_received +=
+                posts.iter().filter(|post| post.identity() != *tangle).count() as u64;
         }
         // Posts that follow a `Synced` must not delay it.
         if let Some(PendingInput::Posts(pending_bytes)) = channel.inbound.pending.back_mut() {
@@ -182,7 +189,7 @@ impl Engine {
     ) -> Result<(), ChannelError> {
         let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
         if report.invalid_count > 0 {
-            return Err(ChannelError::Protocol(format!("{} posts have a bad signature", report.invalid_count)));
+            return Err(Violation::BadSignature.into());
         }
         let inbound = &mut channel.inbound;
         // Before `Synced`, the sender repeats posts that went ahead of their ancestors. Later ones it must be told of.

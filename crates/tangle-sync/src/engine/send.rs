@@ -8,7 +8,7 @@ use super::ranges::RangeQueue;
 use super::state::{Channel, ChannelKey, Phase};
 use super::{ChannelError, Engine, EngineEvent, Readiness};
 use crate::limits::{MAX_CHUNK_ID_COUNT, SEND_QUEUE_BYTES, STREAM_CHUNK_BYTES};
-use crate::message::{ChannelMessage, send_channel_message};
+use crate::message::{ChannelMessage, Features, send_channel_message};
 use crate::node::{ConnectionId, Io};
 
 /// The most bytes by which a typical post exceeds its body in a chunk. It only sizes chunks.
@@ -67,13 +67,14 @@ impl Engine {
         if can_send_posts(channel) && !self.store.request_graph(&channel.tangle) {
             return Ok(());
         }
-        let post_count = if can_send_posts(channel) { send_chunk(io, &mut self.store, channel)? } else { 0 };
+        let has_chunk = can_send_posts(channel);
+        let post_count = if has_chunk { send_chunk(io, &mut self.store, channel)? } else { 0 };
         let has_announced = announce_status(io, channel);
         let has_more = can_send_posts(channel);
         if let Some(connection) = self.connections.get_mut(&channel.id.connection) {
             connection.statistics.posts_sent += post_count as u64;
         }
-        if post_count > 0 || has_announced {
+        if has_chunk || has_announced {
             self.record_progress(key);
         }
         if has_more {
@@ -117,7 +118,7 @@ fn can_send_posts(channel: &Channel) -> bool {
         && outbound.sent_bytes < outbound.limit_bytes
 }
 
-/// Sends one chunk, and returns its post count.
+/// Sends one chunk, and returns its post count for the statistics.
 fn send_chunk(io: &mut dyn Io, store: &mut Store, channel: &mut Channel) -> Result<usize, ChannelError> {
     let outbound = &mut channel.outbound;
     // Sizes are overestimated, and a chunk that falls short of the limit would be followed by a tiny one.
@@ -129,7 +130,7 @@ fn send_chunk(io: &mut dyn Io, store: &mut Store, channel: &mut Channel) -> Resu
     let graph = store.get_loaded_graph(&channel.tangle).ok_or(ChannelError::LogChanged)?;
     let encoder = outbound.encoder.get_or_insert_default();
     let mut data = Vec::with_capacity(entries.iter().map(estimate_size).sum::<usize>() + 512);
-    if !channel.shared.is_empty() {
+    if channel.features.contains(Features::REFERENCES) && !channel.shared.is_empty() {
         let indexes = entries.iter().map(|(index, _)| *index);
         encoder.encode_references(graph, indexes, |index| channel.shared.contains(index), &mut data);
     }
@@ -142,7 +143,7 @@ fn send_chunk(io: &mut dyn Io, store: &mut Store, channel: &mut Channel) -> Resu
     }
     outbound.sent_bytes += data.len() as u64;
     send_channel_message(io, channel.id, &ChannelMessage::Posts { is_last, data: &data });
-    Ok(entries.len())
+    Ok(if graph.is_identity_log() { 0 } else { entries.len() })
 }
 
 /// A log index, with the signature and the body of its post.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tangle_core::{Dictionary, Graph};
+use tangle_core::{DecodeError, Dictionary, Graph};
 
 use super::state::ChannelKey;
 use super::{ChannelError, Engine};
@@ -43,9 +43,9 @@ impl Engine {
             return Ok(None);
         };
         let graph = self.store.get_graph(&channel.tangle)?;
-        let graph = graph.ok_or_else(|| ChannelError::from_violation("chunk has references to an empty log"))?;
+        let graph = graph.ok_or(DecodeError::UnknownReference)?;
         let dictionary = Dictionary::resolve_references(chunk, graph, |index| channel.shared.contains(index));
-        Ok(Some(Box::new(dictionary.map_err(ChannelError::from_violation)?)))
+        Ok(Some(Box::new(dictionary?)))
     }
 }
 

@@ -13,7 +13,7 @@ use super::ranges::RangeQueue;
 use super::shared::SharedEntries;
 use super::types::{ConnectionStatistics, Readiness};
 use super::window::NetworkWindow;
-use crate::message::{Access, ChannelId, Reader, ShortDigest, SyncStatus};
+use crate::message::{Access, ChannelId, Features, Reader, ShortDigest, SyncStatus};
 use crate::node::{ConnectionId, Salt};
 use crate::reconcile::Reconciler;
 
@@ -38,6 +38,7 @@ pub(super) struct Channel {
     pub id: ChannelId,
     pub tangle: TangleId,
     pub reader: Reader,
+    pub features: Features,
     pub access: ReadAccess,
     /// Whether `access` rises with a grant that is not on disk yet. Until then nothing is announced.
     pub is_access_pending: bool,

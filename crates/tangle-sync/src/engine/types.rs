@@ -3,7 +3,7 @@
 use tangle_core::{Post, TangleId};
 use tangle_store::{Store, StoreEvent};
 
-use crate::message::{ChannelId, CloseReason, Reader, Refusal, SyncStatus};
+use crate::message::{ChannelId, CloseReason, Features, Reader, Refusal, SyncStatus};
 use crate::node::Salt;
 
 /// How far this end has caught up on a tangle.
@@ -48,8 +48,8 @@ pub struct AcceptOptions {
     pub tangle: TangleId,
     pub reader: Reader,
     pub salt: Salt,
-    /// Whether the peer is a gateway, which takes live posts as broadcasts.
-    pub is_proxied: bool,
+    /// The peer's own features if it is a gateway, which takes live posts as broadcasts.
+    pub gateway_features: Option<Features>,
     pub readiness: Readiness,
 }
 
@@ -101,7 +101,7 @@ pub struct StreamOffsets {
     pub has_sent_log: bool,
 }
 
-/// Counters of one connection.
+/// Counters of one connection. They omit the channels of identity logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ConnectionStatistics {
     pub posts_sent: u64,

@@ -98,7 +98,7 @@ fn peer_that_never_answers_is_dropped_after_the_stall_timeout() {
 fn refused_uploader_keeps_its_posts_and_goes_on_reading() {
     let (mut owner, mut writer) = (Person::new(1), Person::new(2));
     let (mut pair, feed) = create_shared_feed(&mut owner, &writer, 1);
-    let expected = Refusal { reason: "quota".into(), retry_after: Duration::from_secs(3) };
+    let expected = Refusal::new(tangle_sync::RefusalCode::IdentityStorage, "quota", Duration::from_secs(3));
     let refusal = expected.clone();
     pair.acceptor.admission = Box::new(move |_, _| Err(refusal.clone()));
     let channel = connect(&mut pair, feed);

@@ -1,4 +1,4 @@
-//! Pins protocol version 2. A failure here means that the change needs a new protocol version.
+//! Pins protocol version 3. A failure here means that the change needs a new feature.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,14 +16,15 @@ use tangle_sync::*;
 
 use crate::support::*;
 
-const FIXTURE: &str = include_str!("../fixtures/protocol-v2.json");
+const FIXTURE: &str = include_str!("../fixtures/protocol-v3.json");
 
 const ID: PostId = PostId([0x11; 32]);
 const SALT: Salt = [7; 32];
+const FEATURES: Features = Features::REFERENCES;
 const DATA: &[u8] = b"data";
 
 fn create_refusal() -> Refusal {
-    Refusal { reason: "busy".into(), retry_after: Duration::from_millis(1500) }
+    Refusal::new(RefusalCode::UploadRate, "busy", Duration::from_millis(1500))
 }
 
 fn describe_frame(message: &impl std::fmt::Debug, send: impl FnOnce(&mut RecordingIo)) -> Value {
@@ -36,8 +37,14 @@ fn list_control_frames() -> Vec<Value> {
     let (key, bytes, mailbox) = (SecretKey::from_bytes([6; 32]), Bytes::from_static(DATA), [0x22; 32]);
     let relay = RelayInfo { key: key.public_key(), address: "host:1".into(), zone: "east".into(), is_draining: false };
     let messages = [
-        ControlMessage::Hello { identity: Some(ID), identity_log: bytes.clone(), roster_version: 300 },
-        ControlMessage::Welcome { unix_ms: 1_800_000_000_000, status: KeyStatus::Revoked },
+        ControlMessage::Hello(Hello {
+            features: FEATURES,
+            identity: Some(ID),
+            key_proof: bytes.clone(),
+            roster_version: 300,
+            salt: SALT,
+        }),
+        ControlMessage::Welcome { unix_ms: 1_800_000_000_000, status: KeyStatus::Revoked, features: FEATURES },
         ControlMessage::Roster(SignedRoster::sign(Roster { version: 1, relays: vec![relay] }, &key).unwrap()),
         ControlMessage::ReceiptRequest(vec![(ID, PostId([0x33; 32]))]),
         ControlMessage::Receipt(Receipt::sign(vec![ID], &key)),
@@ -51,7 +58,15 @@ fn list_control_frames() -> Vec<Value> {
 }
 
 fn list_channel_frames() -> Vec<Value> {
-    let open = Open { tangle: ID, count: 300, digest: [0x44; 8], window_log2: 19, will_send_synced: true, hint: DATA };
+    let open = Open {
+        tangle: ID,
+        count: 300,
+        digest: [0x44; 8],
+        window_log2: 19,
+        will_send_synced: true,
+        features: FEATURES,
+        hint: DATA,
+    };
     let key = PublicKey([0x55; 32]);
     let principal = Principal { identity: ID, key, level: KeyLevel::App, scope: vec![PostId([0x66; 32])] };
     let readers = [Reader::Relay, Reader::Key(Arc::new(principal)), Reader::RevokedKey { identity: ID, key }];
@@ -62,10 +77,15 @@ fn list_channel_frames() -> Vec<Value> {
         CloseReason::TimedOut,
         CloseReason::Disconnected,
         CloseReason::Refused(create_refusal()),
-        CloseReason::ProtocolViolation("text".into()),
+        CloseReason::ProtocolViolation(Violation::BadSignature),
     ];
     let mut messages = vec![ChannelMessage::Open(open)];
-    messages.extend(readers.map(|reader| ChannelMessage::ProxiedOpen { open, reader, salt: SALT }));
+    messages.extend(readers.map(|reader| ChannelMessage::ProxiedOpen {
+        reader,
+        salt: SALT,
+        gateway_features: FEATURES,
+        open,
+    }));
     messages.extend([
         ChannelMessage::Posts { is_last: true, data: DATA },
         ChannelMessage::BroadcastPosts(DATA),
@@ -74,6 +94,7 @@ fn list_channel_frames() -> Vec<Value> {
         ChannelMessage::Ack { committed_bytes: 300, window_bytes: 65_536 },
         ChannelMessage::Fetch(vec![ID]),
         ChannelMessage::Live,
+        ChannelMessage::Features(FEATURES),
         ChannelMessage::Refuse(create_refusal()),
     ]);
     messages.extend(reasons.map(ChannelMessage::Close));

@@ -215,14 +215,16 @@ impl Gateway {
         }
         io.set_keepalive(connection, DEVICE_KEEPALIVE);
         io.watch_silence(connection, GATEWAY_SILENCE);
-        send_control_message(io, connection, &self.create_hello(context));
-        // The salt is random, so devices that connected together do not move together.
-        let jitter = SESSION_LIFETIME * u32::from(u16::from_le_bytes([info.salt[0], info.salt[1]])) / (1 << 16);
+        let (salt, roster_version) =
+            (context.rng.random(), self.roster.as_ref().map_or(0, |signed| signed.roster.version));
+        send_control_message(io, connection, &context.identity.create_hello(roster_version, salt));
+        // Devices that connected together do not move together.
+        let jitter = SESSION_LIFETIME.mul_f64(context.rng.random());
         self.session = Some(Session {
             connection,
             address,
             key: info.peer_key,
-            salt: info.salt,
+            salt,
             is_trusted: false,
             hello_time: now.monotonic,
             key_status: None,
@@ -233,14 +235,6 @@ impl Gateway {
         self.trust_session_if_listed();
         context.record_change();
         true
-    }
-
-    pub fn create_hello(&self, context: &Context) -> ControlMessage {
-        ControlMessage::Hello {
-            identity: Some(context.identity.id),
-            identity_log: context.identity.encoded_log.clone(),
-            roster_version: self.roster.as_ref().map_or(0, |signed| signed.roster.version),
-        }
     }
 
     /// Returns whether `connection` was the session or an attempt at one.
@@ -269,7 +263,7 @@ impl Gateway {
         let session = self.session.as_mut()?;
         session.refusal = None;
         match message {
-            ControlMessage::Welcome { unix_ms, status } => {
+            ControlMessage::Welcome { unix_ms, status, features: _ } => {
                 if session.key_status.replace(status).is_none() {
                     tracing::info!(address = session.address, ?status, "connected to a relay");
                     let round_trip = now.monotonic.saturating_sub(session.hello_time);

@@ -105,10 +105,6 @@ impl DeviceNode {
         self.gateway.uses_relays()
     }
 
-    pub(in crate::node) fn create_hello(&self) -> tangle_sync::ControlMessage {
-        self.gateway.create_hello(&self.context)
-    }
-
     pub(in crate::node) fn check_same_network(&self, network: &NetworkTicket) -> Result<()> {
         self.gateway.check_same_network(network)
     }

@@ -131,7 +131,7 @@ impl Node for LinkNode {
                 };
                 io.set_keepalive(connection, DEVICE_KEEPALIVE);
                 self.relay = Some((connection, address));
-                let hello = ControlMessage::Hello { identity: None, identity_log: Bytes::new(), roster_version: 0 };
+                let hello = ControlMessage::Hello(tangle_sync::Hello::new(None, None, 0, Default::default()));
                 send_control_message(io, connection, &hello);
                 self.send_through_relay(io);
             }

@@ -3,21 +3,20 @@
 use tangle_core::TangleId;
 use tangle_sync::{
     AcceptOptions, ChannelId, ChannelMessage, CloseReason, ConnectionId, EngineEvent, Io, Open, OpenOptions, Readiness,
-    Time, blind_tangle_id, send_channel_message,
+    RefusalCode, Time, blind_tangle_id, send_channel_message,
 };
 
 use super::authentication::Authentication;
-use super::{Mode, Peer};
-use crate::error::log_failure;
+use super::{Mode, Peer, create_refusal};
 use crate::limits::MAX_PEER_TANGLE_CHANNELS;
 use crate::node::DeviceNode;
 
 impl DeviceNode {
-    pub(super) fn accept_peer_channel(&mut self, io: &mut dyn Io, channel: ChannelId, open: &Open) {
+    pub(super) fn accept_peer_channel(&mut self, now: Time, io: &mut dyn Io, channel: ChannelId, open: &Open) {
         let generation = self.feed_list.generation;
         let Some(peer) = self.peers.connections.get(&channel.connection) else { return };
         let names = peer.blinded_names.as_ref().is_none_or(|(computed, _)| *computed != generation).then(|| {
-            self.list_followed_tangles()
+            self.list_peer_tangles(channel.connection)
                 .into_iter()
                 .map(|tangle| (blind_tangle_id(&tangle, &peer.salt), tangle))
                 .collect()
@@ -40,10 +39,11 @@ impl DeviceNode {
                     tangle,
                     reader: reader.clone(),
                     salt: peer.salt,
-                    is_proxied: false,
+                    gateway_features: None,
                     readiness: Readiness::Current,
                 };
                 self.context.engine.accept_channel(io, channel, open, options);
+                self.check_peer_membership(now, channel.connection, &tangle);
             }
             None => send_channel_message(io, channel, &ChannelMessage::Close(CloseReason::NotFollowed)),
         }
@@ -56,12 +56,15 @@ impl DeviceNode {
         connection: ConnectionId,
         mut tangles: Vec<TangleId>,
     ) -> Vec<(TangleId, ChannelId)> {
-        let Some(Peer { authentication: Some(Authentication { reader, .. }), salt, .. }) =
+        let Some(Peer { authentication: Some(Authentication { identity, reader, .. }), salt, .. }) =
             self.peers.connections.get(&connection)
         else {
             return Vec::new();
         };
         self.subscriptions.sort_by_activity(&mut tangles);
+        // Another person takes this identity log only after a feed in which its owner has a role.
+        let own_identity = self.context.identity.id;
+        tangles.sort_by_key(|tangle| (*tangle == own_identity && *identity != own_identity, tangle != identity));
         let batch_size = tangles.len();
         let open_channel = |tangle| {
             let options = OpenOptions {
@@ -88,7 +91,7 @@ impl DeviceNode {
         event: EngineEvent,
     ) {
         if let EngineEvent::Synced { tangle, .. } = &event {
-            log_failure("store a member's identity log", self.store_member_log(connection, tangle));
+            self.check_peer_membership(now, connection, tangle);
         }
         let Some(peer) = self.peers.connections.get_mut(&connection) else { return };
         let result = match (&mut peer.mode, event) {
@@ -98,7 +101,9 @@ impl DeviceNode {
                     reason: reason @ (CloseReason::ProtocolViolation(_) | CloseReason::TimedOut),
                     ..
                 },
-            ) => Err(reason.to_string()),
+            ) => {
+                return self.refuse_peer(now, io, connection, create_refusal(RefusalCode::ProtocolViolation, reason));
+            }
             (Mode::DirectOpener(sync), event) => sync.handle_event(event),
             (Mode::Live(live), EngineEvent::Closed { channel, tangle, .. }) => {
                 live.handle_closed(now, channel, tangle);
@@ -107,7 +112,7 @@ impl DeviceNode {
             _ => Ok(()),
         };
         if let Err(cause) = result {
-            self.refuse_peer(now, io, connection, &cause);
+            self.close_peer(now, io, connection, &cause);
         }
     }
 }

@@ -195,14 +195,20 @@ impl DeviceNode {
         {
             return;
         }
-        let is_same_person = *identity == self.context.identity.id;
+        let own_identity = self.context.identity.id;
+        let is_same_person = *identity == own_identity;
         let statistics = self.context.engine.get_statistics(connection);
         let may_retry = statistics.posts_sent > sync.previous_sent_count && sync.round_count < MAX_RETRY_ROUNDS;
         // Another person's device follows nothing new through this sync, but may learn of a grant.
         let may_differ = |tangle: &TangleId| {
-            may_retry && sync.declined.contains(tangle) && (is_same_person || sync.channels.contains_key(tangle))
+            may_retry
+                && sync.declined.contains(tangle)
+                && (is_same_person || *tangle == own_identity || sync.channels.contains_key(tangle))
         };
-        let mut tangles = if is_same_person { self.list_followed_tangles() } else { self.list_followed_feeds() };
+        let mut tangles = match is_same_person {
+            true => self.list_followed_tangles(),
+            false => [self.list_followed_feeds(), vec![*identity, own_identity]].concat(),
+        };
         tangles.retain(|tangle| !sync.offered.contains(tangle) || may_differ(tangle));
         if tangles.is_empty() {
             let (bytes_sent, bytes_received) = io.get_traffic(connection);

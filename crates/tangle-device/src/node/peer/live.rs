@@ -33,6 +33,11 @@ pub(super) struct LivePeer {
 }
 
 impl LivePeer {
+    /// Makes the next flush send this end's tags again.
+    pub fn invalidate_tags(&mut self, now: Time) {
+        (self.sent_generation, self.refresh_time) = (None, Some(now.monotonic));
+    }
+
     pub fn handle_closed(&mut self, now: Time, channel: ChannelId, tangle: TangleId) {
         if self.channels.get(&tangle) == Some(&channel) {
             self.channels.remove(&tangle);
@@ -89,7 +94,7 @@ impl DeviceNode {
 
     /// Sends this end's tags if they have changed, and keeps a channel open for exactly the common tangles.
     fn refresh_live_peer(&mut self, io: &mut dyn Io, connection: ConnectionId) {
-        let (mut tangles, generation) = (self.list_followed_tangles(), self.feed_list.generation);
+        let (mut tangles, generation) = (self.list_peer_tangles(connection), self.feed_list.generation);
         let Some(peer) = self.peers.connections.get_mut(&connection) else { return };
         let Mode::Live(live) = &mut peer.mode else { return };
         if live.sent_generation.replace(generation) != Some(generation) {

@@ -1,7 +1,7 @@
 //! Connections to other devices.
 //!
 //! A device reveals nothing until the other proves that it is no stranger: by the token of a peer ticket, for one
-//! `direct` sync, or by a common tangle, for a `live` connection. Both then present their identity logs, and the
+//! `direct` sync, or by a common tangle, for a `live` connection. Both then present their key proofs, and the
 //! connecting device opens a channel for each tangle under a blinded name.
 
 mod addresses;
@@ -16,8 +16,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tangle_core::{PublicKey, SecretKey, TangleId};
 use tangle_sync::{
-    ChannelMessage, ConnectionId, ConnectionInfo, ControlMessage, Frame, FrameError, Io, Refusal, Salt, Time,
-    admit_all, send_control_message,
+    ChannelMessage, ConnectionId, ConnectionInfo, ControlMessage, Frame, FrameError, Io, Refusal, RefusalCode, Salt,
+    Time, Violation, admit_all, send_control_message,
 };
 
 pub(super) use self::direct::PeerTicket;
@@ -25,8 +25,8 @@ pub use self::direct::SyncId;
 use super::DeviceNode;
 use super::invite::Route;
 use super::values::encode_record;
+use crate::Error;
 use crate::limits::{MAX_PEER_QUEUE_BYTES, MAX_PEERS, PEER_KEEPALIVE};
-use crate::{Error, Result};
 
 /// A peer must state its purpose, and a direct peer its identity, within this time.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -40,6 +40,9 @@ enum PeerMessage {
     Token(Token),
     /// The sender's tangles, for a live connection. Sent again when they change.
     Tags(Vec<live::Tag>),
+    /// A message of a later release, which the receiver skips.
+    #[serde(other)]
+    Unknown,
 }
 
 pub(super) struct Peers {
@@ -126,14 +129,11 @@ impl DeviceNode {
             send_peer_message(io, connection, &PeerMessage::Token(token));
             self.admit_peer(io, connection);
         } else if is_full {
-            self.refuse_peer(
-                now,
-                io,
-                connection,
-                &format!("the device has reached its limit of {MAX_PEERS} direct connections"),
-            );
+            let reason = format!("the device has reached its limit of {MAX_PEERS} direct connections");
+            self.refuse_peer(now, io, connection, create_refusal(RefusalCode::ConnectionLimit, reason));
         } else if info.peer_key == self.context.key {
-            self.refuse_peer(now, io, connection, "both ends have the same device key");
+            let refusal = create_refusal(RefusalCode::InvalidIdentity, "both ends have the same device key");
+            self.refuse_peer(now, io, connection, refusal);
         } else if info.is_outbound {
             self.start_live_peer(now, io, connection);
         }
@@ -159,16 +159,15 @@ impl DeviceNode {
         self.remove_peer(now, connection, cause);
     }
 
-    fn refuse_peer(&mut self, now: Time, io: &mut dyn Io, connection: ConnectionId, reason: &str) {
-        let refusal = Refusal { reason: reason.to_owned(), retry_after: Duration::ZERO };
-        send_control_message(io, connection, &ControlMessage::Refused(refusal));
-        self.close_peer(now, io, connection, reason);
+    fn refuse_peer(&mut self, now: Time, io: &mut dyn Io, connection: ConnectionId, refusal: Refusal) {
+        send_control_message(io, connection, &ControlMessage::Refused(refusal.clone()));
+        self.close_peer(now, io, connection, &refusal.reason);
     }
 
     fn admit_peer(&mut self, io: &mut dyn Io, connection: ConnectionId) {
         if let Some(peer) = self.peers.connections.get_mut(&connection).filter(|peer| !peer.is_admitted) {
             peer.is_admitted = true;
-            send_control_message(io, connection, &self.create_hello());
+            send_control_message(io, connection, &self.context.identity.create_hello(0, peer.salt));
         }
     }
 
@@ -213,16 +212,17 @@ impl DeviceNode {
             Ok(Frame::Control(message)) => self.handle_peer_message(now, io, connection, message),
             Ok(Frame::Channel { channel, body }) if peer.authentication.is_some() => {
                 match ChannelMessage::decode(&body) {
-                    Ok(ChannelMessage::Open(open)) => self.accept_peer_channel(io, channel, &open),
+                    Ok(ChannelMessage::Open(open)) => self.accept_peer_channel(now, io, channel, &open),
                     _ => self.context.engine.handle_message(io, channel, &body, &mut admit_all),
                 }
                 Ok(())
             }
-            Ok(_) => Err(create_violation()),
-            Err(error) => Err(Error::InvalidInput(error.to_string())),
+            Ok(Frame::Unknown) => Ok(()),
+            Ok(_) => refuse_violation(Violation::UnexpectedMessage),
+            Err(_) => refuse_violation(Violation::MalformedMessage),
         };
-        if let Err(error) = result {
-            self.refuse_peer(now, io, connection, &error.to_string());
+        if let Err(refusal) = result {
+            self.refuse_peer(now, io, connection, refusal);
         }
     }
 
@@ -232,14 +232,14 @@ impl DeviceNode {
         io: &mut dyn Io,
         connection: ConnectionId,
         message: ControlMessage,
-    ) -> Result<()> {
+    ) -> Result<(), Refusal> {
         let Some(peer) = self.peers.connections.get_mut(&connection) else { return Ok(()) };
         match message {
             ControlMessage::Peer(bytes) => match (postcard::from_bytes(&bytes), &peer.mode) {
                 (Ok(PeerMessage::Token(token)), Mode::Undecided) => {
                     // Hashes compare in constant time.
                     if blake3::hash(&token) != blake3::hash(&self.peers.token) {
-                        return Err(Error::Forbidden("the peer ticket is not this device's".into()));
+                        return Err(create_refusal(RefusalCode::InvalidTicket, "the peer ticket is not this device's"));
                     }
                     peer.mode = Mode::DirectAcceptor;
                     self.admit_peer(io, connection);
@@ -247,17 +247,17 @@ impl DeviceNode {
                 (Ok(PeerMessage::Tags(tags)), Mode::Undecided | Mode::Live(_)) => {
                     self.handle_tags(now, io, connection, tags)
                 }
-                _ => return Err(create_violation()),
+                (Ok(PeerMessage::Unknown), _) => {}
+                (Ok(_), _) => return refuse_violation(Violation::UnexpectedMessage),
+                (Err(_), _) => return refuse_violation(Violation::MalformedMessage),
             },
-            ControlMessage::Hello { identity: Some(_), identity_log, .. }
-                if peer.is_admitted && peer.authentication.is_none() =>
-            {
-                self.authenticate_peer(now, connection, identity_log)?;
+            ControlMessage::Hello(hello) if peer.is_admitted && peer.authentication.is_none() => {
+                self.authenticate_peer(now, connection, &hello)?;
             }
             ControlMessage::MailboxPut { mailbox, message } | ControlMessage::MailboxMessage { mailbox, message } => {
                 self.handle_mailbox_message(now, Route::Peer(connection), &mailbox, &message);
             }
-            _ => return Err(create_violation()),
+            _ => return refuse_violation(Violation::UnexpectedMessage),
         }
         Ok(())
     }
@@ -267,6 +267,10 @@ fn send_peer_message(io: &mut dyn Io, connection: ConnectionId, message: &PeerMe
     send_control_message(io, connection, &ControlMessage::Peer(encode_record(message).into()));
 }
 
-fn create_violation() -> Error {
-    Error::InvalidInput("a message is not valid at this point of a direct connection".into())
+fn create_refusal(code: RefusalCode, reason: impl ToString) -> Refusal {
+    Refusal::new(code, reason.to_string(), Duration::ZERO)
+}
+
+fn refuse_violation(violation: Violation) -> Result<(), Refusal> {
+    Err(create_refusal(RefusalCode::ProtocolViolation, violation))
 }

@@ -3,7 +3,10 @@
 use tangle_core::{Graph, Header, Post, PostEncoder, PostId, encode_posts};
 use tangle_harness::Result;
 use tangle_sync::message::shorten_digest;
-use tangle_sync::{ChannelId, ChannelMessage, ControlMessage, Frame, KeyStatus, Open, Reader, send_channel_message};
+use tangle_sync::{
+    ChannelId, ChannelMessage, ControlMessage, Features, Frame, KeyStatus, Open, Reader, RefusalCode,
+    send_channel_message,
+};
 
 use super::Scenario;
 use crate::modified_client::connection::{Connection, Credentials};
@@ -29,6 +32,18 @@ fn fetch_post(connection: &mut Connection, feed: PostId, post: PostId) -> bool {
         _ => None,
     };
     connection.wait_for_frame(read_frame).unwrap()
+}
+
+/// Opens a channel, checks that the peer disconnects without answering it, and returns the code of its refusal.
+fn wait_for_disconnection(mut connection: Connection, feed: PostId) -> RefusalCode {
+    let (channel, mut code) = (connection.open_channel(feed, None), None);
+    let answer = connection.wait_for_frame(|frame| match frame {
+        Frame::Control(ControlMessage::Refused(refusal)) => code.replace(refusal.code).and(None),
+        Frame::Channel { channel: other, body } if other == channel => Some(body),
+        _ => None,
+    });
+    assert_eq!(answer, None);
+    code.expect("the peer states its reason")
 }
 
 /// Opens a channel right behind the `Hello`, and checks that it is closed before anything else is sent on it.
@@ -70,11 +85,18 @@ fn strangers_read_nothing_and_a_removed_member_only_its_revocation_on_every_rela
 
         // A stranger's key that presents the owner's identity log is not the owner.
         let mut forged_keys = Credentials { secret_key: stranger_keys.secret_key.clone(), ..owner_keys.clone() };
-        assert_not_served(Connection::open(&endpoint, &forged_keys), feed_id);
+        let connection = Connection::open(&endpoint, &forged_keys);
+        assert_eq!(wait_for_disconnection(connection, feed_id), RefusalCode::InvalidIdentity);
+
+        // A feed is no identity.
+        let feed_keys = Credentials { identity: feed_id, identity_log: Vec::new(), ..owner_keys.clone() };
+        let expected = if endpoint.token.is_some() { RefusalCode::UnknownKey } else { RefusalCode::InvalidIdentity };
+        assert_eq!(wait_for_disconnection(Connection::open(&endpoint, &feed_keys), feed_id), expected);
 
         // Nor is one that adds itself to that log with a bad signature, although a gateway opens its channels early.
         let template = owner_keys.identity_log.last().unwrap();
-        let kind = stranger_keys.identity_log.last().unwrap().kind().clone();
+        let kind = stranger_keys.identity_log[1].kind().clone();
+        assert!(matches!(kind, tangle_core::Kind::AddKey { .. }));
         let header = Header { kind, ..template.header().clone() };
         forged_keys.identity_log.push(Post::new(header, template.body().clone(), template.signature()).unwrap());
         assert_not_served(Connection::open(&endpoint, &forged_keys), feed_id);
@@ -83,8 +105,21 @@ fn strangers_read_nothing_and_a_removed_member_only_its_revocation_on_every_rela
         let connection = Connection::open(&endpoint, &stranger_keys);
         connection.run_io(move |io, connection| {
             let digest = shorten_digest(&Graph::new(feed_id).get_checkpoint(0).digest, &[0; 32]);
-            let open = Open { tangle: feed_id, count: 0, digest, window_log2: 20, will_send_synced: false, hint: &[] };
-            let message = ChannelMessage::ProxiedOpen { open, reader: Reader::Relay, salt: [0; 32] };
+            let open = Open {
+                tangle: feed_id,
+                count: 0,
+                digest,
+                window_log2: 20,
+                will_send_synced: false,
+                features: Features::NONE,
+                hint: &[],
+            };
+            let message = ChannelMessage::ProxiedOpen {
+                open,
+                reader: Reader::Relay,
+                salt: [0; 32],
+                gateway_features: Features::NONE,
+            };
             send_channel_message(io, ChannelId { connection, is_opener: true, number: 0 }, &message);
         });
         assert_eq!(connection.wait_for_frame(|frame| matches!(frame, Frame::Channel { .. }).then_some(())), None);

@@ -4,12 +4,12 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tangle_core::{Graph, IdentityId, Post, PostDecoder, SecretKey, TangleId, encode_posts};
+use tangle_core::{Graph, IdentityId, KeyProof, Kind, Post, PostDecoder, SecretKey, TangleId};
 use tangle_net::{RunningNode, Transport, TransportOptions};
 use tangle_sync::message::shorten_digest;
 use tangle_sync::{
-    ChannelId, ChannelMessage, ConnectionId, ControlMessage, Event, Frame, Io, Node, Open, Salt, Time, blind_tangle_id,
-    send_channel_message, send_control_message,
+    ChannelId, ChannelMessage, ConnectionId, ControlMessage, Event, Features, Frame, Hello, Io, Node, Open, Salt, Time,
+    blind_tangle_id, send_channel_message, send_control_message,
 };
 
 use crate::support::CONVERGENCE_TIMEOUT;
@@ -77,12 +77,16 @@ impl Connection {
         if let Some(token) = endpoint.token {
             connection.send_control(ControlMessage::Peer([&[TOKEN_MESSAGE_TAG], &token[..]].concat().into()));
         }
-        let identity_log = encode_posts(&credentials.identity_log).into();
-        connection.send_control(ControlMessage::Hello {
-            identity: Some(credentials.identity),
-            identity_log,
-            roster_version: 0,
+        // A client that the log does not add presents the proof of the last key that it does add.
+        let posts = &credentials.identity_log;
+        let added_keys = posts.iter().rev().filter_map(|post| match post.kind() {
+            Kind::AddKey { key, .. } => Some(*key),
+            _ => None,
         });
+        let mut keys = [credentials.secret_key.public_key()].into_iter().chain(added_keys);
+        let key_proof = keys.find_map(|key| KeyProof::from_posts(posts, &key));
+        let hello = Hello::new(Some(credentials.identity), key_proof.as_ref(), 0, connection.salt);
+        connection.send_control(ControlMessage::Hello(hello));
         connection
     }
 
@@ -125,8 +129,15 @@ impl Connection {
         let digest = shorten_digest(&Graph::new(tangle).get_checkpoint(0).digest, &self.salt);
         let tangle = if self.is_device { blind_tangle_id(&tangle, &self.salt) } else { tangle };
         self.run_io(move |io, _| {
-            let open =
-                Open { tangle, count: 0, digest, window_log2: 22, will_send_synced: upload.is_some(), hint: &[] };
+            let open = Open {
+                tangle,
+                count: 0,
+                digest,
+                window_log2: 22,
+                will_send_synced: upload.is_some(),
+                features: Features::NONE,
+                hint: &[],
+            };
             send_channel_message(io, channel, &ChannelMessage::Open(open));
             if let Some(data) = &upload {
                 send_channel_message(io, channel, &ChannelMessage::Posts { is_last: true, data });

@@ -152,7 +152,7 @@ fn damaged_posts_and_frames_never_block_the_good_copy() -> Result<()> {
         for data in damaged_uploads {
             assert!(!Connection::open(endpoint, &member).upload(feed_id, data), "{}", endpoint.address);
         }
-        for frame in [vec![0xee; 10], vec![1, 0xff], vec![2], vec![0xee; MAX_FRAME_BYTES]] {
+        for frame in [vec![1; 2], vec![1, 0xff], vec![2], [&[1][..], &vec![0xee; MAX_FRAME_BYTES - 1]].concat()] {
             let connection = Connection::open(endpoint, &member);
             connection.send_frame(frame);
             assert_eq!(connection.wait_for_frame(|_| None::<()>), None, "the peer closes the connection");

@@ -1,0 +1,105 @@
+//! Messages about a whole connection.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tangle_core::{IdentityId, KeyProof, KeyProofError, PostId, PublicKey, Receipt, SignedRoster, TangleId};
+
+use super::{Features, Refusal};
+use crate::node::Salt;
+
+/// Names a mailbox: a hash of the secret in an invite.
+pub type MailboxId = [u8; 32];
+
+/// A message about a whole connection between a device and its gateway, or between two devices.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ControlMessage {
+    /// A device's first message. Channels may follow it at once.
+    Hello(Hello),
+    /// A gateway's answer to `Hello`, sent again if the status changes.
+    Welcome {
+        unix_ms: u64,
+        status: KeyStatus,
+        features: Features,
+    },
+    Roster(SignedRoster),
+    /// Asks each home for a receipt as soon as it has these posts on disk. A home forgets the request after some
+    /// seconds, so the device repeats it until it has two receipts.
+    ReceiptRequest(Vec<(TangleId, PostId)>),
+    /// From a relay: its receipt. From a device: evidence that admits the posts that it uploads next.
+    Receipt(Receipt),
+    MailboxPut {
+        mailbox: MailboxId,
+        message: Bytes,
+    },
+    /// Asks for the mailbox's present and future messages. One message may arrive several times.
+    MailboxWatch {
+        mailbox: MailboxId,
+    },
+    MailboxMessage {
+        mailbox: MailboxId,
+        message: Bytes,
+    },
+    /// The sender declines a request or the connection.
+    Refused(Refusal),
+    /// A message between two devices, which the device crate defines.
+    Peer(Bytes),
+    /// Reported as [`Frame::Unknown`](super::Frame::Unknown).
+    #[serde(other)]
+    Unknown,
+}
+
+/// A device's first message. It depends on nothing from the handshake, and its receiver stores nothing of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub features: Features,
+    /// The sender's identity; `None` while it has none, which permits mailbox messages only.
+    pub identity: Option<IdentityId>,
+    /// The encoded [`KeyProof`] of the connection's key. If it is empty, the receiver's identity log must have that key.
+    pub key_proof: Bytes,
+    /// The version of the sender's roster, or 0. A relay with a newer one sends it.
+    pub roster_version: u64,
+    /// Random for each connection. It keys the short hashes of the channels through a gateway.
+    pub salt: Salt,
+}
+
+/// Why the identity in a [`Hello`] is refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HelloError {
+    #[error(transparent)]
+    InvalidProof(#[from] KeyProofError),
+    #[error("the key proof is not for the named identity and the connection's key {0}")]
+    ForeignProof(PublicKey),
+}
+
+impl Hello {
+    pub fn new(identity: Option<IdentityId>, key_proof: Option<&KeyProof>, roster_version: u64, salt: Salt) -> Self {
+        let key_proof = key_proof.map(KeyProof::encode).unwrap_or_default();
+        Self { features: Features::SUPPORTED, identity, key_proof, roster_version, salt }
+    }
+}
+
+/// Decodes the `key_proof` of a [`Hello`], and checks that it is for `identity` and `key`.
+pub fn decode_key_proof(
+    key_proof: &[u8],
+    identity: &IdentityId,
+    key: &PublicKey,
+) -> Result<Option<KeyProof>, HelloError> {
+    if key_proof.is_empty() {
+        return Ok(None);
+    }
+    let proof = KeyProof::decode(Bytes::copy_from_slice(key_proof))?;
+    if proof.identity() != *identity || proof.get_claimed_principal().key != *key {
+        return Err(HelloError::ForeignProof(*key));
+    }
+    Ok(Some(proof))
+}
+
+/// What a server knows of the key that a connection was made with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyStatus {
+    Live,
+    /// The key may read its identity log, and may upload within the grace period.
+    Revoked,
+    /// Neither the identity log nor the key proof adds the key, or `Hello` named no identity.
+    Unknown,
+}

@@ -1,0 +1,29 @@
+//! The optional parts of the protocol.
+
+use serde::{Deserialize, Serialize};
+
+/// A set of protocol features. A peer uses one only if every party announced it, and ignores bits that it does not know.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Features(u64);
+
+impl Features {
+    pub const NONE: Self = Self(0);
+    /// A chunk may name posts that both ends have by short references.
+    pub const REFERENCES: Self = Self(1);
+    /// The features of this release.
+    pub const SUPPORTED: Self = Self::REFERENCES;
+
+    pub const fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    #[must_use]
+    pub const fn intersection(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    #[must_use]
+    pub const fn difference(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+}

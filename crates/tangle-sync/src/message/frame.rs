@@ -1,0 +1,115 @@
+//! Frames: one tag byte, then [postcard](https://postcard.jamesmunns.com/wire-format).
+
+use bytes::Bytes;
+use serde::Serialize;
+use tangle_core::TangleId;
+
+use super::{ChannelMessage, ControlMessage};
+use crate::node::{ConnectionId, Io};
+
+const CONTROL_TAG: u8 = 1;
+const OPENER_TAG: u8 = 2;
+const ACCEPTOR_TAG: u8 = 3;
+const BROADCAST_TAG: u8 = 4;
+const RELAY_TAG: u8 = 5;
+
+/// A frame that no honest peer of this protocol version sends.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    #[error("frame is empty")]
+    Empty,
+    #[error("frame is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+/// Names a channel at one of its two ends. Each end numbers the channels that it opens and never reuses a number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ChannelId {
+    pub connection: ConnectionId,
+    /// Whether this end opened the channel.
+    pub is_opener: bool,
+    pub number: u64,
+}
+
+/// A received frame, decoded as far as routing needs.
+#[derive(Debug)]
+pub enum Frame {
+    Control(ControlMessage),
+    /// `body` is an encoded [`ChannelMessage`]. A gateway passes it on with [`send_channel_body`].
+    Channel {
+        channel: ChannelId,
+        body: Bytes,
+    },
+    /// From a home to a gateway, which passes `body` to every channel of `tangle` on this connection that has received
+    /// [`ChannelMessage::Live`], except the channel with the number `origin`, which uploaded the posts.
+    Broadcast {
+        tangle: TangleId,
+        origin: Option<u64>,
+        body: Bytes,
+    },
+    /// A message between relays, or between an operator and a relay, which the relay crate defines.
+    Relay(Bytes),
+    /// A frame or control message of a later release, which the receiver skips.
+    Unknown,
+}
+
+impl Frame {
+    pub fn decode(connection: ConnectionId, frame: &Bytes) -> Result<Self, FrameError> {
+        let (&tag, payload) = frame.split_first().ok_or(FrameError::Empty)?;
+        match tag {
+            CONTROL_TAG => Ok(match postcard::from_bytes(payload)? {
+                ControlMessage::Unknown => Self::Unknown,
+                message => Self::Control(message),
+            }),
+            OPENER_TAG | ACCEPTOR_TAG => {
+                let (number, body) = postcard::take_from_bytes(payload)?;
+                let channel = ChannelId { connection, is_opener: tag == ACCEPTOR_TAG, number };
+                Ok(Self::Channel { channel, body: frame.slice_ref(body) })
+            }
+            BROADCAST_TAG => {
+                let ((tangle, origin), body) = postcard::take_from_bytes(payload)?;
+                Ok(Self::Broadcast { tangle, origin, body: frame.slice_ref(body) })
+            }
+            RELAY_TAG => Ok(Self::Relay(frame.slice(1..))),
+            _ => Ok(Self::Unknown),
+        }
+    }
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    let mut output = Vec::with_capacity(256);
+    tangle_core::append_serialized(value, &mut output);
+    output
+}
+
+pub fn send_control_message(io: &mut dyn Io, connection: ConnectionId, message: &ControlMessage) {
+    io.send(connection, &[&[CONTROL_TAG], &encode_value(message)]);
+}
+
+pub fn send_channel_message(io: &mut dyn Io, channel: ChannelId, message: &ChannelMessage) {
+    send_channel_body(io, channel, &encode_value(message));
+}
+
+/// Sends an encoded [`ChannelMessage`].
+#[inline]
+pub fn send_channel_body(io: &mut dyn Io, channel: ChannelId, body: &[u8]) {
+    let tag = if channel.is_opener { OPENER_TAG } else { ACCEPTOR_TAG };
+    let mut buffer = [0; 11];
+    let header = postcard::to_slice(&(tag, channel.number), &mut buffer).expect("a tag and a varint take 11 bytes");
+    io.send(channel.connection, &[header, body]);
+}
+
+/// Sends a [`Frame::Relay`].
+pub fn send_relay_message(io: &mut dyn Io, connection: ConnectionId, message: &impl Serialize) {
+    io.send(connection, &[&[RELAY_TAG], &encode_value(message)]);
+}
+
+pub(crate) fn send_broadcast(
+    io: &mut dyn Io,
+    connection: ConnectionId,
+    tangle: &TangleId,
+    origin: Option<u64>,
+    body: &[u8],
+) {
+    io.send(connection, &[&encode_value(&(BROADCAST_TAG, tangle, origin)), body]);
+}
