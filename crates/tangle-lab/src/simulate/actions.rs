@@ -10,7 +10,7 @@ use tangle_core::{KeyLevel, PostId, Role, SecretKey, TangleId, VerifiedPost};
 use tangle_device::body::Body;
 use tangle_device::{Contact, DeviceNode, PublishRequest};
 use tangle_store::MemoryDisk;
-use tangle_sync::{Event, Time};
+use tangle_sync::{Event, Node, Time};
 use tangle_virtual::{HostId, Stop};
 
 use super::machine::Machine;
@@ -83,7 +83,9 @@ impl World {
         host: HostId,
         call: impl FnOnce(&mut DeviceNode, Time) -> tangle_device::Result<T>,
     ) -> Option<T> {
-        let result = self.network.call_node(host, |node: &mut DeviceNode, now, _| {
+        let result = self.network.call_node(host, |node: &mut DeviceNode, now, io| {
+            // The outbox would otherwise take up own posts that just arrived from a peer during the call.
+            node.flush(now, io);
             let unsaved_count = node.get_unsaved_count();
             call(node, now).inspect_err(|error| {
                 assert!(node.get_unsaved_count() <= unsaved_count, "`{name}` signed posts and then failed: {error}");

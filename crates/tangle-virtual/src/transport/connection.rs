@@ -22,6 +22,8 @@ const SOCKET_BUFFER_BYTES: usize = 128 << 10;
 const SEGMENT_BYTES: usize = 1400;
 /// Linux's minimum. It doubles with each further loss of the same segment.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// The longest that a retransmission timer outlasts the packet loss that started it.
+const MAX_HEALING_DELAY: Duration = Duration::from_secs(2);
 
 enum Packet {
     Handshake(ConnectionInfo),
@@ -140,6 +142,7 @@ impl Transport {
         for id in ids {
             if let Some(peer) = self.endpoints.get_mut(&get_peer_id(id)) {
                 peer.inbox.truncate(self.rng.random_range(0..=peer.inbox.len()));
+                peer.is_receive_scheduled &= !peer.inbox.is_empty();
             }
             // After a power loss the link is down, so this arrives only after a restart, as a reset would.
             self.close_connection(id);
@@ -310,6 +313,21 @@ impl Transport {
         shares.fold(self.options.bytes_per_second, u64::min).max(1)
     }
 
+    /// Speeds up the packets that were sent before an impairment of their link ended.
+    pub(super) fn limit_pending_delays(&mut self) {
+        let mut changed_ids = Vec::new();
+        for (id, endpoint) in &mut self.endpoints {
+            let transfer_time = Duration::from_secs(endpoint.inbox_bytes as u64 / self.options.bytes_per_second);
+            let deadline = self.schedule.get_now() + *self.options.latency.end() + MAX_HEALING_DELAY + transfer_time;
+            if endpoint.inbox.front().is_some_and(|(time, _)| *time > deadline) {
+                endpoint.is_receive_scheduled = false;
+                changed_ids.push(*id);
+            }
+            endpoint.inbox.iter_mut().for_each(|(time, _)| *time = deadline.min(*time));
+        }
+        changed_ids.into_iter().for_each(|id| self.schedule_receive(id));
+    }
+
     fn schedule_receive(&mut self, id: ConnectionId) {
         let Some(endpoint) = self.endpoints.get_mut(&id) else { return };
         let is_blocked = endpoint.stall_start.is_some() || self.machines[endpoint.host.0].is_paused;
@@ -322,6 +340,10 @@ impl Transport {
     fn receive_packet(&mut self, id: ConnectionId) -> Option<Event> {
         let now = self.schedule.get_now();
         let endpoint = self.endpoints.get_mut(&id)?;
+        // `limit_pending_delays` has replaced this action.
+        if endpoint.inbox.front().is_some_and(|(time, _)| *time > now) {
+            return None;
+        }
         endpoint.is_receive_scheduled = false;
         if endpoint.stall_start.is_some() || self.machines[endpoint.host.0].is_paused {
             return None;

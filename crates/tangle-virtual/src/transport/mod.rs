@@ -99,6 +99,7 @@ impl Transport {
     pub fn heal_links(&mut self) {
         self.cut_links.clear();
         self.machines.iter_mut().for_each(|machine| machine.access_link = AccessLink::default());
+        self.limit_pending_delays();
         self.refresh_endpoints();
     }
 

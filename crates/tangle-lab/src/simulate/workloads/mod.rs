@@ -58,12 +58,10 @@ const FAILING_WORKLOADS: &[&str] = &[
     "identity-flood",
     "invites",
     "names",
-    "narrow-links",
     "quotas",
     "read-errors",
     "stalled-disks",
     "two-homes",
-    "unfollowing",
 ];
 
 pub type Hook = fn(&mut World) -> Result<()>;
