@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use bytes::Bytes;
 use tangle_core::{Post, TangleId, decode_posts, encode_posts};
 
+use crate::error::ArchiveError;
 use crate::{Error, Result};
 
 const MAGIC: &[u8; 14] = b"tangle-export\n";
@@ -67,26 +68,18 @@ impl<R: Read> ExportReader<R> {
             Some([VERSION]) => {
                 Ok(Self { input, hasher: blake3::Hasher::new().update(&header).clone(), offset: header.len() as u64 })
             }
-            Some([version]) => Err(Error::InvalidInput(format!(
-                "the export file has format version {version}, but this program supports version {VERSION}; upgrade it"
-            ))),
+            Some(&[version]) => Err(ArchiveError::UnsupportedVersion { version, supported: VERSION }.into()),
             _ if header.len() <= MAGIC.len() && MAGIC.starts_with(&header) => {
                 Err(describe_read_error(&ErrorKind::UnexpectedEof.into(), 0))
             }
-            _ => Err(Error::InvalidInput(
-                "the file is not a tangle export: it does not start with `tangle-export`".into(),
-            )),
+            _ => Err(ArchiveError::NotAnExport.into()),
         }
     }
 
     /// Returns the next chunk's feed and unverified posts, or `None` at the end mark.
     pub fn read_chunk(&mut self) -> Result<Option<(TangleId, Vec<Post>)>> {
         let offset = self.offset;
-        let create_error = |cause: &str| {
-            Error::InvalidInput(format!(
-                "the export file is damaged at byte {offset}: {cause}; copy or export it again"
-            ))
-        };
+        let create_error = |detail: &str| Error::from(ArchiveError::Damaged { offset, detail: detail.to_owned() });
         let length_bytes = self.read_bytes(4)?;
         let length = u32::from_le_bytes(std::array::from_fn(|index| length_bytes[index])) as usize;
         if length > MAX_CHUNK_BYTES {
@@ -118,9 +111,9 @@ impl<R: Read> ExportReader<R> {
 }
 
 fn describe_read_error(error: &io::Error, offset: u64) -> Error {
-    Error::InvalidInput(match error.kind() {
-        ErrorKind::UnexpectedEof => format!("the export file is truncated at byte {offset}; copy or export it again"),
-        _ => format!("cannot read the export file at byte {offset}: {error}"),
+    Error::Archive(match error.kind() {
+        ErrorKind::UnexpectedEof => ArchiveError::Truncated { offset },
+        _ => ArchiveError::Unreadable { detail: error.to_string() },
     })
 }
 

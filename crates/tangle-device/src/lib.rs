@@ -18,7 +18,7 @@ pub mod view;
 pub use contact::Contact;
 pub use error::{Error, ErrorKind, Result};
 pub use export_file::{ExportReader, ExportWriter};
-pub use handle::{Device, get_invite_network};
+pub use handle::{Device, create_export_file, get_invite_network};
 pub use node::{DeviceNode, ImportId, LinkGrant, LinkNode, NodeOptions, RecoveredLog, SyncId};
 pub use phrase::RecoveryPhrase;
 pub use types::*;

@@ -6,6 +6,7 @@ use std::str::FromStr;
 use bip39::{Language, Mnemonic};
 use tangle_core::SecretKey;
 
+use crate::error::PhraseError;
 use crate::{Error, Result};
 
 const WORD_COUNT: usize = 24;
@@ -50,21 +51,17 @@ impl FromStr for RecoveryPhrase {
         let text = text.to_lowercase();
         let words: Vec<&str> = text.split(|letter: char| !letter.is_alphabetic()).filter(|w| !w.is_empty()).collect();
         if words.len() != WORD_COUNT {
-            let word_count = words.len();
-            return Err(Error::InvalidInput(format!(
-                "the recovery phrase has {word_count} words; expected {WORD_COUNT}"
-            )));
+            return Err(PhraseError::WrongLength { word_count: words.len(), expected: WORD_COUNT }.into());
         }
-        if let Some((index, word)) = words.iter().enumerate().find(|(_, w)| Language::English.find_word(w).is_none()) {
-            return Err(Error::InvalidInput(format!(
-                "word {} of the recovery phrase, {word:?}, is not in the word list; the closest word is {:?}",
-                index + 1,
-                find_closest_word(word)
-            )));
+        if let Some((word, number)) =
+            words.iter().zip(1..).find(|(word, _)| Language::English.find_word(word).is_none())
+        {
+            return Err(
+                PhraseError::UnknownWord { number, word: word.to_string(), closest: find_closest_word(word) }.into()
+            );
         }
-        let mnemonic = Mnemonic::parse_in_normalized(Language::English, &words.join(" ")).map_err(|_| {
-            Error::InvalidInput("the recovery phrase has a wrong checksum; check each word and their order".into())
-        })?;
+        let mnemonic = Mnemonic::parse_in_normalized(Language::English, &words.join(" "))
+            .map_err(|_| PhraseError::WrongChecksum)?;
         let (entropy, _) = mnemonic.to_entropy_array();
         Ok(Self(std::array::from_fn(|index| entropy[index])))
     }

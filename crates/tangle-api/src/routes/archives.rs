@@ -1,15 +1,15 @@
-//! Export and import. An archive passes through a temporary file, so that its size does not bound memory.
+//! Export and import. An import passes through a file without a name, which a killed process cannot leave behind.
 
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::http::header;
 use axum::response::IntoResponse;
-use futures_util::StreamExt;
+use futures_util::{StreamExt, stream};
 use tangle_device::Error;
-use tempfile::NamedTempFile;
+use tangle_device::error::DiskError;
 use tokio::fs::File;
 use tokio::io::AsyncWriteExt;
-use tokio_util::io::ReaderStream;
+use tokio_util::io::{ReaderStream, SyncIoBridge};
 
 use crate::caller::Caller;
 use crate::error::{ApiError, ApiResult};
@@ -30,16 +30,15 @@ pub async fn export_feeds(caller: Caller, Query(query): Query<ExportQuery>) -> A
         Some(feed) => vec![caller.resolve_feed(&feed).await?],
         None => Vec::new(),
     };
-    let directory = tempfile::tempdir_in(caller.device.get_data_directory()).map_err(convert_file_error)?;
-    let path = directory.path().join("export");
-    let report = caller.device.export_feeds(feeds, &path).await?;
-    // The open file outlives its directory.
-    let file = File::open(&path).await.map_err(convert_file_error)?;
-    let headers = [
-        (header::CONTENT_TYPE, "application/octet-stream".to_owned()),
-        (header::CONTENT_LENGTH, report.byte_count.to_string()),
-    ];
-    Ok((headers, Body::from_stream(ReaderStream::with_capacity(file, CHUNK_BYTES))))
+    let checked_feeds = feeds.clone();
+    caller.device.call(move |node, _| checked_feeds.iter().try_for_each(|feed| node.check_followed(feed))).await?;
+    let (reader, writer) = tokio::io::duplex(CHUNK_BYTES);
+    let export =
+        tokio::spawn(async move { caller.device.write_export(feeds, SyncIoBridge::new(writer)).await.map(drop) });
+    // A failure aborts the response, so that no client takes a part of the archive for all of it.
+    let end = stream::once(async { export.await?.map(|()| Bytes::new()).map_err(std::io::Error::other) });
+    let body = Body::from_stream(ReaderStream::with_capacity(reader, CHUNK_BYTES).chain(end));
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body))
 }
 
 /// Ingests and follows the feeds of an archive. A damaged archive changes nothing.
@@ -50,17 +49,13 @@ pub async fn export_feeds(caller: Caller, Query(query): Query<ExportQuery>) -> A
     responses((status = 200, body = ImportResponse))
 )]
 pub async fn import_feeds(caller: Caller, body: Body) -> ApiResult<Json<ImportResponse>> {
-    let temporary_file = NamedTempFile::new_in(caller.device.get_data_directory()).map_err(convert_file_error)?;
-    let (file, path) = temporary_file.into_parts();
-    let mut file = File::from_std(file);
+    let directory = caller.device.get_data_directory();
+    let convert_file_error = |error| Error::from(DiskError::from_io("write a temporary file in", directory, &error));
+    let mut file = File::from_std(tempfile::tempfile_in(directory).map_err(convert_file_error)?);
     let mut chunks = body.into_data_stream();
     while let Some(chunk) = chunks.next().await {
         file.write_all(&chunk.map_err(ApiError::invalid_input)?).await.map_err(convert_file_error)?;
     }
     file.flush().await.map_err(convert_file_error)?;
-    Ok(Json(caller.device.import_feeds(&path).await?.into()))
-}
-
-fn convert_file_error(error: std::io::Error) -> Error {
-    Error::Storage(format!("cannot use a temporary file in the data directory: {error}"))
+    Ok(Json(caller.device.read_export(file.into_std().await).await?.into()))
 }

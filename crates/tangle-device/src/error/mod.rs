@@ -7,19 +7,23 @@
 mod definition;
 
 mod app;
+mod archive;
+mod disk;
 mod feed;
 mod network;
+mod phrase;
 
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tangle_core::{ComposeError, Rejection, TicketError};
-use tangle_store::StoreError;
 
 pub use self::app::AppError;
+pub use self::archive::ArchiveError;
 pub use self::definition::{ErrorKind, ErrorParameters};
+pub use self::disk::DiskError;
 pub use self::feed::FeedError;
 pub use self::network::NetworkError;
+pub use self::phrase::PhraseError;
 
 /// The result of a device operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -51,12 +55,6 @@ macro_rules! combine_errors {
             Unavailable(String),
             #[error("{0}")]
             TimedOut(String),
-            #[error("{} has no identity; create one with `tangle init --name NAME`", .0.display())]
-            NotInitialized(PathBuf),
-            #[error("{} already has an identity; choose another data directory", .0.display())]
-            AlreadyInitialized(PathBuf),
-            #[error("another process is using the data directory {}; stop it or choose another data directory", .0.display())]
-            DataDirectoryLocked(PathBuf),
             /// Reading or writing the data directory failed.
             #[error("{0}")]
             Storage(String),
@@ -97,19 +95,11 @@ macro_rules! combine_errors {
 
 combine_errors! {
     App(AppError),
+    Archive(ArchiveError),
+    Disk(DiskError),
     Feed(FeedError),
     Network(NetworkError),
-}
-
-impl From<StoreError> for Error {
-    fn from(error: StoreError) -> Self {
-        match error {
-            StoreError::Busy { .. } => {
-                Self::RateLimited { reason: "the store is busy".into(), retry_after: Duration::from_secs(1) }
-            }
-            _ => Self::Storage(error.to_string()),
-        }
-    }
+    Phrase(PhraseError),
 }
 
 impl From<ComposeError> for Error {
@@ -141,10 +131,6 @@ impl Error {
     /// Returns a stable identifier of the cause, such as `empty_scope`.
     pub fn get_cause(&self) -> &'static str {
         self.classify().1
-    }
-
-    pub(crate) fn from_io(action: &str, path: &Path, error: &std::io::Error) -> Self {
-        Self::Storage(format!("cannot {action} {}: {error}", path.display()))
     }
 }
 

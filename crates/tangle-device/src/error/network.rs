@@ -5,6 +5,8 @@ define_error! {
     pub enum NetworkError {
         #[error("{detail}")]
         InvalidTicket { detail: String } => (InvalidInput, "invalid_ticket"),
+        #[error("{detail}")]
+        Transport { detail: String } => (Unavailable, "transport_failed"),
         #[error("the network ticket has no relay addresses")]
         NoRelayAddresses => (InvalidInput, "no_relay_addresses"),
         #[error(

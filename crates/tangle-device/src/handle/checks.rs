@@ -1,8 +1,9 @@
 //! The checks behind `doctor`.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::Device;
 use super::directory::KEY_FILE_NAME;
@@ -15,6 +16,15 @@ const SETTLE_TIMEOUT: Duration = Duration::from_secs(6);
 /// Less free space than this fails the disk check.
 const MIN_FREE_BYTES: u64 = 64 << 20;
 
+const SCAN_DURATION: Duration = Duration::from_secs(5);
+/// Damage fails the disk check for this long, even if it has been repaired.
+const DAMAGE_REPORT_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
+
+struct Scan {
+    read_count: u64,
+    post_count: u64,
+}
+
 /// The detail of a passed check, or the detail and the fix of a failed one.
 type Finding = std::result::Result<String, (String, String)>;
 
@@ -23,20 +33,25 @@ impl Device {
     pub async fn run_checks(&self) -> Result<Vec<Check>> {
         let is_settled = |node: &mut DeviceNode| node.is_current() && node.get_unsaved_count() == 0;
         self.wait_while(SETTLE_TIMEOUT, DeviceNode::is_relay_expected, is_settled).await?;
+        let scan = self.scan_posts().await;
         let status = self.get_status().await?;
-        let facts = self.call(|node, _| {
-            let store = node.get_store();
-            let (write_error, relay_error) =
-                (store.get_write_error().map(str::to_owned), node.get_relay_error().map(str::to_owned));
-            let is_damaged = store.get_open_report().is_damaged || store.get_statistics().damage_count > 0;
-            Ok((write_error, is_damaged, relay_error, node.list_pending_notice_feeds().len()))
+        let facts = self.call(|node, now| {
+            let write_error = node.get_store().get_write_error().map(str::to_owned);
+            let damage_age =
+                node.get_damage_time_ms().map(|time_ms| Duration::from_millis(now.unix_ms.saturating_sub(time_ms)));
+            Ok((
+                write_error,
+                damage_age,
+                node.get_relay_error().map(str::to_owned),
+                node.list_pending_notice_feeds().len(),
+            ))
         });
-        let (write_error, is_damaged, relay_error, pending_notice_count) = facts.await?;
+        let (write_error, damage_age, relay_error, pending_notice_count) = facts.await?;
         let directory = self.get_data_directory().to_owned();
         run_blocking(move || {
             let findings = [
                 ("keys", check_keys(&status, &directory.join(KEY_FILE_NAME), pending_notice_count)),
-                ("disk", check_disk(&directory, write_error, is_damaged)),
+                ("disk", check_disk(&directory, write_error, damage_age, scan)),
                 ("clock", check_clock(&status)),
                 ("relays", check_relays(&status, relay_error)),
                 ("outbox", check_outbox(&status)),
@@ -48,6 +63,27 @@ impl Device {
             Ok(findings.into_iter().map(create_check).collect())
         })
         .await
+    }
+
+    /// Reads stored posts for up to `SCAN_DURATION`, the smallest tangles first. The store repairs the damage that
+    /// this finds.
+    async fn scan_posts(&self) -> Result<Scan> {
+        let counts = self.call(|node, _| {
+            let store = node.get_store();
+            Ok(BTreeSet::from_iter(
+                store.list_tangles().into_iter().map(|tangle| (store.get_durable_count(&tangle), tangle)),
+            ))
+        });
+        let (counts, start_time) = (counts.await?, Instant::now());
+        let mut scan = Scan { read_count: 0, post_count: counts.iter().map(|(count, _)| u64::from(*count)).sum() };
+        for (count, tangle) in counts {
+            let mut index = 0;
+            while index < count && start_time.elapsed() < SCAN_DURATION {
+                index += self.read_chunk(tangle, index..count).await?.len() as u32;
+            }
+            scan.read_count += u64::from(index);
+        }
+        Ok(scan)
     }
 }
 
@@ -77,16 +113,20 @@ fn check_keys(status: &Status, key_file: &Path, pending_notice_count: usize) -> 
     }
 }
 
-fn check_disk(directory: &Path, write_error: Option<String>, is_damaged: bool) -> Finding {
+fn check_disk(
+    directory: &Path,
+    write_error: Option<String>,
+    damage_age: Option<Duration>,
+    scan: Result<Scan>,
+) -> Finding {
     let (path, free_space) = (directory.display(), "free some disk space; writing resumes automatically");
     if let Some(error) = write_error {
         return create_failure(format!("the last commit failed: {error}"), free_space);
     }
-    if is_damaged {
-        return create_failure(
-            "damaged records were found, and their posts are fetched again",
-            "check the disk, and keep this device online",
-        );
+    let repair = "check the disk, and keep this device online, so that it fetches the lost posts again";
+    let Scan { read_count, post_count } = scan.map_err(|error| (error.to_string(), repair.to_owned()))?;
+    if let Some(age) = damage_age.filter(|age| *age < DAMAGE_REPORT_DURATION) {
+        return create_failure(format!("damaged records were found {} h ago", age.as_secs() / 3600), repair);
     }
     match rustix::fs::statvfs(directory).map(|statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize)) {
         Err(error) => create_failure(
@@ -96,7 +136,9 @@ fn check_disk(directory: &Path, write_error: Option<String>, is_damaged: bool) -
         Ok(bytes) if bytes < MIN_FREE_BYTES => {
             create_failure(format!("{path} has only {} MiB free", bytes >> 20), free_space)
         }
-        Ok(bytes) => Ok(format!("{path} has {} MiB free", bytes >> 20)),
+        Ok(bytes) => {
+            Ok(format!("{path} has {} MiB free; read {read_count} of {post_count} posts, all intact", bytes >> 20))
+        }
     }
 }
 

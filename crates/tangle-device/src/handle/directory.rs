@@ -9,31 +9,31 @@ use tangle_core::SecretKey;
 use tangle_net::{Transport, TransportOptions};
 use tangle_store::{FileDisk, Store, StoreError, StoreOptions, create_private_directory, write_secret_file};
 
+use crate::error::DiskError;
 use crate::{DeviceNode, DeviceOptions, Error, NodeOptions, Result};
 
 pub(super) const KEY_FILE_NAME: &str = "device.key";
 const STORE_DIRECTORY_NAME: &str = "store";
 
-/// Opens and locks the store of an initialized data directory.
-pub(super) fn open_initialized_store(data_directory: &Path) -> Result<Store> {
+/// Opens and locks the store of an initialized data directory, and reads its key.
+pub(super) fn open_initialized_store(data_directory: &Path) -> Result<(Store, SecretKey)> {
     let store = get_store_directory(data_directory).is_dir().then(|| open_store(data_directory)).transpose()?;
-    store.filter(DeviceNode::is_initialized).ok_or_else(|| Error::NotInitialized(data_directory.to_owned()))
+    let directory = data_directory.display().to_string();
+    let store = store.filter(DeviceNode::is_initialized).ok_or(DiskError::NotInitialized { directory })?;
+    let path = data_directory.join(KEY_FILE_NAME).display().to_string();
+    Ok((store, read_key(data_directory)?.ok_or(DiskError::MissingKeyFile { path })?))
 }
 
 /// Creates or opens, and locks, the store of a data directory that has no identity yet.
 pub(super) fn open_uninitialized_store(data_directory: &Path) -> Result<Store> {
-    create_private_directory(data_directory).map_err(|error| Error::from_io("create", data_directory, &error))?;
-    let store = open_store(data_directory)?;
-    // A damaged store may have lost the record of its identity, whose key must not be replaced.
-    match DeviceNode::is_initialized(&store) || !store.list_tangles().is_empty() {
-        true => Err(Error::AlreadyInitialized(data_directory.to_owned())),
-        false => Ok(store),
-    }
+    create_private_directory(data_directory).map_err(|error| DiskError::from_io("create", data_directory, &error))?;
+    let store = Some(open_store(data_directory)?).filter(|store| !DeviceNode::is_initialized(store));
+    Ok(store.ok_or_else(|| DiskError::AlreadyInitialized { directory: data_directory.display().to_string() })?)
 }
 
 fn open_store(data_directory: &Path) -> Result<Store> {
     let disk = FileDisk::open(get_store_directory(data_directory)).map_err(|error| match error {
-        StoreError::Locked { .. } => Error::DataDirectoryLocked(data_directory.to_owned()),
+        StoreError::Locked { .. } => Error::from(DiskError::Locked { directory: data_directory.display().to_string() }),
         error => error.into(),
     })?;
     let verification_concurrency = std::thread::available_parallelism().map_or(1, usize::from);
@@ -48,18 +48,18 @@ fn get_store_directory(data_directory: &Path) -> PathBuf {
 pub(super) fn read_key(data_directory: &Path) -> Result<Option<SecretKey>> {
     let path = data_directory.join(KEY_FILE_NAME);
     match std::fs::read_to_string(&path) {
-        Ok(text) => {
-            text.parse().map(Some).map_err(|error| Error::Storage(format!("{} is not a key: {error}", path.display())))
-        }
+        Ok(text) => text.parse().map(Some).map_err(|error| {
+            DiskError::InvalidKeyFile { path: path.display().to_string(), detail: format!("{error}") }.into()
+        }),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(Error::from_io("read", &path, &error)),
+        Err(error) => Err(DiskError::from_io("read", &path, &error).into()),
     }
 }
 
 pub(super) fn write_key(data_directory: &Path, secret_key: &SecretKey) -> Result<()> {
     let path = data_directory.join(KEY_FILE_NAME);
     write_secret_file(&path, format!("{}\n", secret_key.to_secret_string()).as_bytes())
-        .map_err(|error| Error::from_io("write", &path, &error))
+        .map_err(|error| DiskError::from_io("write", &path, &error).into())
 }
 
 /// Opens the sockets that `options` ask for, and returns them with the options of a node that uses them.

@@ -8,6 +8,7 @@ use tangle_sync::{Event, Io, Node, Time};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
+use crate::error::NetworkError;
 use crate::{DeviceNode, Error, LinkNode, Result};
 
 /// A node whose observable state changes only when its change count does.
@@ -179,7 +180,7 @@ impl<N> Drop for Driver<N> {
 
 impl From<NetError> for Error {
     fn from(error: NetError) -> Self {
-        Self::Unavailable(error.to_string())
+        NetworkError::Transport { detail: error.to_string() }.into()
     }
 }
 

@@ -14,6 +14,9 @@ use crate::{
 /// How long a grant waits for an identity log that the homes lack, in case its device is just connecting.
 const UNKNOWN_IDENTITY_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// How long a follow waits for the root post, which shows whether the ID is a feed's.
+const FEED_ROOT_TIMEOUT: Duration = Duration::from_secs(1);
+
 impl Device {
     pub async fn create_feed(&self, name: String, is_public: bool) -> Result<TangleId> {
         self.call_and_commit(move |node, now| node.create_feed(now, &name, is_public)).await
@@ -29,12 +32,17 @@ impl Device {
 
     /// Follows `feed` on all of the person's devices. Works offline and before a grant.
     pub async fn follow_feed(&self, feed: TangleId) -> Result<()> {
-        self.call_and_commit(move |node, now| node.follow_feed(now, feed)).await
-    }
-
-    /// Stops following `feed` on all of the person's devices, and keeps the role.
-    pub async fn unfollow_feed(&self, feed: TangleId) -> Result<()> {
-        self.call_and_commit(move |node, now| node.unfollow_feed(now, feed)).await
+        self.call_and_commit(move |node, now| node.follow_feed(now, feed)).await?;
+        let is_answered =
+            move |node: &mut DeviceNode| node.is_tangle_synced(&feed) || node.get_store().get_durable_count(&feed) > 0;
+        self.wait_while(FEED_ROOT_TIMEOUT, DeviceNode::is_relay_expected, is_answered).await?;
+        match self
+            .call(move |node, _| Ok(node.get_store_mut().read_graph(&feed, tangle_core::Graph::is_identity_log)?))
+            .await?
+        {
+            true => Err(crate::error::FeedError::NotAFeed { id: feed }.into()),
+            false => Ok(()),
+        }
     }
 
     /// Gives up the person's role, if any, and stops following. Returns the ID of the `revoke`.

@@ -7,6 +7,7 @@ mod feeds;
 mod keys;
 mod setup;
 mod transfer;
+mod unfollows;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -20,9 +21,10 @@ use tangle_sync::Time;
 use tokio::sync::watch;
 
 use self::driver::{Driver, run_blocking};
-use crate::error::log_failure;
+pub use self::transfer::create_export_file;
+use crate::error::{DiskError, log_failure};
 use crate::limits::CATCH_UP_TIMEOUT;
-use crate::{DeviceNode, Error, ErrorKind, Result, Status, SyncReport};
+use crate::{DeviceNode, ErrorKind, Result, Status, SyncReport};
 
 /// A running device. Clones share it. The methods need a Tokio runtime with timers; by default the device has its own threads.
 ///
@@ -217,11 +219,9 @@ pub fn get_invite_network(ticket: &str) -> Result<Option<NetworkTicket>> {
 }
 
 fn check_writes(node: &DeviceNode) -> Result<()> {
-    node.get_store().get_write_error().map_or(Ok(()), |error| {
-        Err(Error::Storage(format!(
-            "cannot write to the store: {error}; the change is kept in memory and is written once the disk works again"
-        )))
-    })
+    node.get_store()
+        .get_write_error()
+        .map_or(Ok(()), |error| Err(DiskError::WriteFailed { detail: error.to_owned() }.into()))
 }
 
 /// A read that may have seen uncommitted state.

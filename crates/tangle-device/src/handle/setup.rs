@@ -8,9 +8,7 @@ use tangle_core::{NetworkTicket, SecretKey};
 use tangle_net::{Transport, get_time};
 use tangle_store::{MemoryDisk, Store, StoreOptions};
 
-use super::directory::{
-    KEY_FILE_NAME, bind_transport, open_initialized_store, open_uninitialized_store, read_key, write_key,
-};
+use super::directory::{bind_transport, open_initialized_store, open_uninitialized_store, read_key, write_key};
 use super::driver::{Driver, run_blocking};
 use super::{Device, SharedState};
 use crate::error::log_failure;
@@ -128,18 +126,14 @@ impl Device {
     /// Opens an initialized data directory.
     pub async fn open(data_directory: &Path, options: DeviceOptions) -> Result<Self> {
         let data_directory = data_directory.to_owned();
-        run_blocking(move || {
-            let store = open_initialized_store(&data_directory)?;
-            let secret_key = read_key(&data_directory)?.ok_or_else(|| {
-                Error::Storage(format!(
-                    "{} is missing; restore it from a backup, or link or recover the device in a new data directory",
-                    data_directory.join(KEY_FILE_NAME).display()
-                ))
-            })?;
+        let device = run_blocking(move || {
+            let (store, secret_key) = open_initialized_store(&data_directory)?;
             let (transport, node_options) = bind_transport(&secret_key, &options)?;
             Self::start(&data_directory, transport, DeviceNode::open(store, secret_key, node_options)?, &options)
         })
-        .await
+        .await?;
+        log_failure("repeat an unfollow", device.apply_unfollow_markers().await);
+        Ok(device)
     }
 
     fn start(data_directory: &Path, transport: Transport, node: DeviceNode, options: &DeviceOptions) -> Result<Self> {

@@ -1,14 +1,18 @@
 //! Moving feeds as a file.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
-use std::io::{BufReader, Seek};
+use std::io::{BufReader, Read, Seek, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use tangle_core::{Post, TangleId};
+use atomic_write_file::AtomicWriteFile;
+use tangle_core::{Graph, Post, PostId, TangleId};
 
 use super::driver::run_blocking;
 use super::{Device, check_writes};
+use crate::error::{ArchiveError, DiskError};
 use crate::export_file::{CHUNK_BYTES, ExportReader, ExportWriter};
 use crate::{DeviceNode, Error, ExportReport, ImportId, ImportReport, Result};
 
@@ -22,75 +26,90 @@ const IMPORT_BATCH_POSTS: usize = 1024;
 struct ImportPipeline {
     pending: VecDeque<ImportId>,
     report: ImportReport,
+    /// What each tangle held before the import. A post that one submission holds, the next may release.
+    previously_held: BTreeMap<TangleId, BTreeSet<PostId>>,
 }
 
 impl Device {
     /// Writes `feeds`, or all followed feeds if it is empty, to the file `path`, which it replaces atomically.
     pub async fn export_feeds(&self, feeds: Vec<TangleId>, path: &Path) -> Result<ExportReport> {
+        let path = path.to_owned();
+        let file = run_blocking(move || create_export_file(&path).map_err(convert_write_error)).await?;
+        let (report, file) = self.write_export(feeds, file).await?;
+        run_blocking(move || file.commit().map(|()| report).map_err(convert_write_error)).await
+    }
+
+    /// Like [`export_feeds`](Self::export_feeds), to an `output` that may block. It needs no space in the data directory.
+    pub async fn write_export<W: Write + Send + 'static>(
+        &self,
+        feeds: Vec<TangleId>,
+        output: W,
+    ) -> Result<(ExportReport, W)> {
         let counts = self.call(move |node, _| {
             feeds.iter().try_for_each(|feed| node.check_followed(feed))?;
-            let feeds: BTreeSet<_> =
-                if feeds.is_empty() { node.list_followed_feeds() } else { feeds }.into_iter().collect();
+            let feeds = BTreeSet::from_iter(if feeds.is_empty() { node.list_followed_feeds() } else { feeds });
             Ok(feeds.into_iter().map(|feed| (feed, node.get_store().get_durable_count(&feed))).collect::<Vec<_>>())
         });
-        let (counts, path, device) = (counts.await?, path.to_owned(), self.clone());
-        let runtime = tokio::runtime::Handle::current();
+        let (counts, device, runtime) = (counts.await?, self.clone(), tokio::runtime::Handle::current());
         run_blocking(move || {
-            let describe =
-                |error: std::io::Error| Error::InvalidInput(format!("cannot write {}: {error}", path.display()));
-            let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-            let mut writer =
-                tempfile::NamedTempFile::new_in(directory).and_then(ExportWriter::new).map_err(describe)?;
+            let mut writer = ExportWriter::new(output).map_err(convert_write_error)?;
             let mut report = ExportReport::default();
             for (feed, count) in counts.into_iter().filter(|(_, count)| *count > 0) {
                 let mut index = 0;
                 while index < count {
-                    let read = move |node: &mut DeviceNode, _| {
-                        Ok(node.get_store_mut().read_posts(&feed, index..count, CHUNK_BYTES)?)
-                    };
-                    let posts = runtime.block_on(device.call(read))?;
-                    if posts.is_empty() {
-                        return Err(Error::Storage(format!("feed {feed} is being repaired; try again")));
-                    }
-                    writer.write_chunk(&feed, &posts).map_err(describe)?;
+                    let posts = runtime.block_on(device.read_chunk(feed, index..count))?;
+                    writer.write_chunk(&feed, &posts).map_err(convert_write_error)?;
                     index += posts.len() as u32;
                 }
                 report.feed_count += 1;
                 report.post_count += u64::from(count);
             }
-            let (file, byte_count) = writer.finish().map_err(describe)?;
-            file.as_file().sync_all().map_err(describe)?;
-            file.persist(&path).map_err(|error| describe(error.error))?;
-            Ok(ExportReport { byte_count, ..report })
+            let (output, byte_count) = writer.finish().map_err(convert_write_error)?;
+            Ok((ExportReport { byte_count, ..report }, output))
         })
         .await
     }
 
+    /// Reads the first posts of the non-empty `range` of committed entries.
+    pub(super) async fn read_chunk(&self, tangle: TangleId, range: std::ops::Range<u32>) -> Result<Vec<Post>> {
+        let read = move |node: &mut DeviceNode, _| Ok(node.get_store_mut().read_posts(&tangle, range, CHUNK_BYTES)?);
+        let posts = self.call(read).await?;
+        if posts.is_empty() { Err(DiskError::Repairing { tangle }.into()) } else { Ok(posts) }
+    }
+
     /// Ingests and follows the feeds in the export file `path`. A truncated or damaged file changes nothing.
     pub async fn import_feeds(&self, path: &Path) -> Result<ImportReport> {
-        let (path, device, runtime) = (path.to_owned(), self.clone(), tokio::runtime::Handle::current());
-        run_blocking(move || {
-            let describe =
-                |error: std::io::Error| Error::InvalidInput(format!("cannot read {}: {error}", path.display()));
-            let mut file = BufReader::new(File::open(&path).map_err(describe)?);
-            let (mut reader, mut feeds) = (ExportReader::new(&mut file)?, BTreeSet::new());
+        let path = path.to_owned();
+        self.read_export(run_blocking(|| File::open(path).map_err(convert_read_error)).await?).await
+    }
+
+    /// Like [`import_feeds`](Self::import_feeds), from an `input` that may block. It is read twice from its start.
+    pub async fn read_export(&self, input: impl Read + Seek + Send + 'static) -> Result<ImportReport> {
+        let (device, runtime) = (self.clone(), tokio::runtime::Handle::current());
+        let (feeds, report) = run_blocking(move || {
+            let mut input = BufReader::new(input);
+            input.rewind().map_err(convert_read_error)?;
+            let (mut reader, mut feeds) = (ExportReader::new(&mut input)?, BTreeSet::new());
             while let Some((feed, _)) = reader.read_chunk()? {
                 feeds.insert(feed);
             }
-            file.rewind().map_err(describe)?;
-            let (mut reader, mut pipeline) = (ExportReader::new(file)?, ImportPipeline::default());
+            input.rewind().map_err(convert_read_error)?;
+            let (mut reader, mut pipeline) = (ExportReader::new(input)?, ImportPipeline::default());
             while let Some((feed, posts)) = reader.read_chunk()? {
                 runtime.block_on(pipeline.submit(&device, feed, posts))?;
             }
-            let report = runtime.block_on(pipeline.finish(&device))?;
-            let feeds = runtime.block_on(device.call_and_commit(|node, now| {
-                feeds.retain(|feed| {
-                    node.get_store_mut().get_graph(feed).is_ok_and(|graph| graph.is_some_and(|graph| graph.is_feed()))
-                });
-                feeds.iter().try_for_each(|feed| node.follow_feed(now, *feed))?;
-                Ok({ feeds }.into_iter().collect())
-            }))?;
-            Ok(ImportReport { feeds, ..report })
+            Ok((feeds, runtime.block_on(pipeline.finish(&device))?))
+        })
+        .await?;
+        self.call_and_commit(|node, now| {
+            let mut report = report;
+            for feed in feeds {
+                if node.get_store_mut().read_graph(&feed, Graph::is_feed)? {
+                    node.follow_feed(now, feed)?;
+                    report.feeds.push(feed);
+                }
+            }
+            Ok(report)
         })
         .await
     }
@@ -105,8 +124,26 @@ impl Device {
     }
 }
 
+/// Creates a private file that has no name until its `commit`, so that a killed export leaves nothing behind.
+pub fn create_export_file(path: &Path) -> std::io::Result<AtomicWriteFile> {
+    atomic_write_file::unix::OpenOptionsExt::preserve_mode(&mut AtomicWriteFile::options(), false)
+        .mode(0o600)
+        .open(path)
+}
+
+fn convert_write_error(error: std::io::Error) -> Error {
+    ArchiveError::Unwritable { detail: error.to_string() }.into()
+}
+
+fn convert_read_error(error: std::io::Error) -> Error {
+    ArchiveError::Unreadable { detail: error.to_string() }.into()
+}
+
 impl ImportPipeline {
     async fn submit(&mut self, device: &Device, tangle: TangleId, posts: Vec<Post>) -> Result<()> {
+        if let Entry::Vacant(entry) = self.previously_held.entry(tangle) {
+            entry.insert(device.call(move |node, _| node.list_held_ids(&tangle)).await?);
+        }
         if self.pending.len() >= PIPELINE_DEPTH {
             self.complete_oldest(device).await?;
         }
@@ -118,7 +155,7 @@ impl ImportPipeline {
                 .await?;
             let posts = posts.clone();
             match device.call(move |node, _| node.start_import(tangle, posts)).await {
-                Err(Error::RateLimited { .. }) => {}
+                Err(Error::Disk(DiskError::Busy)) => {}
                 result => return result.map(|import| self.pending.push_back(import)),
             }
         }
@@ -127,6 +164,10 @@ impl ImportPipeline {
     async fn finish(mut self, device: &Device) -> Result<ImportReport> {
         while !self.pending.is_empty() {
             self.complete_oldest(device).await?;
+        }
+        for (tangle, previously_held) in self.previously_held {
+            let held = device.call(move |node, _| node.list_held_ids(&tangle)).await?;
+            self.report.held_count += held.difference(&previously_held).count() as u64;
         }
         Ok(self.report)
     }
@@ -140,7 +181,6 @@ impl ImportPipeline {
             .await?;
         self.report.accepted_count += report.accepted_count;
         self.report.duplicate_count += report.duplicate_count;
-        self.report.held_count += report.held_count;
         self.report.rejected_count += report.rejected_count;
         Ok(())
     }

@@ -1,15 +1,16 @@
 //! The barriers and imports that callers wait for, and the retries of failed commits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tangle_core::{Post, TangleId};
+use tangle_core::{Post, PostId, TangleId};
 use tangle_store::{BarrierId, IngestReport, Store, StoreEvent, SubmissionId};
 use tangle_sync::Time;
 
 use super::{Context, DeviceNode, IMPORT_SOURCE, take_due_timer};
+use crate::error::{ArchiveError, log_failure};
 use crate::limits::WRITE_RETRY_INTERVAL;
-use crate::{Error, ImportReport, Result};
+use crate::{ImportReport, Result};
 
 /// Names a call of [`DeviceNode::start_import`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,10 +73,7 @@ impl DeviceNode {
         let report = self.commits.imports.get_mut(&import.0)?.take()?;
         self.commits.imports.remove(&import.0);
         if report.refused_count > 0 {
-            return Some(Err(Error::TooLarge(format!(
-                "{} posts lack their ancestors and exceed the limit on held posts; import their ancestors first",
-                report.refused_count
-            ))));
+            return Some(Err(ArchiveError::TooManyHeldPosts { post_count: report.refused_count }.into()));
         }
         Some(Ok(ImportReport {
             feeds: Vec::new(),
@@ -84,6 +82,13 @@ impl DeviceNode {
             held_count: report.held_count.into(),
             rejected_count: report.rejected.len() as u64 + u64::from(report.invalid_count),
         }))
+    }
+
+    /// Returns the IDs of the posts of `tangle` that wait for an ancestor.
+    pub fn list_held_ids(&mut self, tangle: &TangleId) -> Result<BTreeSet<PostId>> {
+        Ok(self
+            .get_store_mut()
+            .read_graph(tangle, |graph| graph.list_held_posts().iter().map(|post| post.id()).collect())?)
     }
 
     /// Commits on the calling thread. Only for a node that no driver runs yet.
@@ -97,7 +102,7 @@ impl DeviceNode {
 
     /// Stores what makes the next start fast, commits, and closes the store.
     pub fn close(mut self) -> Result<()> {
-        crate::error::log_failure("store the overviews of feeds", self.store_overviews());
+        log_failure("store the overviews of feeds", self.store_overviews());
         for (tangle, range) in self.get_store_mut().take_appends() {
             self.outbox.handle_append(&mut self.context, tangle, range);
         }

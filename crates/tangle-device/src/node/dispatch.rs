@@ -8,6 +8,7 @@ use tangle_store::StoreEvent;
 use tangle_sync::{ControlMessage, EngineEvent, Event, Frame, FrameError, Io, Node, Time, admit_all};
 
 use super::context::IdentityChange;
+use super::damage::restore_identity_log;
 use super::gateway::GatewayEvent;
 use super::invite::Route;
 use super::subscriptions::Purpose;
@@ -46,6 +47,7 @@ impl Node for DeviceNode {
         self.handle_engine_events(now, io);
         loop {
             self.commits.retry_failed_writes(self.context.get_store_mut(), now);
+            self.damage_log.flush(&mut self.context, now);
             self.feed_list.flush(&mut self.context, now);
             self.post_due_notices(now);
             self.rename.link_next_batch(&mut self.context, now, &self.feed_list.followed);
@@ -261,7 +263,11 @@ impl DeviceNode {
                 }
             }
             StoreEvent::Damaged { tangle } => {
+                self.damage_log.record_damage();
                 self.discard_overviews();
+                if tangle == self.context.identity.id {
+                    log_failure("restore the identity log", restore_identity_log(self.get_store_mut(), tangle));
+                }
                 self.outbox.handle_repair(&mut self.context, tangle);
                 log_failure("read the feed list", self.feed_list.refresh(&mut self.context));
             }

@@ -11,6 +11,7 @@ mod audit;
 mod clock;
 mod commit;
 mod context;
+mod damage;
 mod dispatch;
 mod feed_list;
 mod gateway;
@@ -71,6 +72,7 @@ pub struct DeviceNode {
     subscriptions: subscriptions::Subscriptions,
     outbox: outbox::Outbox,
     audit: audit::Audit,
+    damage_log: damage::DamageLog,
     idempotency: idempotency::IdempotencyKeys,
     notices: notices::Notices,
     rename: rename::Rename,

@@ -6,12 +6,15 @@ use tangle_core::{
     Composer, Graph, IdentityId, KeyLevel, Kind, NetworkTicket, PublicKey, SecretKey, SignedRoster, VerifiedPost,
     create_identity_root, sign_consent,
 };
-use tangle_store::Store;
+use tangle_store::{Store, StoreError};
 use tangle_sync::Time;
 
 use super::publish::check_name;
 use super::values::Setting;
-use super::{Context, DeviceNode, IMPORT_SOURCE, LinkGrant, NodeOptions, apps, gateway, idempotency, invite, peer};
+use super::{
+    Context, DeviceNode, IMPORT_SOURCE, LinkGrant, NodeOptions, apps, damage, gateway, idempotency, invite, peer,
+};
+use crate::error::DiskError;
 use crate::profile::ProfileRecord;
 use crate::view::find_key;
 use crate::{Error, KeyInfo, RecoveryPhrase, Result};
@@ -23,6 +26,27 @@ const DEVICE: Setting<DeviceRecord> = Setting::new("device/1");
 struct DeviceRecord {
     identity: IdentityId,
     key: PublicKey,
+}
+
+/// What errors call a store whose directory the node does not know.
+const STORE_NAME: &str = "the store";
+
+/// Returns the record of `device_key`. If damage has taken it, writes it again.
+fn load_device_record(store: &mut Store, device_key: PublicKey) -> Result<DeviceRecord> {
+    match DEVICE.get(store) {
+        Some(record) if record.key == device_key => Ok(record),
+        Some(record) => Err(DiskError::OtherKey { store_key: record.key, device_key }.into()),
+        None if !DeviceNode::is_initialized(store) => {
+            Err(DiskError::NotInitialized { directory: STORE_NAME.into() }.into())
+        }
+        None => {
+            let identity = damage::find_identity(store, &device_key)?;
+            let identity = identity.ok_or_else(|| DiskError::IdentityLost { directory: STORE_NAME.into() })?;
+            let record = DeviceRecord { identity, key: device_key };
+            DEVICE.put(store, &record);
+            Ok(record)
+        }
+    }
 }
 
 /// What a recovery has learned from the relays, or from nobody.
@@ -149,22 +173,24 @@ impl DeviceNode {
         Ok(node)
     }
 
-    /// Tells whether `store` belongs to a device.
+    /// Tells whether `store` belongs to a device, even if damage has taken its device record.
     pub fn is_initialized(store: &Store) -> bool {
-        DEVICE.get(store).is_some()
+        DEVICE.get(store).is_some() || damage::is_damaged_at_open(store) || !store.list_tangles().is_empty()
     }
 
     /// Opens a store that was initialized for `secret_key`.
     pub fn open(mut store: Store, secret_key: SecretKey, options: NodeOptions) -> Result<Self> {
-        let record = DEVICE.get(&store).ok_or_else(|| Error::Storage("the store has no identity".into()))?;
-        let key = secret_key.public_key();
-        if record.key != key {
-            return Err(Error::Storage(format!(
-                "the store belongs to key {}, but the device has key {key}",
-                record.key
-            )));
-        }
         store.track_appends();
+        let record = load_device_record(&mut store, secret_key.public_key())?;
+        if let Err(StoreError::Damaged { .. }) =
+            store.read_graph(&record.identity, |log| log.list_identity_posts(&record.identity))
+        {
+            store.run_until_idle()?;
+        }
+        let is_damaged = damage::is_damaged_at_open(&store);
+        if is_damaged {
+            damage::restore_identity_log(&mut store, record.identity)?;
+        }
         let mut context = Context::new(store, record.identity, secret_key, options.rng_seed)?;
         let mut node = Self {
             apps: apps::Apps::load(&mut context),
@@ -173,6 +199,7 @@ impl DeviceNode {
             subscriptions: Default::default(),
             outbox: super::outbox::Outbox::load(&mut context),
             audit: Default::default(),
+            damage_log: damage::DamageLog::new(context.get_store()),
             idempotency: idempotency::IdempotencyKeys::load(context.get_store()),
             notices: Default::default(),
             rename: super::rename::Rename::load(context.get_store()),
@@ -191,7 +218,7 @@ impl DeviceNode {
         node.propagate_changes(Time::default());
         node.schedule_all_notices(Time::default(), true);
         node.subscriptions.load_activity(node.context.get_store());
-        if node.get_store().get_open_report().is_damaged {
+        if is_damaged {
             node.discard_overviews();
         }
         Ok(node)
@@ -206,7 +233,7 @@ impl DeviceNode {
         options: NodeOptions,
     ) -> Result<Self> {
         if Self::is_initialized(&store) {
-            return Err(Error::Conflict("the store already has an identity".into()));
+            return Err(DiskError::AlreadyInitialized { directory: STORE_NAME.into() }.into());
         }
         let identity = identity_posts[0].id();
         store.insert_verified(identity, identity_posts, IMPORT_SOURCE)?;

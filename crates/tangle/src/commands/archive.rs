@@ -67,12 +67,10 @@ pub async fn run_export(args: ExportArgs, context: &Context) -> anyhow::Result<(
     }
     // The file gets its name only when it is complete and on disk.
     let write_context = || format!("cannot write {}", args.file.display());
-    let directory = std::path::absolute(&args.file)?.parent().map(Path::to_owned).with_context(write_context)?;
-    let mut file = tempfile::NamedTempFile::new_in(directory).with_context(write_context)?;
+    let mut file = tangle_device::create_export_file(&args.file).with_context(write_context)?;
     let write_chunk = |chunk: &[u8]| file.write_all(chunk).with_context(write_context);
     let byte_count = run_synced(context, async |session| download(session, &path, write_chunk).await).await?;
-    file.as_file().sync_all().with_context(write_context)?;
-    file.persist(&args.file).with_context(write_context)?;
+    file.commit().with_context(write_context)?;
     let result = json!({ "file": args.file.to_string_lossy(), "byte_count": byte_count });
     context.output.print_result(&result, || format!("Wrote {} to {}.", format_bytes(byte_count), args.file.display()))
 }

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use serde_json::json;
+use tangle_device::error::DiskError;
 use tangle_device::{Device, DeviceOptions, Error};
 
 use crate::context::Context;
@@ -54,7 +55,7 @@ async fn open_device(options: &ServerOptions, context: &Context) -> anyhow::Resu
     let options = DeviceOptions { shares_runtime: true, ..options.get_device_options(context) };
     loop {
         match Device::open(&directory, options.clone()).await {
-            Err(Error::DataDirectoryLocked(_)) if started_at.elapsed() < LOCK_TIMEOUT => {
+            Err(Error::Disk(DiskError::Locked { .. })) if started_at.elapsed() < LOCK_TIMEOUT => {
                 tokio::time::sleep(LOCK_RETRY_INTERVAL).await;
             }
             result => return Ok(result?),

@@ -56,8 +56,9 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         session.catch_up().await?;
         let feed: Feed = session.client.get(&format!("/v1/feeds/{}", encode_component(&args.feed))).await?;
         let start = write_history(session, &feed, &args, write).await?;
-        session.client.call::<()>(Method::PUT, &format!("/v1/feeds/{}/read-marker", feed.id)).await?;
-        let notes = list_notes(session, &feed, &args).await?;
+        let marked = session.client.call::<()>(Method::PUT, &format!("/v1/feeds/{}/read-marker", feed.id)).await;
+        let mut notes = list_notes(session, &feed, &args).await?;
+        notes.extend(marked.err().map(|error| format!("The posts were not marked as read: {error}")));
         let Some(shutdown) = &mut shutdown else { return Ok(notes) };
         notes.iter().for_each(|note| session.output.print_note(note));
         tokio::select! {

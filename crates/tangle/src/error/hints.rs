@@ -1,7 +1,17 @@
 //! The command line's next step for each error of the library.
 
+const NEW_DEVICE_HINT: &str = "run `tangle init --link TICKET` or `tangle init --recover` with another --data-dir";
+
 /// By `tangle_device::Error::get_cause`.
 const HINTS: &[(&str, &str)] = &[
+    // The data directory
+    ("not_initialized", "create one with `tangle init --name NAME`"),
+    ("identity_lost", NEW_DEVICE_HINT),
+    ("missing_key_file", NEW_DEVICE_HINT),
+    // Feeds
+    ("feed_not_followed", "`tangle feed list` shows the followed feeds, and `tangle feed follow ID` adds one"),
+    ("not_a_feed", "`tangle feed show FEED` on a member's device prints a feed's ID"),
+    ("key_revoked", NEW_DEVICE_HINT),
     // Applications
     ("unknown_app_key", "`tangle app list` shows the applications of this device"),
 ];

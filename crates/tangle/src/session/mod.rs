@@ -13,7 +13,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tangle_api::types::Status;
-use tangle_device::{Device, DeviceOptions};
+use tangle_device::error::DiskError;
+use tangle_device::{Device, DeviceOptions, Error};
 
 use self::api_file::ApiLease;
 pub use self::client::{Client, encode_component};
@@ -69,7 +70,7 @@ impl Session {
         loop {
             match Device::open(&directory, options.clone()).await {
                 Ok(device) => return Self::from_device(context, device, server_options).await,
-                Err(tangle_device::Error::DataDirectoryLocked(_)) => {}
+                Err(Error::Disk(DiskError::Locked { .. })) => {}
                 Err(error) => return Err(error.into()),
             }
             if let Some((client, lease)) = connect_to_daemon(&directory).await {

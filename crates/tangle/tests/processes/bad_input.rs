@@ -120,7 +120,7 @@ fn tickets_work_as_people_paste_them() -> Result<()> {
 fn errors_are_json_with_the_json_option() -> Result<()> {
     let device = create_harness()?.create_device("phone");
     let error: Value = serde_json::from_str(&run_failing_command(&device, &["status", "--json"])).unwrap();
-    assert_contains(error["error"].as_str().unwrap(), "tangle init");
+    assert_contains(error["hint"].as_str().unwrap(), "tangle init");
     let output = device.run_command(&["--json", "post"])?;
     assert_eq!(output.status.code(), Some(2));
     assert_contains(serde_json::from_str::<Value>(&output.stderr).unwrap()["error"].as_str().unwrap(), "<FEED>");

@@ -240,7 +240,8 @@ impl DeviceNode {
         result
     }
 
-    pub(crate) fn check_followed(&self, feed: &TangleId) -> Result<()> {
+    /// Fails unless `feed` is followed.
+    pub fn check_followed(&self, feed: &TangleId) -> Result<()> {
         self.feed_list.check_followed(feed)
     }
 

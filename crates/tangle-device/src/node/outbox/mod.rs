@@ -51,7 +51,7 @@ impl Outbox {
         let mut outbox = Self::default();
         outbox.bounds.extend(record::load_bounds(context.get_store_mut()));
         outbox.changed_tangles.extend(outbox.bounds.keys());
-        if context.get_store().get_open_report().is_damaged {
+        if super::damage::is_damaged_at_open(context.get_store()) {
             // The damage may have taken any tangle's bounds.
             for tangle in context.get_store().list_tangles() {
                 outbox.handle_repair(context, tangle);

@@ -7,6 +7,8 @@ use axum::http::Method;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use tangle_api::types::{CreateFeedRequest, Feed, FeedList, IdResponse, Role};
+use tangle_device::Error;
+use tangle_device::error::DiskError;
 
 pub use self::invites::{format_join, join_feed};
 use crate::context::Context;
@@ -105,7 +107,9 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         Command::Join(args) => invites::run_join(session, args).await,
     });
     match result.await {
-        Err(error) if is_joining && matches!(error.downcast_ref(), Some(tangle_device::Error::NotInitialized(_))) => {
+        Err(error)
+            if is_joining && matches!(error.downcast_ref(), Some(Error::Disk(DiskError::NotInitialized { .. }))) =>
+        {
             Err(error).with_hint("`tangle init --name NAME --join TICKET` creates the identity and joins in one step")
         }
         result => result,

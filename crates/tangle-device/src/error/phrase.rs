@@ -1,0 +1,11 @@
+define_error! {
+    /// A mistyped recovery phrase.
+    pub enum PhraseError {
+        #[error("the recovery phrase has {word_count} words; expected {expected}")]
+        WrongLength { word_count: usize, expected: usize } => (InvalidInput, "wrong_phrase_length"),
+        #[error("word {number} of the recovery phrase, {word:?}, is not in the word list; the closest word is {closest:?}")]
+        UnknownWord { number: usize, word: String, closest: &'static str } => (InvalidInput, "unknown_phrase_word"),
+        #[error("the recovery phrase has a wrong checksum; check each word and their order")]
+        WrongChecksum => (InvalidInput, "wrong_phrase_checksum"),
+    }
+}

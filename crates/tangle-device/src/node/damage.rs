@@ -1,0 +1,74 @@
+//! What the device does about damage to its store: it remembers it, and restores its identity log from the feeds.
+
+use tangle_core::{IdentityId, Kind, PublicKey};
+use tangle_store::Store;
+use tangle_sync::Time;
+
+use super::values::Setting;
+use super::{Context, DeviceNode, IMPORT_SOURCE};
+use crate::Result;
+
+/// When damage was last found, in Unix milliseconds.
+const DAMAGE_TIME: Setting<u64> = Setting::new("damage/1");
+
+/// Makes damage that one run found known to later runs.
+pub(super) struct DamageLog {
+    has_new_damage: bool,
+}
+
+impl DamageLog {
+    pub fn new(store: &Store) -> Self {
+        Self { has_new_damage: is_damaged_at_open(store) }
+    }
+
+    pub fn record_damage(&mut self) {
+        self.has_new_damage = true;
+    }
+
+    pub fn flush(&mut self, context: &mut Context, now: Time) {
+        if std::mem::take(&mut self.has_new_damage) {
+            DAMAGE_TIME.put(context.engine.get_store_mut(), &context.clock.get_time_ms(now));
+        }
+    }
+}
+
+pub(super) fn is_damaged_at_open(store: &Store) -> bool {
+    store.get_open_report().is_damaged || store.get_statistics().damage_count > 0
+}
+
+/// Finds the identity that added `key`, for a store that has lost its device record.
+pub(super) fn find_identity(store: &mut Store, key: &PublicKey) -> Result<Option<IdentityId>> {
+    for tangle in store.list_tangles() {
+        let identity = store.read_graph(&tangle, |graph| {
+            let held_posts = graph.list_held_posts();
+            let mut posts = graph.iterate_control_posts(0..graph.len()).chain(&held_posts);
+            posts
+                .find(|post| matches!(post.kind(), Kind::AddKey { key: added, .. } if added == key))
+                .map(|post| post.identity())
+        })?;
+        if identity.is_some() {
+            return Ok(identity);
+        }
+    }
+    Ok(None)
+}
+
+/// Copies the identity posts that the feeds link into the identity log. Without its own `add_key`, the device could
+/// not prove its key to a relay, and so not fetch the log either.
+pub(super) fn restore_identity_log(store: &mut Store, identity: IdentityId) -> Result<()> {
+    for tangle in store.list_tangles().into_iter().filter(|tangle| *tangle != identity) {
+        // Another feed may have the posts of one that cannot be read.
+        let posts = store.read_graph(&tangle, |graph| graph.list_identity_posts(&identity)).unwrap_or_default();
+        if !posts.is_empty() {
+            store.insert_verified(identity, posts, IMPORT_SOURCE)?;
+        }
+    }
+    Ok(())
+}
+
+impl DeviceNode {
+    /// Returns when the device last found a damaged record, in Unix milliseconds.
+    pub fn get_damage_time_ms(&self) -> Option<u64> {
+        DAMAGE_TIME.get(self.get_store())
+    }
+}
