@@ -86,7 +86,7 @@ pub(super) fn list_chains(set: LogPrefix, granularity: Granularity, hasher: &Nam
             (0..set.count).map(|tip| Chain { hash: hash_post(tip), length: 1, tip, graph_index: 0 }).collect()
         }
         Granularity::Keys => {
-            let convert = |(chain, graph_index): (&tangle_core::Chain, u32)| {
+            let convert = |(chain, graph_index): (tangle_core::Chain, u32)| {
                 let hash = hasher.hash_id(&chain.key_proof);
                 Chain {
                     hash: if chain.is_linked { !hash } else { hash },
@@ -96,7 +96,7 @@ pub(super) fn list_chains(set: LogPrefix, granularity: Granularity, hasher: &Nam
                 }
             };
             let mut chains: Vec<_> =
-                set.graph.list_chains().iter().zip(0..).map(|chain| convert(chain).truncate(set)).collect();
+                set.graph.iterate_chains().zip(0..).map(|chain| convert(chain).truncate(set)).collect();
             chains.retain(|chain| chain.length > 0);
             chains
         }
@@ -112,9 +112,8 @@ pub(super) fn iterate_newest_posts(
 ) -> impl Iterator<Item = (usize, u32)> {
     let create_entry = |chain_index: u32, index: u32| (graph.get_timestamp(index), chain_index, index);
     // Reading each tip's timestamp from the log would miss the CPU cache.
-    let create_tip_entry = |(chain, chain_index): (&Chain, u32)| match &graph.list_chains()[chain.graph_index as usize]
-    {
-        whole if whole.tip == chain.tip => (whole.tip_timestamp, chain_index, chain.tip),
+    let create_tip_entry = |(chain, chain_index): (&Chain, u32)| match graph.get_chain(chain.graph_index) {
+        Some(whole) if whole.tip == chain.tip => (whole.tip_timestamp, chain_index, chain.tip),
         _ => create_entry(chain_index, chain.tip),
     };
     let mut tips: Vec<_> = chains.iter().zip(0..).map(create_tip_entry).collect();

@@ -6,6 +6,7 @@ use super::ReconcileError;
 use super::chains::Granularity;
 use super::forks::RecentChain;
 use super::sketch::{Sketch, TagList};
+use super::tail::{Tail, TailResult};
 use crate::limits::{MAX_RECONCILE_BASE_BYTES, MAX_RECONCILE_BYTES_PER_POST, RECONCILE_FRAGMENT_BYTES};
 use crate::message::ShortDigest;
 
@@ -24,6 +25,21 @@ pub(super) enum Message {
         intersection_digest: Option<ShortDigest>,
         recent: Vec<RecentChain>,
     },
+    /// From the acceptor, if its log is the longer one: the opener is to send its `Tail`.
+    TailRequest,
+    /// The receiver answers with a `TailResult`, or else with an `Offer`.
+    Tail(Tail),
+    TailResult(TailResult),
+}
+
+/// The `hint` of an `Open`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Hint {
+    Sketch(Sketch),
+    Tail(Tail),
+    /// A hint of a later release, which the acceptor ignores.
+    #[serde(other)]
+    Unknown,
 }
 
 /// Describes the sender's set. The receiver decodes it, or answers with a larger offer of its own.
@@ -62,7 +78,7 @@ pub(super) fn split_message(message: &[u8]) -> Vec<Vec<u8>> {
 }
 
 /// Joins the fragments of `split_message`.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Reassembler(Vec<u8>);
 
 impl Reassembler {

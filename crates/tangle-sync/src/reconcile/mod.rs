@@ -4,7 +4,7 @@
 //! An honest key's posts form a chain, so a set is a vector of chain lengths. The ends exchange sketches of their
 //! vectors until one of them decodes the difference. A digest of the intersection checks the result. Hashes of the
 //! opener's newest posts reveal a fork among them. If another fork makes the check fail, the same procedure runs again
-//! with every post as a chain of its own.
+//! with every post as a chain of its own. A log with many keys first compares its `tail`, which visits none of them.
 
 mod budget;
 mod chains;
@@ -15,6 +15,7 @@ mod message;
 mod reconciler;
 mod sketch;
 mod table;
+mod tail;
 
 use std::ops::Range;
 use std::time::Duration;

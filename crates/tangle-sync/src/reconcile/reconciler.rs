@@ -4,8 +4,11 @@ use super::chains::{Chain, Granularity, NameHasher, list_chains};
 use super::difference::{Decoding, Difference, decode_sketch, group_into_ranges, merge_indexes, resolve_request};
 use super::estimator::{COUNTER_COUNT, build_estimator, estimate_difference};
 use super::forks::{RecentChain, find_forks, list_recent_chains};
-use super::message::{Message, Offer, Reassembler, decode_message, encode_message, get_message_limit, split_message};
+use super::message::{
+    Hint, Message, Offer, Reassembler, decode_message, encode_message, get_message_limit, split_message,
+};
 use super::sketch::{Capacity, Sketch, TagList, get_table_capacity};
+use super::tail::{HINT_TAIL_LENGTH, TAIL_LENGTH, Tail, has_many_chains};
 use super::{LogPrefix, OpenerSummary, ReconcileError, ScanBudget, Step};
 use crate::limits::{MAX_RECONCILE_OFFERS, MAX_SIZED_TABLES};
 use crate::message::{ShortDigest, shorten_digest};
@@ -17,9 +20,13 @@ const PROBE_MAX_WEIGHT: u32 = 2047;
 /// In a table for fewer chains, two of them share all four cells too often, which costs a round trip.
 const MIN_SIZED_DIFFERENCE: u64 = 48;
 
-/// Returns the `hint` of an `Open` for a recently active tangle: a sketch of at most about 170 bytes.
+/// Returns the `hint` of an `Open` for a recently active tangle, of at most about 175 bytes.
 pub fn create_hint(set: LogPrefix, salt: &Salt) -> Vec<u8> {
-    encode_message(&build_probe(&list_chains(set, Granularity::Keys, &NameHasher::new(salt)), Granularity::Keys, 0))
+    if has_many_chains(set) {
+        return encode_message(&Hint::Tail(Tail::build(set, HINT_TAIL_LENGTH, salt)));
+    }
+    let chains = list_chains(set, Granularity::Keys, &NameHasher::new(salt));
+    encode_message(&Hint::Sketch(build_probe(&chains, Granularity::Keys, 0)))
 }
 
 /// Builds a sketch while nothing is known about the peer's chains, except that they are likely to be about as many.
@@ -34,11 +41,13 @@ fn build_probe(chains: &[Chain], granularity: Granularity, extra_table_bytes: us
 }
 
 /// One end of a reconciliation.
+#[derive(Clone)]
 pub struct Reconciler {
     salt: Salt,
     is_opener: bool,
     granularity: Granularity,
     reassembler: Reassembler,
+    has_compared_tails: bool,
     /// The offers received at this granularity.
     offer_count: u32,
     /// The tables that this end has sized for an offer at this granularity.
@@ -51,19 +60,27 @@ impl Reconciler {
     /// Starts the acceptor's end. The opener's set may be larger, and `set` may be empty or a prefix of it.
     pub fn start_acceptor(set: LogPrefix, salt: &Salt, opener: &OpenerSummary) -> Result<(Self, Step), ReconcileError> {
         let reconciler = Self::new(salt, false, Granularity::Keys);
-        let chains = reconciler.list_chains(set);
-        let decoding = match opener.hint {
-            [] => None,
+        let hint = match opener.hint {
+            [] => Hint::Unknown,
             hint if hint.len() > get_message_limit(0) => {
                 return Err(ReconcileError::Violation("the hint exceeds 64 KiB"));
             }
-            hint => Some(decode_sketch(set, &chains, &decode_message(hint)?, Some(opener.count))?),
+            hint => decode_message(hint)?,
         };
-        let result = match decoding {
-            Some(Decoding::Decoded(difference)) => reconciler.send_result(set, difference, Some(opener.digest)),
-            _ => None,
+        let step = match hint {
+            Hint::Sketch(sketch) => {
+                let chains = reconciler.list_chains(set);
+                let result = match decode_sketch(set, &chains, &sketch, Some(opener.count))? {
+                    Decoding::Decoded(difference) => reconciler.send_result(set, difference, Some(opener.digest)),
+                    _ => None,
+                };
+                result.unwrap_or_else(|| reconciler.send_probe(set, &chains))
+            }
+            Hint::Tail(tail) => reconciler.handle_tail(set, &tail)?,
+            Hint::Unknown if !has_many_chains(set) => reconciler.send_probe(set, &reconciler.list_chains(set)),
+            Hint::Unknown if set.count > opener.count => send_message(&Message::TailRequest),
+            Hint::Unknown => reconciler.send_tail(set),
         };
-        let step = result.unwrap_or_else(|| reconciler.send_probe(set, &chains));
         Ok((reconciler, step))
     }
 
@@ -78,6 +95,7 @@ impl Reconciler {
             is_opener,
             granularity,
             reassembler: Reassembler::default(),
+            has_compared_tails: false,
             offer_count: 0,
             sized_table_count: 0,
             proposal: None,
@@ -99,8 +117,27 @@ impl Reconciler {
             Some(Message::Proposal { requested, intersection_digest, recent }) => {
                 self.handle_proposal(set, &requested, intersection_digest, &recent)?
             }
+            Some(Message::TailRequest | Message::Tail(_)) if std::mem::replace(&mut self.has_compared_tails, true) => {
+                return Err(ReconcileError::Violation("the peer compares tails a second time"));
+            }
+            Some(Message::TailRequest) => Some(self.send_tail(set)),
+            Some(Message::Tail(tail)) => Some(self.handle_tail(set, &tail)?),
+            Some(Message::TailResult(result)) => {
+                Some(Step { difference: Some(result.list_missing_ranges(set)), ..Step::default() })
+            }
         };
         step.map_or_else(|| self.restart_by_post(set, budget), Ok)
+    }
+
+    fn send_tail(&self, set: LogPrefix) -> Step {
+        send_message(&Message::Tail(Tail::build(set, TAIL_LENGTH, &self.salt)))
+    }
+
+    fn handle_tail(&self, set: LogPrefix, tail: &Tail) -> Result<Step, ReconcileError> {
+        Ok(match tail.compare(set, &self.salt)? {
+            Some((result, surplus)) => Step { difference: Some(surplus), ..send_message(&Message::TailResult(result)) },
+            None => self.send_probe(set, &self.list_chains(set)),
+        })
     }
 
     /// Like the other handlers, returns `None` if the chains cannot explain the difference.

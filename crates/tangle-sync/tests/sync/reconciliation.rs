@@ -83,6 +83,15 @@ impl Replica {
         }
     }
 
+    /// Adds a post by each of `keys` in turn, under the previous post, as while all writers are online.
+    fn publish_in_sequence(&mut self, keys: impl Iterator<Item = usize>) {
+        for key in keys {
+            let previous = self.posts.iter().rfind(|post| !post.kind().is_in_identity_log()).unwrap();
+            self.next_headers[key].parents = vec![previous.id()];
+            self.publish(1, key..key + 1, &mut ChaCha8Rng::seed_from_u64(self.posts.len() as u64));
+        }
+    }
+
     /// Returns a copy that received the posts in another order, within groups of `group_size`.
     fn reorder(&self, group_size: usize) -> Self {
         let (mut graph, mut posts) = (Graph::new(self.graph.tangle()), Vec::new());
@@ -181,6 +190,35 @@ fn random_histories_yield_the_exact_difference() {
     }
     assert!(slow_count <= 4, "{slow_count} of 400 histories without forks took a third round trip");
     assert!(fork_fallback_count >= 10, "only {fork_fallback_count} histories needed the comparison by post ID");
+}
+
+/// Each end has received concurrent posts in its own order, and either may have posts that the other lacks.
+///
+/// ```text
+/// 600 keys in a row ┬ concurrent posts ┬ the opener's posts
+///                   └ concurrent posts ┴ the acceptor's posts
+/// ```
+#[test]
+fn a_log_with_many_keys_compares_only_its_tail_unless_both_ends_are_far_ahead() {
+    const OFFER_TAG: u8 = 0;
+    let mut base = Replica::new(600);
+    base.publish_in_sequence(0..600);
+    for seed in 0..100 {
+        let (rng, mut shared) = (&mut ChaCha8Rng::seed_from_u64(seed), base.clone());
+        shared.publish(8, 0..600, rng);
+        let counts = *[[0, 0], [0, 1], [3, 0], [2, 5], [1, 400], [400, 1], [100, 100]].choose(rng).unwrap();
+        let replicas = [0, 1].map(|end| {
+            let mut replica = shared.clone();
+            replica.publish_in_sequence((0..counts[end]).map(|index| (2 * index + end) % 600));
+            replica.reorder(*[1, 3, 7].choose(rng).unwrap())
+        });
+        let has_hint = counts[0] < 10 && rng.random();
+        let transcript = assert_exact_difference(replicas.each_ref().map(Replica::get_set), has_hint, seed);
+        let has_offer = transcript.messages.iter().any(|(_, message)| message[0] == OFFER_TAG);
+        assert_eq!(has_offer, counts == [100, 100], "seed {seed}");
+        let max_round_trips = if has_offer { 3 } else { 2 - usize::from(has_hint) };
+        assert!(transcript.round_trips <= max_round_trips, "seed {seed}");
+    }
 }
 
 #[test]
