@@ -1,16 +1,19 @@
-//! Identity logs that arrive outside a channel: in a contact ticket, an invite request or a peer's `Hello`.
+//! Excerpts of identity logs, which travel outside a channel: in a contact ticket or an invite message.
 
 use std::str::FromStr;
 
 use bytes::Bytes;
 use tangle_core::{
-    Graph, IdentityId, TicketError, VerifiedPost, decode_posts, decode_ticket, encode_ticket, verify_posts,
+    Graph, IdentityId, KeyProof, Post, PostEncoder, PublicKey, TicketError, VerifiedPost, decode_posts, decode_ticket,
+    encode_posts, encode_ticket, verify_posts,
 };
 
 use crate::limits::MAX_PRESENTED_IDENTITY_POSTS;
 use crate::{Error, Result};
 
 const CONTACT_PREFIX: &str = "contact";
+/// About 60 keys and revocations. A channel brings the rest of a longer log.
+const EXCERPT_PREFIX_BYTES: usize = 16 << 10;
 
 /// An identity with as much of its identity log as is known. It parses from an identity ID or a contact ticket.
 #[derive(Clone, Debug)]
@@ -28,6 +31,13 @@ impl Contact {
 
     /// Decodes an identity log from `encode_posts` whose first post is the root, and keeps its valid posts.
     pub(crate) fn from_encoded_log(encoded_log: Bytes) -> Result<Self> {
+        let posts = Self::decode_excerpt(encoded_log)?;
+        let identity = posts[0].id();
+        Ok(Self { identity, posts: Graph::new(identity).insert(posts).appended })
+    }
+
+    /// Returns the posts of an excerpt, root first. Those of its key proof may lack ancestors.
+    pub(crate) fn decode_excerpt(encoded_log: Bytes) -> Result<Vec<VerifiedPost>> {
         let create_error = |cause: &str| Error::InvalidInput(format!("the identity log {cause}"));
         let posts = decode_posts(encoded_log).map_err(|error| create_error(&format!("is malformed: {error}")))?;
         if posts.len() > MAX_PRESENTED_IDENTITY_POSTS {
@@ -37,12 +47,12 @@ impl Contact {
             )));
         }
         let root = posts.first().filter(|post| post.kind().is_root() && post.kind().is_in_identity_log());
-        let identity = root.ok_or_else(|| create_error("does not start with an `identity_root`"))?.id();
+        root.ok_or_else(|| create_error("does not start with an `identity_root`"))?;
         let (verified, invalid) = verify_posts(posts);
         if !invalid.is_empty() {
             return Err(create_error("has a post with an invalid signature"));
         }
-        Ok(Self { identity, posts: Graph::new(identity).insert(verified).appended })
+        Ok(verified)
     }
 }
 
@@ -58,6 +68,23 @@ impl FromStr for Contact {
         })?;
         Ok(Self { identity, posts: Vec::new() })
     }
+}
+
+/// Encodes the first [`EXCERPT_PREFIX_BYTES`] of `identity_log`, and then the rest of the key proof of `key`.
+pub(crate) fn encode_excerpt(identity_log: &Graph, key: &PublicKey) -> Bytes {
+    let (mut encoder, mut output, mut posts) = (PostEncoder::new(), Vec::new(), Vec::new());
+    for post in identity_log.iterate_control_posts(0..identity_log.len()) {
+        encoder.encode(post, &mut output);
+        if output.len() > EXCERPT_PREFIX_BYTES {
+            break;
+        }
+        posts.push(Post::clone(post));
+    }
+    let (prefix_count, proof) = (posts.len() as u32, KeyProof::from_log(identity_log, key));
+    let indexes = proof.iter().flat_map(KeyProof::posts).filter_map(|post| identity_log.get_index(&post.id()));
+    let rest = indexes.filter(|&index| index >= prefix_count).filter_map(|index| identity_log.get_control_post(index));
+    posts.extend(rest.map(|post| Post::clone(post)));
+    encode_posts(&posts).into()
 }
 
 pub(crate) fn encode_contact_ticket(encoded_log: &Bytes) -> String {

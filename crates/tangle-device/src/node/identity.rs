@@ -5,11 +5,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tangle_core::{
     Graph, IdentityId, KeyLevel, KeyProof, Kind, Post, PostId, Principal, PrincipalError, PublicKey, TangleId,
-    encode_posts,
 };
 use tangle_sync::{ControlMessage, Hello, Salt};
 
-use crate::contact::encode_contact_ticket;
+use crate::contact::{encode_contact_ticket, encode_excerpt};
 use crate::profile::{ProfileRecord, get_display_name};
 
 /// A copy of the identity log, because composing needs it beside a feed's graph, and its derived values.
@@ -26,6 +25,7 @@ pub(crate) struct IdentityState {
     /// The signer of each `revoke_key`.
     pub revocations: BTreeMap<PostId, PublicKey>,
     pub key_proof: Option<KeyProof>,
+    /// An excerpt of the log that proves this device's key.
     pub encoded_log: Bytes,
     pub contact: String,
 }
@@ -42,7 +42,12 @@ impl IdentityState {
         let is_added_by_recovery =
             recovery_posts().any(|post| matches!(post.kind(), Kind::AddKey { key: added, .. } if added == key));
         let revocations = posts.iter().filter(|post| post.kind().is_revocation());
-        let encoded_log = encode_posts(&posts).into();
+        let encoded_log = encode_excerpt(&log, key);
+        // A new device holds its `add_key` until the rest of a long log has arrived.
+        let find_held_proof = || {
+            let held_posts = log.list_held_posts().into_iter().map(Post::from);
+            KeyProof::from_posts(&Vec::from_iter(posts.iter().cloned().chain(held_posts)), key)
+        };
         Self {
             id,
             principal: log.get_principal(key),
@@ -52,7 +57,7 @@ impl IdentityState {
             local_recovery_key: recovery_key.filter(|_| is_added_by_recovery),
             revocations: revocations.map(|post| (post.id(), post.header().key)).collect(),
             contact: encode_contact_ticket(&encoded_log),
-            key_proof: KeyProof::from_log(&log, key),
+            key_proof: KeyProof::from_log(&log, key).or_else(find_held_proof),
             encoded_log,
             log,
         }
