@@ -39,6 +39,9 @@ pub(super) struct TailResult {
     missing: u64,
 }
 
+/// The answer, and the ranges of the receiver's log that the sender lacks.
+type Comparison = (TailResult, Vec<Range<u32>>);
+
 /// Tells whether comparing tails saves enough time to risk a further round trip.
 pub(super) fn has_many_chains(set: LogPrefix) -> bool {
     let head_count = u32::try_from(set.graph.get_head_count()).unwrap_or(u32::MAX);
@@ -55,12 +58,8 @@ impl Tail {
         }
     }
 
-    /// Returns the answer and the ranges of `set` that the sender lacks, or `None` if the base does not match.
-    pub fn compare(
-        &self,
-        set: LogPrefix,
-        salt: &Salt,
-    ) -> Result<Option<(TailResult, Vec<Range<u32>>)>, ReconcileError> {
+    /// Returns `None` if the base does not match.
+    pub fn compare(&self, set: LogPrefix, salt: &Salt) -> Result<Option<Comparison>, ReconcileError> {
         let (base_count, hasher) = (self.base_count, NameHasher::new(salt));
         if self.post_hashes.len() >= u64::BITS as usize {
             return Err(ReconcileError::Violation("a tail names more than 63 posts"));
