@@ -37,12 +37,18 @@ impl Harness {
 
     /// Like [`Self::start_network`], with `round_trip` between devices and relays. Relays reach each other directly.
     pub fn start_delayed_network(&self, relay_count: usize, round_trip: Duration) -> Result<Network> {
-        let mut network = self.create_proxied_network(relay_count)?;
+        let mut network = self.create_delayed_network(relay_count, round_trip)?;
+        network.start_relays()?;
+        Ok(network)
+    }
+
+    /// Like [`Self::start_delayed_network`], and starts no relay.
+    pub fn create_delayed_network(&self, relay_count: usize, round_trip: Duration) -> Result<Network> {
+        let network = self.create_proxied_network(relay_count)?;
         let proxies = network.relays.iter().filter_map(|relay| relay.proxy.as_ref());
         proxies.clone().for_each(|proxy| proxy.set_round_trip(round_trip));
         let addresses: Vec<_> = proxies.map(|proxy| proxy.target).collect();
         (0..relay_count).try_for_each(|index| network.set_peer_addresses(index, &addresses))?;
-        network.start_relays()?;
         Ok(network)
     }
 

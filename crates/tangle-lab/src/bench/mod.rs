@@ -1,6 +1,7 @@
 //! Benchmarks. Each runs on fresh data, checks its result and prints one object.
 
 pub mod adversarial;
+pub mod aged;
 pub mod backlog;
 pub mod city;
 pub mod failover;
@@ -33,6 +34,10 @@ pub enum Benchmark {
     Reconnect(reconnect::Args),
     /// Relays with their full share of the city's connections and tangles.
     Share(share::Args),
+    /// A relay's share of the city with full memberships and days of history.
+    AgedRelay(aged::relay::Args),
+    /// A device with a year of history, and a newcomer to its largest feed.
+    AgedDevice(aged::device::Args),
     /// The time to get over killed, frozen and cut-off relays, partitions and lost disks.
     Failover(failover::Args),
     /// Convergence after a partition, a one-way cut and a blackout of any length, in network namespaces.
@@ -66,6 +71,8 @@ pub enum Benchmark {
 pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
     match benchmark {
         Benchmark::City(args) => city::run(*args, output),
+        Benchmark::AgedRelay(args) => aged::relay::run(args, output),
+        Benchmark::AgedDevice(args) => aged::device::run(args, output),
         Benchmark::Failover(args) => failover::run(args, output),
         Benchmark::Outage(args) => outage::run(args, output),
         Benchmark::Fleet(args) => fleet::run(args, output),

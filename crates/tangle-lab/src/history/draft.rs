@@ -22,6 +22,11 @@ impl Draft {
         self.post.id()
     }
 
+    /// Returns the post with an all-zero signature, for code that verifies none.
+    pub fn trust(&self) -> VerifiedPost {
+        VerifiedPost::from_trusted_storage(self.post.clone())
+    }
+
     pub fn sign(&self) -> VerifiedPost {
         let (header, body) = (self.post.header().clone(), self.post.body().bytes_or_empty().clone());
         sign_post(header, body, &self.secret_key).expect("a generated post names its signing key")
@@ -40,9 +45,8 @@ pub fn sign_drafts(drafts: &[Draft]) -> Vec<VerifiedPost> {
     })
 }
 
-/// Returns the posts with all-zero signatures, for code that verifies none.
 pub fn trust_drafts(drafts: &[Draft]) -> Vec<VerifiedPost> {
-    drafts.iter().map(|draft| VerifiedPost::from_trusted_storage(draft.post.clone())).collect()
+    drafts.iter().map(Draft::trust).collect()
 }
 
 /// A key with its proofs in one tangle.

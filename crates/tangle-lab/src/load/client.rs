@@ -87,6 +87,15 @@ impl Client {
         progress
     }
 
+    /// Returns when the next session makes its first attempt.
+    fn get_next_connect_time(&self) -> Option<Duration> {
+        self.sessions.get(self.next_session_index)?;
+        match self.options.reconnect_interval {
+            Some(interval) => Some(self.start_time? + interval * self.next_session_index as u32),
+            None => (self.connecting_sessions.len() < MAX_CONNECTING_COUNT).then_some(Duration::ZERO),
+        }
+    }
+
     /// Starts an attempt at the session's relay, unless one is running.
     fn connect_session(&mut self, io: &mut dyn Io, index: usize) {
         let session = &mut self.sessions[index];
@@ -172,7 +181,12 @@ impl Client {
         if subscription.channel != Some(channel) {
             return Ok(());
         }
+        let feed = &self.population.feeds[subscription.feed];
         let deliveries = match ChannelMessage::decode(body)? {
+            ChannelMessage::BroadcastPosts(data) if let Some(bodies) = &feed.expected_bodies => {
+                subscription.find_bodies(bodies, data);
+                return Ok(());
+            }
             ChannelMessage::BroadcastPosts(data) => match self.decoded_broadcasts.get(data) {
                 Some(deliveries) => deliveries.clone(),
                 None => {
@@ -182,8 +196,13 @@ impl Client {
                 }
             },
             ChannelMessage::Posts { is_last, data } => {
-                let feed = &self.population.feeds[subscription.feed];
-                let posts = feed.decode_chunk(subscription.decoder.get_or_insert_default(), body.slice_ref(data))?;
+                let mut posts = Vec::new();
+                match &feed.expected_bodies {
+                    Some(bodies) => subscription.find_bodies(bodies, data),
+                    None => {
+                        posts = feed.decode_chunk(subscription.decoder.get_or_insert_default(), body.slice_ref(data))?
+                    }
+                }
                 subscription.decoder.take_if(|_| is_last);
                 subscription.received_bytes += data.len() as u64;
                 if !is_last || subscription.is_current {
@@ -194,6 +213,15 @@ impl Client {
             }
             ChannelMessage::Synced(status) => {
                 subscription.is_current = status.is_current && status.access == Access::Full;
+                if let Some(interval) = self.options.reconnect_interval
+                    && session.subscriptions.iter().all(|subscription| subscription.is_current)
+                {
+                    let offset = Some(interval * index as u32);
+                    self.progress.reconnected.record(compute_latency_ms(now.monotonic, self.start_time, offset));
+                    session.connection = None;
+                    self.session_indexes.remove(&channel.connection);
+                    io.close(channel.connection);
+                }
                 return Ok(());
             }
             ChannelMessage::Ack { committed_bytes, window_bytes } => {
@@ -286,7 +314,7 @@ impl Node for Client {
     }
 
     fn flush(&mut self, now: Time, io: &mut dyn Io) {
-        while self.next_session_index < self.sessions.len() && self.connecting_sessions.len() < MAX_CONNECTING_COUNT {
+        while self.get_next_connect_time().is_some_and(|time| time <= now.monotonic) {
             self.connect_session(io, self.next_session_index);
             self.next_session_index += 1;
         }
@@ -307,6 +335,6 @@ impl Node for Client {
 
     fn get_next_timeout(&self) -> Option<Duration> {
         let upload_time = self.start_time.zip(self.schedule.front()).map(|(start, (_, upload))| start + upload.offset);
-        Some(upload_time.map_or(self.retry_time, |time| time.min(self.retry_time)))
+        [upload_time, self.get_next_connect_time(), Some(self.retry_time)].into_iter().flatten().min()
     }
 }

@@ -9,6 +9,8 @@ mod runner;
 mod session;
 mod upload;
 
-pub use population::{BODY_BYTES, CHUNK_POST_COUNT, FeedSpec, Population, ScheduledPost, create_schedule};
+pub use population::{
+    BODY_BYTES, CHUNK_POST_COUNT, Feed, FeedSpec, Population, ScheduledPost, Upload, create_schedule,
+};
 pub use runner::{Load, LoadOptions, Progress, SessionSpec};
 pub use upload::upload_posts;

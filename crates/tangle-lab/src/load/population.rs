@@ -66,6 +66,13 @@ pub struct Upload {
     pub is_last: bool,
 }
 
+impl Upload {
+    /// Returns a self-contained chunk of `posts`, with the last one's ID.
+    pub fn new(feed: usize, offset: Duration, posts: &[VerifiedPost]) -> Self {
+        Self { feed, offset, id: posts[posts.len() - 1].id(), chunk: encode_chunk(posts), is_last: true }
+    }
+}
+
 /// The count and an order-independent checksum of some posts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
@@ -91,9 +98,17 @@ pub struct Feed {
     /// The scheduled posts, in order.
     pub uploads: Vec<Upload>,
     pub expected: Tally,
+    /// If present, readers decode nothing, which spares them a graph. They search the chunks for these bodies, in order.
+    pub expected_bodies: Option<Vec<Bytes>>,
 }
 
 impl Feed {
+    /// Returns a feed that the relays have up to `checkpoint`, without uploads.
+    pub fn new(id: TangleId, owner: usize, checkpoint: Checkpoint) -> Self {
+        let (setup_uploads, setup_graph, uploads, expected, expected_bodies) = Default::default();
+        Self { id, owner, setup_uploads, setup_checkpoint: checkpoint, setup_graph, uploads, expected, expected_bodies }
+    }
+
     /// Decodes the next chunk of a stream that continues the setup.
     pub fn decode_chunk(&self, decoder: &mut PostDecoder, mut chunk: Bytes) -> Result<Vec<Post>> {
         if let Some(graph) = self.setup_graph.as_ref().filter(|_| Dictionary::has_references(&chunk)) {
@@ -214,7 +229,7 @@ impl<'a> FeedBuilder<'a> {
                 content.posts.iter().for_each(|post| expected.add_post(&post.id()));
                 appended.extend(graph.insert(content.posts).appended);
             }
-            let mut upload = self.create_upload(&graph, &appended, offsets[offsets.len() - 1]);
+            let mut upload = Upload::new(self.index, offsets[offsets.len() - 1], &appended);
             if spec.is_chunked {
                 let mut chunk = Vec::new();
                 appended.iter().for_each(|post| encoder.encode(post, &mut chunk));
@@ -222,7 +237,16 @@ impl<'a> FeedBuilder<'a> {
             }
             uploads.push(upload);
         }
-        Ok(Feed { id: root.tangle, owner: spec.owner, setup_uploads, setup_checkpoint, setup_graph, uploads, expected })
+        Ok(Feed {
+            id: root.tangle,
+            owner: spec.owner,
+            setup_uploads,
+            setup_checkpoint,
+            setup_graph,
+            uploads,
+            expected,
+            expected_bodies: None,
+        })
     }
 
     fn create_composer<'b>(&'b mut self, (person, identity_log): &'b (&Person, Graph)) -> Composer<'b> {
@@ -231,18 +255,7 @@ impl<'a> FeedBuilder<'a> {
     }
 
     fn append_posts(&self, graph: &mut Graph, posts: Vec<VerifiedPost>, offset: Duration) -> Upload {
-        let appended = graph.insert(posts).appended;
-        self.create_upload(graph, &appended, offset)
-    }
-
-    fn create_upload(&self, graph: &Graph, appended: &[VerifiedPost], offset: Duration) -> Upload {
-        Upload {
-            feed: self.index,
-            offset,
-            id: graph.get_id(graph.len() - 1),
-            chunk: encode_chunk(appended),
-            is_last: true,
-        }
+        Upload::new(self.index, offset, &graph.insert(posts).appended)
     }
 
     /// Returns a text body of [`BODY_BYTES`] that ends with `offset`.

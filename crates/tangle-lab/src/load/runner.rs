@@ -26,6 +26,9 @@ pub struct LoadOptions {
     pub max_unsaved_count: usize,
     /// Whether the sessions upload the feeds' roots and grants instead of their scheduled posts.
     pub is_setup: bool,
+    /// If present, each thread's sessions connect at this interval from the start of the schedule, and disconnect once
+    /// they are current.
+    pub reconnect_interval: Option<Duration>,
 }
 
 impl LoadOptions {
@@ -34,7 +37,7 @@ impl LoadOptions {
         let get_address =
             |relay: &Relay| relay.proxy.as_ref().map_or(relay.address.clone(), |proxy| proxy.target.to_string());
         let addresses = network.relays.iter().map(get_address).collect();
-        Self { addresses, thread_count, max_unsaved_count: usize::MAX, is_setup: false }
+        Self { addresses, thread_count, max_unsaved_count: usize::MAX, is_setup: false, reconnect_interval: None }
     }
 }
 
@@ -73,6 +76,7 @@ pub struct Progress {
     pub upload_count: u64,
     pub saved: Latencies,
     pub delivered: Latencies,
+    pub reconnected: Latencies,
     /// Subscriptions that are not current.
     pub stale_count: u64,
     /// Readers' subscriptions that have not received exactly the scheduled posts.
@@ -92,6 +96,7 @@ impl Progress {
         self.upload_count += other.upload_count;
         self.saved.merge(&other.saved);
         self.delivered.merge(&other.delivered);
+        self.reconnected.merge(&other.reconnected);
         self.stale_count += other.stale_count;
         self.incomplete_count += other.incomplete_count;
         self.disconnect_count += other.disconnect_count;
@@ -123,7 +128,7 @@ impl Load {
         Ok(load)
     }
 
-    pub(super) fn start(population: &Arc<Population>, options: &LoadOptions, specs: Vec<SessionSpec>) -> Result<Self> {
+    pub fn start(population: &Arc<Population>, options: &LoadOptions, specs: Vec<SessionSpec>) -> Result<Self> {
         raise_open_file_limit();
         let start_thread =
             |index| start_client(population, options, specs.iter().skip(index).step_by(options.thread_count));

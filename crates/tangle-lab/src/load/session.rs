@@ -10,7 +10,7 @@ use tangle_sync::{
     send_control_message,
 };
 
-use super::population::{Population, Tally, Upload};
+use super::population::{Feed, Population, Tally, Upload};
 
 /// The channel of one feed. It always opens from the feed's setup checkpoint, so it starts its tally again.
 #[derive(Default)]
@@ -21,10 +21,29 @@ pub(super) struct Subscription {
     pub tally: Tally,
     /// The highest count of `tally`. Posts up to it are repetitions after a reopening, and have no latency.
     pub seen_count: u64,
+    /// The number of the feed's `expected_bodies` that have arrived.
+    found_body_count: usize,
     pub decoder: Option<Box<PostDecoder>>,
     pub received_bytes: u64,
     sent_bytes: u64,
     pub limit_bytes: u64,
+}
+
+impl Subscription {
+    fn is_complete(&self, feed: &Feed) -> bool {
+        feed.expected_bodies
+            .as_ref()
+            .map_or(self.tally == feed.expected, |bodies| self.found_body_count == bodies.len())
+    }
+
+    pub fn find_bodies(&mut self, expected_bodies: &[bytes::Bytes], mut chunk: &[u8]) {
+        while let Some(body) = expected_bodies.get(self.found_body_count)
+            && let Some(offset) = chunk.windows(body.len()).position(|window| window == &body[..])
+        {
+            chunk = &chunk[offset + body.len()..];
+            self.found_body_count += 1;
+        }
+    }
 }
 
 pub(super) struct Session {
@@ -70,7 +89,7 @@ impl Session {
     pub fn count_unfinished(&mut self, population: &Population) -> (u64, u64) {
         *self.unfinished_counts.get_or_insert_with(|| {
             let is_incomplete =
-                |entry: &&Subscription| self.is_reader && entry.tally != population.feeds[entry.feed].expected;
+                |entry: &&Subscription| self.is_reader && !entry.is_complete(&population.feeds[entry.feed]);
             let stale_count = self.subscriptions.iter().filter(|entry| !entry.is_current).count();
             (stale_count as u64, self.subscriptions.iter().filter(is_incomplete).count() as u64)
         })

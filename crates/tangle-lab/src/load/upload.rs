@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tangle_core::{Checkpoint, PostEncoder, PostId, TangleId, VerifiedPost};
 use tangle_harness::Network;
 
-use super::population::{Feed, Person, Tally, Upload};
+use super::population::{Feed, Person, Upload};
 use super::{Load, LoadOptions, Population, Progress, SessionSpec};
 use crate::history;
 
@@ -23,15 +23,7 @@ pub fn upload_posts(
     (feed, checkpoint): (TangleId, Checkpoint),
     posts: &[VerifiedPost],
 ) -> Result<Instant> {
-    let feed = Feed {
-        id: feed,
-        owner: 0,
-        setup_uploads: Vec::new(),
-        setup_checkpoint: checkpoint,
-        setup_graph: None,
-        uploads: list_uploads(posts),
-        expected: Tally::default(),
-    };
+    let feed = Feed { uploads: list_uploads(posts), ..Feed::new(feed, 0, checkpoint) };
     let population = Arc::new(Population { people: vec![Person::from(person)], feeds: vec![feed] });
     // Unlike the load, this takes the proxies in front of the relays.
     let addresses = network.relays.iter().map(|relay| relay.address.clone()).collect();

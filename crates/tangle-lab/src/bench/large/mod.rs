@@ -7,3 +7,6 @@ mod live;
 pub mod new_device;
 mod operation_list;
 pub mod operations;
+
+pub use fixture::create_texts;
+pub use live::measure_live_latency;
