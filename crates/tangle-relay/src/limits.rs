@@ -121,6 +121,27 @@ pub const MAX_SESSION_RECEIPTS: usize = 4096;
 pub const STORAGE_COUNTER_STEP_BYTES: u64 = 1 << 20;
 /// Beyond this many identities, a home forgets unwritten counters below a sixteenth of that step.
 pub const MAX_STORAGE_COUNTERS: usize = 200_000;
+/// Past `identity_storage_bytes`, and up to twice that, a device may upload until it has this fraction of it.
+pub const DEVICE_RESERVE_DIVISOR: u64 = 8;
+/// Revocations take at most this many times `identity_storage_bytes` out of one identity's quota.
+pub const MAX_RELEASED_STORAGE_FACTOR: u64 = 4;
+
+pub(crate) const DAY: Duration = Duration::from_secs(24 * 3600);
+/// What one device may upload to one tangle of posts under a `reader` grant, and of identity posts.
+pub const READER_POST_BYTES_PER_DAY: u64 = 512 << 10;
+pub const IDENTITY_POST_BYTES_PER_DAY: u64 = 8 << 20;
+/// The same in revocation uploads, and what it may upload there of all other posts.
+pub const REVOCATION_READER_POST_BYTES_PER_DAY: u64 = 2 << 20;
+pub const REVOCATION_IDENTITY_POST_BYTES_PER_DAY: u64 = 32 << 20;
+pub const REVOCATION_OTHER_POST_BYTES_PER_DAY: u64 = 512 << 20;
+/// All keys of an identity together get this many times one device's daily quota. A stolen `standard` device reaches
+/// three shares: its own, that of app keys and that of revoked keys.
+pub const IDENTITY_QUOTA_FACTOR: u64 = 4;
+/// The bytes that a session may send when its identity or address has exhausted a limit.
+pub const UPLOAD_RESERVE: Rate = Rate::per_second(256, 32 << 10);
+pub const REQUEST_RESERVE: Rate = Rate::per_second(4 << 10, 256 << 10);
+/// The reserves' bursts and the revocation uploads of one address each get its daily storage limit, and at least this.
+pub const MIN_ADDRESS_RESERVE_BYTES_PER_DAY: u64 = 4 << 30;
 
 pub const MAX_MAILBOX_MESSAGE_BYTES: usize = 256 << 10;
 pub const MAX_MAILBOX_MESSAGES: usize = 1024;

@@ -39,6 +39,11 @@ impl TokenBucket {
         Ok(())
     }
 
+    /// Undoes the taking of `token_count`.
+    pub fn return_tokens(&mut self, token_count: u64, rate: Rate) {
+        self.full_time = self.full_time.saturating_sub(rate.get_refill_time(token_count));
+    }
+
     /// Returns the time from which [`take_tokens`](Self::take_tokens) succeeds.
     pub fn get_ready_time(&self, rate: Rate) -> Duration {
         self.full_time.saturating_sub(rate.get_refill_time(rate.burst_count))

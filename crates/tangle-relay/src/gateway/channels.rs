@@ -9,6 +9,7 @@ use tangle_sync::{
 };
 
 use super::Gateway;
+use super::rate_limit::Traffic;
 use super::routes::{Delivery, Route, RouteId};
 use crate::context::Context;
 use crate::limits::{MAX_LINK_QUEUE_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, REQUEST_COST_BYTES};
@@ -47,14 +48,21 @@ impl Gateway {
             }
             (Ok(_), None) => {}
             (Ok(ChannelMessage::Close(_)), Some(route)) => self.close_route(context, route, None, true),
-            (Ok(ChannelMessage::Posts { .. }), Some(route)) => self.forward_upload(context, device, route, body),
+            (Ok(ChannelMessage::Posts { data, .. }), Some(route)) => {
+                self.forward_upload(context, route, body, data.len())
+            }
             (Ok(message), Some(route)) => {
                 // The device has sent `Synced` behind posts that the gateway discarded, so it would be untrue.
                 let is_refusing = self.routes.get_route(route).is_some_and(|route| route.is_refusing);
                 let result = match message {
                     ChannelMessage::Synced(_) if is_refusing => return,
                     ChannelMessage::Synced(_) | ChannelMessage::Ack { .. } => Ok(()),
-                    _ => self.charge_session(context, device.connection, body.len() as u64 + REQUEST_COST_BYTES, false),
+                    _ => self.charge_session(
+                        context,
+                        device.connection,
+                        body.len() as u64 + REQUEST_COST_BYTES,
+                        Traffic::Request,
+                    ),
                 };
                 match result {
                     Ok(()) => send_channel_body(context.io, route.to_channel(), body),
@@ -72,7 +80,7 @@ impl Gateway {
         length: usize,
         reader: Reader,
     ) -> Result<RouteId, Refusal> {
-        self.charge_session(context, device.connection, length as u64 + REQUEST_COST_BYTES, false)?;
+        self.charge_session(context, device.connection, length as u64 + REQUEST_COST_BYTES, Traffic::Request)?;
         let session = self.sessions.get_mut(&device.connection).expect("the caller has the session's reader");
         let limits = &context.options.limits;
         if session.routes.len() >= limits.max_subscriptions_per_connection {
@@ -90,20 +98,22 @@ impl Gateway {
             return Err(refusal);
         }
         session.routes.insert(device.number, route);
+        if open.features.contains(Features::REVOCATION_UPLOAD) && reader.may_revoke() {
+            self.routes.get_route(route).into_iter().for_each(|route| route.traffic = Traffic::RevocationUpload);
+        }
         let message =
             ChannelMessage::ProxiedOpen { reader, salt: session.salt, gateway_features: Features::SUPPORTED, open };
         send_channel_message(context.io, route.to_channel(), &message);
         Ok(route)
     }
 
-    fn forward_upload(&mut self, context: &mut Context, device: ChannelId, id: RouteId, body: &[u8]) {
-        if self.routes.get_route(id).is_none_or(|route| route.is_refusing) {
-            return;
-        }
+    fn forward_upload(&mut self, context: &mut Context, id: RouteId, body: &[u8], data_bytes: usize) {
+        let Some(&mut Route { device, traffic, is_refusing: false, .. }) = self.routes.get_route(id) else { return };
         let result = check_link_queue(context, id.link)
-            .and_then(|()| self.charge_session(context, device.connection, body.len() as u64, true));
+            .and_then(|()| self.charge_session(context, device.connection, body.len() as u64, traffic));
         match (result, self.routes.get_route(id)) {
-            (Ok(()), _) => {
+            (Ok(()), Some(route)) => {
+                route.uploaded_bytes = route.uploaded_bytes.wrapping_add(data_bytes as u32);
                 self.forward_receipts(context, device.connection, id.link);
                 send_channel_body(context.io, id.to_channel(), body);
             }
@@ -111,7 +121,22 @@ impl Gateway {
                 route.is_refusing = true;
                 send_channel_message(context.io, device, &ChannelMessage::Refuse(refusal));
             }
-            (Err(_), None) => {}
+            (_, None) => {}
+        }
+    }
+
+    /// Stops a route's uploads after its home's refusal. What the home discards no longer counts as stored.
+    fn refund_upload(&mut self, context: &Context, id: RouteId, admitted_bytes: u32) {
+        let Some(route) = self.routes.get_route(id) else { return };
+        route.is_refusing = true;
+        let byte_count = std::mem::replace(&mut route.uploaded_bytes, admitted_bytes).wrapping_sub(admitted_bytes);
+        if let Some(session) = self.sessions.get_mut(&route.device.connection) {
+            self.rate_limiter.refund_storage(
+                &context.options.limits,
+                &mut session.reserve,
+                route.traffic,
+                byte_count.into(),
+            );
         }
     }
 
@@ -127,6 +152,7 @@ impl Gateway {
         match ChannelMessage::decode(body) {
             Ok(ChannelMessage::Live) => self.routes.set_delivery(id, Delivery::Live),
             Ok(ChannelMessage::Close(reason)) => self.close_route(context, id, Some(reason), false),
+            Ok(ChannelMessage::Admitted(byte_count)) => self.refund_upload(context, id, byte_count),
             Ok(ChannelMessage::Posts { .. }) if self.is_over_budget(context, device.connection) => {
                 context.counters.slow_consumer_count += 1;
                 let refusal = context.create_refusal(

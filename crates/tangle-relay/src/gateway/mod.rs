@@ -14,7 +14,6 @@ mod session;
 mod speculation;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
@@ -49,10 +48,7 @@ pub(crate) struct Gateway {
     unchecked_bytes: usize,
     /// The devices whose send queues may be long, so that a check need not visit the idle ones.
     unchecked_connections: HashSet<ConnectionId>,
-    /// Uploads and requests have separate buckets, so that a device past its upload rate still reads.
-    identity_rates: RateLimiter<([u8; 32], bool)>,
-    address_rates: RateLimiter<(IpAddr, bool)>,
-    address_storage: RateLimiter<IpAddr>,
+    rate_limiter: RateLimiter,
 }
 
 impl Gateway {
@@ -172,9 +168,7 @@ impl Gateway {
     }
 
     pub fn remove_expired_state(&mut self, now: Duration) {
-        self.identity_rates.remove_full_buckets(now);
-        self.address_rates.remove_full_buckets(now);
-        self.address_storage.remove_full_buckets(now);
+        self.rate_limiter.remove_full_buckets(now);
     }
 
     /// Lists the sessions in a deterministic order.

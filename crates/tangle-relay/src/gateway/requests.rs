@@ -10,6 +10,7 @@ use tangle_sync::{
 };
 
 use super::Gateway;
+use super::rate_limit::Traffic;
 use super::session::{Session, send_request};
 use crate::context::Context;
 use crate::limits::{
@@ -30,16 +31,20 @@ impl Gateway {
         message: ControlMessage,
         length: usize,
     ) {
-        let (cost, is_stored) = match &message {
-            ControlMessage::MailboxPut { .. } => (length as u64 * MAILBOX_COST_FACTOR, true),
-            ControlMessage::Receipt(_) => (length as u64 + RECEIPT_COST_BYTES, false),
-            _ => (length as u64 + REQUEST_COST_BYTES, false),
+        let (cost, traffic) = match &message {
+            ControlMessage::MailboxPut { .. } => (length as u64 * MAILBOX_COST_FACTOR, Traffic::Upload),
+            ControlMessage::Receipt(_) => (length as u64 + RECEIPT_COST_BYTES, Traffic::Request),
+            _ => (length as u64 + REQUEST_COST_BYTES, Traffic::Request),
         };
-        let result = self.charge_session(context, connection, cost, is_stored);
+        let result = self.charge_session(context, connection, cost, traffic);
         let Some(session) = self.sessions.get_mut(&connection) else { return };
         let result = result.and_then(|()| match message {
             ControlMessage::ReceiptRequest(posts) if session.reader.is_some() => {
                 request_receipts(context, connection, &posts);
+                Ok(())
+            }
+            ControlMessage::HomesRequest(tangles) if session.reader.is_some() => {
+                send_homes(context, connection, &tangles);
                 Ok(())
             }
             ControlMessage::Receipt(receipt) => {
@@ -125,6 +130,16 @@ fn request_receipts(context: &mut Context, connection: ConnectionId, posts: &[(T
     for (relay, posts) in requests {
         send_request(context, relay, connection, SessionRequest::Receipts(posts));
     }
+}
+
+/// Names the relays that [`request_receipts`] asks.
+fn send_homes(context: &mut Context, connection: ConnectionId, tangles: &[TangleId]) {
+    let list_homes = |tangle: &TangleId| {
+        let relays = context.mesh.list_active(&tangle.0, &mut CachedHomes::default());
+        (*tangle, relays.into_iter().map(|relay| context.mesh.get_key(relay)).collect())
+    };
+    let homes = tangles.iter().take(MAX_RECEIPT_REQUEST_IDS).map(list_homes).collect();
+    send_control_message(context.io, connection, &ControlMessage::Homes(homes));
 }
 
 fn put_message(

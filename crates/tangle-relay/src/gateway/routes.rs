@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use tangle_core::TangleId;
 use tangle_sync::{ChannelId, ConnectionId};
 
+use super::rate_limit::Traffic;
 use crate::limits::{LIVE_BURST_BYTES, LIVE_BYTES_PER_SECOND};
 use crate::mesh::{CachedHomes, Mesh};
 use crate::placement::RelayId;
@@ -29,6 +30,10 @@ pub(super) struct Route {
     pub tangle: TangleId,
     /// Whether the gateway has refused an upload, and discards the rest.
     pub is_refusing: bool,
+    /// What its uploads count as.
+    pub traffic: Traffic,
+    /// The `Posts` data that went to the home, modulo 2^32.
+    pub uploaded_bytes: u32,
     /// Whether the device's authentication is outstanding, so that it may be sent nothing from the home.
     pub is_speculative: bool,
     /// The index in the subscription's `followers`.
@@ -128,7 +133,18 @@ impl RouteTable {
             route_number: id.number,
             delivery: Delivery::Skipped,
         });
-        self.routes.insert(id, Route { device, tangle, is_refusing: false, is_speculative: false, follower_index });
+        self.routes.insert(
+            id,
+            Route {
+                device,
+                tangle,
+                is_refusing: false,
+                traffic: Traffic::Upload,
+                uploaded_bytes: 0,
+                is_speculative: false,
+                follower_index,
+            },
+        );
         id
     }
 

@@ -1,20 +1,20 @@
 //! A device's session: its `Hello`, its authentication by the identity's home, its limits and its end.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tangle_core::{IdentityId, PostId, PublicKey};
 use tangle_sync::limits::GATEWAY_KEEPALIVE;
 use tangle_sync::{
-    CloseReason, ConnectionId, ConnectionInfo, ControlMessage, Features, Frame, Hello, KeyStatus, MailboxId, Rate,
-    Reader, Refusal, RefusalCode, Salt, send_control_message,
+    CloseReason, ConnectionId, ConnectionInfo, ControlMessage, Features, Frame, Hello, KeyStatus, MailboxId, Reader,
+    Refusal, RefusalCode, Salt, send_control_message,
 };
 
+use super::Gateway;
+use super::rate_limit::{SessionReserve, Traffic};
 use super::routes::RouteId;
 use super::speculation::Speculation;
-use super::{Gateway, get_limited_address};
 use crate::context::Context;
 use crate::limits::{
     AUTHENTICATION_TIMEOUT, MAX_DEVICE_FRAME_BYTES, MAX_PENDING_BYTES, MAX_PENDING_SESSION_BYTES, MAX_PENDING_SESSIONS,
@@ -26,12 +26,10 @@ use crate::placement::{RelayId, RelaySet};
 
 /// The memory that a deferred frame takes beyond its bytes.
 const DEFERRED_FRAME_OVERHEAD_BYTES: usize = 2 * size_of::<Frame>();
-const SECOND: Duration = Duration::from_secs(1);
-const DAY: Duration = Duration::from_secs(24 * 3600);
 
 pub(super) struct Session {
     pub key: PublicKey,
-    address: IpAddr,
+    pub reserve: SessionReserve,
     pub salt: Salt,
     pub identity: Option<IdentityId>,
     key_proof: Bytes,
@@ -66,7 +64,7 @@ impl Gateway {
         let proof_bytes = key_proof.len();
         let session = Session {
             key: info.peer_key,
-            address: get_limited_address(info.remote_ip),
+            reserve: SessionReserve::new(info.remote_ip, context.now.monotonic),
             salt,
             identity,
             key_proof,
@@ -117,7 +115,7 @@ impl Gateway {
                 OVERLOAD_RETRY_DELAY,
             ));
         }
-        self.charge_session(context, connection, proof_bytes as u64, false)
+        self.charge_session(context, connection, proof_bytes as u64, Traffic::Request)
     }
 
     /// Makes sure that an active relay authenticates the session, and that all active ones know of its watches.
@@ -250,39 +248,23 @@ impl Gateway {
         }
     }
 
-    /// Counts `byte_count` against the rates of the session's address and identity and, if the bytes are to be
-    /// stored, against the address's daily storage.
+    /// Counts `byte_count` against the limits of the session's address and identity.
     pub(super) fn charge_session(
         &mut self,
         context: &mut Context,
         connection: ConnectionId,
         byte_count: u64,
-        is_stored: bool,
+        traffic: Traffic,
     ) -> Result<(), Refusal> {
-        let Some(session) = self.sessions.get(&connection) else { return Ok(()) };
-        let (limits, now) = (&context.options.limits, context.now.monotonic);
-        let create_rate = |token_count, period, burst_count| Rate { token_count, period, burst_count };
+        let Some(session) = self.sessions.get_mut(&connection) else { return Ok(()) };
         // A revoked or unknown key has a bucket of its own, so that it cannot use up the identity's.
         let account = match &session.reader {
             Some(Reader::Key(principal)) => principal.identity.0,
             _ => session.key.0,
         };
-        let rate = create_rate(limits.identity_upload_bytes_per_second, SECOND, limits.identity_upload_burst_bytes);
-        if let Err(delay) = self.identity_rates.take_bytes((account, is_stored), byte_count, rate, now) {
-            let reason = format!("the identity exceeds the upload rate of {} bytes per second", rate.token_count);
-            return Err(context.create_refusal(RefusalCode::UploadRate, reason, delay.max(OVERLOAD_RETRY_DELAY)));
-        }
-        let rate = create_rate(limits.address_upload_bytes_per_second, SECOND, limits.address_upload_burst_bytes);
-        if let Err(delay) = self.address_rates.take_bytes((session.address, is_stored), byte_count, rate, now) {
-            let reason = format!("the address exceeds the upload rate of {} bytes per second", rate.token_count);
-            return Err(context.create_refusal(RefusalCode::UploadRate, reason, delay.max(OVERLOAD_RETRY_DELAY)));
-        }
-        let rate = create_rate(limits.address_storage_bytes_per_day, DAY, limits.address_storage_bytes_per_day);
-        if is_stored && let Err(delay) = self.address_storage.take_bytes(session.address, byte_count, rate, now) {
-            let reason = format!("the address exceeds the storage limit of {} bytes per day", rate.token_count);
-            return Err(context.create_refusal(RefusalCode::AddressStorage, reason, delay.max(OVERLOAD_RETRY_DELAY)));
-        }
-        Ok(())
+        let policy = (context.now.monotonic, &context.options.limits);
+        let result = self.rate_limiter.charge_traffic(policy, (account, &mut session.reserve), traffic, byte_count);
+        result.map_err(|refusal| context.counters.record_refusal(refusal))
     }
 
     pub(super) fn expire_pending_sessions(&mut self, context: &mut Context) {

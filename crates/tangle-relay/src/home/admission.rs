@@ -1,190 +1,192 @@
-//! Which uploads a home takes: storage quotas, and the drain window of keys that can no longer write.
+//! Which uploads a home takes from devices: by the grace periods of their authors, and the quotas of their uploaders.
 //!
-//! A refusal is not a verdict. The same posts are taken from a member, from a relay, or with a relay's receipt.
+//! A refusal is not a verdict. The same posts are taken from a relay, or from a member with room in its quotas.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
-use foldhash::HashMap;
-use tangle_core::{Graph, IdentityId, Kind, Post, PublicKey, ReadAccess, TangleId, WriteStatus};
-use tangle_store::Store;
+use tangle_core::limits::MAX_CLEAR_BODY_BYTES;
+use tangle_core::{IdentityId, KeyLevel, Kind, Post, PublicKey, ReadAccess, TangleId};
+use tangle_store::{Store, StoreError};
 use tangle_sync::{Reader, Refusal, RefusalCode, Time, Upload};
 
+use super::HOME_SOURCE;
+use super::daily_quota::{DailyQuotas, UploadSize};
 use super::evidence::ReceiptEvidence;
-use super::{HOME_SOURCE, decode_number};
-use crate::limits::{
-    MAX_STORAGE_COUNTERS, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, RelayLimits, STORAGE_COUNTER_STEP_BYTES,
-};
+use super::grace_period::GracePeriods;
+use super::storage_quota::StorageQuota;
+use crate::limits::{OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, RelayLimits};
 
-/// Followed by a tangle and a key, or by a tangle alone for the shared window. The value is the start in Unix ms.
-const DRAIN_WINDOW_PREFIX: &[u8] = b"relay/drain/";
-/// Followed by an identity. The value is the number of bytes that it has uploaded, in steps.
-const STORAGE_PREFIX: &[u8] = b"relay/storage/";
-/// What a post counts against the storage quota beyond its body and references.
+/// What a post counts against a quota beyond its body, references and subjects.
 const POST_OVERHEAD_BYTES: usize = 160;
 
-/// Follows the start time of a window that a new grant may end. One that a revoked key opened has none, since the feed
-/// may have no notice of that revocation.
-const RESETTABLE_SUFFIX: &[u8] = &[1];
-
 /// The clock and the limits that a decision uses.
-type Policy<'a> = (Time, &'a RelayLimits);
+pub(super) type Policy<'a> = (Time, &'a RelayLimits);
+
+/// A share of an identity's quotas. Any device can add app keys, so those have one share together.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Account {
+    Device(PublicKey),
+    AppKeys,
+    RevokedKeys,
+}
+
+pub(super) struct Uploader {
+    pub identity: IdentityId,
+    pub key: PublicKey,
+    pub account: Account,
+}
+
+impl Uploader {
+    /// Returns `None` for a relay.
+    fn from_reader(reader: &Reader) -> Option<Self> {
+        let (identity, key, account) = match reader {
+            Reader::Relay => return None,
+            Reader::Key(app) if app.level == KeyLevel::App => (app.identity, app.key, Account::AppKeys),
+            Reader::Key(device) => (device.identity, device.key, Account::Device(device.key)),
+            Reader::RevokedKey { identity, key } => (*identity, *key, Account::RevokedKeys),
+        };
+        Some(Self { identity, key, account })
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Admission {
     pub(super) evidence: ReceiptEvidence,
-    /// Bytes that are not yet in an identity's stored counter.
-    uncounted_bytes: HashMap<IdentityId, u64>,
+    grace_periods: GracePeriods,
+    storage_quota: StorageQuota,
+    daily_quotas: DailyQuotas,
 }
 
 impl Admission {
     pub fn admit_upload(&mut self, store: &mut Store, policy: Policy, upload: &mut Upload) -> Result<(), Refusal> {
-        let (identity, key, is_revoked) = match upload.uploader {
-            Reader::Relay => return Ok(()),
-            Reader::Key(principal) => (principal.identity, principal.key, false),
-            Reader::RevokedKey { identity, key } => (*identity, *key, true),
-        };
-        let tangle = upload.tangle;
-        let convert_error =
-            |error| Refusal::new(RefusalCode::StoreUnavailable, format!("{error}"), OVERLOAD_RETRY_DELAY);
-        let graph = store.get_graph(tangle).map_err(convert_error)?;
-        graph.inspect(|graph| graph.prefetch_ids(upload.posts));
-        let new_posts = upload.posts.iter().filter(|post| graph.is_none_or(|graph| !graph.contains(&post.id())));
-        // Bare revocations pass a full quota, so that a thief cannot prevent them by filling it.
-        let byte_count = new_posts.filter(|post| !is_bare_revocation(post)).map(estimate_stored_bytes).sum::<usize>();
-        let is_member = matches!(upload.uploader, Reader::Key(principal) if identity == *tangle
-            || graph.is_some_and(|graph| graph.get_role(&identity).is_some() && graph.get_read_access(principal) == ReadAccess::Full));
-        let revoked_key = is_revoked.then_some(key);
-        if !is_member && let Err(refusal) = use_drain_windows(store, policy, tangle, upload.posts, revoked_key) {
-            let mut receipted = self.evidence.take_receipted_posts(&key, upload);
-            if use_drain_windows(store, policy, tangle, upload.posts, revoked_key).is_ok() {
-                receipted.append(upload.posts);
-                *upload.posts = receipted;
-                return Ok(());
-            }
-            if !receipted.is_empty() {
-                store.submit(*tangle, receipted, HOME_SOURCE).map_err(convert_error)?;
-            }
-            return if self.evidence.defer_posts(&key, upload) { Ok(()) } else { Err(refusal) };
+        let Some(uploader) = Uploader::from_reader(upload.uploader) else { return Ok(()) };
+        let is_member = store.read_uncommitted_graph(upload.tangle, |graph| {
+            matches!(upload.uploader, Reader::Key(principal) if uploader.identity == *upload.tangle
+                || graph.get_role(&uploader.identity).is_some() && graph.get_read_access(principal) == ReadAccess::Full)
+        });
+        match is_member.map_err(convert_store_error)? {
+            true => self.charge_upload(store, policy, &uploader, upload),
+            false => self.admit_from_non_member(store, policy, &uploader, upload),
         }
-        self.charge_storage(store, policy.1, &identity, byte_count as u64)
     }
 
-    fn charge_storage(
+    /// Acts on the grants and key revocations among the committed entries `range`.
+    pub(super) fn handle_commit(
         &mut self,
         store: &mut Store,
-        limits: &RelayLimits,
-        identity: &IdentityId,
-        byte_count: u64,
-    ) -> Result<(), Refusal> {
-        if byte_count == 0 {
-            return Ok(());
+        policy: Policy,
+        tangle: &TangleId,
+        range: Range<u32>,
+    ) -> Result<(), StoreError> {
+        let (granted, has_key_revocation) = store.read_graph(tangle, |graph| {
+            let (mut granted, mut has_key_revocation) = (Vec::new(), false);
+            for post in graph.iterate_control_posts(range.start..range.end.min(graph.len())) {
+                match post.kind() {
+                    Kind::Grant { identities, .. } => granted.extend_from_slice(identities),
+                    Kind::RevokeKey { .. } => has_key_revocation |= post.tangle() == *tangle,
+                    _ => {}
+                }
+            }
+            (granted, has_key_revocation)
+        })?;
+        if has_key_revocation {
+            self.storage_quota.release_revoked_keys(store, policy.1.identity_storage_bytes, tangle)?;
         }
-        let key = [STORAGE_PREFIX, &identity.0].concat();
-        let counted_bytes = store.get_value(&key).and_then(decode_number).unwrap_or(0);
-        let uncounted_bytes = self.uncounted_bytes.entry(*identity).or_default();
-        let total_bytes = counted_bytes + *uncounted_bytes + byte_count;
-        if total_bytes > limits.identity_storage_bytes {
-            let limit = limits.identity_storage_bytes;
-            let reason = format!("the identity exceeds its storage limit of {limit} bytes on this relay");
-            return Err(Refusal::new(RefusalCode::IdentityStorage, reason, POLICY_RETRY_DELAY));
-        }
-        *uncounted_bytes += byte_count;
-        if *uncounted_bytes >= STORAGE_COUNTER_STEP_BYTES {
-            self.uncounted_bytes.remove(identity);
-            store.put_value(&key, total_bytes.to_le_bytes().to_vec());
-        }
-        Ok(())
+        if granted.is_empty() { Ok(()) } else { self.grace_periods.handle_grant(store, policy, tangle, &granted) }
     }
 
-    /// Forgets the small uncounted amounts if very many identities have one.
-    pub fn trim_storage_counters(&mut self) {
-        if self.uncounted_bytes.len() > MAX_STORAGE_COUNTERS {
-            self.uncounted_bytes.retain(|_, byte_count| *byte_count >= STORAGE_COUNTER_STEP_BYTES / 16);
+    pub(super) fn handle_tick(&mut self, store: &mut Store, policy: Policy) {
+        self.evidence.remove_expired_uploaders(policy.0.monotonic);
+        self.grace_periods.handle_tick(store, policy);
+    }
+
+    pub(super) fn remove_expired_state(&mut self, now: Duration) {
+        self.storage_quota.trim_counters();
+        self.daily_quotas.remove_full_buckets(now);
+    }
+
+    /// Takes all but the posts past their grace periods that no receipt covers, and their descendants.
+    fn admit_from_non_member(
+        &mut self,
+        store: &mut Store,
+        policy: Policy,
+        uploader: &Uploader,
+        upload: &mut Upload,
+    ) -> Result<(), Refusal> {
+        let (tangle, revoked_key) = (upload.tangle, (uploader.account == Account::RevokedKeys).then_some(uploader.key));
+        let authors = self.grace_periods.list_refused_authors(store, policy, tangle, upload.posts, revoked_key);
+        let authors = authors.map_err(convert_store_error)?;
+        if authors.is_empty() {
+            return self.charge_upload(store, policy, uploader, upload);
         }
+        let mut admitted = self.evidence.take_receipted_posts(&uploader.key, upload);
+        let new_posts = store.read_uncommitted_graph(tangle, |graph| {
+            Vec::from_iter(graph.list_new_posts(upload.posts).into_iter().cloned())
+        });
+        let (mut refused_ids, refused) = (BTreeSet::new(), &mut Vec::new());
+        (*refused, *upload.posts) = new_posts.map_err(convert_store_error)?.into_iter().partition(|post| {
+            let mut ancestors = post.header().parents.iter().chain(&post.header().links);
+            let is_refused =
+                authors.contains(&(post.identity(), post.header().key)) || ancestors.any(|id| refused_ids.contains(id));
+            refused_ids.extend(is_refused.then(|| post.id()));
+            is_refused
+        });
+        self.charge_upload(store, policy, uploader, upload)?;
+        admitted.append(upload.posts);
+        if refused.is_empty() {
+            *upload.posts = admitted;
+            return Ok(());
+        }
+        // The next attempt gets further into the stream.
+        let retry_after = if admitted.is_empty() { POLICY_RETRY_DELAY } else { OVERLOAD_RETRY_DELAY };
+        if !admitted.is_empty() {
+            store.submit(*tangle, admitted, HOME_SOURCE).map_err(convert_store_error)?;
+        }
+        upload.posts.append(refused);
+        if self.evidence.defer_posts(&uploader.key, upload) {
+            return Ok(());
+        }
+        let reason = format!(
+            "the author's key can no longer write here, and its grace period of {} s has ended; a current member can \
+             still pass its posts on",
+            policy.1.drain_window_seconds
+        );
+        Err(Refusal::new(RefusalCode::GracePeriodEnded, reason, retry_after))
+    }
+
+    fn charge_upload(
+        &mut self,
+        store: &mut Store,
+        (now, limits): Policy,
+        uploader: &Uploader,
+        upload: &Upload,
+    ) -> Result<(), Refusal> {
+        let size = store.read_uncommitted_graph(upload.tangle, |graph| {
+            UploadSize::measure(graph, &uploader.identity, upload.posts)
+        });
+        let size = size.map_err(convert_store_error)?;
+        let is_bare_revocation = |post: &Post| post.kind().is_revocation() && post.body().len() <= MAX_CLEAR_BODY_BYTES;
+        let is_revocation_upload = (upload.is_revocation_upload || upload.posts.iter().all(is_bare_revocation))
+            && upload.uploader.may_revoke();
+        let charge =
+            self.daily_quotas.prepare_charge(now.monotonic, (upload.tangle, uploader), &size, is_revocation_upload)?;
+        if !is_revocation_upload {
+            self.storage_quota.charge_upload(store, limits.identity_storage_bytes, uploader, size.sum_bytes())?;
+        }
+        self.daily_quotas.apply_charge(charge);
+        Ok(())
     }
 }
 
-fn is_bare_revocation(post: &Post) -> bool {
-    matches!(post.kind(), Kind::RevokeKey { .. } | Kind::Revoke { .. } | Kind::KeyNotice) && post.body().is_empty()
+fn convert_store_error(error: StoreError) -> Refusal {
+    Refusal::new(RefusalCode::StoreUnavailable, error.to_string(), OVERLOAD_RETRY_DELAY)
 }
 
 pub(super) fn estimate_stored_bytes(post: &Post) -> usize {
-    POST_OVERHEAD_BYTES + post.body().len() + 4 * (post.header().parents.len() + post.header().links.len())
-}
-
-/// Opens the windows that `posts` from a non-member need, and refuses if one of them has ended. `revoked_key` is the
-/// uploader's key if its identity log revokes it, of which a feed may have no notice yet.
-///
-/// A key that a thief adds needs no window of its own here: its `add_key` travels with its first post, and is signed by
-/// a key that does.
-pub(super) fn use_drain_windows(
-    store: &mut Store,
-    (now, limits): Policy,
-    tangle: &TangleId,
-    posts: &[Post],
-    revoked_key: Option<PublicKey>,
-) -> Result<(), Refusal> {
-    let Ok(Some(graph)) = store.get_graph(tangle) else { return Ok(()) };
-    for (key, post) in list_required_windows(graph, posts, revoked_key) {
-        let value_key = [DRAIN_WINDOW_PREFIX, &tangle.0, key.as_ref().map_or(&[], |key| &key.0)].concat();
-        let window_seconds = limits.drain_window_seconds;
-        let reason = match store.get_value(&value_key).and_then(decode_number) {
-            Some(start_ms) if now.unix_ms.saturating_sub(start_ms) < window_seconds.saturating_mul(1000) => continue,
-            // Otherwise anybody could use up a key's window with a forged post.
-            None if tangle_core::verify_posts(vec![post.clone()]).0.is_empty() => {
-                "a post has a bad signature".to_owned()
-            }
-            None if window_seconds > 0 => {
-                let suffix = if key == revoked_key { &[][..] } else { RESETTABLE_SUFFIX };
-                store.put_value(&value_key, [&now.unix_ms.to_le_bytes(), suffix].concat());
-                continue;
-            }
-            _ => format!(
-                "the author's key can no longer write here, and its drain window of {window_seconds} s has ended; a \
-                 current member can still pass its posts on"
-            ),
-        };
-        return Err(Refusal::new(RefusalCode::GracePeriodEnded, reason, POLICY_RETRY_DELAY));
-    }
-    Ok(())
-}
-
-/// Forgets the drain windows of the keys that a grant in the log entries `range` lets write again, so that a later
-/// revocation starts new ones.
-pub(super) fn reset_drain_windows(store: &mut Store, tangle: &TangleId, range: Range<u32>) {
-    let Some(graph) = store.get_loaded_graph(tangle) else { return };
-    let mut value_keys = Vec::new();
-    for post in graph.iterate_control_posts(range.start..range.end.min(graph.len())) {
-        let Kind::Grant { identities, .. } = post.kind() else { continue };
-        let prefix = [DRAIN_WINDOW_PREFIX, &tangle.0].concat();
-        let windows = store.list_values(&prefix).into_iter();
-        for (value_key, _) in windows.filter(|(_, value)| value.get(size_of::<u64>()..) == Some(RESETTABLE_SUFFIX)) {
-            let Ok(key) = value_key[prefix.len()..].try_into().map(PublicKey) else { continue };
-            if identities.iter().any(|identity| graph.get_write_status(identity, &key) == WriteStatus::Allowed) {
-                value_keys.push(value_key.to_vec());
-            }
-        }
-    }
-    value_keys.iter().for_each(|key| store.delete_value(key));
-}
-
-/// Lists the windows that the new posts need, a key's own or `None` for the shared one, each with one such post.
-fn list_required_windows<'a>(
-    graph: &Graph,
-    posts: &'a [Post],
-    revoked_key: Option<PublicKey>,
-) -> Vec<(Option<PublicKey>, &'a Post)> {
-    let new_posts = posts.iter().filter(|post| !graph.contains(&post.id()));
-    let authors: BTreeMap<_, _> = new_posts.map(|post| ((post.identity(), post.header().key), post)).collect();
-    let get_window = |((identity, key), post)| {
-        let window = match graph.get_write_status(&identity, &key) {
-            WriteStatus::Revoked { is_known_key } => is_known_key.then_some(key),
-            _ if revoked_key != Some(key) => return None,
-            WriteStatus::Allowed => Some(key),
-            WriteStatus::NotGranted => None,
-        };
-        Some((window, post))
-    };
-    authors.into_iter().filter_map(get_window).collect()
+    POST_OVERHEAD_BYTES
+        + post.body().bytes_or_empty().len()
+        + size_of::<u32>() * (post.header().parents.len() + post.header().links.len())
+        + size_of::<TangleId>() * post.kind().get_subject_count()
 }

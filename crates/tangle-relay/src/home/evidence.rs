@@ -1,4 +1,4 @@
-//! Receipts that devices present, which admit a saved post and its causal past after the drain window has ended.
+//! Receipts that devices present, which admit a saved post and its causal past after the grace period has ended.
 //!
 //! An upload brings ancestors first, so only its end shows which posts a receipt covers. Until then they wait here,
 //! in memory and unverified.

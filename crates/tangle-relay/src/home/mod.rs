@@ -4,10 +4,13 @@
 
 mod admission;
 mod authentication;
+mod daily_quota;
 mod evidence;
+mod grace_period;
 mod mailbox;
 mod mailbox_repair;
 mod receipts;
+mod storage_quota;
 
 use std::collections::BTreeMap;
 
@@ -107,7 +110,10 @@ impl Home {
                 self.authenticator.answer_clients(context, replication, tangle);
                 // Replication takes such a copy to the identity's homes, which the revoking device may never reach.
                 let store = context.engine.get_store_mut();
-                admission::reset_drain_windows(store, tangle, range.clone());
+                let policy = (context.now, &context.options.limits);
+                if let Err(error) = self.admission.handle_commit(store, policy, tangle, range.clone()) {
+                    tracing::warn!(%tangle, %error, "cannot update the quotas and grace periods");
+                }
                 if let Err(error) = store.copy_linked_revocations(*tangle, range.clone(), HOME_SOURCE) {
                     tracing::warn!(%tangle, %error, "cannot copy key revocations to their identity logs");
                 }
@@ -128,11 +134,11 @@ impl Home {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.mailboxes.send_offers(context);
         self.receipts.remove_expired_requests(context.now.monotonic);
-        self.admission.evidence.remove_expired_uploaders(context.now.monotonic);
+        self.admission.handle_tick(context.engine.get_store_mut(), (context.now, &context.options.limits));
     }
 
     pub fn remove_expired_state(&mut self, context: &mut Context) {
-        self.admission.trim_storage_counters();
+        self.admission.remove_expired_state(context.now.monotonic);
         self.mailboxes.remove_expired_messages(context);
         // A gateway with another view may have written a message to too few of its relays.
         self.mailboxes.scan.is_due = true;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use tangle_core::{ReadAccess, TangleId};
 use tangle_store::{Store, StoreError};
 
-use super::state::{ChannelKey, Delivery};
+use super::state::{ChannelKey, Delivery, Scope};
 use super::{ChannelError, Engine};
 use crate::message::{ChannelId, CloseReason, Reader};
 use crate::node::{ConnectionId, Io};
@@ -15,7 +15,7 @@ impl Engine {
     pub fn set_receive_only(&mut self, io: &mut dyn Io, id: ChannelId) {
         let Some(key) = self.find_channel(id) else { return };
         if let Some(channel) = self.channels.get_mut(&key) {
-            channel.is_receive_only = true;
+            channel.scope = Scope::Nothing;
         }
         self.run_or_abort(io, key, |engine, io| engine.update_access(io, key));
     }
@@ -36,9 +36,10 @@ impl Engine {
     /// Repeats the read check of a channel, and moves entries between its queue and its withheld ones accordingly.
     pub(super) fn update_access(&mut self, io: &mut dyn Io, key: ChannelKey) -> Result<(), ChannelError> {
         let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
-        let access = match channel.is_receive_only {
-            true => ReadAccess::None,
-            false => get_read_access(&mut self.store, &channel.tangle, &channel.reader)?,
+        let access = match channel.scope {
+            Scope::Nothing => ReadAccess::None,
+            Scope::Revocation(index) => ReadAccess::Past(vec![index]),
+            Scope::Readable => get_read_access(&mut self.store, &channel.tangle, &channel.reader)?,
         };
         // A crash would undo such a grant, but not what it had let the peer read. Its commit repeats this check.
         let is_pending = access != channel.access

@@ -50,7 +50,7 @@ impl Engine {
             tangle,
             reader: Reader::Key(principal),
             features,
-            is_receive_only: false,
+            scope: super::state::Scope::Readable,
             access: ReadAccess::Full,
             is_access_pending: false,
             readiness: Readiness::Current,
@@ -84,6 +84,7 @@ impl Engine {
                     limit_bytes: INITIAL_UPLOAD_WINDOW_BYTES,
                     has_peer_synced: true,
                     is_refusing: false,
+                    is_revocation_upload: false,
                     credit: None,
                 },
         }) = self.channels.get_mut(&key).map(Box::as_mut)

@@ -5,7 +5,9 @@ use tangle_store::{Store, StoreError};
 
 use super::loading::prepare_answer;
 use super::shared::{SharedEntries, has_many_authors};
-use super::state::{Channel, ChannelKey, DeferredOpen, Delivery, Inbound, Outbound, Phase, Reconciliation, Snapshot};
+use super::state::{
+    Channel, ChannelKey, DeferredOpen, Delivery, Inbound, Outbound, Phase, Reconciliation, Scope, Snapshot,
+};
 use super::types::{AcceptOptions, OpenOptions, Readiness};
 use super::{ChannelError, Engine};
 use crate::limits::{
@@ -16,7 +18,7 @@ use crate::message::{
     ChannelId, ChannelMessage, Features, Open, Reader, ShortDigest, blind_tangle_id, send_channel_message,
     shorten_digest,
 };
-use crate::node::{ConnectionId, Io};
+use crate::node::{ConnectionId, Io, Salt};
 use crate::reconcile::{self, LogPrefix, OpenerSummary, Reconciler, Step};
 
 impl Engine {
@@ -24,6 +26,34 @@ impl Engine {
     pub fn open_channel(&mut self, io: &mut dyn Io, connection: ConnectionId, options: OpenOptions) -> ChannelId {
         let id = self.allocate_channel(connection);
         let key = self.insert_channel(create_channel(id, options.tangle, options.reader.clone(), options.readiness));
+        self.run_or_abort(io, key, |engine, io| engine.send_open(io, key, &options));
+        id
+    }
+
+    /// Opens a channel to a relay that sends only the committed revocation `index` and its causal past. Its uploads have
+    /// quotas of their own, so it succeeds where the tangle's usual channel is refused.
+    pub fn open_revocation_upload(
+        &mut self,
+        io: &mut dyn Io,
+        connection: ConnectionId,
+        salt: Salt,
+        tangle: TangleId,
+        index: u32,
+    ) -> ChannelId {
+        let options = OpenOptions {
+            tangle,
+            reader: Reader::Relay,
+            salt,
+            is_blinded: false,
+            first_unconfirmed_index: None,
+            batch_size: usize::MAX,
+            has_hint: true,
+            always_sends_synced: false,
+            readiness: Readiness::Current,
+        };
+        let id = self.allocate_channel(connection);
+        let channel = create_channel(id, tangle, Reader::Relay, options.readiness);
+        let key = self.insert_channel(Channel { scope: Scope::Revocation(index), ..channel });
         self.run_or_abort(io, key, |engine, io| engine.send_open(io, key, &options));
         id
     }
@@ -51,6 +81,7 @@ impl Engine {
         }
         channel.outbound.limit_bytes = 1 << u32::from(open.window_log2).min(TRANSFER_WINDOW_BUDGET_BYTES.ilog2());
         channel.inbound.limit_bytes = INITIAL_UPLOAD_WINDOW_BYTES;
+        channel.inbound.is_revocation_upload = open.features.contains(Features::REVOCATION_UPLOAD);
         // It stays out of the connection's queue until it is known to have posts to send.
         channel.outbound.is_scheduled = true;
         let key = self.insert_channel(channel);
@@ -97,7 +128,10 @@ impl Engine {
         let name = if options.is_blinded { blind_tangle_id(tangle, salt) } else { *tangle };
 
         let Some(channel) = self.channels.get_mut(&key) else { return Ok(()) };
-        let features = channel.features;
+        let features = match channel.scope {
+            Scope::Revocation(_) => channel.features.union(Features::REVOCATION_UPLOAD),
+            _ => channel.features,
+        };
         let open = Open { tangle: name, count, digest, window_log2, will_send_synced, features, hint: &hint };
         send_channel_message(io, channel.id, &ChannelMessage::Open(open));
         channel.phase = Phase::Opening { snapshot: Box::new(snapshot), sends_early: !has_many_authors };
@@ -240,7 +274,7 @@ pub(super) fn create_channel(id: ChannelId, tangle: TangleId, reader: Reader, re
         features: Features::SUPPORTED,
         access: ReadAccess::None,
         is_access_pending: false,
-        is_receive_only: false,
+        scope: Scope::Readable,
         readiness,
         phase: Phase::Streaming,
         tentative_reconciliation: None,

@@ -6,7 +6,7 @@ use tangle_store::IngestReport;
 
 use super::credit::end_stream;
 use super::inbox::{DecodedPosts, Input};
-use super::state::{ChannelKey, PendingInput};
+use super::state::{ChannelKey, Delivery, PendingInput};
 use super::types::{Admission, Upload};
 use super::{ChannelError, Engine, EngineEvent};
 use crate::limits::{MAX_FETCH_IDS, MAX_FETCH_QUEUE_RANGES};
@@ -67,6 +67,7 @@ impl Engine {
             ChannelMessage::Open(_)
             | ChannelMessage::ProxiedOpen { .. }
             | ChannelMessage::BroadcastPosts(_)
+            | ChannelMessage::Admitted(_)
             | ChannelMessage::Live => return Err(Violation::UnexpectedMessage.into()),
         }
         Ok(())
@@ -101,8 +102,9 @@ impl Engine {
         let Some(channel) = self.channels.get_mut(&key).filter(|channel| !channel.inbound.is_refusing) else {
             return Ok(());
         };
-        let (id, tangle) = (channel.id, &channel.tangle);
-        let mut upload = Upload { channel: id, tangle, uploader: &channel.reader, posts: &mut posts, is_last };
+        let (id, tangle, is_revocation_upload) = (channel.id, &channel.tangle, channel.inbound.is_revocation_upload);
+        let mut upload =
+            Upload { channel: id, tangle, uploader: &channel.reader, posts: &mut posts, is_last, is_revocation_upload };
         if let Err(refusal) = admission(&mut self.store, &mut upload) {
             channel.inbound.is_refusing = true;
             channel.inbound.decoder = None;
@@ -110,6 +112,13 @@ impl Engine {
                 end_stream(channel, connection);
             }
             self.decoding.discard_inbox(channel.inbound.inbox.take());
+            if channel.delivery != Delivery::Direct {
+                let admitted_bytes =
+                    channel.inbound.pending.iter().fold(channel.inbound.committed_bytes as u32, |sum, input| {
+                        if let PendingInput::Posts(byte_count) = input { sum.wrapping_add(*byte_count) } else { sum }
+                    });
+                send_channel_message(io, id, &ChannelMessage::Admitted(admitted_bytes));
+            }
             send_channel_message(io, id, &ChannelMessage::Refuse(refusal));
             self.record_progress(key);
             return Ok(());

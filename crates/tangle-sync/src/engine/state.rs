@@ -42,8 +42,7 @@ pub(super) struct Channel {
     pub access: ReadAccess,
     /// Whether `access` rises with a grant that is not on disk yet. Until then nothing is announced.
     pub is_access_pending: bool,
-    /// Whether the peer gets no posts, whatever it may read.
-    pub is_receive_only: bool,
+    pub scope: Scope,
     pub readiness: Readiness,
     pub phase: Phase,
     /// An acceptor's reconciliation whose result the opener has yet to check. It resumes if the check fails.
@@ -52,6 +51,16 @@ pub(super) struct Channel {
     pub delivery: Delivery,
     pub outbound: Outbound,
     pub inbound: Inbound,
+}
+
+/// Which posts a channel sends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Scope {
+    /// All that the peer may read.
+    Readable,
+    Nothing,
+    /// The revocation with this log index, and its causal past.
+    Revocation(u32),
 }
 
 /// How far a channel is in finding its difference.
@@ -133,6 +142,7 @@ pub(super) struct Inbound {
     pub limit_bytes: u64,
     pub has_peer_synced: bool,
     pub is_refusing: bool,
+    pub is_revocation_upload: bool,
     pub credit: Option<Box<StreamCredit>>,
 }
 

@@ -62,6 +62,8 @@ pub struct Upload<'a> {
     pub posts: &'a mut Vec<Post>,
     /// Whether the peer has no further chunk queued.
     pub is_last: bool,
+    /// See [`Features::REVOCATION_UPLOAD`](crate::Features::REVOCATION_UPLOAD).
+    pub is_revocation_upload: bool,
 }
 
 /// Decides whether an upload goes to the store. A refusal ends the uploads of that channel.

@@ -45,6 +45,8 @@ pub enum ChannelMessage<'a> {
     Close(CloseReason),
     /// The acceptor's first answer if the channel has only these of the `Open`'s features. Otherwise it has all of them.
     Features(Features),
+    /// From a home to a gateway, before `Refuse`: the `Posts` data that the home took on this channel, modulo 2^32.
+    Admitted(u32),
     /// A message of a later release. A gateway passes it on, and the receiver skips it.
     #[serde(other)]
     Unknown,
@@ -83,6 +85,11 @@ pub enum Reader {
 }
 
 impl Reader {
+    /// Tells whether this is a live key of a level that can sign revocations.
+    pub fn may_revoke(&self) -> bool {
+        matches!(self, Self::Key(principal) if principal.level > tangle_core::KeyLevel::App)
+    }
+
     /// Authenticates `key` by the local copy of the log of `identity`, and by `key_proof` if that copy lacks the key.
     /// Returns `None` if neither adds it.
     pub fn authenticate(

@@ -43,6 +43,10 @@ pub enum ControlMessage {
     Refused(Refusal),
     /// A message between two devices, which the device crate defines.
     Peer(Bytes),
+    /// Asks the gateway for `Homes`.
+    HomesRequest(Vec<TangleId>),
+    /// For each tangle, the relays that the gateway now passes a `ReceiptRequest` to.
+    Homes(Vec<(TangleId, Vec<PublicKey>)>),
     /// Reported as [`Frame::Unknown`](super::Frame::Unknown).
     #[serde(other)]
     Unknown,

@@ -49,6 +49,8 @@ pub enum RefusalCode {
     AddressStorage,
     GracePeriodEnded,
     ProtocolViolation,
+    /// A daily quota for posts by readers, identity posts or the ancestors of revocations is used up.
+    DailyQuota,
     /// A code of a later release.
     #[serde(other)]
     Other,

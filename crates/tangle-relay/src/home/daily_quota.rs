@@ -1,0 +1,160 @@
+//! Daily quotas for the posts that need no right to write, and for the ancestors of revocations.
+//!
+//! Every member stores a reader's posts and the identity logs that a feed links, so these get far less than the
+//! storage quota. Revocation uploads have buckets of their own, which ordinary uploads cannot empty.
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+use tangle_core::{Graph, IdentityId, Kind, Post, Role, TangleId};
+use tangle_sync::{Rate, Refusal, RefusalCode, TokenBucket};
+
+use super::admission::{Account, Uploader, estimate_stored_bytes};
+use crate::limits::{
+    DAY, IDENTITY_POST_BYTES_PER_DAY, IDENTITY_QUOTA_FACTOR, OVERLOAD_RETRY_DELAY, READER_POST_BYTES_PER_DAY,
+    REVOCATION_IDENTITY_POST_BYTES_PER_DAY, REVOCATION_OTHER_POST_BYTES_PER_DAY, REVOCATION_READER_POST_BYTES_PER_DAY,
+};
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum PostClass {
+    /// Feed posts under a `reader` grant.
+    Reader,
+    Identity,
+    Other,
+}
+
+impl PostClass {
+    const ALL: [Self; 3] = [Self::Reader, Self::Identity, Self::Other];
+
+    fn get_daily_bytes(self, is_revocation_upload: bool) -> Option<u64> {
+        match (self, is_revocation_upload) {
+            (Self::Reader, false) => Some(READER_POST_BYTES_PER_DAY),
+            (Self::Reader, true) => Some(REVOCATION_READER_POST_BYTES_PER_DAY),
+            (Self::Identity, false) => Some(IDENTITY_POST_BYTES_PER_DAY),
+            (Self::Identity, true) => Some(REVOCATION_IDENTITY_POST_BYTES_PER_DAY),
+            (Self::Other, false) => None,
+            (Self::Other, true) => Some(REVOCATION_OTHER_POST_BYTES_PER_DAY),
+        }
+    }
+
+    fn get_description(self) -> &'static str {
+        match self {
+            Self::Reader => "posts by readers",
+            Self::Identity => "identity posts",
+            Self::Other => "ancestors of revocations",
+        }
+    }
+}
+
+/// The size of an upload's new posts.
+#[derive(Default)]
+pub(super) struct UploadSize {
+    bytes_by_class: [u64; PostClass::ALL.len()],
+    /// The class in which all uploaders who are no members of the tangle share one quota, as identities cost nothing.
+    shared_class: Option<PostClass>,
+}
+
+impl UploadSize {
+    pub fn measure(graph: &Graph, uploader: &IdentityId, posts: &[Post]) -> Self {
+        let (tangle, role) = (graph.tangle(), graph.get_role(uploader));
+        let mut size = Self::default();
+        if role.is_none() && tangle != *uploader {
+            size.shared_class = Some(if graph.is_identity_log() { PostClass::Identity } else { PostClass::Reader });
+        }
+        // A writer could as well upload content, and may carry the history of many people.
+        let is_restricted = graph.is_feed() && role < Some(Role::Writer);
+        let is_reader_post = |post: &Post| {
+            let proof = post.header().role_proof.and_then(|id| graph.get_control_post(graph.get_index(&id)?));
+            proof.is_some_and(|proof| matches!(proof.kind(), Kind::Grant { role: Role::Reader, .. }))
+        };
+        for post in graph.list_new_posts(posts) {
+            let mut byte_count = estimate_stored_bytes(post) as u64;
+            let class = if !post.kind().is_in_identity_log() {
+                if is_restricted && is_reader_post(post) { PostClass::Reader } else { PostClass::Other }
+            } else if post.tangle() == tangle {
+                let is_by_recovery_key = post.header().key_proof.is_none_or(|proof| proof == tangle);
+                if is_by_recovery_key { PostClass::Other } else { PostClass::Identity }
+            } else if is_restricted {
+                let body_bytes = post.body().bytes_or_empty().len() as u64;
+                size.bytes_by_class[PostClass::Reader as usize] += body_bytes;
+                byte_count -= body_bytes;
+                PostClass::Identity
+            } else if post.tangle() == *uploader {
+                PostClass::Identity
+            } else {
+                PostClass::Other
+            };
+            size.bytes_by_class[class as usize] += byte_count;
+        }
+        size
+    }
+
+    pub fn sum_bytes(&self) -> u64 {
+        self.bytes_by_class.iter().sum()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct BucketKey {
+    /// `None` for a quota that covers all tangles.
+    tangle: Option<TangleId>,
+    /// `None` for the quota that non-members share.
+    identity: Option<IdentityId>,
+    /// `None` for the sum of the accounts.
+    account: Option<Account>,
+    class: PostClass,
+    is_revocation_upload: bool,
+}
+
+#[derive(Default)]
+pub(super) struct DailyQuotas {
+    buckets: HashMap<BucketKey, TokenBucket>,
+}
+
+/// The buckets after an upload that [`DailyQuotas::prepare_charge`] admits.
+pub(super) struct Charge(SmallVec<[(BucketKey, TokenBucket); 2]>);
+
+impl DailyQuotas {
+    pub fn prepare_charge(
+        &self,
+        now: Duration,
+        (tangle, uploader): (&TangleId, &Uploader),
+        size: &UploadSize,
+        is_revocation_upload: bool,
+    ) -> Result<Charge, Refusal> {
+        let mut charge = Charge(SmallVec::new());
+        for (class, byte_count) in PostClass::ALL.into_iter().zip(size.bytes_by_class) {
+            let Some(limit) = class.get_daily_bytes(is_revocation_upload).filter(|_| byte_count > 0) else { continue };
+            let identity = (size.shared_class != Some(class)).then_some(uploader.identity);
+            let tangle = (class != PostClass::Other).then_some(*tangle);
+            for (account, limit) in [(Some(uploader.account), limit), (None, limit * IDENTITY_QUOTA_FACTOR)] {
+                let key = BucketKey { tangle, identity, account, class, is_revocation_upload };
+                let mut bucket = self.buckets.get(&key).copied().unwrap_or_default();
+                // The smaller burst keeps the bucket out of debt, which other accounts would have to wait for.
+                let rate = limit.checked_sub(byte_count).map(|burst_count| Rate {
+                    token_count: limit,
+                    period: DAY,
+                    burst_count,
+                });
+                if let Err(delay) = rate.map_or(Err(DAY), |rate| bucket.take_tokens(byte_count, rate, now)) {
+                    let reason = format!(
+                        "the upload exceeds the limit of {limit} bytes per day for {}",
+                        class.get_description()
+                    );
+                    return Err(Refusal::new(RefusalCode::DailyQuota, reason, delay.max(OVERLOAD_RETRY_DELAY)));
+                }
+                charge.0.push((key, bucket));
+            }
+        }
+        Ok(charge)
+    }
+
+    pub fn apply_charge(&mut self, charge: Charge) {
+        self.buckets.extend(charge.0);
+    }
+
+    pub fn remove_full_buckets(&mut self, now: Duration) {
+        self.buckets.retain(|_, bucket| !bucket.is_full(now));
+    }
+}
