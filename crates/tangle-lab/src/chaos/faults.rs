@@ -10,10 +10,11 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tangle_harness::Process;
 
-use super::disk_faults::limit_file_size;
+use super::disk_faults::{FsyncStall, limit_file_size};
 use super::namespaces::Cuts;
 use super::roster::RosterChanger;
 use super::setup::{Cluster, map_in_parallel};
+use super::starvation::Starvation;
 use super::worker::SharedState;
 use crate::check::record::Operation;
 
@@ -32,6 +33,8 @@ enum Fault {
     Killed,
     Paused,
     FullDisk,
+    StalledDisk,
+    Starved,
     /// A device that was told to close its relay connection.
     Offline,
 }
@@ -41,6 +44,10 @@ pub struct FaultInjector {
     state: Arc<SharedState>,
     rng: ChaCha8Rng,
     faults: BTreeMap<Node, Fault>,
+    /// Dropping a node's guard ends its stall or starvation.
+    guards: BTreeMap<Node, Box<dyn Send + Sync>>,
+    /// The hosts with a bandwidth limit.
+    narrow_hosts: BTreeSet<usize>,
     wiped_devices: BTreeSet<usize>,
     /// Stolen laptops that stay offline, and get no other fault.
     hidden_laptops: BTreeSet<usize>,
@@ -51,9 +58,20 @@ pub struct FaultInjector {
 
 impl FaultInjector {
     pub fn new(cluster: Cluster, state: &Arc<SharedState>, rng: ChaCha8Rng) -> Self {
-        let (faults, wiped_devices, hidden_laptops) = Default::default();
+        let (faults, guards, narrow_hosts, wiped_devices, hidden_laptops) = Default::default();
         let (state, roster) = (state.clone(), RosterChanger::default());
-        Self { cluster, state, rng, faults, wiped_devices, hidden_laptops, were_two_relays_wiped: false, roster }
+        Self {
+            cluster,
+            state,
+            rng,
+            faults,
+            guards,
+            narrow_hosts,
+            wiped_devices,
+            hidden_laptops,
+            were_two_relays_wiped: false,
+            roster,
+        }
     }
 
     fn record_fault(&self, description: String) {
@@ -90,7 +108,7 @@ impl FaultInjector {
         let devices: Vec<_> = self.iterate_connected_devices().map(Node::Device).collect();
         let device_count = devices.len().div_ceil(DEVICE_FAULT_DIVISOR);
         let some_devices: Vec<_> = devices.choose_multiple(&mut self.rng, device_count).copied().collect();
-        match self.rng.random_range(0..44) {
+        match self.rng.random_range(0..53) {
             0..10 => self.cut_network(),
             10..12 => self.heal_network(),
             12..16 => self.apply_fault(&some_relays, Fault::Killed),
@@ -105,6 +123,9 @@ impl FaultInjector {
             30..36 => self.end_faults(|node| matches!(node, Node::Relay(_))),
             36..40 => self.end_faults(|node| matches!(node, Node::Device(_))),
             40..43 => self.apply_fault(&some_relays, Fault::FullDisk),
+            43..46 => self.apply_fault(&some_relays, Fault::StalledDisk),
+            46..49 => self.apply_fault(&some_relays, Fault::Starved),
+            49..52 => self.narrow_links(),
             _ => self.apply_fault(&some_devices, Fault::FullDisk),
         }
     }
@@ -137,8 +158,19 @@ impl FaultInjector {
         self.cluster.router.set_cuts(&cuts)
     }
 
+    fn narrow_links(&mut self) -> Result<()> {
+        let hosts = (0..self.cluster.host_count).choose_multiple(&mut self.rng, self.cluster.host_count.div_ceil(8));
+        let kilobits_per_second = self.rng.random_range(32..400);
+        self.record_fault(format!("limit hosts {hosts:?} to {kilobits_per_second} kbit/s"));
+        self.narrow_hosts.extend(&hosts);
+        hosts.into_iter().try_for_each(|host| self.cluster.router.set_bandwidth(host, Some(kilobits_per_second)))
+    }
+
     fn heal_network(&mut self) -> Result<()> {
-        self.record_fault("remove all cuts".to_owned());
+        self.record_fault("remove all cuts and bandwidth limits".to_owned());
+        std::mem::take(&mut self.narrow_hosts)
+            .into_iter()
+            .try_for_each(|host| self.cluster.router.set_bandwidth(host, None))?;
         self.cluster.router.set_cuts(&Cuts::new())
     }
 
@@ -150,6 +182,14 @@ impl FaultInjector {
                 (Fault::Killed, None | Some(Fault::Paused | Fault::FullDisk), _) => self.get_process(node).kill(),
                 (Fault::Paused, None, _) => self.get_process(node).pause()?,
                 (Fault::FullDisk, None, _) => limit_file_size(self.get_process(node), Some(0))?,
+                (Fault::StalledDisk, None, _) => {
+                    let stall = FsyncStall::start(&self.cluster.fleet.harness.clone(), self.get_process(node))?;
+                    self.guards.insert(node, Box::new(stall));
+                }
+                (Fault::Starved, None, _) => {
+                    let starvation = Starvation::start(self.get_process(node))?;
+                    self.guards.insert(node, Box::new(starvation));
+                }
                 (Fault::Offline, None, Node::Device(index)) => self.cluster.devices[index].api.set_online(false)?,
                 _ => continue,
             }
@@ -161,12 +201,14 @@ impl FaultInjector {
     fn end_faults(&mut self, is_selected: impl Fn(Node) -> bool) -> Result<()> {
         let ended: BTreeMap<_, _> = self.faults.extract_if(.., |node, _| is_selected(*node)).collect();
         self.record_fault(format!("end {ended:?}"));
+        self.guards.retain(|node, _| !ended.contains_key(node));
         let (recorder, cluster) = (&self.state.recorder, &mut self.cluster);
         let relays = cluster.fleet.network.relays.iter_mut().enumerate();
         let relays = relays.filter_map(|(index, relay)| Some((relay, ended.get(&Node::Relay(index))?)));
         map_in_parallel(relays, |(relay, fault)| match fault {
             Fault::Paused => Ok(relay.process.resume()?),
             Fault::FullDisk => limit_file_size(&relay.process, None),
+            Fault::StalledDisk | Fault::Starved => Ok(()),
             _ => Ok(relay.start().map(drop)?),
         })?;
         let devices = cluster.devices.iter_mut().enumerate();
@@ -178,6 +220,7 @@ impl FaultInjector {
             match fault {
                 Fault::Paused => Ok(device.process.resume()?),
                 Fault::FullDisk => limit_file_size(&device.process, None),
+                Fault::StalledDisk | Fault::Starved => Ok(()),
                 Fault::Killed => Ok(device.start().map(drop)?),
                 Fault::Offline => Ok(device.api.set_online(true)?),
             }
@@ -223,6 +266,7 @@ impl FaultInjector {
         let is_restored = has_backups && self.rng.random_bool(0.5);
         self.record_fault(format!("wipe relays {homes:?} and device {laptop:?}; restore a backup: {is_restored}"));
         for &index in &homes {
+            self.guards.remove(&Node::Relay(index));
             self.cluster.fleet.network.relays[index].wipe()?;
             self.faults.insert(Node::Relay(index), Fault::Killed);
             if is_restored {

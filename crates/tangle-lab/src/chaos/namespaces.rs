@@ -34,15 +34,14 @@ pub fn find_unshare_options() -> Result<&'static [&'static str]> {
     let mut last_error = None;
     for options in [&["--net"][..], &["--net", "--map-root-user"]] {
         let script = "ip link add name probe0 type veth peer name probe1 && nft add table ip probe && nsenter --version \
-             && strace -o /dev/null true";
+             && tc qdisc add dev probe0 root tbf rate 1mbit burst 4k limit 32k && strace -o /dev/null true";
         match run_program(Command::new("unshare").args(options).args(["sh", "-c", script]), "") {
             Ok(()) => return Ok(options),
             Err(error) => last_error = Some(error),
         }
     }
-    Err(last_error.context("no options were tried")?).context(
-        "chaos needs the privilege to create network namespaces, and the programs unshare, nsenter, ip, nft and strace",
-    )
+    Err(last_error.context("no options were tried")?)
+        .context("chaos needs the privilege to create network namespaces, and unshare, nsenter, ip, tc, nft and strace")
 }
 
 /// Replaces this process with the same command line in a new network namespace. It returns only an error.
@@ -99,6 +98,17 @@ impl Router {
     /// Returns the command prefix that runs a program on `host`.
     pub fn create_prefix(&self, host: usize) -> Vec<String> {
         vec!["nsenter".to_owned(), format!("--net=/proc/{}/ns/net", self.holders[host].id())]
+    }
+
+    /// Limits both directions of `host`, with a queue of 32 kB. `None` removes a limit that was set.
+    pub fn set_bandwidth(&self, host: usize, kilobits_per_second: Option<u32>) -> Result<()> {
+        let create_command = |interface: &str| match kilobits_per_second {
+            Some(rate) => format!("qdisc replace dev {interface} root tbf rate {rate}kbit burst 4k limit 32k\n"),
+            None => format!("qdisc del dev {interface} root\n"),
+        };
+        run_program(Command::new("tc").args(["-batch", "-"]), &create_command(&format!("host{host}")))?;
+        let prefix = self.create_prefix(host);
+        run_program(Command::new(&prefix[0]).args(&prefix[1..]).args(["tc", "-batch", "-"]), &create_command("eth0"))
     }
 
     /// Atomically replaces the cuts. They apply to forwarded packets, so this process still reaches every API.

@@ -121,7 +121,8 @@ fn check_feed(
 }
 
 /// A feed that is current on a connection has the posts that were saved before a healed interval that lasted 10 seconds
-/// and preceded the connection. Newer posts may still be on their way to the home that answered.
+/// and preceded the connection. If only homes sign receipts, it has every post that was saved before the
+/// connection.
 pub fn check_current_feeds(history: &History, report: &mut Report) {
     let (accounts, feeds, saved) = (history.collect_accounts(), history.collect_feeds(), history.collect_saved_posts());
     let intervals: Vec<_> = history.iterate_healed_intervals().map(|interval| interval.record).collect();
@@ -130,13 +131,17 @@ pub fn check_current_feeds(history: &History, report: &mut Report) {
         disconnections.entry(&record.device).or_default().push(record.start_us);
     }
     let permanent_roles = history.collect_permanent_roles();
+    let only_homes_record =
+        history.records.iter().find(|record| matches!(record.operation, Operation::AllRelaysAreHomes));
     for (record, timeline) in history.iterate_timelines().filter(|(_, timeline)| timeline.summary.is_current) {
         let feed = timeline.summary.feed.as_str();
         let times = disconnections.get(&*record.device).into_iter().flatten();
         let Some(&disconnected_us) = times.filter(|&&time_us| time_us < record.start_us).max() else { continue };
-        let Some(interval) = intervals
+        let interval = intervals
             .iter()
-            .rfind(|interval| interval.start_us + CONVERGENCE_LIMIT_US <= interval.end_us.min(disconnected_us))
+            .rfind(|interval| interval.start_us + CONVERGENCE_LIMIT_US <= interval.end_us.min(disconnected_us));
+        let has_only_homes = only_homes_record.is_some_and(|record| record.end_us < disconnected_us);
+        let Some(saved_us) = has_only_homes.then_some(disconnected_us).or(interval.map(|interval| interval.start_us))
         else {
             continue;
         };
@@ -144,8 +149,8 @@ pub fn check_current_feeds(history: &History, report: &mut Report) {
         // A reader whose access has ended is current with less than the whole feed.
         let has_full_access = *is_public || permanent_roles.contains(&(feed, account.identity));
         if has_full_access && !history.is_key_revocation_requested(account.key, record.end_us) {
-            let expected = iterate_before(saved.get(feed), interval.start_us);
-            let description = "posts that were saved long before this connection, and is current";
+            let expected = iterate_before(saved.get(feed), saved_us);
+            let description = "posts that were saved before this connection, and is current";
             report.assert_superset(Promise::CurrentIsComplete, record, (feed, &timeline.ids), expected, description);
         }
     }

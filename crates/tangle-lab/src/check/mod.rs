@@ -61,6 +61,8 @@ pub fn check_history(history: &History, report: &mut Report) -> Result<()> {
     access::check_reads(history, &shown, report);
     apps::check_apps(history, report);
     admission::check_invites(history, report);
+    admission::check_joins(history, report);
+    admission::check_removals_past_quota(history, report);
     admission::check_drain_windows(history, &shown, report);
     admission::check_damaged_imports(history, report);
     convergence::check_convergence(history, report);

@@ -138,6 +138,15 @@ pub enum Operation {
     InviteEnded {
         invite: String,
     },
+    /// The device's person was removed after `invite` was issued.
+    InvitePredatesRemoval {
+        invite: String,
+    },
+    /// Whether the device's request to join `feed` is without an answer, while an admin's device runs.
+    JoinState {
+        feed: String,
+        is_pending: bool,
+    },
     /// The device presented `invite` at `start_us`.
     InviteUse {
         invite: String,
@@ -193,6 +202,10 @@ pub enum Operation {
     },
     /// From `start_us` to `end_us` at most one relay can store new posts, or this device cannot.
     StorageUnavailable,
+    /// From here on, the network has three relays, so all receipts are from homes, and no relay loses its disk.
+    AllRelaysAreHomes,
+    /// From `start_us` to `end_us` all devices are online, and the only fault is an exhausted storage quota.
+    QuotaExhausted,
     /// A process ended that nobody had killed.
     Crash {
         log_tail: String,

@@ -44,6 +44,8 @@ pub enum Promise {
     InviteLimits,
     DeletedText,
     DamagedArchives,
+    JoinsAreAnswered,
+    RemovalsPassQuotas,
 }
 
 #[derive(Debug, Serialize)]

@@ -205,6 +205,16 @@ impl RecordingClient {
         Ok(())
     }
 
+    pub fn read_joins(&mut self) -> Result<()> {
+        let start_us = get_unix_time_us();
+        let response: Value = self.call(|api| api.get("/v1/joins"))?;
+        for join in response["joins"].as_array().into_iter().flatten() {
+            let feed = serde_json::from_value(join["feed"].clone())?;
+            self.record(start_us, Operation::JoinState { feed, is_pending: join["state"] == "pending" });
+        }
+        Ok(())
+    }
+
     pub fn poll_revocation(&mut self) -> Result<()> {
         if !self.is_revoked && self.call(ApiClient::get_status)?.is_revoked {
             self.is_revoked = true;

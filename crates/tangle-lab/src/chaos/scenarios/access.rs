@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 
 use super::{RELAY_COUNT, STEP_TIMEOUT, Scenario, User, read_final_states};
+use crate::chaos::CONVERGENCE_LIMIT;
 use crate::check::record::Operation;
 use crate::recording::{Forgery, get_unix_time_us};
 
@@ -146,4 +147,47 @@ pub fn run_recovery(scenario: &mut Scenario) -> Result<()> {
     scenario.publish_saved(&mut owner, &feed)?;
     scenario.publish_saved(&mut member, &feed)?;
     read_final_states(&mut [&mut owner, &mut member, &mut thief])
+}
+
+/// A laptop deletes a post, and a phone that is offline revokes the laptop and posts the key notice.
+pub fn run_raced_deletion(scenario: &mut Scenario) -> Result<()> {
+    let mut phone = scenario.start_person("phone")?;
+    let feed = scenario.create_feed(&mut phone)?;
+    let mut member = scenario.add_writer(&mut phone, &feed, "member", true)?;
+    let mut laptop = scenario.link_device("laptop", &phone, "standard")?;
+    scenario.publish_saved(&mut laptop, &feed)?;
+    scenario.wait_until_converged(&[&laptop, &phone])?;
+    phone.restart_with(&["--offline"])?;
+    laptop.client.delete_newest_post()?;
+    scenario.wait_until_converged(&[&laptop, &member])?;
+    member.read_timelines()?;
+
+    phone.client.revoke_key(&laptop.device.account.key)?;
+    phone.device.api.call::<serde_json::Value>("POST", "/v1/key-notices", serde_json::Value::Null)?;
+    phone.device.api.set_online(true)?;
+    scenario.observe_convergence(&mut [&mut phone, &mut member])?;
+    read_final_states(&mut [&mut phone, &mut member])
+}
+
+/// The relays refuse the owner's posts at a storage quota, and the owner then removes a member.
+pub fn run_quota(scenario: &mut Scenario) -> Result<()> {
+    let mut owner = scenario.start_person("owner")?;
+    let feed = scenario.create_feed(&mut owner)?;
+    let mut member = scenario.add_writer(&mut owner, &feed, "member", true)?;
+    let mut removed = scenario.add_writer(&mut owner, &feed, "removed", false)?;
+    scenario.wait_until_replicated(&[&owner, &member, &removed])?;
+    scenario.configure_relays("[limits]\nidentity_storage_bytes = 1")?;
+
+    let start_us = get_unix_time_us();
+    owner.client.publish_batch(&feed, 3)?;
+    std::thread::sleep(scenario.rng.random_range(Duration::ZERO..LEAK_OBSERVATION_TIME));
+    owner.client.remove_member(&feed, removed.get_identity())?;
+    std::thread::sleep(CONVERGENCE_LIMIT);
+    member.client.read_members(&feed)?;
+    scenario.recorder.record("", start_us, Operation::QuotaExhausted);
+
+    scenario.configure_relays("[limits]")?;
+    scenario.publish_saved(&mut member, &feed)?;
+    scenario.observe_convergence(&mut [&mut owner, &mut member, &mut removed])?;
+    read_final_states(&mut [&mut owner, &mut member, &mut removed])
 }

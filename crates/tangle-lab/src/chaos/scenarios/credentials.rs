@@ -16,6 +16,8 @@ use crate::recording::get_unix_time_us;
 const APP_NAME: &str = "app";
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const STREAM_END_TIMEOUT: Duration = Duration::from_secs(10);
+const FLOOD_APP_COUNT: usize = 135;
+const FLOOD_SCOPE_FEED_COUNT: usize = 256;
 const MAX_USE_COUNT: usize = 2;
 const CANDIDATE_COUNT: usize = 4;
 const INVITE_LIFETIME: Duration = Duration::from_secs(1);
@@ -171,4 +173,55 @@ pub fn run_invites(scenario: &mut Scenario) -> Result<()> {
     })?;
     scenario.wait_until_replicated(&[&owner])?;
     read_final_states(&mut [&mut owner])
+}
+
+/// Two people use the invite of a laptop that is off. The owner's phone adds one of them and removes it again, and then
+/// the laptop returns.
+pub fn run_shared_invites(scenario: &mut Scenario) -> Result<()> {
+    let mut owner = scenario.start_person("owner")?;
+    let feed = scenario.create_feed(&mut owner)?;
+    let mut laptop = scenario.link_device("laptop", &owner, "standard")?;
+    let (removed, mut newcomer) = (scenario.start_person("removed")?, scenario.start_person("newcomer")?);
+    let invite = create_invite(&laptop, &feed, CANDIDATE_COUNT, 10 * STEP_TIMEOUT)?;
+    scenario.wait_until_replicated(&[&owner, &laptop])?;
+    laptop.device.process.kill();
+
+    let start_us = request_join(&removed, &invite)?;
+    request_join(&newcomer, &invite)?;
+    let contact = removed.device.api.get_status()?.contact;
+    owner.client.grant_role(&feed, (removed.get_identity(), &contact), "writer", false)?;
+    owner.client.remove_member(&feed, removed.get_identity())?;
+    removed.client.record_instant(Operation::InvitePredatesRemoval { invite: invite.id.clone() });
+    scenario.observe_convergence(&mut [&mut owner, &mut newcomer])?;
+
+    laptop.restart_with(&[])?;
+    request_join(&removed, &invite)?;
+    scenario.observe_convergence(&mut [&mut owner, &mut laptop, &mut newcomer])?;
+    let is_admitted =
+        owner.device.api.list_members(&feed)?.iter().any(|member| member.identity == removed.get_identity());
+    removed.client.record(start_us, Operation::InviteUse { invite: invite.id, is_admitted });
+    read_final_states(&mut [&mut owner, &mut laptop])
+}
+
+/// A stolen laptop adds a megabyte of app keys. The owner's phone restarts, revokes it and goes on posting.
+pub fn run_app_flood(scenario: &mut Scenario) -> Result<()> {
+    let mut owner = scenario.start_person("owner")?;
+    let feed = scenario.create_feed(&mut owner)?;
+    let mut member = scenario.add_writer(&mut owner, &feed, "member", true)?;
+    let thief = scenario.link_device("laptop", &owner, "standard")?;
+    let scope =
+        (0..FLOOD_SCOPE_FEED_COUNT).map(|_| tangle_core::TangleId::from_bytes(scenario.rng.random()).to_string());
+    let scope: Vec<_> = scope.collect();
+    scope.iter().try_for_each(|feed| thief.device.api.follow_feed(feed))?;
+    for index in 0..FLOOD_APP_COUNT {
+        // The device may refuse at a limit.
+        let body = json!({ "name": format!("{APP_NAME}-{index}"), "feeds": scope }).to_string();
+        thief.device.api.send_request("POST", "/v1/apps", &[], body.as_bytes())?;
+    }
+    std::thread::sleep(REFUSAL_OBSERVATION_TIME);
+    owner.restart_with(&[])?;
+    owner.client.revoke_key(&thief.device.account.key)?;
+    owner.client.publish_post(&feed, None)?;
+    scenario.observe_convergence(&mut [&mut owner, &mut member])?;
+    read_final_states(&mut [&mut owner, &mut member])
 }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::Rng;
 use tangle_core::SecretKey;
 
 use super::{Scenario, User, read_final_states};
-use crate::chaos::disk_faults::{FsyncStall, limit_file_size};
+use crate::chaos::disk_faults::{FsyncStall, flip_bit_before, limit_file_size, run_with_failing_reads};
 use crate::check::record::Operation;
 use crate::recording::{ArchiveDamage, Forgery, get_unix_time_us};
 
@@ -19,6 +19,10 @@ const TORN_BATCH_COUNT: usize = 3;
 /// About the time that a batch takes.
 const MAX_KILL_DELAY: Duration = Duration::from_millis(40);
 const STALL_DURATION: Duration = Duration::from_secs(1);
+/// More than a device reads while it starts.
+const FAILING_READ_COUNT: usize = 16;
+/// Reaches from a text back over its signature and header.
+const MAX_DAMAGE_DISTANCE: usize = 150;
 const DAMAGED_ARCHIVE_COUNT: usize = 8;
 /// The length and checksum of an archive's last, empty record.
 const END_MARK_LENGTH: usize = 36;
@@ -133,4 +137,48 @@ pub fn run_archives(scenario: &mut Scenario) -> Result<()> {
     member.client.poll_watched_posts(&mut scenario.rng)?;
     member.client.import_newest_post(&mut owner.client, &feed, Some(Forgery::ChangedBody))?;
     read_final_states(&mut [&mut owner, &mut member])
+}
+
+/// An author has unsaved posts. Commands then run on its data directory while one or two of their reads fail.
+pub fn run_read_errors(scenario: &mut Scenario) -> Result<()> {
+    let mut author = scenario.start_person("author")?;
+    let feed = scenario.create_feed(&mut author)?;
+    author.restart_with(&["--offline"])?;
+    let start_us = get_unix_time_us();
+    (0..4).try_for_each(|_| author.client.publish_batch(&feed, BATCH_POST_COUNT))?;
+    for first_read in 1..=FAILING_READ_COUNT {
+        author.client.publish_post(&feed, None)?;
+        author.device.process.kill();
+        let reads = first_read..=first_read + scenario.rng.random_range(0..=1);
+        run_with_failing_reads(&scenario.fleet.harness, &author.device, reads, &["--offline", "log", &feed])?;
+        author.restart_with(&["--offline"])?;
+        author.client.poll_watched_posts(&mut scenario.rng)?;
+    }
+    author.read_timelines()?;
+    scenario.recorder.record("", start_us, Operation::StorageUnavailable);
+    author.device.api.set_online(true)?;
+    scenario.observe_convergence(&mut [&mut author])?;
+    read_final_states(&mut [&mut author])
+}
+
+/// An offline author writes on a saved post, and a bit of that post's record flips.
+pub fn run_damage(scenario: &mut Scenario) -> Result<()> {
+    let mut author = scenario.start_person("author")?;
+    let feed = scenario.create_feed(&mut author)?;
+    scenario.publish_saved(&mut author, &feed)?;
+    let parent_text = author.device.api.list_posts(&feed)?.pop().and_then(|post| post.text).context("no text")?;
+    author.restart_with(&["--offline"])?;
+    (0..4).try_for_each(|_| author.client.publish_batch(&feed, 25))?;
+    author.client.read_events(true)?;
+
+    author.device.process.kill();
+    let distance = scenario.rng.random_range(0..MAX_DAMAGE_DISTANCE);
+    scenario.record_fault(&format!("flip a bit {distance} bytes before the text {parent_text}"));
+    flip_bit_before(&author.device, parent_text.as_bytes(), distance)?;
+    author.restart_with(&[])?;
+    // The read that finds the damage may fail, and the descendants are held until the repair.
+    let _ = author.device.api.list_posts(&feed);
+    scenario.observe_convergence(&mut [&mut author])?;
+    scenario.publish_saved(&mut author, &feed)?;
+    read_final_states(&mut [&mut author])
 }

@@ -1,6 +1,6 @@
 //! Scripts that bring about the states that random faults rarely reach. Each has a network on loopback and a history.
 //!
-//! A script asserts nothing. It records, and the checker judges.
+//! A script asserts nothing. It records, and the checker decides.
 
 mod access;
 mod credentials;
@@ -39,6 +39,14 @@ pub enum ScenarioName {
     Recovery,
     Apps,
     Invites,
+    SharedInvites,
+    AppFlood,
+    RacedDeletion,
+    Quota,
+    ReadErrors,
+    Damage,
+    Unfollow,
+    SlowRelay,
 }
 
 pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_path: &Path) -> Result<()> {
@@ -54,6 +62,14 @@ pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_pa
         ScenarioName::Recovery => access::run_recovery,
         ScenarioName::Apps => credentials::run_apps,
         ScenarioName::Invites => credentials::run_invites,
+        ScenarioName::SharedInvites => credentials::run_shared_invites,
+        ScenarioName::AppFlood => credentials::run_app_flood,
+        ScenarioName::RacedDeletion => access::run_raced_deletion,
+        ScenarioName::Quota => access::run_quota,
+        ScenarioName::ReadErrors => device_storage::run_read_errors,
+        ScenarioName::Damage => device_storage::run_damage,
+        ScenarioName::Unfollow => relay_storage::run_unfollow,
+        ScenarioName::SlowRelay => relay_storage::run_slow_relay,
     };
     let network = harness.start_network(RELAY_COUNT)?;
     let followers = (0..FOLLOWER_COUNT).map(|index| harness.create_device(&format!("follower-{index}")));
@@ -200,6 +216,7 @@ impl Scenario {
         let devices = map_in_parallel(users.iter_mut().enumerate(), |(index, user)| {
             user.read_timelines()?;
             user.client.read_outbox()?;
+            user.client.read_joins()?;
             user.feeds.iter().filter(|_| index == 0).try_for_each(|feed| user.client.read_members(feed))?;
             Ok(user.device.name.clone())
         })?;

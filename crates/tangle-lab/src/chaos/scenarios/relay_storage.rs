@@ -2,18 +2,20 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::Rng;
 use tangle_harness::ReservedPort;
 
-use super::{RELAY_COUNT, Scenario, User};
+use super::{RELAY_COUNT, STEP_TIMEOUT, Scenario, User, read_final_states};
 use crate::chaos::disk_faults::{FsyncStall, limit_file_size};
 use crate::chaos::roster::{add_relay, create_backup, restore_backup, start_relay_removal};
+use crate::chaos::starvation::Starvation;
 use crate::check::record::Operation;
 use crate::recording::get_unix_time_us;
 
 /// Longer than a device's interval between requests for receipts, and than a channel's wait for a home to catch up.
 const OBSERVATION_TIME: Duration = Duration::from_secs(3);
+const RECONNECT_COUNT: usize = 30;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// With this many, some feed almost surely has two or three new homes when the network doubles.
 const HANDOFF_FEED_COUNT: usize = 24;
@@ -134,4 +136,52 @@ pub fn run_handoff(scenario: &mut Scenario) -> Result<()> {
         scenario.wipe_relay(index)?;
     }
     Ok(())
+}
+
+/// A post is saved on two relays. Its author unfollows the feed, and both relays lose their disks.
+pub fn run_unfollow(scenario: &mut Scenario) -> Result<()> {
+    let mut author = scenario.start_person("author")?;
+    let feed = scenario.create_feed(&mut author)?;
+    scenario.wait_until_replicated(&[&author])?;
+    let stopped_relay = scenario.rng.random_range(0..RELAY_COUNT);
+    scenario.kill_relays([stopped_relay]);
+    scenario.publish_saved(&mut author, &feed)?;
+    author.device.api.send_request("DELETE", &format!("/v1/feeds/{feed}/subscription"), &[], &[])?;
+    ensure!(author.device.api.list_feeds()?.iter().all(|entry| entry.id != feed), "the feed is still followed");
+    author.feeds.clear();
+    author.client.record_account(&[])?;
+    (0..RELAY_COUNT).filter(|&index| index != stopped_relay).try_for_each(|index| scenario.wipe_relay(index))?;
+    scenario.fleet.network.start_relays()?;
+    scenario.observe_convergence(&mut [&mut author])
+}
+
+/// A member reconnects right after each saved post while one relay is starved of CPU time. Then that relay's `fsync`
+/// stalls, which must delay neither saving nor convergence in any feed.
+pub fn run_slow_relay(scenario: &mut Scenario) -> Result<()> {
+    let mut author = scenario.start_person("author")?;
+    let feed = scenario.create_feed(&mut author)?;
+    let mut member = scenario.add_writer(&mut author, &feed, "member", true)?;
+    (1..HANDOFF_FEED_COUNT).try_for_each(|_| scenario.create_feed(&mut author).map(drop))?;
+    scenario.wait_until_replicated(&[&author, &member])?;
+    scenario.recorder.record_instant("", Operation::AllRelaysAreHomes);
+
+    let slow_relay = scenario.fleet.list_homes(&feed)?[0];
+    scenario.record_fault(&format!("starve relay {slow_relay}"));
+    let starvation = Starvation::start(&scenario.fleet.network.relays[slow_relay].process)?;
+    for _ in 0..RECONNECT_COUNT {
+        member.device.api.set_online(false)?;
+        scenario.publish_saved(&mut author, &feed)?;
+        member.client.record_instant(Operation::Disconnected);
+        member.device.api.set_online(true)?;
+        let path = format!("/v1/status?wait=current&timeout_s={}", STEP_TIMEOUT.as_secs());
+        member.device.api.get::<serde_json::Value>(&path)?;
+        member.read_timelines()?;
+    }
+    drop(starvation);
+
+    scenario.record_fault(&format!("stall fsync of relay {slow_relay}"));
+    let _stall = FsyncStall::start(&scenario.fleet.harness, &scenario.fleet.network.relays[slow_relay].process)?;
+    author.feeds.iter().try_for_each(|feed| author.client.publish_post(feed, None))?;
+    scenario.observe_convergence(&mut [&mut author, &mut member])?;
+    read_final_states(&mut [&mut author, &mut member])
 }

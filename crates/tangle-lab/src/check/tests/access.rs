@@ -98,3 +98,39 @@ fn detects_a_damaged_archive_that_is_accepted_or_changes_a_feed() {
     import(400, "new").assert_violations(&[Promise::DamagedArchives]);
     import(200, "old").assert_violations(&[Promise::DamagedArchives]);
 }
+
+#[test]
+fn detects_an_invite_that_undoes_a_removal() {
+    let builder = Builder::new().add("a", Operation::Invite { invite: "code".into(), max_use_count: 2 });
+    let builder = builder.add("b", Operation::InvitePredatesRemoval { invite: "code".into() });
+    let admission = Operation::InviteUse { invite: "code".into(), is_admitted: true };
+    builder.add("c", admission.clone()).assert_violations(&[]);
+    builder.add("b", admission).assert_violations(&[Promise::InviteLimits]);
+}
+
+#[test]
+fn detects_a_join_without_an_answer() {
+    for (seconds, is_pending, expected) in
+        [(5, true, &[][..]), (10, false, &[]), (10, true, &[Promise::JoinsAreAnswered])]
+    {
+        let observe = |healed: &Builder| {
+            healed.skip_seconds(seconds).add("b", Operation::JoinState { feed: healed.feed.clone(), is_pending })
+        };
+        Builder::new().add_healed_interval(&[], observe).assert_violations(expected);
+    }
+}
+
+#[test]
+fn detects_a_removal_that_a_quota_holds_up() {
+    for (members, expected) in [(&["a"][..], &[][..]), (&["a", "b"], &[Promise::RemovalsPassQuotas])] {
+        let observe = |builder: &Builder| {
+            let feed = builder.feed.clone();
+            let removal = Operation::MemberRemoved { feed: feed.clone(), identity: "b".into(), id: "1".into() };
+            builder
+                .add("a", removal)
+                .skip_seconds(10)
+                .add("c", Operation::Members { feed, identities: to_strings(members) })
+        };
+        Builder::new().add_interval("", Operation::QuotaExhausted, observe).assert_violations(expected);
+    }
+}

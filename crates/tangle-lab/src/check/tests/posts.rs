@@ -109,6 +109,10 @@ fn detects_an_incomplete_current_feed() {
     builder.add_timeline("b", &["1"]).assert_violations(&[]);
     builder.add_edited_timeline("b", &[], |timeline| timeline.summary.is_current = false).assert_violations(&[]);
     builder.add_timeline("b", &[]).assert_violations(&[Promise::CurrentIsComplete]);
+
+    let builder = builder.add("", Operation::AllRelaysAreHomes).add("b", Operation::Disconnected);
+    builder.add_timeline("b", &["1", "2"]).assert_violations(&[]);
+    builder.add_timeline("b", &["1"]).assert_violations(&[Promise::CurrentIsComplete]);
 }
 
 #[test]
