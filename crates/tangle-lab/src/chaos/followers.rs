@@ -47,7 +47,7 @@ impl Followers {
     /// Reads `feeds` from the relays. The caller has stopped all other devices.
     pub fn read_back(&mut self, feeds: &[String], recorder: &Arc<Recorder>) -> Result<()> {
         let (follower, mut client) = self.start_next(feeds, recorder)?;
-        // The read-back happens also after a timeout, and the check judges it.
+        // The read-back happens also after a timeout, and the checker decides.
         follower.api.send_request(
             "GET",
             &format!("/v1/status?wait=current&timeout_s={}", CONVERGENCE_LIMIT.as_secs()),

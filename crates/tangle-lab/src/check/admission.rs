@@ -60,12 +60,12 @@ pub fn check_removals_past_quota(history: &History, report: &mut Report) {
     }
 }
 
-/// A key's first upload to a home delivers its backlog, and one after that home's window delivers nothing.
-pub fn check_drain_windows(history: &History, shown: &ShownPosts, report: &mut Report) {
+/// A key's first upload to a home delivers its backlog, and one after that home's grace period delivers nothing.
+pub fn check_grace_periods(history: &History, shown: &ShownPosts, report: &mut Report) {
     let accounts = history.collect_accounts();
     let mut first_uploads: HashMap<_, &Record> = HashMap::new();
     for (upload, operation) in history.iterate_operations() {
-        let Operation::RevokedUpload { home, drain_window_us } = operation else { continue };
+        let Operation::RevokedUpload { home, grace_period_us } = operation else { continue };
         let Some(account) = accounts.get(&*upload.device) else { continue };
         let first_upload = *first_uploads.entry((account.key, home)).or_insert(upload);
         let backlog = history.iterate_operations().filter_map(|(record, operation)| match operation {
@@ -80,15 +80,15 @@ pub fn check_drain_windows(history: &History, shown: &ShownPosts, report: &mut R
                 let feed = timeline.summary.feed.as_str();
                 let expected = backlog.clone().filter(|(other, _)| *other == feed).map(|(_, id)| id);
                 let description = "posts of a revoked key's first upload";
-                report.assert_superset(Promise::DrainWindow, record, (feed, &timeline.ids), expected, description);
+                report.assert_superset(Promise::GracePeriod, record, (feed, &timeline.ids), expected, description);
             }
-        } else if upload.start_us > first_upload.end_us + drain_window_us {
+        } else if upload.start_us > first_upload.end_us + grace_period_us {
             for (feed, id) in backlog {
                 let reader = shown.iter().find(|((device, other), posts)| {
                     *device != upload.device && *other == feed && posts.contains_key(id)
                 });
-                report.assert(Promise::DrainWindow, upload, reader.is_none(), || {
-                    format!("post {id}, uploaded after the drain window, reached {:?}", reader.map(|(key, _)| key.0))
+                report.assert(Promise::GracePeriod, upload, reader.is_none(), || {
+                    format!("post {id}, uploaded after the grace period, reached {:?}", reader.map(|(key, _)| key.0))
                 });
             }
         }

@@ -13,7 +13,7 @@ use super::{Promise, Report};
 use crate::reference::ReferenceModel;
 
 /// The recorded posts of one feed, with the identity posts that it links, and their reference verdicts.
-pub struct JudgedFeed {
+pub struct ReferenceFeed {
     pub feed: TangleId,
     pub model: ReferenceModel,
     /// By abbreviated ID. It has only the posts with a good signature whose ancestors were all recorded.
@@ -28,7 +28,7 @@ fn iterate_ancestors(post: &Post) -> impl Iterator<Item = &PostId> {
     post.header().parents.iter().chain(&post.header().links)
 }
 
-impl JudgedFeed {
+impl ReferenceFeed {
     fn new(feed: TangleId, posts: Vec<Post>) -> Self {
         let mut pending: Vec<_> = verify_posts(posts).0.into_iter().map(|post| post.into_post()).collect();
         let (mut model, mut posts) = (ReferenceModel::default(), HashMap::new());
@@ -180,16 +180,16 @@ pub fn check_graphs(history: &History, shown: &ShownPosts, report: &mut Report) 
     let mut shown_by_feed: HashMap<&str, Vec<_>> = HashMap::new();
     for (&(device, feed), posts) in shown {
         shown_by_feed.entry(feed).or_default().push((device, posts));
-        // The shown posts of a feed that nobody exported count as unjudged.
+        // The shown posts of a feed that nobody exported count as unchecked.
         posts_by_feed.entry(feed).or_default();
     }
     let revocation_checker = RevocationChecker::new(history);
-    let mut unjudged_ids = HashSet::new();
+    let mut unchecked_ids = HashSet::new();
     for (feed, posts) in posts_by_feed {
-        let judged = JudgedFeed::new(feed.parse().with_context(|| format!("malformed feed ID {feed}"))?, posts);
-        count_posts(&judged, report);
+        let reference = ReferenceFeed::new(feed.parse().with_context(|| format!("malformed feed ID {feed}"))?, posts);
+        count_posts(&reference, report);
         let shown = shown_by_feed.remove(feed).unwrap_or_default();
-        revocation_checker.check_feed(&judged, &shown, report);
+        revocation_checker.check_feed(&reference, &shown, report);
         let mut exports: HashMap<&str, (&Record, &[String])> = HashMap::new();
         let (mut previous_timelines, mut member_lists) = (HashMap::new(), HashMap::new());
         for (record, operation) in history.iterate_feed_operations(feed) {
@@ -202,34 +202,34 @@ pub fn check_graphs(history: &History, shown: &ShownPosts, report: &mut Report) 
                 }
                 Operation::Timeline(timeline) => {
                     let members = member_lists.remove(&record.device);
-                    judged.check_timeline(record, timeline, report);
+                    reference.check_timeline(record, timeline, report);
                     let previous = previous_timelines.insert(&record.device, (record, &timeline.summary.digest));
                     let export = exports.get(&*record.device).filter(|(export, _)| export.end_us <= record.start_us);
                     let Some((export, ids)) = export else { continue };
-                    judged.check_export(ids, record, timeline, report);
+                    reference.check_export(ids, record, timeline, report);
                     let is_unchanged = previous.is_some_and(|(previous, digest)| {
                         previous.end_us <= export.start_us && *digest == timeline.summary.digest
                     });
                     if is_unchanged && timeline.is_stable {
-                        judged.check_labels_and_members(ids, (record, timeline), members, report);
+                        reference.check_labels_and_members(ids, (record, timeline), members, report);
                     }
                 }
                 Operation::PostState { id, verdict, parents, .. } => {
-                    judged.check_state(record, id, *verdict, parents, report);
+                    reference.check_state(record, id, *verdict, parents, report);
                 }
                 _ => {}
             }
         }
         for (device, posts) in shown {
             for (&id, first) in posts {
-                // A post that was lost with a wiped device before any export cannot be judged.
+                // A post that was lost with a wiped device before any export cannot be reference.
                 let is_exported_later = exports.get(device).is_some_and(|(export, _)| export.start_us > first.end_us);
-                if !judged.posts.contains_key(id) && !is_exported_later {
-                    unjudged_ids.insert(id);
+                if !reference.posts.contains_key(id) && !is_exported_later {
+                    unchecked_ids.insert(id);
                     continue;
                 }
-                report.assert(Promise::ShownPostsAreValid, first, judged.display_indexes.contains_key(id), || {
-                    let is_rejected = judged.posts.contains_key(id);
+                report.assert(Promise::ShownPostsAreValid, first, reference.display_indexes.contains_key(id), || {
+                    let is_rejected = reference.posts.contains_key(id);
                     let reason =
                         if is_rejected { "the reference rules reject it" } else { "no export has it with its past" };
                     format!("post {id} of feed {feed:.12} is shown, but {reason}")
@@ -237,14 +237,14 @@ pub fn check_graphs(history: &History, shown: &ShownPosts, report: &mut Report) 
             }
         }
     }
-    report.add_count("unjudged_shown_posts", unjudged_ids.len());
+    report.add_count("unchecked_shown_posts", unchecked_ids.len());
     Ok(())
 }
 
-fn count_posts(judged: &JudgedFeed, report: &mut Report) {
+fn count_posts(reference: &ReferenceFeed, report: &mut Report) {
     let mut add_count = |name, count| report.add_count(name, count);
-    add_count("invalid_posts", judged.posts.len() - judged.content_parents.len());
-    for post in judged.model.iterate_valid_posts().filter(|post| post.tangle() == judged.feed) {
+    add_count("invalid_posts", reference.posts.len() - reference.content_parents.len());
+    for post in reference.model.iterate_valid_posts().filter(|post| post.tangle() == reference.feed) {
         match post.kind() {
             Kind::Content => add_count("content_posts", 1),
             Kind::Grant { .. } => add_count("grants", 1),

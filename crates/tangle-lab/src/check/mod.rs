@@ -1,4 +1,4 @@
-//! Judges a history of client calls and responses against `docs/promises.md`.
+//! Checks a history of client calls and responses against `docs/promises.md`.
 //!
 //! The checks know only the documentation and the HTTP API. From the product they use just the decoding of signed
 //! posts and the verification of their signatures.
@@ -63,7 +63,7 @@ pub fn check_history(history: &History, report: &mut Report) -> Result<()> {
     admission::check_invites(history, report);
     admission::check_joins(history, report);
     admission::check_removals_past_quota(history, report);
-    admission::check_drain_windows(history, &shown, report);
+    admission::check_grace_periods(history, &shown, report);
     admission::check_damaged_imports(history, report);
     convergence::check_convergence(history, report);
     convergence::check_current_feeds(history, report);

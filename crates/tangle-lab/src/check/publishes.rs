@@ -34,7 +34,7 @@ pub fn check_exactly_once(history: &History, report: &mut Report) {
                 accepted_ids.insert(id);
                 (id, text)
             }
-            // `check_deletions` judges a post without text.
+            // `check_deletions` covers a post without text.
             Operation::PostContent(post) if !post.text.is_empty() => {
                 let attempts = attempts_by_text.get(&post.text);
                 let account = attempts

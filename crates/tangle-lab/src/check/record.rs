@@ -106,7 +106,7 @@ pub enum Operation {
     /// From `start_us` to `end_us` a device with a revoked key is online, and reaches only the relay `home`.
     RevokedUpload {
         home: usize,
-        drain_window_us: u64,
+        grace_period_us: u64,
     },
     /// The device is an app's token with this scope.
     AppScope {

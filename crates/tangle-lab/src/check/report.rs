@@ -1,4 +1,4 @@
-//! What the checks found, and how much each of them judged.
+//! What the checks found, and how much each of them reference.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -38,7 +38,7 @@ pub enum Promise {
     Members,
     BatchesAreAtomic,
     RemovedMembersStopReading,
-    DrainWindow,
+    GracePeriod,
     RecoveryIsFinal,
     AppScope,
     InviteLimits,
@@ -63,7 +63,7 @@ pub struct Report {
     /// For each healed interval with polls, the time until the last poll that saw a reader's feed change.
     pub convergence_ms: Vec<u64>,
     pub load_averages: Vec<f64>,
-    /// A promise that is absent had nothing to judge in this history.
+    /// A promise that is absent had nothing to check in this history.
     pub assertion_counts: BTreeMap<Promise, usize>,
     pub violation_counts: BTreeMap<Promise, usize>,
     pub violations: Vec<Violation>,
@@ -113,8 +113,9 @@ impl Report {
     pub fn print_and_conclude(&self, required: &[Promise], output: Output) -> Result<()> {
         output.print_report(self)?;
         ensure!(self.violation_counts.is_empty(), "promises are violated: {:?}", self.violation_counts);
-        let unjudged: Vec<_> = required.iter().filter(|promise| !self.assertion_counts.contains_key(promise)).collect();
-        ensure!(unjudged.is_empty(), "the history has nothing to judge for {unjudged:?}");
+        let unchecked: Vec<_> =
+            required.iter().filter(|promise| !self.assertion_counts.contains_key(promise)).collect();
+        ensure!(unchecked.is_empty(), "the history has nothing to check for {unchecked:?}");
         Ok(())
     }
 

@@ -275,7 +275,7 @@ impl RecordingClient {
         Ok(())
     }
 
-    /// Records everything that the reference rules need to judge `feeds` on this device.
+    /// Records everything that the reference rules need to check `feeds` on this device.
     pub fn read_final_state(&mut self, feeds: &[String], is_read_back: bool) -> Result<()> {
         for feed in feeds {
             self.read_timeline(feed, is_read_back)?;

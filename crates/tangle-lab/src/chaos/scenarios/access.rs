@@ -10,7 +10,7 @@ use crate::chaos::CONVERGENCE_LIMIT;
 use crate::check::record::Operation;
 use crate::recording::{Forgery, get_unix_time_us};
 
-const DRAIN_WINDOW: Duration = Duration::from_secs(2);
+const GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// The time that a relay gets to pass on what it must not.
 const LEAK_OBSERVATION_TIME: Duration = Duration::from_secs(3);
 
@@ -63,9 +63,9 @@ pub fn run_removal(scenario: &mut Scenario) -> Result<()> {
 }
 
 /// A thief has two copies of a laptop, because a device that learns of its revocation signs nothing more. One uploads
-/// at once, and the other after the drain window and a restart of the only running relay.
-pub fn run_drain_window(scenario: &mut Scenario) -> Result<()> {
-    scenario.configure_relays(&format!("[limits]\ndrain_window_seconds = {}", DRAIN_WINDOW.as_secs()))?;
+/// at once, and the other after the grace period and a restart of the only running relay.
+pub fn run_grace_period(scenario: &mut Scenario) -> Result<()> {
+    scenario.configure_relays(&format!("[limits]\ndrain_window_seconds = {}", GRACE_PERIOD.as_secs()))?;
     let mut owner = scenario.start_person("owner")?;
     let feed = scenario.create_feed(&mut owner)?;
     let mut laptop = scenario.link_device("laptop", &owner, "standard")?;
@@ -84,7 +84,7 @@ pub fn run_drain_window(scenario: &mut Scenario) -> Result<()> {
 
     let home = scenario.rng.random_range(0..RELAY_COUNT);
     scenario.kill_relays((0..RELAY_COUNT).filter(|&index| index != home));
-    let drain_window_us = DRAIN_WINDOW.as_micros().try_into()?;
+    let grace_period_us = GRACE_PERIOD.as_micros().try_into()?;
     for thief in [&mut laptop, &mut copy] {
         thief.client.publish_batch(&feed, 3)?;
         let start_us = get_unix_time_us();
@@ -94,8 +94,8 @@ pub fn run_drain_window(scenario: &mut Scenario) -> Result<()> {
         })?;
         std::thread::sleep(LEAK_OBSERVATION_TIME);
         thief.device.process.kill();
-        thief.client.record(start_us, Operation::RevokedUpload { home, drain_window_us });
-        std::thread::sleep(DRAIN_WINDOW);
+        thief.client.record(start_us, Operation::RevokedUpload { home, grace_period_us });
+        std::thread::sleep(GRACE_PERIOD);
         scenario.fleet.network.relays[home].start()?;
     }
     scenario.fleet.network.start_relays()?;

@@ -1,4 +1,4 @@
-//! Roles, apps, invites, drain windows and archives.
+//! Roles, apps, invites, grace periods and archives.
 
 use super::*;
 
@@ -70,8 +70,8 @@ fn detects_an_invite_that_admits_too_many_or_too_late() {
 }
 
 #[test]
-fn detects_a_drain_window_that_never_opens_or_never_ends() {
-    let upload = |home| Operation::RevokedUpload { home, drain_window_us: 20 * MICROSECONDS_PER_SECOND };
+fn detects_a_grace_period_that_never_opens_or_never_ends() {
+    let upload = |home| Operation::RevokedUpload { home, grace_period_us: 20 * MICROSECONDS_PER_SECOND };
     let copy = Operation::Device { identity: "a".into(), key: "a".into(), feeds: Vec::new() };
     let builder = Builder::new().add("copy", copy).add_publish("a", "1", false).add("a", upload(0));
     let accepted =
@@ -82,8 +82,8 @@ fn detects_a_drain_window_that_never_opens_or_never_ends() {
 
     let late = builder.skip_seconds(20).add("copy", upload(0));
     read_back(&late, &["1"]).assert_violations(&[]);
-    read_back(&late, &[]).assert_violations(&[Promise::DrainWindow]);
-    read_back(&late, &["1", "2"]).assert_violations(&[Promise::DrainWindow]);
+    read_back(&late, &[]).assert_violations(&[Promise::GracePeriod]);
+    read_back(&late, &["1", "2"]).assert_violations(&[Promise::GracePeriod]);
     read_back(&builder.add("copy", upload(0)), &["1", "2"]).assert_violations(&[]);
     read_back(&builder.skip_seconds(20).add("copy", upload(1)), &["1", "2"]).assert_violations(&[]);
 }
