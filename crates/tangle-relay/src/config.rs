@@ -47,6 +47,7 @@ pub struct RelayConfig {
     pub allowed_identities: Option<BTreeSet<IdentityId>>,
     pub link_timeout_ms: Option<u64>,
     pub anti_entropy_interval_seconds: Option<u64>,
+    pub substitute_delay_seconds: Option<u64>,
     #[serde(default, skip_serializing)]
     pub limits: RelayLimits,
     /// The addresses, such as private ones, at which this relay dials others instead of those in the roster.
@@ -66,6 +67,7 @@ impl RelayConfig {
             allowed_identities: None,
             link_timeout_ms: None,
             anti_entropy_interval_seconds: None,
+            substitute_delay_seconds: None,
             limits: RelayLimits::default(),
             peer_addresses: BTreeMap::new(),
             signed_roster,
@@ -101,14 +103,16 @@ impl RelayConfig {
 
     pub fn get_options(&self) -> RelayOptions {
         let defaults = RelayOptions::default();
-        let anti_entropy_interval =
-            self.anti_entropy_interval_seconds.map(|seconds| Duration::from_secs(seconds.min(u32::MAX.into())));
+        let to_duration = |seconds: u64| Duration::from_secs(seconds.min(u32::MAX.into()));
         RelayOptions {
             limits: self.limits.clone(),
             allowed_identities: self.allowed_identities.clone(),
             peer_addresses: self.peer_addresses.clone(),
             link_timeout: self.link_timeout_ms.map_or(defaults.link_timeout, Duration::from_millis),
-            anti_entropy_interval: anti_entropy_interval.unwrap_or(defaults.anti_entropy_interval),
+            anti_entropy_interval: self
+                .anti_entropy_interval_seconds
+                .map_or(defaults.anti_entropy_interval, to_duration),
+            substitute_delay: self.substitute_delay_seconds.map_or(defaults.substitute_delay, to_duration),
         }
     }
 

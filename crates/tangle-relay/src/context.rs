@@ -8,6 +8,7 @@ use crate::mesh::Mesh;
 use crate::message::RelayMessage;
 use crate::options::RelayOptions;
 use crate::placement::RelayId;
+use crate::replication::RepairMessage;
 use crate::status::Counters;
 
 pub(crate) struct Context<'a> {
@@ -25,6 +26,10 @@ impl Context<'_> {
         if let Some(link) = self.mesh.get_link(relay) {
             send_relay_message(self.io, link.connection, message);
         }
+    }
+
+    pub fn send_repair_message(&mut self, relay: RelayId, message: RepairMessage) {
+        self.send_to_relay(relay, &RelayMessage::Repair(message));
     }
 
     /// Counts and logs a refusal.

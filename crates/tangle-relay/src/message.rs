@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{IdentityId, PostId, PublicKey, Receipt, RelayInfo, SignedRoster, TangleId};
+use tangle_core::{IdentityId, PostId, PublicKey, Receipt, SignedRoster, TangleId};
 use tangle_sync::{Features, MailboxId, Reader, Refusal};
 
+use crate::replication::RepairMessage;
 use crate::status::RelayStatus;
 
 /// A gateway's name for one device connection.
@@ -22,11 +23,6 @@ pub(crate) enum RelayMessage {
         health: Health,
     },
     Health(Health),
-    /// The roster indexes of the relays that are unavailable to the sender.
-    View {
-        roster_version: u64,
-        unavailable: Vec<u16>,
-    },
     /// The receiver answers with its roster if that is newer, and with its own version if that is older.
     RosterVersion(u64),
     Roster(SignedRoster),
@@ -53,31 +49,12 @@ pub(crate) enum RelayMessage {
 /// What a relay tells the others about its fitness as a home.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Health {
-    /// False while commits fail. The others then route around the relay as if it were unreachable.
+    /// False while commits fail or hang. The others then route around the relay as if it were unreachable.
     pub is_writable: bool,
     /// Whether the relay has finished the repair that follows a start, a pause or an isolation.
     pub is_caught_up: bool,
-    pub has_kept_disk: bool,
-}
-
-/// What a relay says of its disk at the end of an inventory.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct DiskClaim {
-    /// Whether the store has been complete at some time, and lost nothing since.
-    pub has_kept_disk: bool,
-    /// Whether the relay was in the first roster, so that it has displaced no other relay as a home.
-    pub is_founder: bool,
-    /// Whether the relay has been current for its whole share, with no start, pause, isolation or departure since.
-    pub is_fully_current: bool,
-}
-
-/// A point in the life of a relay's disk.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct DiskProgress {
-    /// Random for each start of the process.
-    pub run_id: u64,
-    /// The number of posts that the store has ever committed.
-    pub sequence: u64,
+    /// Whether a damaged record has cost posts that are not fetched again yet.
+    pub has_damage: bool,
 }
 
 /// From a gateway to a home, on behalf of a device.
@@ -122,48 +99,6 @@ pub(crate) enum SessionResponse {
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
-}
-
-/// Between homes: which tangles each holds.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum RepairMessage {
-    /// Asks for an offer of every tangle that the sender should hold under `roster_version`, and then `InventoryEnd`.
-    InventoryRequest {
-        number: u64,
-        roster_version: u64,
-        /// The receiver's last `Progress`, as the sender remembers it.
-        remembered: Option<DiskProgress>,
-    },
-    /// The receiver fetches what it lacks, and then answers `Confirm`. It calls no such tangle current meanwhile if
-    /// `is_inventory` is set.
-    Offers {
-        offers: Vec<Offer>,
-        is_inventory: bool,
-    },
-    InventoryEnd {
-        number: u64,
-        claim: DiskClaim,
-        /// The relays that left the roster without a handoff, as far as that still matters to the sender.
-        removed_relays: Vec<RelayInfo>,
-    },
-    Confirm(Vec<TangleId>),
-    Progress(DiskProgress),
-    /// The sender's next `Open` hands this tangle off, and needs no posts in return.
-    Handoff(TangleId),
-    /// A message of a later release, which the receiver skips.
-    #[serde(other)]
-    Unknown,
-}
-
-/// A tangle's checkpoint at the sender.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Offer {
-    pub tangle: TangleId,
-    pub count: u32,
-    pub digest: [u8; 32],
-    /// All heads of the set, or none. With them, a receiver that has more in another order needs no channel.
-    pub heads: Box<[PostId]>,
-    pub is_current: bool,
 }
 
 /// Between homes: which mailbox messages each holds.

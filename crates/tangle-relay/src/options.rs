@@ -18,6 +18,8 @@ pub struct RelayOptions {
     pub link_timeout: Duration,
     /// The period at which the relay compares everything that it stores with the other homes.
     pub anti_entropy_interval: Duration,
+    /// All tangles of another relay get substitutes once it has been absent for this long in a day.
+    pub substitute_delay: Duration,
 }
 
 impl Default for RelayOptions {
@@ -28,6 +30,7 @@ impl Default for RelayOptions {
             peer_addresses: BTreeMap::new(),
             link_timeout: Duration::from_secs(2),
             anti_entropy_interval: Duration::from_secs(600),
+            substitute_delay: Duration::from_secs(900),
         }
     }
 }

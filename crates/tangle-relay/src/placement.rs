@@ -54,11 +54,6 @@ impl Placement {
         Self { candidates: relays.into_iter().map(create_candidate).collect() }
     }
 
-    /// Tells whether relays were only added since `earlier`, so that no relay's share has grown.
-    pub fn extends(&self, earlier: &Self) -> bool {
-        self.candidates.starts_with(&earlier.candidates)
-    }
-
     /// Returns the first three eligible relays in the rank of `name`, in different zones where possible.
     ///
     /// A relay that is selected among all relays is also selected among any subset that includes it. So a home is

@@ -9,8 +9,9 @@ pub struct RelayStatus {
     pub roster_version: u64,
     /// Why the relay is not ready, or `None` if it is.
     pub problem: Option<String>,
-    /// False for a new, restored, rolled-back or damaged disk, until the relay has caught up with the whole fleet.
-    pub has_kept_disk: bool,
+    /// False for a new, restored, rolled-back or damaged disk, until the relay has fetched all that it may have lost.
+    #[serde(rename = "has_kept_disk")]
+    pub is_store_complete: bool,
     /// Whether the unreachable relays can be all homes of a tangle. No relay could count such a tangle.
     pub may_have_unreachable_tangles: bool,
     /// The relays of the roster that this one has a link to, including itself.
@@ -26,7 +27,11 @@ pub struct RelayStatus {
     pub primary_under_replicated_count: u64,
     /// Tangles that this relay has yet to fetch from others.
     pub pending_repair_count: u64,
-    /// Stored tangles of which this relay is not a home.
+    /// The least number of posts that those lack.
+    pub pending_repair_post_count: u64,
+    /// For how long the oldest write has awaited its commit.
+    pub commit_delay_ms: u64,
+    /// Stored tangles of which this relay is not a home, and that it has not handed off.
     pub substitute_count: u64,
     pub loaded_graph_count: u64,
     pub graph_memory_bytes: u64,
@@ -54,6 +59,8 @@ pub struct Counters {
     pub repair_count: u64,
     pub handoff_count: u64,
     pub rollback_count: u64,
+    /// Visits of a tangle after changes of the fleet.
+    pub scanned_tangle_count: u64,
 }
 
 impl Counters {

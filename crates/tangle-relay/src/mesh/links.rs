@@ -7,13 +7,10 @@ use rand::seq::SliceRandom;
 use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Features, Io, Keepalive, send_relay_message};
 
 use super::{Link, Mesh, MeshEvent, Peer};
-use crate::limits::{
-    MAX_DIAL_DELAY, MIN_CONCURRENT_DIALS, MIN_DIAL_DELAY, SECONDARY_DIAL_DELAY, STARTUP_SUBSTITUTE_DELAY,
-    SUBSTITUTE_DELAY,
-};
 use crate::message::{Health, RelayMessage};
 use crate::options::RelayOptions;
 use crate::placement::RelayId;
+use crate::replication::limits::{MAX_DIAL_DELAY, MIN_CONCURRENT_DIALS, MIN_DIAL_DELAY, SECONDARY_DIAL_DELAY};
 
 impl Mesh {
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -27,7 +24,7 @@ impl Mesh {
             self.disconnect_relay(now, io, relay);
             let peer = &mut self.peers[relay.to_index()];
             (peer.dial_time, peer.failure_count, peer.is_resolved) = (now, 0, false);
-            peer.grace_time = Some(now + STARTUP_SUBSTITUTE_DELAY);
+            peer.absence.restart(now);
         }
         self.next_timeout = Some(now);
     }
@@ -37,11 +34,10 @@ impl Mesh {
         if self.next_timeout.is_none_or(|time| time > now) {
             return;
         }
+        let absence_time = self.advance_absences(now, options);
         for relay in self.list_other_relays() {
             let peer = &mut self.peers[relay.to_index()];
-            for timer in [&mut peer.grace_time, &mut peer.rejoin_time] {
-                self.events.extend(timer.take_if(|time| *time <= now).map(|_| MeshEvent::ViewChanged));
-            }
+            self.events.extend(peer.rejoin_time.take_if(|time| *time <= now).map(|_| MeshEvent::Changed(relay)));
             if let Some(attempt) = peer.attempt.filter(|_| peer.dial_time <= now) {
                 io.close(attempt);
                 self.handle_closed(now, attempt, &DisconnectReason::TimedOut);
@@ -66,9 +62,25 @@ impl Mesh {
         }
         // A relay that is due and waits for a free attempt needs no timer: the end of each attempt calls this again.
         let unlinked = self.peers.iter().filter(|peer| peer.link.is_none() && peer.address.is_some());
-        let times = unlinked.flat_map(|peer| [Some(peer.dial_time), peer.grace_time]).flatten();
+        let times = unlinked.map(|peer| peer.dial_time).chain(absence_time);
         let times = times.chain(self.peers.iter().filter_map(|peer| peer.rejoin_time));
         self.next_timeout = times.filter(|time| *time > now).min();
+    }
+
+    /// Returns the time at which the next absence reaches a further stage.
+    fn advance_absences(&mut self, now: Duration, options: &RelayOptions) -> Option<Duration> {
+        let mut next_time = None;
+        for &relay in &self.roster_relays {
+            let (is_available, absence) = (self.is_available(relay), &mut self.peers[relay.to_index()].absence);
+            if is_available {
+                absence.end(now);
+                continue;
+            }
+            let previous_stage = absence.stage;
+            next_time = absence.advance(now, options.substitute_delay).into_iter().chain(next_time).min();
+            self.events.extend((absence.stage != previous_stage).then_some(MeshEvent::Changed(relay)));
+        }
+        next_time
     }
 
     /// Sends the `LinkHello` if `connection` is an attempt to reach a relay.
@@ -128,12 +140,12 @@ impl Mesh {
         } else {
             tracing::info!(relay = %peer.key, address = peer.address, "link established");
         }
-        peer.link = Some(Link { connection, salt: info.salt, incarnation, is_outbound: info.is_outbound });
-        (peer.health, peer.failure_count, peer.grace_time) = (health, 0, None);
+        peer.link = Some(Link::new(connection, info.salt, incarnation, info.is_outbound));
+        (peer.health, peer.failure_count, peer.silence_time) = (health, 0, None);
         if peer.is_silent {
             peer.rejoin_time = Some(now + get_attempt_timeout(options));
         }
-        (peer.is_resolved, peer.is_silent, peer.has_local_view) = (true, false, false);
+        (peer.is_resolved, peer.is_silent) = (true, false);
         if let Some(attempt) = peer.attempt.take() {
             io.close(attempt);
             self.connections.remove(&attempt);
@@ -166,11 +178,11 @@ impl Mesh {
             }
             peer.failure_count += 1;
             if !std::mem::replace(&mut peer.is_resolved, true) || (is_timeout && !peer.is_silent) {
-                self.events.push_back(MeshEvent::ViewChanged);
+                self.events.push_back(MeshEvent::Changed(relay));
             }
         } else {
             tracing::info!(relay = %peer.key, address = peer.address, %reason, "link lost");
-            (peer.link, peer.grace_time) = (None, Some(now + SUBSTITUTE_DELAY));
+            (peer.link, peer.silence_time) = (None, is_timeout.then_some(now));
             self.events.push_back(MeshEvent::LinkDown(relay, connection));
         }
         peer.is_silent |= is_timeout;

@@ -1,7 +1,8 @@
 //! The roster, and the links to the relays in it: one relay's view of the fleet.
 
+mod absence;
 mod links;
-mod views;
+mod selection;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -12,9 +13,11 @@ use rand_chacha::ChaCha8Rng;
 use tangle_core::{PublicKey, SignedRoster};
 use tangle_sync::{ConnectionId, Io, Salt, send_relay_message};
 
-use crate::limits::{HOME_COUNT, STARTUP_SUBSTITUTE_DELAY};
+use self::absence::{Absence, AbsenceStage};
+pub(crate) use self::selection::{CachedHomes, CopyReason, Targets};
 use crate::message::{Health, RelayMessage};
-use crate::placement::{Placement, RelayId, RelaySet};
+use crate::placement::{Placement, RelayId};
+use crate::replication::limits::{HOME_COUNT, JOINT_SILENCE_WINDOW};
 
 /// An established connection to another relay, or the loopback link.
 #[derive(Clone, Copy)]
@@ -23,14 +26,28 @@ pub(crate) struct Link {
     pub salt: Salt,
     incarnation: u64,
     is_outbound: bool,
+    /// The ID of the read on channel 0.
+    first_read_id: u64,
+}
+
+impl Link {
+    fn new(connection: ConnectionId, salt: Salt, incarnation: u64, is_outbound: bool) -> Self {
+        let first_read_id = u64::from_le_bytes(blake3::keyed_hash(&salt, b"read ID").as_bytes().as_chunks().0[0]);
+        Self { connection, salt, incarnation, is_outbound, first_read_id }
+    }
+
+    /// Names a proxied channel to third relays. Both ends compute the same ID, and no other connection has it.
+    pub fn get_read_id(&self, channel_number: u64) -> u64 {
+        self.first_read_id.wrapping_add(channel_number)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum MeshEvent {
     LinkUp(RelayId),
     LinkDown(RelayId, ConnectionId),
-    /// The set of available or expected relays changed in another way.
-    ViewChanged,
+    /// The relay's availability or the stage of its absence changed in another way.
+    Changed(RelayId),
 }
 
 struct Peer {
@@ -40,10 +57,6 @@ struct Peer {
     is_draining: bool,
     link: Option<Link>,
     health: Health,
-    /// The relays that this one has reported as unavailable to it.
-    unavailable: Vec<RelayId>,
-    /// Whether the link has carried the local view since that last changed.
-    has_local_view: bool,
     attempt: Option<ConnectionId>,
     /// Whether `attempt` has carried a `LinkHello`, so that the other end may already use it.
     has_sent_hello: bool,
@@ -54,29 +67,25 @@ struct Peer {
     is_resolved: bool,
     /// Whether the relay was lost by a timeout, so that it may be running behind a partition.
     is_silent: bool,
-    /// The time until which the relay, although unavailable, is not replaced for background copies.
-    grace_time: Option<Duration>,
+    /// When an established connection last timed out.
+    silence_time: Option<Duration>,
+    absence: Absence,
     /// The time until which the relay, which was silent, replaces no other substitute.
     rejoin_time: Option<Duration>,
 }
 
-/// The homes of a name, cached for one roster version.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct CachedHomes {
-    roster_version: Option<u64>,
-    homes: RelaySet,
-}
-
 pub(crate) struct Mesh {
     roster: SignedRoster,
+    /// The version of the roster that this relay used before, since its start.
+    previous_roster_version: Option<u64>,
+    /// In roster order.
+    roster_relays: Vec<RelayId>,
     placement: Placement,
     /// Indexed by [`RelayId`]. Relays that leave the roster keep their entry.
     peers: Vec<Peer>,
     ids: BTreeMap<PublicKey, RelayId>,
     /// Links and outbound attempts.
     connections: HashMap<ConnectionId, RelayId>,
-    /// The roster version and the unavailable relays that were last reported to the others.
-    reported_view: (u64, Vec<u16>),
     incarnation: u64,
     rng: ChaCha8Rng,
     next_timeout: Option<Duration>,
@@ -85,21 +94,22 @@ pub(crate) struct Mesh {
 
 impl Peer {
     fn new(key: PublicKey, now: Duration) -> Self {
+        let mut absence = Absence::default();
+        absence.restart(now);
         Self {
             key,
             address: None,
             is_draining: false,
             link: None,
             health: Health::default(),
-            unavailable: Vec::new(),
-            has_local_view: false,
             attempt: None,
             has_sent_hello: false,
             dial_time: now,
             failure_count: 0,
             is_resolved: false,
             is_silent: false,
-            grace_time: Some(now + STARTUP_SUBSTITUTE_DELAY),
+            silence_time: None,
+            absence,
             rejoin_time: None,
         }
     }
@@ -107,17 +117,17 @@ impl Peer {
 
 impl Mesh {
     pub fn new(key: PublicKey, roster: SignedRoster, mut rng: ChaCha8Rng) -> Self {
-        let link = Link { connection: ConnectionId::LOOPBACK, salt: [0; 32], incarnation: 0, is_outbound: true };
+        let link = Link::new(ConnectionId::LOOPBACK, rng.random(), 0, true);
         let health = Health { is_writable: true, ..Health::default() };
-        let local =
-            Peer { link: Some(link), health, is_resolved: true, grace_time: None, ..Peer::new(key, Duration::ZERO) };
+        let local = Peer { link: Some(link), health, is_resolved: true, ..Peer::new(key, Duration::ZERO) };
         let mut mesh = Self {
             roster,
             placement: Placement::default(),
             peers: vec![local],
             ids: BTreeMap::from([(key, RelayId::LOCAL)]),
             connections: HashMap::from_iter([(ConnectionId::LOOPBACK, RelayId::LOCAL)]),
-            reported_view: Default::default(),
+            previous_roster_version: None,
+            roster_relays: Vec::new(),
             incarnation: rng.random(),
             rng,
             next_timeout: None,
@@ -137,7 +147,7 @@ impl Mesh {
 
     /// Switches to a verified, newer roster, and tells the other relays its version.
     pub fn adopt_roster(&mut self, now: Duration, io: &mut dyn Io, roster: SignedRoster) {
-        self.roster = roster;
+        self.previous_roster_version = Some(std::mem::replace(&mut self.roster, roster).roster.version);
         self.index_roster(now);
         self.send_to_all(io, &RelayMessage::RosterVersion(self.get_roster_version()));
         for relay in self.list_other_relays() {
@@ -159,6 +169,7 @@ impl Mesh {
             (peer.address, peer.is_draining) = (Some(relay.address.clone()), relay.is_draining);
             members.push((id, relay));
         }
+        self.roster_relays = members.iter().map(|(id, _)| *id).collect();
         self.placement = Placement::new(members);
         self.next_timeout = Some(now);
     }
@@ -174,6 +185,24 @@ impl Mesh {
     /// Lists every other relay that any roster has named since the start.
     pub fn list_other_relays(&self) -> impl Iterator<Item = RelayId> + use<> {
         (1..self.peers.len() as u16).map(RelayId)
+    }
+
+    /// Lists the relays of the roster in its order, which may include the local one.
+    pub fn list_roster_relays(&self) -> impl Iterator<Item = RelayId> {
+        self.roster_relays.iter().copied()
+    }
+
+    /// Lists the other relays of the roster.
+    pub fn list_peers(&self) -> impl Iterator<Item = RelayId> {
+        self.list_roster_relays().filter(|&relay| relay != RelayId::LOCAL)
+    }
+
+    pub fn get_relay_count(&self) -> usize {
+        self.roster_relays.len()
+    }
+
+    pub fn get_previous_roster_version(&self) -> Option<u64> {
+        self.previous_roster_version
     }
 
     pub fn get_key(&self, relay: RelayId) -> PublicKey {
@@ -218,7 +247,8 @@ impl Mesh {
             self.send_to_all(io, &RelayMessage::Health(health));
         }
         if previous.is_writable != health.is_writable {
-            self.events.push_back(MeshEvent::ViewChanged);
+            self.next_timeout = Some(Duration::ZERO);
+            self.events.push_back(MeshEvent::Changed(relay));
         }
     }
 
@@ -232,6 +262,29 @@ impl Mesh {
     pub fn is_available(&self, relay: RelayId) -> bool {
         let peer = self.get_peer(relay);
         peer.link.is_some() && peer.health.is_writable
+    }
+
+    fn get_absence(&self, relay: RelayId) -> AbsenceStage {
+        if self.is_available(relay) { AbsenceStage::None } else { self.get_peer(relay).absence.stage }
+    }
+
+    /// Lists the relays whose whole shares have substitutes.
+    pub fn list_long_absent_relays(&self) -> Vec<PublicKey> {
+        let relays = self.list_peers().filter(|&relay| self.get_absence(relay) == AbsenceStage::Long);
+        relays.map(|relay| self.get_key(relay)).collect()
+    }
+
+    /// Continues the long absences of the relays with `keys` after a start.
+    pub fn restore_long_absences(&mut self, keys: &[PublicKey]) {
+        for relay in keys.iter().filter_map(|key| self.ids.get(key)) {
+            self.peers[relay.to_index()].absence.stage = AbsenceStage::Long;
+        }
+    }
+
+    /// Tells whether the connections to two relays timed out at about the same time, as when a partition has both.
+    pub fn are_silent_together(&self, first: RelayId, second: RelayId) -> bool {
+        let times = self.get_peer(first).silence_time.zip(self.get_peer(second).silence_time);
+        first != second && times.is_some_and(|(first, second)| first.abs_diff(second) <= JOINT_SILENCE_WINDOW)
     }
 
     pub fn is_resolved(&self, relay: RelayId) -> bool {
@@ -257,63 +310,5 @@ impl Mesh {
 
     pub fn get_placement(&self) -> &Placement {
         &self.placement
-    }
-
-    /// Returns the homes of `name`, reachable or not.
-    pub fn get_homes<'a>(&self, name: &[u8; 32], cache: &'a mut CachedHomes) -> &'a RelaySet {
-        let roster_version = Some(self.get_roster_version());
-        if cache.roster_version != roster_version {
-            *cache = CachedHomes { roster_version, homes: self.placement.select_relays(name, |_| true) };
-        }
-        &cache.homes
-    }
-
-    /// Returns the first three available relays in the rank of `name`. They take new posts.
-    pub fn list_active(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelaySet {
-        self.select_relays(name, cache, |relay| self.is_available(relay))
-    }
-
-    /// Like [`Self::list_active`], but a relay that was lost only a moment ago keeps its rank. They get full copies.
-    pub fn list_targets(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelaySet {
-        self.select_relays(name, cache, |relay| self.is_available(relay) || self.get_peer(relay).grace_time.is_some())
-    }
-
-    /// Chooses the relay that serves `name` to this gateway: an active one, by preference a home that has caught up,
-    /// then the local relay, then by rank. If no relay can store posts, any linked one can still be read.
-    pub fn choose_server(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelayId {
-        let mut candidates = self.list_active(name, cache);
-        if candidates.is_empty() {
-            candidates = self.placement.select_relays(name, |relay| self.get_link(relay).is_some());
-        }
-        let homes = self.get_homes(name, cache);
-        let get_penalty =
-            |relay: &RelayId| (!homes.contains(relay), !self.get_health(*relay).is_caught_up, *relay != RelayId::LOCAL);
-        candidates.into_iter().min_by_key(get_penalty).unwrap_or(RelayId::LOCAL)
-    }
-
-    /// Tells whether a gateway must stop using `server` for `name`. It keeps one that is merely no longer the best, and
-    /// keeps a working substitute until a home returns: the rank of substitutes changes with each link that heals.
-    pub fn is_server_obsolete(&self, server: RelayId, name: &[u8; 32], cache: &mut CachedHomes) -> bool {
-        let homes = self.get_homes(name, cache);
-        if self.is_available(server) && self.is_in_service(server) {
-            return !homes.contains(&server) && homes.iter().any(|&home| self.is_available(home));
-        }
-        self.choose_server(name, cache) != server
-    }
-
-    fn select_relays(
-        &self,
-        name: &[u8; 32],
-        cache: &mut CachedHomes,
-        is_eligible: impl Fn(RelayId) -> bool,
-    ) -> RelaySet {
-        let homes = self.get_homes(name, cache);
-        if homes.iter().all(|&home| is_eligible(home)) {
-            return RelaySet::from_slice(homes);
-        }
-        // The links of a partition heal one by one. Each would otherwise get copies for the homes that are about to.
-        let is_settled = |relay| self.get_peer(relay).rejoin_time.is_none() || homes.contains(&relay);
-        let relays = self.placement.select_relays(name, |relay| is_eligible(relay) && is_settled(relay));
-        if relays.len() == homes.len() { relays } else { self.placement.select_relays(name, is_eligible) }
     }
 }

@@ -7,9 +7,8 @@ use smallvec::SmallVec;
 use tangle_core::TangleId;
 use tangle_store::Store;
 use tangle_sync::{
-    AcceptOptions, Admission, ChannelId, ChannelMessage, CloseReason, ConnectionId, ConnectionInfo, ControlMessage,
-    DisconnectReason, Engine, EngineEvent, Frame, FrameError, Io, Reader, Upload, send_control_message,
-    send_relay_message,
+    Admission, ChannelId, ChannelMessage, CloseReason, ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason,
+    Engine, EngineEvent, Frame, FrameError, Io, Reader, Upload, send_control_message, send_relay_message,
 };
 
 use super::Roles;
@@ -151,11 +150,6 @@ impl Roles {
             }
             RelayMessage::Repair(message) => self.replication.handle_message(context, relay, message),
             RelayMessage::Mailbox(message) => self.home.handle_mailbox_repair(context, relay, message),
-            RelayMessage::View { roster_version, unavailable } => {
-                if context.mesh.record_view(relay, roster_version, &unavailable) {
-                    self.replication.handle_view_change(context);
-                }
-            }
             RelayMessage::Health(health) => {
                 context.mesh.set_health(context.io, relay, health);
                 self.replication.apply_health(context.mesh, relay);
@@ -186,16 +180,12 @@ impl Roles {
                         self.last_reader = reader;
                     }
                     let reader = self.last_reader.clone();
-                    let readiness = self.replication.prepare_to_serve(context, &open.tangle);
-                    let options = AcceptOptions {
-                        tangle: open.tangle,
-                        reader,
-                        salt,
-                        gateway_features: Some(gateway_features),
-                        readiness,
-                    };
-                    context.engine.accept_channel(context.io, channel, &open, options);
-                    return;
+                    return self.replication.accept_read(
+                        context,
+                        (relay, channel),
+                        &open,
+                        (reader, salt, gateway_features),
+                    );
                 }
                 _ => {}
             }
@@ -230,19 +220,21 @@ impl Roles {
         while let Some(event) = context.mesh.poll_event() {
             self.gateway.handle_view_change();
             self.home.handle_view_change();
-            match event {
+            let relay = match event {
                 MeshEvent::LinkUp(relay) => {
-                    self.replication.request_inventory(context, relay);
-                    self.replication.handle_view_change(context);
+                    self.replication.handle_link_up(context, relay);
+                    relay
                 }
                 MeshEvent::LinkDown(relay, link) => {
                     context.counters.lost_link_count += 1;
                     self.gateway.handle_link_down(context, relay);
                     self.home.handle_link_down(&mut self.replication, link);
                     self.replication.handle_link_down(context, relay, link);
+                    relay
                 }
-                MeshEvent::ViewChanged => self.replication.handle_view_change(context),
-            }
+                MeshEvent::Changed(relay) => relay,
+            };
+            self.replication.handle_relay_change(context, relay);
         }
     }
 
@@ -253,13 +245,17 @@ impl Roles {
             has_events = true;
             match event {
                 EngineEvent::Store(event) => {
+                    self.disk.handle_store_event(&event);
+                    self.update_disk_state(context);
                     self.replication.handle_store_event(context, &event);
                     self.home.handle_store_event(context, &self.replication, &event);
                 }
                 EngineEvent::Synced { channel, tangle, status } => {
                     self.replication.handle_synced(context, &tangle, channel, status);
                 }
-                EngineEvent::Delivered { tangle, .. } => self.replication.handle_delivered(context, &tangle),
+                EngineEvent::Delivered { channel, tangle } => {
+                    self.replication.handle_delivered(context, &tangle, channel)
+                }
                 EngineEvent::Refused { channel, tangle, refusal } => {
                     let reason = CloseReason::Refused(refusal);
                     context.engine.close_channel(context.io, channel, reason.clone());

@@ -1,18 +1,21 @@
 //! The relay as a [`Node`]: it owns the roles, and runs them until none has more to do.
 
 mod connections;
+mod disk_monitor;
 mod dispatch;
+mod status;
 
 use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tangle_core::{RosterError, SecretKey, SignedRoster, TangleId};
+use tangle_core::{PublicKey, RosterError, SecretKey, SignedRoster, TangleId};
 use tangle_store::Store;
 use tangle_sync::limits::STORE_RETRY_DELAY;
 use tangle_sync::{ConnectionId, Engine, Event, Io, Node, Reader, Time};
 
 use self::connections::ConnectionTable;
+use self::disk_monitor::DiskMonitor;
 use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::home::Home;
@@ -20,13 +23,14 @@ use crate::limits::{EXPIRY_INTERVAL, SCRUB_INTERVAL, TICK_INTERVAL};
 use crate::loopback::{LoopbackIo, LoopbackQueue};
 use crate::mesh::Mesh;
 use crate::options::RelayOptions;
-use crate::placement::can_hold_all_copies;
 use crate::replication::{Replication, record_removed_relays};
 use crate::status::{Counters, RelayStatus};
 use crate::values::{read_value, write_value};
 
 /// The newest roster that the relay has adopted, in postcard.
 const ROSTER_KEY: &[u8] = b"relay/roster";
+/// The keys of the relays whose whole shares have substitutes, so that a restart does not begin their delay again.
+const ABSENT_RELAYS_KEY: &[u8] = b"relay/absent_relays";
 
 /// A relay without sockets, threads or a clock. The same inputs give the same outputs.
 pub struct RelayNode {
@@ -42,11 +46,14 @@ pub struct RelayNode {
 struct Roles {
     key: SecretKey,
     connections: ConnectionTable,
+    disk: DiskMonitor,
     gateway: Gateway,
     home: Home,
     replication: Replication,
     /// The reader of the last `ProxiedOpen`.
     last_reader: Reader,
+    /// The value of [`ABSENT_RELAYS_KEY`].
+    absent_keys: Vec<PublicKey>,
     /// The time of the last call; `None` before the first.
     call_time: Option<Duration>,
     tick_time: Duration,
@@ -79,14 +86,18 @@ impl RelayNode {
                 roster
             }
         };
-        let mesh = Mesh::new(key.public_key(), roster, ChaCha8Rng::seed_from_u64(seed));
+        let mut mesh = Mesh::new(key.public_key(), roster, ChaCha8Rng::seed_from_u64(seed));
+        let absent_keys: Vec<PublicKey> = read_value(&store, ABSENT_RELAYS_KEY).unwrap_or_default();
+        mesh.restore_long_absences(&absent_keys);
         let roles = Roles {
-            replication: Replication::new(&mut store, &key.public_key(), is_founder, seed),
+            replication: Replication::new(&mut store, &mesh, is_founder, seed),
             key,
             connections: ConnectionTable::default(),
+            disk: DiskMonitor::default(),
             gateway: Gateway::default(),
             home: Home::default(),
             last_reader: Reader::Relay,
+            absent_keys,
             call_time: None,
             tick_time: Duration::ZERO,
             expiry_time: Duration::ZERO,
@@ -116,8 +127,8 @@ impl RelayNode {
     }
 
     /// Returns why the relay should get no traffic, or `None` if it is ready.
-    pub fn find_problem(&self) -> Option<&'static str> {
-        self.roles.replication.find_problem(&self.mesh)
+    pub fn find_problem(&self) -> Option<String> {
+        self.roles.find_problem(&self.mesh, self.engine.get_store())
     }
 
     /// Tells whether the relay would report `tangle` as current to a device that asked now.
@@ -240,6 +251,7 @@ impl Roles {
             tracing::warn!(duration = ?(now - time), "the relay was paused; catching up before it calls anything current");
         }
         context.mesh.restart_links(now, context.io);
+        self.disk.restart();
         self.gateway.await_links(now);
         self.replication.forget_currentness(context);
         self.handle_mesh_events(context);
@@ -252,11 +264,16 @@ impl Roles {
             return;
         }
         self.tick_time = now + TICK_INTERVAL;
-        context.mesh.report_view(context.io);
+        self.update_disk_state(context);
+        let absent_keys = context.mesh.list_long_absent_relays();
+        if absent_keys != self.absent_keys {
+            write_value(context.engine.get_store_mut(), ABSENT_RELAYS_KEY, &absent_keys);
+            self.absent_keys = absent_keys;
+        }
         self.connections.close_expired(context);
         self.gateway.handle_tick(context);
         self.home.handle_tick(context);
-        self.replication.exchange_progress(context);
+        self.replication.handle_tick(context);
         if now >= self.write_retry_time && context.engine.get_store().get_write_error().is_some() {
             self.write_retry_time = now + STORE_RETRY_DELAY;
             context.engine.get_store_mut().retry_writes();
@@ -280,6 +297,7 @@ impl Roles {
         for connection in self.gateway.take_closed_connections() {
             self.connections.remove_connection(connection);
         }
+        self.disk.watch_writes(context.engine.get_store_mut(), context.now.monotonic);
         context.engine.flush(context.now, context.io);
         self.handle_engine_events(context)
     }
@@ -290,50 +308,12 @@ impl Roles {
         }
         let verified = roster.verify(&context.mesh.get_roster().operator_key)?;
         tracing::info!(version = verified.version, relay_count = verified.relays.len(), "adopted a new roster");
-        let (mesh, store) = (&*context.mesh, context.engine.get_store_mut());
-        record_removed_relays(store, (&mesh.get_roster().roster, verified), |relay| {
-            let id = mesh.find_listed_relay(&relay.key);
-            relay.is_draining && id.is_some_and(|id| self.replication.has_fetched_inventory(id))
-        });
-        write_value(store, ROSTER_KEY, &roster);
-        context.mesh.adopt_roster(context.now.monotonic, context.io, roster);
-        self.replication.start_epoch(context);
+        write_value(context.engine.get_store_mut(), ROSTER_KEY, &roster);
+        self.replication.adopt_roster(context, roster);
         self.handle_mesh_events(context);
         self.gateway.handle_view_change();
         self.home.handle_view_change();
         self.gateway.review_sessions(context, true);
         Ok(true)
-    }
-
-    fn get_status(&mut self, mesh: &Mesh, engine: &Engine, counters: Counters) -> RelayStatus {
-        let statistics = engine.get_store().get_statistics();
-        let mut status = RelayStatus {
-            roster_version: mesh.get_roster_version(),
-            problem: self.replication.find_problem(mesh).map(str::to_owned),
-            has_kept_disk: self.replication.has_kept_disk(),
-            may_have_unreachable_tangles: can_hold_all_copies(&mesh.get_roster().roster, |relay| {
-                mesh.find_listed_relay(&relay.key).is_none_or(|id| mesh.get_link(id).is_none())
-            }),
-            linked_relay_count: mesh.get_link_count() as u64,
-            roster_relay_count: mesh.get_roster().roster.relays.len() as u64,
-            connection_count: self.gateway.get_session_count() as u64,
-            subscription_count: self.gateway.get_subscription_count() as u64,
-            channel_count: engine.get_channel_count() as u64,
-            tangle_count: statistics.tangle_count as u64,
-            loaded_graph_count: statistics.loaded_graph_count as u64,
-            graph_memory_bytes: statistics.graph_memory_bytes as u64,
-            send_queue_bytes: self.gateway.get_send_queue_bytes() as u64,
-            held_bytes: statistics.held_bytes as u64,
-            mailbox_bytes: self.home.get_mailbox_bytes() as u64,
-            disk_bytes: statistics.disk_bytes,
-            committed_post_count: statistics.committed_post_count,
-            commit_count: statistics.commit_count,
-            write_failure_count: statistics.write_failure_count,
-            damage_count: statistics.damage_count,
-            counters,
-            ..RelayStatus::default()
-        };
-        self.replication.count_copies(mesh, &mut status);
-        status
     }
 }

@@ -53,8 +53,9 @@ impl NetworkStatus {
             })
         };
         // A relay with a new disk cannot count the tangles that only it and the unreachable relays had.
-        let has_kept_disk = |report: &&RelayReport| report.status.as_ref().is_some_and(|status| status.has_kept_disk);
-        let kept_keys: BTreeSet<_> = relays.iter().filter(has_kept_disk).map(|report| report.relay.key).collect();
+        let is_store_complete =
+            |report: &&RelayReport| report.status.as_ref().is_some_and(|status| status.is_store_complete);
+        let kept_keys: BTreeSet<_> = relays.iter().filter(is_store_complete).map(|report| report.relay.key).collect();
         let may_have_unreachable_tangles =
             reachable_count < relays.len() && can_hold_all_copies(roster, |relay| !kept_keys.contains(&relay.key));
         let is_fully_replicated =

@@ -2,16 +2,15 @@
 
 use tangle_core::TangleId;
 use tangle_sync::{
-    AcceptOptions, Access, ChannelId, ChannelMessage, CloseReason, ConnectionId, Open, OpenOptions, Reader, Readiness,
-    SyncStatus, send_channel_message,
+    AcceptOptions, Access, ChannelId, ChannelMessage, CloseReason, Open, OpenOptions, Reader, Readiness, SyncStatus,
+    send_channel_message,
 };
 
 use super::Replication;
-use super::state::Direction;
+use super::tangles::Direction;
 use crate::context::Context;
-use crate::limits::{MAX_BACKGROUND_TRANSFERS, REPLICA_RETRY_DELAY};
-use crate::message::{RelayMessage, RepairMessage};
 use crate::placement::RelayId;
+use crate::replication::limits::{MAX_BACKGROUND_TRANSFERS, REPLICA_RETRY_DELAY};
 
 impl Replication {
     /// Opens the missing channels to the tangle's active relays, so that the next commit goes to them at once.
@@ -21,7 +20,7 @@ impl Replication {
         tangle: &TangleId,
         first_unconfirmed_index: Option<u32>,
     ) {
-        let state = self.tangles.entry(*tangle).or_default();
+        let state = self.tangles.get_or_add_state(tangle);
         let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
         relays.retain(|relay| *relay != RelayId::LOCAL && state.get_channel(*relay).is_none());
         for relay in relays {
@@ -32,10 +31,10 @@ impl Replication {
     /// Opens the channels by which a served tangle can become current. A substitute cannot make an isolated home
     /// current, and the channel would copy the whole tangle to it ahead of the rate limit.
     pub(super) fn open_serving_channels(&mut self, context: &mut Context, tangle: &TangleId) {
-        let state = self.tangles.entry(*tangle).or_default();
+        let state = self.tangles.get_or_add_state(tangle);
         let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
         let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
-        if self.is_isolated && !state.is_damaged && homes.contains(&RelayId::LOCAL) {
+        if self.epoch.is_isolated && !self.local.is_damaged(tangle) && homes.contains(&RelayId::LOCAL) {
             relays.retain(|relay| homes.contains(relay));
         }
         for relay in relays {
@@ -43,19 +42,30 @@ impl Replication {
         }
     }
 
-    /// Opens a channel to `relay` unless there is one, or one has failed a moment ago.
+    /// Opens a channel to `relay`, which gets posts by it only if it is active.
     pub(super) fn open_channel(
         &mut self,
         context: &mut Context,
         tangle: &TangleId,
         relay: RelayId,
         first_unconfirmed_index: Option<u32>,
-    ) {
-        let state = self.tangles.entry(*tangle).or_default();
+    ) -> Option<ChannelId> {
+        let active = context.mesh.list_active(&tangle.0, &mut self.tangles.get_or_add_state(tangle).homes);
+        self.open_directed_channel(context, tangle, relay, (first_unconfirmed_index, active.contains(&relay)))
+    }
+
+    /// Opens a channel to `relay` unless there is one, or one has failed a moment ago.
+    pub(super) fn open_directed_channel(
+        &mut self,
+        context: &mut Context,
+        tangle: &TangleId,
+        relay: RelayId,
+        (first_unconfirmed_index, sends_posts): (Option<u32>, bool),
+    ) -> Option<ChannelId> {
+        let state = self.tangles.get_or_add_state(tangle);
         let is_needed =
             relay != RelayId::LOCAL && state.get_channel(relay).is_none() && context.now.monotonic >= state.retry_time;
-        let Some(&link) = context.mesh.get_link(relay).filter(|_| is_needed) else { return };
-        let is_active = context.mesh.list_active(&tangle.0, &mut state.homes).contains(&relay);
+        let link = *context.mesh.get_link(relay).filter(|_| is_needed)?;
         let options = OpenOptions {
             tangle: *tangle,
             reader: Reader::Relay,
@@ -68,23 +78,15 @@ impl Replication {
             readiness: self.get_replica_readiness(context, tangle),
         };
         let channel = context.engine.open_channel(context.io, link.connection, options);
-        self.record_channel(context, tangle, relay, channel, is_active);
-    }
-
-    /// Opens a channel that takes this relay's copy to `home`, and asks for no posts in return.
-    pub(super) fn open_handoff_channel(&mut self, context: &mut Context, tangle: &TangleId, home: RelayId) {
-        let state = self.tangles.entry(*tangle).or_default();
-        if state.get_channel(home).is_none() && context.now.monotonic >= state.retry_time {
-            context.send_to_relay(home, &RelayMessage::Repair(RepairMessage::Handoff(*tangle)));
-            self.open_channel(context, tangle, home, None);
-        }
+        self.record_channel(context, tangle, relay, channel, sends_posts);
+        Some(channel)
     }
 
     /// Answers another relay's `Open`.
     pub fn accept_channel(&mut self, context: &mut Context, relay: RelayId, channel: ChannelId, open: &Open) {
         let Some(&link) = context.mesh.get_link(relay).filter(|_| relay != RelayId::LOCAL) else { return };
         let tangle = open.tangle;
-        let state = self.tangles.entry(tangle).or_default();
+        let state = self.tangles.get_or_add_state(&tangle);
         state.demand_time = context.now.monotonic;
         let is_handoff = self.peers[relay.to_index()].announced_handoff.take() == Some(tangle);
         let sends_posts = !is_handoff || context.mesh.list_active(&tangle.0, &mut state.homes).contains(&relay);
@@ -109,7 +111,8 @@ impl Replication {
     /// Two relays that wait for each other would never finish, so a replica channel is at least `Stale`.
     fn get_replica_readiness(&mut self, context: &Context, tangle: &TangleId) -> Readiness {
         let readiness = self.evaluate_readiness(context.mesh, tangle).max(Readiness::Stale);
-        self.tangles.entry(*tangle).and_modify(|state| state.readiness = state.readiness.min(readiness));
+        let state = self.tangles.get_or_add_state(tangle);
+        state.readiness = state.readiness.min(readiness);
         readiness
     }
 
@@ -121,22 +124,22 @@ impl Replication {
         channel: ChannelId,
         sends_posts: bool,
     ) {
-        let state = self.tangles.entry(*tangle).or_default();
+        let state = self.tangles.get_or_add_state(tangle);
         state.activity_time = context.now.monotonic;
         let replica = state.get_or_add_replica(relay);
-        (replica.channel, replica.is_synced) = (Some(channel), false);
+        (replica.channel, replica.is_synced, replica.unacknowledged) = (Some(channel), false, None);
         replica.direction = if sends_posts { Direction::Both } else { Direction::Inbound };
         replica.opened_count = context.engine.get_store().get_durable_count(tangle);
         if !sends_posts {
             context.engine.set_receive_only(context.io, channel);
         }
-        self.due_reviews.insert(*tangle);
+        self.schedule.mark_due(tangle);
     }
 
     /// Closes the one-way channels that have done their job or are in the way, and this relay's own channels to relays
     /// that no longer need new posts. Otherwise a home would pass all that it fetches on to its former substitutes.
     pub(super) fn close_obsolete_channels(&mut self, context: &mut Context, tangle: &TangleId, is_handing_off: bool) {
-        let state = self.tangles.entry(*tangle).or_default();
+        let state = self.tangles.get_or_add_state(tangle);
         if state.peers.is_empty() {
             return;
         }
@@ -145,8 +148,8 @@ impl Replication {
         for (peer, channel) in state.peers.iter().filter_map(|peer| Some((peer, peer.channel?))) {
             let (is_active, is_fetched) = (active.contains(&peer.relay), channel.is_opener && peer.is_synced);
             let is_obsolete = match peer.direction {
-                Direction::Both => is_fetched && !is_active && context.engine.is_delivered(channel),
-                Direction::Inbound => is_fetched || is_active,
+                Direction::Both => is_fetched && !is_active && !is_handing_off && context.engine.is_delivered(channel),
+                Direction::Inbound => is_fetched || is_active || is_handing_off,
                 Direction::Outbound => channel.is_opener && !is_handing_off,
             };
             obsolete.extend(is_obsolete.then_some((peer.relay, channel, is_active)));
@@ -154,7 +157,7 @@ impl Replication {
         for (relay, channel, is_active) in obsolete {
             self.close_channel(context, tangle, channel);
             if is_active {
-                self.queue_offer(context, relay, tangle);
+                self.offer_update(context, relay, tangle);
             }
         }
     }
@@ -165,32 +168,38 @@ impl Replication {
     }
 
     /// Returns the relay of `channel` if that is a replica channel.
-    fn remove_channel(&mut self, tangle: &TangleId, channel: ChannelId) -> Option<RelayId> {
-        let replica = self.tangles.get_mut(tangle)?.peers.iter_mut().find(|peer| peer.channel == Some(channel))?;
+    pub(super) fn remove_channel(&mut self, tangle: &TangleId, channel: ChannelId) -> Option<RelayId> {
+        self.reads.remove_read(tangle, channel);
+        let replica =
+            self.tangles.find_state_mut(tangle)?.peers.iter_mut().find(|peer| peer.channel == Some(channel))?;
         (replica.channel, replica.is_synced) = (None, false);
-        self.due_reviews.insert(*tangle);
+        self.schedule.mark_due(tangle);
         Some(replica.relay)
     }
 
     pub fn handle_synced(&mut self, context: &mut Context, tangle: &TangleId, channel: ChannelId, status: SyncStatus) {
         // The event may have been queued before the channel was closed for a new epoch.
         let is_open = context.engine.get_tangle(channel).is_some();
-        let Some(state) = self.tangles.get_mut(tangle).filter(|_| is_open) else { return };
+        let Some(state) = self.tangles.find_state_mut(tangle).filter(|_| is_open) else { return };
         let Some(replica) = state.peers.iter_mut().find(|peer| peer.channel == Some(channel)) else { return };
+        let relay = replica.relay;
         replica.is_synced = status.access == Access::Full;
         if !replica.is_synced {
             replica.direction = Direction::Outbound;
         } else if status.is_current {
             self.inherit_currentness(tangle);
         }
-        self.due_reviews.insert(*tangle);
+        self.renew_votes(context, relay, tangle);
+        self.schedule.mark_due(tangle);
     }
 
-    pub fn handle_delivered(&mut self, context: &mut Context, tangle: &TangleId) {
-        if let Some(state) = self.tangles.get_mut(tangle)
-            && !context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL)
-        {
-            self.due_reviews.insert(*tangle);
+    pub fn handle_delivered(&mut self, context: &mut Context, tangle: &TangleId, channel: ChannelId) {
+        let Some(state) = self.tangles.find_state_mut(tangle) else { return };
+        for replica in state.peers.iter_mut().filter(|replica| replica.channel == Some(channel)) {
+            replica.unacknowledged.take_if(|_| context.engine.is_delivered(channel));
+        }
+        if !context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL) {
+            self.schedule.mark_due(tangle);
         }
     }
 
@@ -203,7 +212,7 @@ impl Replication {
         reason: &CloseReason,
     ) {
         let Some(relay) = self.remove_channel(tangle, channel) else { return };
-        let state = self.tangles.entry(*tangle).or_default();
+        let state = self.tangles.get_or_add_state(tangle);
         if !matches!(reason, CloseReason::Finished | CloseReason::Resync) {
             tracing::debug!(%tangle, %reason, "a replica channel failed");
             state.retry_time = context.now.monotonic + REPLICA_RETRY_DELAY;
@@ -214,16 +223,8 @@ impl Replication {
             && state
                 .find_replica(relay)
                 .is_some_and(|found| found.direction == Direction::Outbound && found.opened_count == count);
-        if !is_fetched && context.mesh.list_active(&tangle.0, &mut state.homes).contains(&relay) {
-            self.queue_offer(context, relay, tangle);
+        if !is_fetched {
+            self.offer_update(context, relay, tangle);
         }
-    }
-
-    pub fn handle_link_down(&mut self, context: &mut Context, relay: RelayId, link: ConnectionId) {
-        for (channel, tangle) in context.engine.remove_connection(link) {
-            self.remove_channel(&tangle, channel);
-        }
-        self.discard_offers(relay);
-        self.handle_view_change(context);
     }
 }

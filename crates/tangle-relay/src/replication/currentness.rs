@@ -1,19 +1,21 @@
-//! When a relay may call a tangle current.
+//! When a relay's own copy of a tangle is current. A device's read also needs a `quorum`.
 //!
-//! It must have reconciled with the reachable homes, and those, with itself, must include a current one, two that kept
-//! their disks, or all homes. A home reconciles with another by that one's inventory, for all tangles at once, so a
-//! device's `Open` costs no round trip between relays. Any other relay reconciles by a channel.
+//! The relay must have reconciled with the reachable homes, and those, with itself, must include a current one, two
+//! complete ones, or all homes. A home reconciles with another by that one's inventory, for all tangles at once. Any
+//! other relay reconciles by a channel.
 //! After a roster change the homes may be new to the tangle, so its former homes must not be missing either.
 
 use tangle_core::{IdentityId, TangleId};
 use tangle_sync::Readiness;
 
 use super::Replication;
-use super::state::{Evidence, TangleState};
+use super::coverage::Coverage;
+use super::peers::Evidence;
+use super::tangles::LocalCopy;
 use crate::context::Context;
-use crate::limits::SYNCING_TIMEOUT;
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, RelaySet};
+use crate::replication::limits::QUORUM_COUNT;
 
 /// What became of the posts that a former home had.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,125 +29,152 @@ enum FormerCopy {
 
 impl Replication {
     /// Returns the readiness for a device's new channel. If it is not `Current`, the tangle catches up ahead of others.
-    pub fn prepare_to_serve(&mut self, context: &mut Context, tangle: &TangleId) -> Readiness {
+    pub(super) fn prepare_to_serve(&mut self, context: &mut Context, tangle: &TangleId) -> Readiness {
         let now = context.now.monotonic;
         let readiness = self.evaluate_readiness(context.mesh, tangle);
-        let state = self.tangles.entry(*tangle).or_default();
+        let state = self.tangles.get_or_add_state(tangle);
         state.demand_time = now;
         let is_home = context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
         if readiness == Readiness::Current {
-            if !is_home || state.readiness != readiness || !context.engine.get_store().contains_tangle(tangle) {
-                self.due_reviews.insert(*tangle);
+            if !is_home || state.readiness != readiness || state.copy == LocalCopy::Empty {
+                self.schedule.mark_due(tangle);
             }
             return readiness;
         }
         state.waiting_time.get_or_insert(now);
         let readiness = state.limit_syncing(readiness, now);
-        // Only a review raises it, since that also tells the channels that already wait.
+        // Only `reconcile_replicas` raises it, since that also tells the channels that already wait.
         state.readiness = state.readiness.min(readiness);
-        self.due_reviews.insert(*tangle);
+        self.schedule.mark_due(tangle);
         readiness
     }
 
     /// Registers a session that is authenticated by the identity log `identity`, which must then stay current.
     pub fn add_watcher(&mut self, context: &mut Context, identity: &IdentityId) {
         self.prepare_to_serve(context, identity);
-        self.tangles.entry(*identity).or_default().watcher_count += 1;
+        self.tangles.get_or_add_state(identity).watcher_count += 1;
     }
 
     pub fn remove_watcher(&mut self, identity: &IdentityId) {
-        self.tangles.entry(*identity).and_modify(|state| state.watcher_count -= 1);
+        self.tangles.find_state_mut(identity).into_iter().for_each(|state| state.watcher_count -= 1);
     }
 
     /// Returns the readiness that the waiting channels and watchers of `tangle` have.
     pub fn get_reported_readiness(&self, tangle: &TangleId) -> Readiness {
-        self.tangles.get(tangle).map_or(Readiness::Current, |state| state.readiness)
+        self.tangles.find_state(tangle).map_or(Readiness::Current, |state| state.readiness)
     }
 
+    /// Tells whether the local copy is current, and enough homes are reachable for a quorum read.
     pub fn is_current(&mut self, mesh: &Mesh, tangle: &TangleId) -> bool {
-        // The review forgets a tangle that is not stored.
-        self.due_reviews.insert(*tangle);
-        self.epoch.number > 0 && self.evaluate_readiness(mesh, tangle) == Readiness::Current
+        if self.epoch.number == 0 || !self.is_copy_current(mesh, tangle) {
+            return false;
+        }
+        let homes = mesh.get_homes(&tangle.0, &mut self.tangles.get_or_add_state(tangle).homes);
+        homes.iter().filter(|&&home| mesh.get_link(home).is_some()).count() >= QUORUM_COUNT.min(homes.len())
+    }
+
+    pub(super) fn is_copy_current(&mut self, mesh: &Mesh, tangle: &TangleId) -> bool {
+        // `reconcile_replicas` forgets a tangle that is not stored.
+        if self.tangles.find_state(tangle).is_none() {
+            self.schedule.mark_due_in_background(tangle);
+        }
+        self.evaluate_readiness(mesh, tangle) == Readiness::Current
     }
 
     /// Applies the rule. `Syncing` means that a reachable relay may have posts that this one is about to get.
     pub(super) fn evaluate_readiness(&mut self, mesh: &Mesh, tangle: &TangleId) -> Readiness {
-        let state = self.tangles.entry(*tangle).or_default();
+        let state = self.tangles.get_or_add_state(tangle);
         if !mesh.is_available(RelayId::LOCAL) {
             return Readiness::Stale;
         }
-        if state.peers.iter().any(|peer| matches!(peer.offer, Some((_, true)))) {
+        if state.peers.iter().any(|peer| peer.has_inventory_offer()) {
             return Readiness::Syncing;
         }
-        let homes = mesh.get_homes(&tangle.0, &mut state.homes).clone();
+        let homes = RelaySet::from_slice(mesh.get_homes(&tangle.0, &mut state.homes));
         let is_home = homes.contains(&RelayId::LOCAL);
         // Inventories cover only a relay's own share, and say nothing about posts that it has lost since.
-        let uses_inventories = is_home && !state.is_damaged;
-        let mut reconciled_count = usize::from(is_home);
-        let mut kept_count = usize::from(uses_inventories && self.disk.has_kept_disk);
-        for &home in homes.iter().filter(|&&home| home != RelayId::LOCAL) {
-            let peer = &self.peers[home.to_index()];
-            let is_synced = state.find_replica(home).is_some_and(|replica| replica.is_synced);
-            if mesh.is_available(home) && !is_synced && !(uses_inventories && peer.has_inventory) {
-                return Readiness::Syncing;
-            }
-            if is_synced || (uses_inventories && peer.evidence.is_some()) {
-                reconciled_count += 1;
-                kept_count += usize::from(peer.evidence.is_some_and(|evidence| evidence.has_kept_disk));
-            }
+        let uses_inventories = is_home && !self.local.is_damaged(tangle);
+        let is_reconciled = |home: RelayId| {
+            state.is_synced_with(home) || (uses_inventories && self.peers[home.to_index()].has_inventory())
+        };
+        let other_homes = || homes.iter().copied().filter(|&home| home != RelayId::LOCAL);
+        if other_homes().any(|home| mesh.is_available(home) && !is_reconciled(home)) {
+            return Readiness::Syncing;
         }
         if state.current_epoch == self.epoch.number {
             return Readiness::Current;
         }
-        if !self.epoch.is_settled {
+        if !self.epoch.is_settled() {
             return Readiness::Syncing;
         }
-        let has_quorum = kept_count >= 2 || reconciled_count == homes.len();
-        let is_complete = has_quorum && !self.lacks_former_homes(mesh, tangle, &homes, uses_inventories);
-        // A roster change starts an epoch, but a home that stays one misses nothing by it.
-        if !(is_complete || (uses_inventories && self.has_stayed_current(tangle))) {
+        let mut reconciled_count = usize::from(is_home);
+        let mut complete_count = usize::from(uses_inventories && self.local.claim.complete.covers_homes(&homes));
+        for home in other_homes() {
+            let evidence = self.peers[home.to_index()].evidence.as_ref();
+            if state.is_synced_with(home) || (uses_inventories && evidence.is_some()) {
+                reconciled_count += 1;
+                complete_count += usize::from(evidence.is_some_and(|evidence| evidence.is_complete(&homes)));
+            }
+        }
+        let has_quorum = complete_count >= QUORUM_COUNT || reconciled_count == homes.len();
+        if !has_quorum || self.lacks_former_homes(mesh, tangle, &homes, uses_inventories) {
             return Readiness::Stale;
         }
-        self.tangles.entry(*tangle).or_default().current_epoch = self.epoch.number;
+        self.tangles.get_or_add_state(tangle).current_epoch = self.epoch.number;
         Readiness::Current
     }
 
-    fn find_evidence(&self, relay: RelayId) -> Option<Evidence> {
-        self.peers.get(relay.to_index())?.evidence
+    fn find_evidence(&self, relay: RelayId) -> Option<&Evidence> {
+        self.peers.get(relay.to_index())?.evidence.as_ref()
+    }
+
+    /// Tells whether `relay` is known not to be a newcomer whose copy of `tangle` may still be with the former homes.
+    fn is_established(&self, mesh: &Mesh, tangle: &TangleId, relay: RelayId) -> bool {
+        let (claim, accepted) = match self.find_evidence(relay) {
+            _ if relay == RelayId::LOCAL => (&self.local.claim, None),
+            Some(evidence) => (&evidence.claim, evidence.accepted.as_ref()),
+            None => return true,
+        };
+        let has_fetched = |complete: &Coverage| {
+            let list_displaced = || self.former_homes.select_relays(mesh, tangle, |other| other != relay);
+            complete.is_vouched_for(mesh.get_relay_count())
+                && (complete.get_unfetched_count() < 2 || complete.covers_homes(&list_displaced()))
+        };
+        claim.is_founder || has_fetched(&claim.complete) || accepted.is_some_and(has_fetched)
     }
 
     /// Tells whether two former homes may have saved a post that this relay lacks, and one of them may still bring it.
     fn lacks_former_homes(&self, mesh: &Mesh, tangle: &TangleId, homes: &RelaySet, uses_inventories: bool) -> bool {
-        let is_established = |relay: RelayId| match relay {
-            RelayId::LOCAL => self.disk.has_kept_disk || self.disk.is_founder,
-            _ => self.find_evidence(relay).is_none_or(|evidence| evidence.is_established),
-        };
+        let is_established = |relay: RelayId| self.is_established(mesh, tangle, relay);
+        if !self.former_homes.has_departures() && homes.iter().all(|&home| is_established(home)) {
+            return false;
+        }
         let is_listed = |relay: RelayId| relay.to_index() < self.peers.len() && mesh.is_listed(relay);
-        let get_copy = |relay: RelayId| {
+        let get_copy = |relay: RelayId, relays: &RelaySet| {
             let evidence = self.find_evidence(relay);
-            let is_synced = self.tangles[tangle].find_replica(relay).is_some_and(|replica| replica.is_synced);
-            let has_kept_disk = match relay {
-                RelayId::LOCAL => uses_inventories && self.disk.has_kept_disk,
+            let is_synced = self.tangles.find_state(tangle).is_some_and(|state| state.is_synced_with(relay));
+            let is_complete = match relay {
+                RelayId::LOCAL => uses_inventories && self.local.claim.complete.covers_homes(relays),
+                _ if !is_listed(relay) => uses_inventories && self.former_homes.was_current_at_removal(relay, relays),
                 _ if is_synced || (uses_inventories && evidence.is_some()) => {
-                    evidence.is_some_and(|found| found.has_kept_disk)
+                    evidence.is_some_and(|found| found.is_complete(relays))
                 }
-                _ if is_listed(relay) => return FormerCopy::Missing,
-                _ => false,
+                _ => return FormerCopy::Missing,
             };
-            if has_kept_disk { FormerCopy::Fetched } else { FormerCopy::Lost }
+            if is_complete { FormerCopy::Fetched } else { FormerCopy::Lost }
         };
         // The order of the departures is unknown, and an earlier one must not hide the homes that followed it.
         let mut departed = RelaySet::new();
         loop {
-            let is_eligible = |relay| is_established(relay) && !departed.contains(&relay);
-            let relays = self.former_homes.select_relays(mesh, (tangle, homes), is_eligible);
-            let count_copies = |expected| relays.iter().filter(|&&relay| get_copy(relay) == expected).count();
+            let is_eligible = |relay| !departed.contains(&relay) && is_established(relay);
+            let relays = self.former_homes.select_relays(mesh, tangle, is_eligible);
+            let count_copies = |expected| relays.iter().filter(|&&relay| get_copy(relay, &relays) == expected).count();
             let missing_count = count_copies(FormerCopy::Missing);
-            if missing_count > 0 && missing_count + count_copies(FormerCopy::Lost) >= 2 {
+            if missing_count > 0 && missing_count + count_copies(FormerCopy::Lost) >= QUORUM_COUNT {
                 return true;
             }
-            let leavers = relays.into_iter().filter(|&relay| !is_listed(relay) || !mesh.is_in_service(relay));
-            let Some(relay) = leavers.min_by_key(|&relay| get_copy(relay)) else { return false };
+            let leavers = relays.iter().filter(|&&relay| !is_listed(relay) || !mesh.is_in_service(relay));
+            let Some(&relay) = leavers.min_by_key(|&&relay| get_copy(relay, &relays)) else { return false };
             departed.push(relay);
         }
     }
@@ -153,31 +182,8 @@ impl Replication {
     /// Records that this relay has all posts of a relay that was current. An isolated relay does not rely on that,
     /// since the other one may be isolated with it and not know yet.
     pub(super) fn inherit_currentness(&mut self, tangle: &TangleId) {
-        if let Some(state) = self.tangles.get_mut(tangle).filter(|_| !self.is_isolated) {
+        if let Some(state) = self.tangles.find_state_mut(tangle).filter(|_| !self.epoch.is_isolated) {
             state.current_epoch = self.epoch.number;
         }
-    }
-
-    /// Returns why the relay should get no traffic, or `None` if it is ready.
-    pub fn find_problem(&self, mesh: &Mesh) -> Option<&'static str> {
-        if !mesh.is_in_service(RelayId::LOCAL) {
-            Some("the roster lists this relay as draining, or not at all")
-        } else if !mesh.is_available(RelayId::LOCAL) {
-            Some("the store cannot be written; free disk space or replace the disk")
-        } else if self.is_isolated {
-            Some("at least half of the relays are silent")
-        } else if !self.is_caught_up {
-            Some("catching up with the other relays")
-        } else {
-            None
-        }
-    }
-}
-
-impl TangleState {
-    /// Turns `Syncing` into `Stale` once a device has waited for too long.
-    pub fn limit_syncing(&self, readiness: Readiness, now: std::time::Duration) -> Readiness {
-        let is_overdue = self.waiting_time.is_some_and(|time| now >= time + SYNCING_TIMEOUT);
-        if is_overdue { readiness.max(Readiness::Stale) } else { readiness }
     }
 }

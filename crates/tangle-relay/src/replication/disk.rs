@@ -1,157 +1,141 @@
-//! What a relay claims about its own disk, and how it earns and loses those claims.
+//! What a relay may claim about its own store.
 
-use tangle_core::{PublicKey, TangleId};
+use std::collections::BTreeSet;
+
+use tangle_core::TangleId;
 use tangle_store::Store;
 
-use super::Replication;
-use super::state::Evidence;
-use crate::context::Context;
-use crate::limits::MAX_CURRENT_PLACEMENTS;
+use super::coverage::{Coverage, EncodedCoverage};
+use super::message::StoreClaim;
+use super::peers::Evidence;
 use crate::mesh::Mesh;
-use crate::message::{DiskClaim, Health};
-use crate::placement::{Placement, RelayId};
+use crate::placement::{RelayId, can_hold_all_copies};
+use crate::values::{read_value, write_value};
 
-/// Present, with the relay's key as its value, if the store has been complete at some time and lost nothing since.
-const KEPT_DISK_KEY: &[u8] = b"relay/has_kept_disk";
+/// Present, with the relay's key as its value, if the store is complete for all tangles.
+const COMPLETE_KEY: &[u8] = b"relay/has_kept_disk";
+/// Otherwise the relay's key, and the stored coverage of the tangles for which it is.
+const PARTLY_COMPLETE_KEY: &[u8] = b"relay/complete_tangles";
 
 /// Makes a relay that opens `store` treat it as refilled from nothing, as is right for a restored backup.
 pub(crate) fn mark_disk_as_replaced(store: &mut Store) {
-    if store.get_value(KEPT_DISK_KEY).is_some() {
-        store.delete_value(KEPT_DISK_KEY);
+    for key in [COMPLETE_KEY, PARTLY_COMPLETE_KEY] {
+        if store.get_value(key).is_some() {
+            store.delete_value(key);
+        }
     }
 }
 
-impl DiskClaim {
-    pub(super) fn load(store: &mut Store, key: &PublicKey, is_founder: bool) -> Self {
-        let has_kept_disk =
-            !store.get_open_report().may_have_lost_data() && store.get_value(KEPT_DISK_KEY) == Some(&key.0);
-        if !has_kept_disk {
+pub(super) struct LocalClaim {
+    pub claim: StoreClaim<Coverage>,
+    /// The tangles that lost posts to a damaged record, until they are current again. Nothing is claimed meanwhile.
+    damaged_tangles: BTreeSet<TangleId>,
+}
+
+impl LocalClaim {
+    pub fn load(store: &mut Store, mesh: &Mesh, is_founder: bool) -> Self {
+        if store.get_open_report().may_have_lost_data() {
             mark_disk_as_replaced(store);
         }
-        Self { has_kept_disk, is_founder, is_fully_current: false }
+        let key = mesh.get_key(RelayId::LOCAL);
+        let complete = match read_value(store, PARTLY_COMPLETE_KEY) {
+            _ if store.get_value(COMPLETE_KEY) == Some(&key.0) => Coverage::default(),
+            Some((stored_key, stored)) if key == stored_key => Coverage::from_stored(&stored, mesh),
+            _ => Coverage::without_relays(mesh.list_peers()),
+        };
+        let current = Coverage::without_relays(mesh.list_peers());
+        Self { claim: StoreClaim { complete, current, is_founder }, damaged_tangles: BTreeSet::new() }
     }
 
-    /// Sets the mark for the relay with `key`, or clears it with `None`.
-    pub(super) fn set_kept(&mut self, store: &mut Store, key: Option<PublicKey>) {
-        match key {
-            Some(key) if !self.has_kept_disk => store.put_value(KEPT_DISK_KEY, key.0.to_vec()),
-            Some(_) => {}
-            None => mark_disk_as_replaced(store),
-        }
-        self.has_kept_disk = key.is_some();
-    }
-}
-
-impl Replication {
-    pub fn has_kept_disk(&self) -> bool {
-        self.disk.has_kept_disk
-    }
-
-    pub(super) fn forget_full_currentness(&mut self) {
-        self.disk.is_fully_current = false;
-        self.current_placements.clear();
-    }
-
-    /// Follows a change of the roster. When a relay leaves, the others gain tangles for which they were never current.
-    pub(super) fn record_placement(&mut self, placement: &Placement) {
-        let Some(last) = self.current_placements.last().filter(|last| *last != placement) else { return };
-        self.disk.is_fully_current &= placement.extends(last);
-        self.current_placements.push(placement.clone());
-        if self.current_placements.len() > MAX_CURRENT_PLACEMENTS {
-            self.forget_full_currentness();
+    fn save_claim(&self, store: &mut Store, mesh: &Mesh) {
+        mark_disk_as_replaced(store);
+        let (key, complete) = (mesh.get_key(RelayId::LOCAL), &self.claim.complete);
+        match complete.get_unfetched_count() {
+            _ if self.has_damage() => {}
+            0 => store.put_value(COMPLETE_KEY, key.0.to_vec()),
+            _ => write_value(store, PARTLY_COMPLETE_KEY, &(key, complete.to_stored(mesh))),
         }
     }
 
-    /// Tells whether this relay has been a home of `tangle` ever since it was current for its whole share.
-    pub(super) fn has_stayed_current(&self, tangle: &TangleId) -> bool {
-        let is_home = |placement: &Placement| placement.select_relays(&tangle.0, |_| true).contains(&RelayId::LOCAL);
-        !self.current_placements.is_empty() && self.current_placements.iter().all(is_home)
+    pub fn encode_claim(&self, mesh: &Mesh) -> StoreClaim<EncodedCoverage> {
+        let empty = self.has_damage().then(|| Coverage::without_relays(mesh.list_peers()));
+        let StoreClaim { complete, current, is_founder } = &self.claim;
+        let encode = |coverage| empty.as_ref().unwrap_or(coverage).encode(mesh);
+        StoreClaim { complete: encode(complete), current: encode(current), is_founder: *is_founder }
     }
 
-    /// Advances the relay from unsettled to settled to caught up.
-    pub(super) fn update_progress(&mut self, context: &mut Context) {
-        let mesh = &*context.mesh;
-        let others = || mesh.list_other_relays().filter(|&relay| mesh.is_listed(relay));
-        let get_peer = |relay: RelayId| &self.peers[relay.to_index()];
-        let is_awaited =
-            |relay| !mesh.is_resolved(relay) || (mesh.get_link(relay).is_some() && !get_peer(relay).has_inventory);
-        if !self.epoch.is_settled {
-            if context.now.monotonic < self.epoch.timeout && others().any(is_awaited) {
-                return;
-            }
-            (self.epoch.is_settled, self.scan.is_due) = (true, true);
+    /// Tells whether the store is complete for every tangle that the roster can place here.
+    pub fn is_store_complete(&self, mesh: &Mesh) -> bool {
+        let complete = &self.claim.complete;
+        let may_lack_tangles = || {
+            can_hold_all_copies(&mesh.get_roster().roster, |relay| {
+                mesh.find_listed_relay(&relay.key).is_some_and(|id| id == RelayId::LOCAL || !complete.is_fetched(id))
+            })
+        };
+        !self.has_damage()
+            && complete.is_vouched_for(mesh.get_relay_count())
+            && (complete.get_unfetched_count() < 2 || !may_lack_tangles())
+    }
+
+    /// Extends both claims by the inventories that are `fetched` in full. An isolated relay accepts no other relay's
+    /// currentness, since that one may be isolated with it and not know yet.
+    pub fn record_inventories(
+        &mut self,
+        (store, mesh): (&mut Store, &Mesh),
+        fetched: &[(RelayId, &Evidence)],
+        is_isolated: bool,
+    ) {
+        let StoreClaim { complete, current, .. } = &mut self.claim;
+        let mut has_changed = false;
+        for &(relay, _) in fetched {
+            has_changed |= complete.record_fetch(relay);
+            current.record_fetch(relay);
         }
-        if !mesh.is_available(RelayId::LOCAL) || others().any(|relay| get_peer(relay).missing_count > 0) {
-            return;
+        for &(relay, evidence) in fetched {
+            let is_current = |third| !is_isolated && !evidence.claim.current.has_gap(RelayId::LOCAL, third);
+            has_changed |= complete.record_voucher(relay, is_current);
+            current.record_voucher(relay, |third| {
+                let homes = [RelayId::LOCAL, relay, third];
+                is_current(third) || (complete.covers_homes(&homes) && evidence.is_complete(&homes))
+            });
         }
-        // With one relay missing, every tangle has a third home. That one must be current, since a kept disk alone
-        // lacks what the other two saved while it was away.
-        let absent_count = others().filter(|&relay| get_peer(relay).evidence.is_none()).count();
-        let is_fully_current = |&relay: &RelayId| get_peer(relay).evidence.is_some_and(|found| found.is_fully_current);
-        let current_count = others().filter(is_fully_current).count();
-        let is_complete =
-            absent_count == 0 || (current_count > 0 && current_count + 1 == others().count() && !self.is_isolated);
-        if is_complete && (self.disk.has_kept_disk || !self.tangles.values().any(|state| state.is_damaged)) {
-            self.scan.is_due |= !(self.disk.has_kept_disk && self.disk.is_fully_current);
-            self.disk.set_kept(context.engine.get_store_mut(), Some(mesh.get_key(RelayId::LOCAL)));
-            self.disk.is_fully_current = true;
-            self.current_placements = vec![mesh.get_placement().clone()];
+        if has_changed {
+            self.save_claim(store, mesh);
         }
-        if absent_count == 0 {
-            self.former_homes.forget_removed_relays(context.engine.get_store_mut(), mesh);
-        }
-        if !std::mem::replace(&mut self.is_caught_up, true) {
-            tracing::info!(tangle_count = self.tangles.len(), "caught up with the reachable relays");
-            if !self.disk.has_kept_disk {
-                tracing::warn!(absent_count, "the disk is new, and counts as complete once all relays have answered");
+    }
+
+    /// Follows the change from a roster with the relays `previous`.
+    pub fn record_roster(&mut self, store: &mut Store, mesh: &Mesh, previous: &BTreeSet<RelayId>) {
+        for coverage in [&mut self.claim.complete, &mut self.claim.current] {
+            // A relay with an empty disk starts with an old roster, and may have saved posts with the added relays.
+            let is_unknown = !coverage.is_vouched_for(previous.len());
+            for relay in mesh.list_other_relays().filter(|&relay| mesh.is_listed(relay) != previous.contains(&relay)) {
+                coverage.set_unknown(relay, is_unknown && mesh.is_listed(relay));
             }
         }
-        self.publish_health(context);
+        self.save_claim(store, mesh);
     }
 
-    pub(super) fn publish_health(&self, context: &mut Context) {
-        let is_writable = context.engine.get_store().get_write_error().is_none();
-        let health = Health { is_writable, is_caught_up: self.is_caught_up, has_kept_disk: self.disk.has_kept_disk };
-        context.mesh.set_health(context.io, RelayId::LOCAL, health);
+    pub fn forget_currentness(&mut self, mesh: &Mesh) {
+        self.claim.current = Coverage::without_relays(mesh.list_peers());
     }
 
-    /// Records the claim that ends the inventory of `relay`.
-    pub(super) fn record_claim(&mut self, mesh: &Mesh, relay: RelayId, claim: DiskClaim) {
-        let peer = &mut self.peers[relay.to_index()];
-        // What this relay got from the peer's earlier disk counts even after that disk is replaced.
-        let earlier = peer.evidence.unwrap_or_default();
-        peer.has_inventory = true;
-        peer.is_claim_pending = claim.has_kept_disk;
-        peer.evidence = Some(Evidence {
-            has_kept_disk: earlier.has_kept_disk,
-            is_established: earlier.is_established || claim.has_kept_disk || claim.is_founder,
-            is_fully_current: earlier.is_fully_current || claim.is_fully_current,
-        });
-        self.apply_health(mesh, relay);
+    pub fn set_complete(&mut self, store: &mut Store, mesh: &Mesh, complete: Coverage) {
+        self.claim.complete = complete;
+        self.save_claim(store, mesh);
     }
 
-    /// Accepts the claim of `relay` to have kept its disk once it has caught up, and so has heard what the others
-    /// remember of that disk. It withdraws the claim if that shows a rollback.
-    pub fn apply_health(&mut self, mesh: &Mesh, relay: RelayId) {
-        let (peer, health) = (&mut self.peers[relay.to_index()], mesh.get_health(relay));
-        peer.is_claim_pending &= health.has_kept_disk;
-        if let Some(evidence) = peer.evidence.as_mut().filter(|_| peer.is_claim_pending && health.is_caught_up) {
-            (evidence.has_kept_disk, peer.is_claim_pending, self.scan.is_due) = (true, false, true);
+    pub fn has_damage(&self) -> bool {
+        !self.damaged_tangles.is_empty()
+    }
+
+    pub fn is_damaged(&self, tangle: &TangleId) -> bool {
+        self.damaged_tangles.contains(tangle)
+    }
+
+    pub fn set_damaged(&mut self, store: &mut Store, mesh: &Mesh, tangle: &TangleId, is_damaged: bool) {
+        if if is_damaged { self.damaged_tangles.insert(*tangle) } else { self.damaged_tangles.remove(tangle) } {
+            self.save_claim(store, mesh);
         }
-    }
-
-    /// Takes the operator's word that the network is new, so that no unreachable relay has posts. It does nothing if
-    /// one of those has reported any.
-    pub fn bootstrap_disk(&mut self, context: &mut Context) {
-        let (mesh, store) = (&*context.mesh, context.engine.get_store_mut());
-        let mut absent = mesh.list_other_relays().filter(|&relay| mesh.is_listed(relay) && !mesh.is_available(relay));
-        if self.disk.has_kept_disk || absent.any(|relay| self.history.get_report(store, &mesh.get_key(relay)).is_some())
-        {
-            return;
-        }
-        tracing::info!("the operator has declared the network new; the disk counts as complete");
-        self.disk.set_kept(store, Some(mesh.get_key(RelayId::LOCAL)));
-        self.publish_health(context);
-        self.start_epoch(context);
     }
 }

@@ -3,29 +3,47 @@
 //! No relay knows every roster version. But a join only takes tangles from other relays and a departure only adds some,
 //! so the former homes are the selection without the relays that have yet to catch up, and with those that left.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tangle_core::limits::MAX_RELAY_FIELD_BYTES;
 use tangle_core::{PublicKey, RelayInfo, Roster, TangleId};
 use tangle_store::Store;
 
-use crate::limits::MAX_REMEMBERED_REMOVALS;
+use super::coverage::Coverage;
 use crate::mesh::Mesh;
 use crate::placement::{Placement, RelayId, RelaySet};
+use crate::replication::limits::MAX_REMEMBERED_REMOVALS;
 use crate::values::{read_value, write_value};
 
 /// The value lists the relays that left the roster before this one had fetched its share of their copies.
 const REMOVED_RELAYS_KEY: &[u8] = b"relay/removed_relays";
+/// Followed by such a relay's key. The value lists the relays with which it may have saved posts that this one lacks.
+/// Without a value, that is all of them.
+const REMOVAL_GAPS_PREFIX: &[u8] = b"relay/removal_gaps/";
 
-/// Records the relays that leave between the rosters `old` and `new`, except those for which `has_handed_off` holds.
+/// Records the relays that leave between the rosters `old` and `new`, except those for which `has_handed_off` holds,
+/// and returns their keys.
 pub(crate) fn record_removed_relays(
     store: &mut Store,
     (old, new): (&Roster, &Roster),
     has_handed_off: impl Fn(&RelayInfo) -> bool,
-) {
+) -> Vec<PublicKey> {
     let listed: BTreeSet<PublicKey> = new.relays.iter().map(|relay| relay.key).collect();
     let removed = old.relays.iter().filter(|relay| !listed.contains(&relay.key) && !has_handed_off(relay));
-    add_removed_relays(store, removed.cloned().collect());
+    add_removed_relays(store, removed.clone().cloned().collect());
+    removed.map(|relay| relay.key).collect()
+}
+
+/// Records for which of its tangles this relay is `current` as the relay with `key` leaves the roster of `mesh`.
+pub(super) fn record_removal_coverage(store: &mut Store, mesh: &Mesh, key: &PublicKey, current: &Coverage) {
+    if let Some(removed) = mesh.find_listed_relay(key) {
+        let gaps = mesh.list_peers().filter(|&relay| current.has_gap(removed, relay));
+        write_value(store, &get_gaps_key(key), &gaps.map(|relay| mesh.get_key(relay)).collect::<Vec<_>>());
+    }
+}
+
+fn get_gaps_key(key: &PublicKey) -> Vec<u8> {
+    [REMOVAL_GAPS_PREFIX, &key.0].concat()
 }
 
 pub(super) fn list_removed_relays(store: &Store) -> Vec<RelayInfo> {
@@ -51,6 +69,8 @@ fn add_removed_relays(store: &mut Store, added: Vec<RelayInfo>) -> bool {
 pub(super) struct FormerHomes {
     /// Ranks the listed relays, draining or not, and the removed ones. `None` if all are in service.
     placement: Option<Placement>,
+    /// The values under [`REMOVAL_GAPS_PREFIX`].
+    removal_gaps: BTreeMap<RelayId, BTreeSet<RelayId>>,
 }
 
 impl FormerHomes {
@@ -61,7 +81,12 @@ impl FormerHomes {
         let has_departures = !removed.is_empty() || listed.iter().any(|relay| relay.is_draining);
         let listed = listed.iter().filter_map(|relay| Some((mesh.find_listed_relay(&relay.key)?, relay)));
         let removed = (0..=u16::MAX).rev().map(RelayId).zip(&removed);
-        Self { placement: has_departures.then(|| Placement::with_draining(listed.chain(removed))) }
+        let load_gaps = |(id, relay): (RelayId, &RelayInfo)| {
+            let keys: Vec<PublicKey> = read_value(store, &get_gaps_key(&relay.key))?;
+            Some((id, keys.iter().filter_map(|key| mesh.find_listed_relay(key)).collect()))
+        };
+        let removal_gaps = removed.clone().filter_map(load_gaps).collect();
+        Self { placement: has_departures.then(|| Placement::with_draining(listed.chain(removed))), removal_gaps }
     }
 
     /// Takes over another relay's list, which may have removals from before this relay's first roster.
@@ -74,22 +99,24 @@ impl FormerHomes {
     /// Removed relays no longer matter once every listed relay has passed on what it holds.
     pub fn forget_removed_relays(&mut self, store: &mut Store, mesh: &Mesh) {
         if store.get_value(REMOVED_RELAYS_KEY).is_some() {
+            list_removed_relays(store).iter().for_each(|relay| store.delete_value(&get_gaps_key(&relay.key)));
             store.delete_value(REMOVED_RELAYS_KEY);
             *self = Self::load(store, mesh);
         }
     }
 
-    /// Selects the former homes of `tangle`, whose present ones are `homes`. A removed relay gets an ID that the mesh
-    /// does not have.
-    pub fn select_relays(
-        &self,
-        mesh: &Mesh,
-        (tangle, homes): (&TangleId, &RelaySet),
-        is_established: impl Fn(RelayId) -> bool,
-    ) -> RelaySet {
-        match &self.placement {
-            None if homes.iter().all(|&home| is_established(home)) => homes.clone(),
-            placement => placement.as_ref().unwrap_or(mesh.get_placement()).select_relays(&tangle.0, is_established),
-        }
+    pub fn has_departures(&self) -> bool {
+        self.placement.is_some()
+    }
+
+    /// Tells whether this relay is one of `homes`, and had all that they had saved when `removed` left the roster.
+    pub fn was_current_at_removal(&self, removed: RelayId, homes: &[RelayId]) -> bool {
+        let gaps = self.removal_gaps.get(&removed);
+        homes.contains(&RelayId::LOCAL) && gaps.is_some_and(|gaps| homes.iter().all(|home| !gaps.contains(home)))
+    }
+
+    /// Selects the former homes of `tangle`. A removed relay gets an ID that the mesh does not have.
+    pub fn select_relays(&self, mesh: &Mesh, tangle: &TangleId, is_eligible: impl Fn(RelayId) -> bool) -> RelaySet {
+        self.placement.as_ref().unwrap_or(mesh.get_placement()).select_relays(&tangle.0, is_eligible)
     }
 }

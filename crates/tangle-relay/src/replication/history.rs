@@ -9,15 +9,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use tangle_core::PublicKey;
 use tangle_store::{BarrierId, Store};
 
-use super::Replication;
+use super::message::{DiskProgress, RepairMessage};
 use crate::context::Context;
-use crate::limits::{MAX_REMEMBERED_RUNS, PROGRESS_REPORTS_PER_TICK};
-use crate::message::{DiskProgress, RelayMessage, RepairMessage};
 use crate::placement::RelayId;
+use crate::replication::limits::{MAX_REMEMBERED_RUNS, PROGRESS_REPORTS_PER_TICK};
 use crate::values::{read_value, write_value};
 
 /// The value is `(earlier_runs, run)`, where `run` has the sequence number at its start.
 const RUNS_KEY: &[u8] = b"relay/runs";
+/// The value is the newest run that this disk is known not to account for.
+const LOST_RUN_KEY: &[u8] = b"relay/lost_run";
 /// Followed by another relay's key. The value is its last reported [`DiskProgress`].
 const PROGRESS_PREFIX: &[u8] = b"relay/progress/";
 
@@ -26,6 +27,12 @@ pub(super) struct DiskHistory {
     run: DiskProgress,
     /// The earlier runs that this disk accounts for, oldest first, each with the sequence number at its end.
     earlier_runs: Vec<DiskProgress>,
+    /// The run up to which a loss of posts is known already. A relay that was absent for long may remember one of those.
+    lost_run_id: u64,
+    /// The random amount by which this run's ID exceeds the earlier ones.
+    run_step: u64,
+    /// The relays that have said what they remember, each with the sequence number in the last report to it.
+    reported_sequences: BTreeMap<RelayId, u64>,
     /// The other relays' reports that are newer than the stored ones.
     unsaved_reports: BTreeMap<PublicKey, DiskProgress>,
     /// The relays that have shown a rollback in this run. Each may do so once, which bounds the harm of a lie.
@@ -33,24 +40,29 @@ pub(super) struct DiskHistory {
     /// Set until the record of a rollback is durable. A report would overwrite the others' proof of it.
     pub rollback_barrier: Option<BarrierId>,
     /// The relay whose turn for a report was last.
-    report_index: usize,
+    last_recipient: RelayId,
 }
 
 impl DiskHistory {
-    /// Records the start of the run `run_id`. The record is durable no later than the run's first post.
-    pub fn start_run(store: &mut Store, run_id: u64) -> Self {
+    /// Records the start of a run. The record is durable no later than the run's first post.
+    pub fn start_run(store: &mut Store, seed: u64) -> Self {
         let sequence = store.get_last_sequence();
         let stored: Option<(Vec<DiskProgress>, DiskProgress)> = read_value(store, RUNS_KEY);
         let (mut earlier_runs, last_run) = stored.map_or((Vec::new(), None), |(runs, run)| (runs, Some(run)));
         // A run without a post has reported nothing.
         earlier_runs.extend(last_run.filter(|run| run.sequence < sequence).map(|run| DiskProgress { sequence, ..run }));
+        let run_step = 1 + (tangle_sync::mix_bits(seed) >> 32);
+        let run_id = last_run.map_or(0, |run| run.run_id).wrapping_add(run_step);
         let mut history = Self {
+            lost_run_id: read_value(store, LOST_RUN_KEY).unwrap_or(0),
+            run_step,
+            reported_sequences: BTreeMap::new(),
             run: DiskProgress { run_id, sequence },
             earlier_runs,
             unsaved_reports: BTreeMap::new(),
             witnesses: BTreeSet::new(),
             rollback_barrier: None,
-            report_index: 0,
+            last_recipient: RelayId::LOCAL,
         };
         history.save_runs(store);
         history
@@ -82,62 +94,46 @@ impl DiskHistory {
     }
 
     /// Tells whether `remembered`, which `witness` has kept of this relay, shows a rollback that was not known yet.
-    fn detect_rollback(&mut self, store: &mut Store, witness: RelayId, remembered: DiskProgress) -> bool {
+    pub fn detect_rollback(&mut self, store: &mut Store, witness: RelayId, remembered: Option<DiskProgress>) -> bool {
+        self.reported_sequences.entry(witness).or_insert(self.run.sequence);
+        let Some(remembered) = remembered.filter(|found| found.run_id > self.lost_run_id) else { return false };
         let is_covered = |run: &DiskProgress| run.run_id == remembered.run_id && run.sequence >= remembered.sequence;
-        if is_covered(&self.get_progress(store))
-            || self.earlier_runs.iter().any(is_covered)
-            || !self.witnesses.insert(witness)
-        {
+        let progress = self.get_progress(store);
+        if is_covered(&progress) || self.earlier_runs.iter().any(is_covered) || !self.witnesses.insert(witness) {
             return false;
         }
-        // Other relays may remember more of a lost run, which is no second rollback.
-        let sequence = if remembered.run_id == self.run.run_id { remembered.sequence } else { u64::MAX };
-        self.earlier_runs.push(DiskProgress { sequence, ..remembered });
+        // Other relays may remember more of the lost run, or an earlier one, which is no second rollback.
+        self.lost_run_id = remembered.run_id;
+        write_value(store, LOST_RUN_KEY, &self.lost_run_id);
+        if self.run.run_id <= self.lost_run_id {
+            self.earlier_runs.push(progress);
+            self.run.run_id = self.lost_run_id.wrapping_add(self.run_step);
+        }
         self.save_runs(store);
         true
     }
-}
 
-impl Replication {
-    /// Compares the disk with what `relay` remembers of it. Every inventory request carries that.
-    pub(super) fn check_disk(&mut self, context: &mut Context, relay: RelayId, remembered: Option<DiskProgress>) {
-        self.peers[relay.to_index()].reported_sequence.get_or_insert(self.history.run.sequence);
-        let store = context.engine.get_store_mut();
-        if !remembered.is_some_and(|remembered| self.history.detect_rollback(store, relay, remembered)) {
-            return;
-        }
-        let has_claimed = self.disk.has_kept_disk;
-        self.disk.set_kept(store, None);
-        self.history.rollback_barrier = Some(store.request_barrier());
-        if has_claimed {
-            let witness = context.mesh.get_key(relay);
-            tracing::warn!(%witness, "the disk lacks posts that it had; it counts as replaced until it has caught up");
-            context.counters.rollback_count += 1;
-            self.forget_currentness(context);
-        }
+    pub fn remove_recipient(&mut self, relay: RelayId) {
+        self.reported_sequences.remove(&relay);
     }
 
-    /// Runs once a tick. Reports new commits to the next relays whose memory has been checked, and saves the reports of lost relays.
+    /// Runs once a tick. Reports new commits to the next relays, and saves the reports of lost relays.
     pub fn exchange_progress(&mut self, context: &mut Context) {
         let mesh = &*context.mesh;
         let is_lost = |key: &PublicKey| mesh.find_listed_relay(key).is_none_or(|relay| mesh.get_link(relay).is_none());
-        self.history.save_reports(context.engine.get_store_mut(), is_lost);
-        if self.history.rollback_barrier.is_some() {
+        self.save_reports(context.engine.get_store_mut(), is_lost);
+        if self.rollback_barrier.is_some() {
             return;
         }
-        let progress = self.history.get_progress(context.engine.get_store());
-        for _ in 0..PROGRESS_REPORTS_PER_TICK.min(self.peers.len()) {
-            self.history.report_index = (self.history.report_index + 1) % self.peers.len();
-            let (relay, peer) = (RelayId(self.history.report_index as u16), &mut self.peers[self.history.report_index]);
-            if peer.reported_sequence.is_some_and(|sequence| sequence < progress.sequence) {
-                peer.reported_sequence = Some(progress.sequence);
-                context.send_to_relay(relay, &RelayMessage::Repair(RepairMessage::Progress(progress)));
+        let progress = self.get_progress(context.engine.get_store());
+        let (sequences, next) = (&self.reported_sequences, RelayId(self.last_recipient.0 + 1));
+        let recipients = sequences.range(next..).chain(sequences.range(..next)).take(PROGRESS_REPORTS_PER_TICK);
+        for relay in recipients.map(|(relay, _)| *relay).collect::<Vec<_>>() {
+            self.last_recipient = relay;
+            if self.reported_sequences.insert(relay, progress.sequence) < Some(progress.sequence) {
+                context.send_repair_message(relay, RepairMessage::Progress(progress));
             }
         }
-    }
-
-    pub fn save_progress_reports(&mut self, store: &mut Store) {
-        self.history.save_reports(store, |_| true);
     }
 }
 

@@ -1,147 +1,192 @@
 //! The home role towards other relays: keeping three copies of each tangle, and knowing when one is current.
 //!
-//! New posts travel over replica channels, which are opened on use (`channels`). Everything else is found by offers
-//! of checkpoints (`inventory`), for which a sliced `scan` visits all tangles after the fleet changes. One idempotent
-//! `review` of a tangle starts whatever it needs, and `currentness` decides what the relay claims about it.
-//! That depends on each relay's `disk`, whose `history` shows a rollback, and on the tangle's `former_homes`.
+//! New posts travel over replica `channels`, which are opened on use. Everything else is found by offers of
+//! checkpoints (`inventory`) to a tangle's `targets`, for which a `scan` visits the tangles that a change concerns.
+//! One idempotent step (`reconcile`) starts whatever a tangle needs, such as a repair or a `handoff`.
+//!
+//! `currentness` decides what the relay claims about its copy in an `epoch`. That depends on each relay's `disk`, whose
+//! `history` shows a rollback, and on the tangle's `former_homes`. A device's read also needs a `quorum` of homes.
 
 mod channels;
+mod coverage;
 mod currentness;
 mod disk;
+mod epoch;
 mod former_homes;
+mod handoff;
 mod history;
 mod inventory;
-mod pacing;
-mod review;
+pub(crate) mod limits;
+mod message;
+mod outbox;
+mod peers;
+mod quorum;
+mod reads;
+mod reconcile;
 mod scan;
-mod state;
+mod schedule;
+mod status;
+mod tangles;
+mod targets;
+mod transfers;
 
-use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use indexmap::IndexMap;
-use tangle_core::{IdentityId, PublicKey, TangleId};
+use tangle_core::IdentityId;
 use tangle_store::{Store, StoreEvent};
-use tangle_sync::{CloseReason, Readiness};
+use tangle_sync::{ConnectionId, Readiness};
 
+use self::coverage::Coverage;
+use self::disk::LocalClaim;
 pub(crate) use self::disk::mark_disk_as_replaced;
+use self::epoch::Epoch;
 use self::former_homes::FormerHomes;
 pub(crate) use self::former_homes::record_removed_relays;
 use self::history::DiskHistory;
-use self::pacing::Pacer;
-use self::scan::Scan;
-use self::state::{Epoch, PeerState, TangleState};
+pub(crate) use self::message::RepairMessage;
+use self::message::{StoreClaim, Vote};
+use self::outbox::Outbox;
+use self::peers::PeerState;
+use self::reads::ReadTable;
+use self::scan::{Scan, Scope};
+use self::schedule::Schedule;
+use self::tangles::{LocalCopy, TangleTable};
+use self::transfers::{TransferKind, Transfers};
 use crate::context::Context;
 use crate::home::HOME_SOURCE;
-use crate::limits::{BATCH_TANGLES, INVENTORY_TIMEOUT, MAX_BACKGROUND_TRANSFERS};
-use crate::message::DiskClaim;
-use crate::placement::{Placement, RelayId};
+use crate::mesh::Mesh;
+use crate::placement::RelayId;
+use crate::replication::limits::{BATCH_TANGLES, ISOLATED_COST_FACTOR, MAX_OFFER_HEADS};
 
 pub(crate) struct Replication {
-    /// The tangles that are stored, served, or offered by another relay. The order does not depend on the hasher.
-    tangles: IndexMap<TangleId, TangleState, foldhash::fast::RandomState>,
+    tangles: TangleTable,
     /// Indexed by [`RelayId`].
     peers: Vec<PeerState>,
     epoch: Epoch,
-    disk: DiskClaim,
-    /// The placement under which this relay was last current for its whole share, and all later ones. It is empty after
-    /// a start, pause, isolation or damage.
-    current_placements: Vec<Placement>,
+    local: LocalClaim,
     history: DiskHistory,
     former_homes: FormerHomes,
-    is_isolated: bool,
-    is_caught_up: bool,
-    /// Whether something has changed that `update_progress` depends on.
-    is_progress_stale: bool,
+    reads: ReadTable,
     scan: Scan,
-    /// The relays that offers are queued for.
-    offer_recipients: BTreeSet<RelayId>,
-    confirmation_recipients: BTreeSet<RelayId>,
-    due_reviews: BTreeSet<TangleId>,
-    /// The reviews that a scan asked for and no device waits for.
-    background_reviews: BTreeSet<TangleId>,
-    review_timers: BTreeSet<(Duration, TangleId)>,
-    /// The tangles whose repair or handoff runs, and the repairs that wait for a free slot.
-    transfer_count: usize,
-    transfer_queue: VecDeque<TangleId>,
-    pacer: Pacer,
-    /// The graphs that reviews have loaded in this slice of the background work.
-    load_count: usize,
+    schedule: Schedule,
+    transfers: Transfers,
+    outbox: Outbox,
     /// Watched identity logs that have left [`Readiness::Syncing`].
     caught_up_identities: Vec<IdentityId>,
     anti_entropy_time: Duration,
 }
 
 impl Replication {
-    /// `is_founder` tells whether the relay was in the first roster. `run_id` must differ between starts.
-    pub fn new(store: &mut Store, key: &PublicKey, is_founder: bool, run_id: u64) -> Self {
-        let (disk, history) = (DiskClaim::load(store, key, is_founder), DiskHistory::start_run(store, run_id));
-        let create_state = |tangle| {
-            (tangle, TangleState { has_posts: store.get_durable_count(&tangle) > 0, ..TangleState::default() })
-        };
+    /// `is_founder` tells whether the relay was in the first roster. `seed` must differ between starts.
+    pub fn new(store: &mut Store, mesh: &Mesh, is_founder: bool, seed: u64) -> Self {
+        let mut tangles = TangleTable::default();
+        for tangle in store.list_tangles() {
+            let has_posts = store.get_durable_count(&tangle) > 0;
+            tangles.get_or_add_state(&tangle).copy = if has_posts { LocalCopy::Stored } else { LocalCopy::Empty };
+        }
         Self {
-            tangles: store.list_tangles().into_iter().map(create_state).collect(),
+            tangles,
             peers: Vec::new(),
             epoch: Epoch::default(),
-            disk,
-            current_placements: Vec::new(),
-            history,
+            local: LocalClaim::load(store, mesh, is_founder),
+            history: DiskHistory::start_run(store, seed),
             former_homes: FormerHomes::default(),
-            is_isolated: false,
-            is_caught_up: false,
-            is_progress_stale: true,
+            reads: ReadTable::default(),
             scan: Scan::default(),
-            offer_recipients: BTreeSet::new(),
-            confirmation_recipients: BTreeSet::new(),
-            due_reviews: BTreeSet::new(),
-            background_reviews: BTreeSet::new(),
-            review_timers: BTreeSet::new(),
-            transfer_count: 0,
-            transfer_queue: VecDeque::new(),
-            pacer: Pacer::default(),
-            load_count: 0,
+            schedule: Schedule::default(),
+            transfers: Transfers::default(),
+            outbox: Outbox::default(),
             caught_up_identities: Vec::new(),
             anti_entropy_time: Duration::ZERO,
         }
     }
 
-    /// Forgets what the relay knew about being current, after a start, a pause, an isolation or a failed write.
-    /// Channels cannot take back `is_current`, so all are closed, and their peers open them again.
-    pub fn forget_currentness(&mut self, context: &mut Context) {
-        self.is_caught_up = false;
-        self.forget_full_currentness();
-        self.publish_health(context);
-        for (tangle, state) in &mut self.tangles {
-            state.peers.iter_mut().for_each(|peer| peer.is_synced = false);
-            if context.engine.has_channels(tangle) {
-                context.engine.close_tangle(context.io, tangle, CloseReason::Resync);
-            }
-        }
-        self.start_epoch(context);
+    pub fn handle_link_up(&mut self, context: &mut Context, relay: RelayId) {
+        self.request_inventory(context, relay, None);
     }
 
-    /// Asks all relays for their inventories again. What was reported as current stays so.
-    pub fn start_epoch(&mut self, context: &mut Context) {
-        let now = context.now.monotonic;
-        self.epoch = Epoch { number: self.epoch.number + 1, is_settled: false, timeout: now + INVENTORY_TIMEOUT };
-        self.anti_entropy_time = now + context.options.anti_entropy_interval;
-        self.record_placement(context.mesh.get_placement());
-        self.former_homes = FormerHomes::load(context.engine.get_store(), context.mesh);
-        self.peers.resize_with(context.mesh.list_other_relays().count() + 1, PeerState::default);
-        for relay in context.mesh.list_other_relays() {
-            self.peers[relay.to_index()].evidence = None;
-            self.request_inventory(context, relay);
+    pub fn handle_link_down(&mut self, context: &mut Context, relay: RelayId, link: ConnectionId) {
+        for (channel, tangle) in context.engine.remove_connection(link) {
+            self.remove_channel(&tangle, channel);
         }
-        self.handle_view_change(context);
+        // A new connection starts with inventories.
+        for tangle in self.peers[relay.to_index()].disconnect() {
+            self.discard_offer(relay, &tangle, |_| true);
+        }
+        self.outbox.remove_relay(relay);
+        self.scan.cancel_request(relay);
+        self.history.remove_recipient(relay);
+        self.handle_joint_silence(context, relay);
     }
 
-    pub fn handle_view_change(&mut self, context: &mut Context) {
-        self.scan.is_due = true;
-        self.is_progress_stale = true;
-        let was_isolated = std::mem::replace(&mut self.is_isolated, context.mesh.is_isolated());
-        if self.is_isolated && !was_isolated {
+    /// Follows any change of the availability of `relay`.
+    pub fn handle_relay_change(&mut self, context: &mut Context, relay: RelayId) {
+        self.scan.add_changed_relay(relay);
+        self.epoch.is_progress_stale = true;
+        let was_isolated = std::mem::replace(&mut self.epoch.is_isolated, context.mesh.is_isolated());
+        if self.epoch.is_isolated && !was_isolated {
             tracing::warn!("at least half of the relays are silent; this relay may be cut off");
             self.forget_currentness(context);
+        }
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, relay: RelayId, message: RepairMessage) {
+        tracing::trace!(relay = %context.mesh.get_key(relay), ?message, "received a repair message");
+        let local_version = context.mesh.get_roster_version();
+        match message {
+            RepairMessage::InventoryRequest { request, remembered } => {
+                if let Some(queue) = self.outbox.offer_queues.get_mut(&relay) {
+                    (queue.inventory, queue.inventory_end) = Default::default();
+                }
+                self.scan.add_request(relay, request);
+                self.check_disk(context, relay, remembered);
+            }
+            RepairMessage::Offers(offers) => {
+                for offer in offers.into_iter().filter(|offer| offer.heads.len() <= MAX_OFFER_HEADS) {
+                    self.handle_offer(context, relay, offer);
+                }
+            }
+            RepairMessage::InventoryEnd { number, roster_version, claim, removed_relays } => {
+                let (mesh, peer) = (&*context.mesh, &mut self.peers[relay.to_index()]);
+                if (number, roster_version) != (peer.request_number, local_version) {
+                    return;
+                }
+                if !self.local.claim.complete.is_fetched(relay) {
+                    self.former_homes.merge_removed_relays(context.engine.get_store_mut(), mesh, removed_relays);
+                }
+                let [complete, current] = [&claim.complete, &claim.current].map(|set| Coverage::decode(set, mesh));
+                peer.record_claim(
+                    StoreClaim { complete, current, is_founder: claim.is_founder },
+                    mesh.get_health(relay),
+                );
+                self.scan.request_scan(Scope::Awaited);
+                self.epoch.is_progress_stale = true;
+            }
+            RepairMessage::Confirm(tangles) => {
+                for tangle in tangles {
+                    if let Some(state) = self.tangles.find_state_mut(&tangle) {
+                        state.unconfirmed.retain(|other| *other != relay);
+                    }
+                }
+            }
+            RepairMessage::Progress(progress) => self.history.record_report(context.mesh.get_key(relay), progress),
+            RepairMessage::RolledBack => self.handle_rollback(context, relay),
+            RepairMessage::Handoff(tangle) => self.handle_handoff(context, relay, &tangle),
+            RepairMessage::Retain(tangle) => self.handle_retain(relay, &tangle),
+            RepairMessage::Release(tangles) => tangles.iter().for_each(|tangle| self.handle_release(relay, tangle)),
+            RepairMessage::ForwardVotes(requests) => {
+                requests.iter().for_each(|(key, tangle, ballot)| self.forward_vote(context, key, tangle, *ballot));
+            }
+            RepairMessage::RequestVotes(requests) => {
+                requests.iter().for_each(|(tangle, ballot)| self.send_vote(context, relay, tangle, *ballot));
+            }
+            RepairMessage::Votes { roster_version, votes } => {
+                for vote in votes {
+                    let is_current = vote.is_current && roster_version == local_version;
+                    self.handle_vote(context, relay, Vote { is_current, ..vote });
+                }
+            }
+            RepairMessage::Unknown => {}
         }
     }
 
@@ -154,98 +199,82 @@ impl Replication {
                 }
                 self.offer_commit(context, tangle);
             }
+            StoreEvent::Ingested { tangle, .. } => self.count_pending_votes(context, tangle),
+            StoreEvent::Loaded { tangle } => {
+                self.count_pending_votes(context, tangle);
+                if self.transfers.is_waiting(tangle) {
+                    self.resolve_offers(context, tangle);
+                    self.schedule.mark_due_in_background(tangle);
+                }
+            }
             StoreEvent::Damaged { tangle } => {
                 tracing::error!(%tangle, "found a damaged record; fetching the tangle's posts from the other homes");
-                self.disk.set_kept(context.engine.get_store_mut(), None);
-                self.forget_full_currentness();
+                self.local.set_damaged(context.engine.get_store_mut(), context.mesh, tangle, true);
                 self.publish_health(context);
-                let state = self.tangles.entry(*tangle).or_default();
-                (state.is_damaged, state.current_epoch, state.readiness) = (true, 0, Readiness::Syncing);
+                let state = self.tangles.get_or_add_state(tangle);
+                (state.current_epoch, state.readiness) = (0, Readiness::Syncing);
                 state.peers.iter_mut().for_each(|peer| peer.is_synced = false);
-                self.due_reviews.insert(*tangle);
-            }
-            StoreEvent::WriteFailed { error } if context.mesh.is_available(RelayId::LOCAL) => {
-                tracing::error!(error, "cannot write to the store; other relays take over until a write succeeds");
-                self.forget_currentness(context);
+                self.schedule.mark_due(tangle);
             }
             StoreEvent::BarrierReached { barrier } => {
                 self.history.rollback_barrier.take_if(|awaited| awaited == barrier);
             }
-            StoreEvent::WriteRecovered => {
-                tracing::info!("writing to the store works again");
-                self.forget_currentness(context);
-            }
             _ => {}
         }
-    }
-
-    /// Tells whether this relay has fetched everything that the inventory of `relay` offered in this epoch, and that
-    /// came from a kept disk.
-    pub fn has_fetched_inventory(&self, relay: RelayId) -> bool {
-        self.peers
-            .get(relay.to_index())
-            .is_some_and(|peer| peer.evidence.is_some_and(|found| found.has_kept_disk) && peer.missing_count == 0)
     }
 
     pub fn take_caught_up_identities(&mut self) -> Vec<IdentityId> {
         std::mem::take(&mut self.caught_up_identities)
     }
 
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.history.exchange_progress(context);
+        self.reads.expire_early_votes();
+    }
+
+    pub fn save_progress_reports(&mut self, store: &mut Store) {
+        self.history.save_reports(store, |_| true);
+    }
+
     /// Does one slice of the background work. The node calls it once between two polls of the sockets.
     pub fn run_background_work(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
-        while let Some(&(time, tangle)) = self.review_timers.first()
-            && time <= now
-        {
-            self.review_timers.pop_first();
-            if let Some(state) = self.tangles.get_mut(&tangle) {
-                state.review_time = None;
-            }
-            self.due_reviews.insert(tangle);
+        while let Some(tangle) = self.reads.pop_retry(now) {
+            self.retry_reads(context, &tangle);
         }
         if now >= self.anti_entropy_time {
             self.anti_entropy_time = now + context.options.anti_entropy_interval;
-            self.scan.request_anti_entropy();
+            self.scan.request_scan(Scope::AntiEntropy);
         }
         self.advance_scan(context);
-        self.start_paced_transfers(context);
         self.send_offers(context);
-        let mut budget = BATCH_TANGLES;
-        self.load_count = 0;
-        while budget > 0
-            && self.load_count < MAX_BACKGROUND_TRANSFERS
-            && let Some(tangle) = self.pop_review()
-        {
-            self.review_tangle(context, &tangle);
-            budget -= 1;
+        if self.transfers.get_next_timeout().is_some_and(|time| time <= now) {
+            let is_partitioned = self.epoch.is_isolated || context.mesh.is_healing();
+            let cost_factor = if is_partitioned { ISOLATED_COST_FACTOR } else { 1 };
+            while let Some((tangle, kind)) = self.transfers.start_next(now, cost_factor) {
+                context.counters.repair_count += u64::from(kind != TransferKind::Handoff);
+                self.schedule.mark_due(&tangle);
+            }
         }
-    }
-
-    fn pop_review(&mut self) -> Option<TangleId> {
-        let tangle = self.due_reviews.pop_first().or_else(|| {
-            let tangle = self.transfer_queue.pop_front_if(|_| self.transfer_count < MAX_BACKGROUND_TRANSFERS)?;
-            self.tangles.entry(tangle).and_modify(|state| state.is_queued = false);
-            Some(tangle)
-        });
-        tangle.or_else(|| self.background_reviews.pop_first())
+        for _ in 0..BATCH_TANGLES {
+            let Some(tangle) = self.schedule.pop_tangle(now) else { break };
+            self.reconcile_replicas(context, &tangle);
+        }
     }
 
     pub fn flush(&mut self, context: &mut Context) {
-        self.send_confirmations(context);
-        let is_overdue = !self.epoch.is_settled && context.now.monotonic >= self.epoch.timeout;
-        if std::mem::take(&mut self.is_progress_stale) || is_overdue {
-            self.update_progress(context);
-        }
+        self.outbox.send_batches(context);
+        self.update_progress(context);
     }
 
     /// Returns when the background work must run next; [`Duration::ZERO`] if at once.
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        let has_free_transfer = !self.transfer_queue.is_empty() && self.transfer_count < MAX_BACKGROUND_TRANSFERS;
-        if !self.due_reviews.is_empty() || !self.background_reviews.is_empty() || has_free_transfer {
-            return Some(Duration::ZERO);
-        }
-        let offer_times = self.offer_recipients.iter().map(|relay| self.peers[relay.to_index()].offer_time);
-        let review_time = self.review_timers.first().map(|(time, _)| *time);
-        offer_times.chain(review_time).chain(self.scan.get_next_timeout()).chain(self.get_paced_transfer_time()).min()
+        let timeouts = [
+            self.schedule.get_next_timeout(),
+            self.scan.get_next_timeout(),
+            self.transfers.get_next_timeout(),
+            self.reads.get_next_timeout(),
+        ];
+        self.outbox.offer_queues.values().map(|queue| queue.send_time).chain(timeouts.into_iter().flatten()).min()
     }
 }

@@ -1,159 +1,157 @@
-//! The scan of all tangles that follows a change of the fleet. It runs in slices, and one scan serves all the changes
+//! The scan of the tangles that a change of the fleet concerns. It runs in slices, and one scan serves all the changes
 //! and inventory requests that came before it, so its cost does not multiply when many relays start at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tangle_sync::Readiness;
+use tangle_core::TangleId;
 
 use super::Replication;
-use super::state::PeerState;
+use super::message::{InventoryRequest, OfferKind};
+use super::tangles::{LocalCopy, TangleTable};
 use crate::context::Context;
-use crate::limits::{BATCH_TANGLES, SCAN_INTERVAL_PER_REVIEW, SCAN_INTERVAL_PER_TANGLE};
-use crate::mesh::Mesh;
 use crate::placement::{RelayId, RelaySet};
-use crate::status::RelayStatus;
+use crate::replication::limits::{BATCH_TANGLES, SCAN_INTERVAL_PER_RECONCILIATION, SCAN_INTERVAL_PER_TANGLE};
+
+/// What a scan visits. Each scope includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Scope {
+    /// The tangles that devices wait for.
+    Awaited,
+    /// The tangles that depend on the changed relays.
+    Dependents,
+    All,
+    /// It also offers each tangle to its targets.
+    AntiEntropy,
+}
 
 #[derive(Default)]
 pub(super) struct Scan {
-    pub is_due: bool,
-    is_anti_entropy_due: bool,
+    /// The scope of the next scan, if one is due.
+    scope: Option<Scope>,
+    changed_relays: BTreeSet<RelayId>,
+    requests: BTreeMap<RelayId, InventoryRequest>,
     earliest_start_time: Duration,
     running: Option<RunningScan>,
 }
 
 struct RunningScan {
-    /// The tangles below this index are unvisited. The scan descends, so `swap_remove` cannot move one past it.
-    cursor: usize,
-    /// The inventory requests that the scan answers, by their numbers.
-    inventories: BTreeMap<RelayId, u64>,
-    is_anti_entropy: bool,
+    scope: Scope,
+    unvisited_tangles: Vec<TangleId>,
+    requests: BTreeMap<RelayId, InventoryRequest>,
 }
 
 impl Scan {
-    pub fn request_anti_entropy(&mut self) {
-        (self.is_due, self.is_anti_entropy_due) = (true, true);
+    pub fn request_scan(&mut self, scope: Scope) {
+        self.scope = self.scope.max(Some(scope));
     }
 
-    pub fn cancel_inventory(&mut self, relay: RelayId) {
+    pub fn add_changed_relay(&mut self, relay: RelayId) {
+        self.changed_relays.insert(relay);
+        self.request_scan(if relay == RelayId::LOCAL { Scope::All } else { Scope::Dependents });
+    }
+
+    pub fn add_request(&mut self, relay: RelayId, request: InventoryRequest) {
+        self.cancel_request(relay);
+        self.requests.insert(relay, request);
+        self.add_changed_relay(relay);
+    }
+
+    pub fn cancel_request(&mut self, relay: RelayId) {
+        self.requests.remove(&relay);
         if let Some(running) = &mut self.running {
-            running.inventories.remove(&relay);
+            running.requests.remove(&relay);
         }
     }
 
-    fn is_listing(&self, relay: RelayId) -> bool {
-        self.running.as_ref().is_some_and(|running| running.inventories.contains_key(&relay))
+    /// Tells whether `relay` has asked for an inventory whose tangles are not all known yet.
+    pub fn has_request(&self, relay: RelayId) -> bool {
+        self.requests.contains_key(&relay)
+            || self.running.as_ref().is_some_and(|scan| scan.requests.contains_key(&relay))
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        if self.running.is_some() { Some(Duration::ZERO) } else { self.is_due.then_some(self.earliest_start_time) }
+        if self.running.is_some() { Some(Duration::ZERO) } else { self.scope.map(|_| self.earliest_start_time) }
     }
 }
 
 impl Replication {
     pub(super) fn advance_scan(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
-        if self.scan.running.is_none() && self.scan.is_due && now >= self.scan.earliest_start_time {
-            self.start_scan(context);
+        if self.scan.running.is_none()
+            && let Some(scope) = self.scan.scope.take_if(|_| now >= self.scan.earliest_start_time)
+        {
+            self.start_scan(context, scope);
         }
         let Some(mut running) = self.scan.running.take() else { return };
-        let mesh = &*context.mesh;
-        let (end, mut offers) = (running.cursor.min(self.tangles.len()), Vec::new());
-        running.cursor = end.saturating_sub(BATCH_TANGLES);
-        for (tangle, state) in &mut self.tangles[running.cursor..end] {
-            let targets = mesh.list_targets(&tangle.0, &mut state.homes);
-            let homes = RelaySet::from_slice(mesh.get_homes(&tangle.0, &mut state.homes));
-            let is_awaited = state.readiness != Readiness::Current;
-            if is_awaited || !homes.contains(&RelayId::LOCAL) || !state.peers.is_empty() {
-                if is_awaited { &mut self.due_reviews } else { &mut self.background_reviews }.insert(*tangle);
-                self.scan.earliest_start_time += SCAN_INTERVAL_PER_REVIEW;
-            }
-            state.unconfirmed.retain(|relay| targets.contains(relay));
-            for &relay in targets.iter().filter(|&&relay| relay != RelayId::LOCAL) {
-                let is_inventory = running.inventories.contains_key(&relay);
-                // A home that becomes a target asks for an inventory, but a substitute does not know that it is one.
-                let is_new = !homes.contains(&relay) && !state.targets.contains(&relay);
-                let is_compared = running.is_anti_entropy && state.get_channel(relay).is_none();
-                if !(is_inventory || is_new || is_compared) || !state.has_posts {
-                    continue;
-                }
-                if (is_inventory || is_new) && !state.unconfirmed.contains(&relay) {
-                    state.unconfirmed.push(relay);
-                }
-                if !homes.contains(&relay) && (is_inventory || is_new) {
-                    self.pacer.copies.push_back((relay, *tangle));
-                } else if is_inventory {
-                    self.peers[relay.to_index()].inventory.push_back(*tangle);
-                } else if mesh.is_available(relay) {
-                    offers.push((relay, *tangle));
-                }
-            }
-            state.targets = targets;
+        let remaining_count = running.unvisited_tangles.len().saturating_sub(BATCH_TANGLES);
+        for tangle in running.unvisited_tangles.split_off(remaining_count) {
+            context.counters.scanned_tangle_count += 1;
+            self.visit_tangle(context, &running, &tangle);
         }
-        offers.iter().for_each(|(relay, tangle)| self.queue_offer(context, *relay, tangle));
-        let is_finished = running.cursor == 0;
-        for (&relay, &number) in &running.inventories {
-            let peer = &mut self.peers[relay.to_index()];
-            if is_finished {
-                peer.inventory_end = Some(number);
-            }
-            if is_finished || peer.inventory.len() >= BATCH_TANGLES {
-                peer.offer_time = now;
-                self.offer_recipients.insert(relay);
+        for (&relay, request) in &running.requests {
+            let queue = self.outbox.get_offer_queue(relay, now);
+            queue.inventory_end = (remaining_count == 0).then_some(request.number);
+            if remaining_count == 0 || queue.inventory.len() >= BATCH_TANGLES {
+                queue.send_time = now;
             }
         }
-        self.scan.running = (!is_finished).then_some(running);
+        self.scan.running = (remaining_count > 0).then_some(running);
     }
 
-    fn start_scan(&mut self, context: &Context) {
-        let mut inventories = BTreeMap::new();
-        for relay in context.mesh.list_other_relays() {
-            let peer = &mut self.peers[relay.to_index()];
-            // With another roster version the two would disagree on the homes. The older one is about to change.
-            let request = peer.inventory_request.take_if(|(_, version)| *version == context.mesh.get_roster_version());
-            if let Some((number, _)) = request {
-                peer.inventory.clear();
-                peer.inventory_end = None;
-                inventories.insert(relay, number);
-            }
-        }
-        let interval = SCAN_INTERVAL_PER_TANGLE * self.tangles.len() as u32;
-        let running =
-            RunningScan { cursor: self.tangles.len(), inventories, is_anti_entropy: self.scan.is_anti_entropy_due };
-        self.scan =
-            Scan { earliest_start_time: context.now.monotonic + interval, running: Some(running), ..Scan::default() };
-    }
-
-    /// Counts the tangles that lack copies. It visits all of them at once, so it uses only what the scan has cached.
-    pub fn count_copies(&mut self, mesh: &Mesh, status: &mut RelayStatus) {
-        let expected_count = mesh.get_expected_copy_count();
-        let is_compared = |(index, peer): (u16, &PeerState)| {
-            let relay = RelayId(index);
-            let is_offered = peer.has_inventory && peer.inventory_request.is_none() && !self.scan.is_listing(relay);
-            mesh.is_available(relay) && (relay == RelayId::LOCAL || is_offered)
+    fn start_scan(&mut self, context: &mut Context, scope: Scope) {
+        let scan = &mut self.scan;
+        // With another roster version the two would disagree on the homes. The older one is about to change.
+        let version = context.mesh.get_roster_version();
+        let requests: BTreeMap<_, _> =
+            scan.requests.extract_if(.., |_, found| found.roster_version == version).collect();
+        let changed_relays = std::mem::take(&mut scan.changed_relays).into_iter().chain([TangleTable::ANY_RELAY]);
+        let unvisited_tangles = match scope {
+            Scope::Awaited => Vec::new(),
+            Scope::Dependents => self.tangles.list_dependents(changed_relays),
+            Scope::All | Scope::AntiEntropy => self.tangles.list_tangles(),
         };
-        let compared: Vec<bool> = (0..).zip(&self.peers).map(is_compared).collect();
-        for (tangle, state) in &mut self.tangles {
-            let is_behind = state.is_damaged || state.peers.iter().any(|peer| matches!(peer.offer, Some((_, true))));
-            status.pending_repair_count += u64::from(is_behind);
-            if !state.has_posts {
-                continue;
-            }
-            // A tangle that is newer than the last scan went to its targets with its commits.
-            if state.targets.is_empty() {
-                state.targets = mesh.list_targets(&tangle.0, &mut state.homes);
-            }
-            status.substitute_count +=
-                u64::from(!mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL));
-            let mut holders = state.targets.iter().filter(|&&relay| {
-                let is_complete =
-                    if relay == RelayId::LOCAL { !is_behind } else { !state.unconfirmed.contains(&relay) };
-                is_complete && compared.get(relay.to_index()) == Some(&true)
-            });
-            if holders.clone().count() < expected_count {
-                status.under_replicated_count += 1;
-                status.primary_under_replicated_count +=
-                    u64::from(holders.next().is_none_or(|&first| first == RelayId::LOCAL));
+        let read_tangles = if scope == Scope::Awaited { Vec::new() } else { self.reads.list_tangles() };
+        let awaited_count = self.schedule.mark_awaited_due() + read_tangles.len();
+        scan.earliest_start_time = context.now.monotonic
+            + SCAN_INTERVAL_PER_TANGLE * unvisited_tangles.len() as u32
+            + SCAN_INTERVAL_PER_RECONCILIATION * awaited_count as u32;
+        scan.running = Some(RunningScan { scope, unvisited_tangles, requests });
+        read_tangles.iter().for_each(|tangle| self.retry_reads(context, tangle));
+    }
+
+    fn visit_tangle(&mut self, context: &Context, scan: &RunningScan, tangle: &TangleId) {
+        self.update_targets(context, tangle);
+        let Some(state) = self.tangles.find_state_mut(tangle) else { return };
+        let homes = RelaySet::from_slice(context.mesh.get_homes(&tangle.0, &mut state.homes));
+        if let LocalCopy::RetainedFor(home) = state.copy
+            && (scan.scope >= Scope::All || !context.mesh.is_available(home) || scan.requests.contains_key(&home))
+        {
+            state.copy = LocalCopy::Stored;
+        }
+        if !homes.contains(&RelayId::LOCAL) || !state.peers.is_empty() {
+            self.schedule.mark_due_in_background(tangle);
+            self.scan.earliest_start_time += SCAN_INTERVAL_PER_RECONCILIATION;
+        }
+        if state.copy == LocalCopy::Empty {
+            return;
+        }
+        let substitutes = state.targets.relays.iter().filter(|relay| !homes.contains(relay));
+        let relays: RelaySet = homes.iter().chain(substitutes).copied().filter(|&id| id != RelayId::LOCAL).collect();
+        for relay in relays {
+            let (request, is_home) = (scan.requests.get(&relay), homes.contains(&relay));
+            let kind = state.targets.reason.filter(|_| !is_home).map_or(OfferKind::Update, OfferKind::Copy);
+            let is_known = |request: &InventoryRequest| {
+                request.base_version == context.mesh.get_previous_roster_version() && state.homes.was_home(relay)
+            };
+            if request.is_some_and(|request| !is_known(request)) {
+                state.mark_unconfirmed(relay);
+                match is_home {
+                    true => self.outbox.get_offer_queue(relay, context.now.monotonic).inventory.push_back(*tangle),
+                    false => self.outbox.queue_offer(context, relay, tangle, kind),
+                }
+            } else if scan.scope == Scope::AntiEntropy && state.get_channel(relay).is_none() {
+                self.outbox.queue_offer(context, relay, tangle, kind);
             }
         }
     }

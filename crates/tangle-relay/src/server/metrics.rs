@@ -79,7 +79,7 @@ fn format_metrics(status: &RelayStatus, traffic: &TrafficCounters) -> String {
         ("tangles", "Stored feeds and identity logs", status.tangle_count),
         ("under_replicated_tangles", "Stored tangles with fewer than three confirmed, reachable copies", status.under_replicated_count),
         ("unreachable_tangles_possible", "1 if the unreachable relays can hold all copies of a tangle, which no count includes", u64::from(status.may_have_unreachable_tangles)),
-        ("disk_complete", "0 while a new, restored or damaged disk has not caught up with all relays", u64::from(status.has_kept_disk)),
+        ("disk_complete", "0 while a new, restored or damaged disk has not caught up with all relays", u64::from(status.is_store_complete)),
         ("pending_repair_tangles", "Tangles that this relay has yet to fetch", status.pending_repair_count),
         ("substitute_tangles", "Stored tangles of which this relay is not a home", status.substitute_count),
         ("loaded_tangles", "Tangles whose graph is in memory", status.loaded_graph_count),

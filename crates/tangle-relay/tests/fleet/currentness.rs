@@ -49,10 +49,11 @@ fn one_kept_disk_is_not_enough_and_two_are() {
 }
 
 #[test]
-fn the_last_running_home_stays_current_and_passes_that_on() {
+fn the_last_running_home_is_current_again_with_a_wiped_partner() {
     let (mut fleet, tangle) = (start_with_posts(), get_tangle(0));
     (1..3).for_each(|index| fleet.wipe_relay(index));
-    fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| fleet.is_current(0, &tangle));
+    fleet.network.run_for(Duration::from_millis(100));
+    fleet.assert_never_current(&[0], &tangle);
     fleet.start_relay(1);
     fleet.wait_until(|fleet| fleet.is_current(1, &tangle));
     assert_eq!(fleet.get_post_count(1, &tangle), 2);

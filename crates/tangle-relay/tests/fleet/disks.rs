@@ -70,7 +70,7 @@ fn a_rolled_back_disk_is_detected_by_another_relays_memory() {
 
         [second, other].into_iter().for_each(|index| fleet.start_relay(index));
         fleet.wait_until_current(first, &tangle, 3);
-        fleet.wait_until(|fleet| fleet.get_status(first).has_kept_disk);
+        fleet.wait_until(|fleet| fleet.get_status(first).is_store_complete);
     }
 }
 
@@ -96,7 +96,7 @@ fn a_relay_refuses_the_bootstrap_if_an_unreachable_one_has_reported_posts() {
     fleet.kill_relay(2);
     fleet.network.run_for(Duration::from_secs(1));
     fleet.network.call_node(fleet.hosts[0], RelayNode::bootstrap_disk as fn(&mut _, _, &mut dyn tangle_sync::Io));
-    assert!(!fleet.get_status(0).has_kept_disk);
+    assert!(!fleet.get_status(0).is_store_complete);
 }
 
 /// After a crash, damage to the last commit looks like an interrupted write.
@@ -112,7 +112,7 @@ fn a_disk_whose_last_commit_is_unreadable_does_not_count_as_kept() {
             fleet.disks[0].corrupt_byte(FileName::Segment(1), offset as u64).unwrap();
         }
         fleet.start_relay(0);
-        assert_eq!(fleet.get_status(0).has_kept_disk, !is_damaged);
+        assert_eq!(fleet.get_status(0).is_store_complete, !is_damaged);
         fleet.wait_until_current(0, &get_tangle(0), 2);
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tangle_core::{
-    Header, Kind, RelayInfo, Roster, SecretKey, SignedRoster, TangleId, VerifiedPost, create_identity_root, sign_post,
+    Header, Kind, NetworkTicket, RelayInfo, Roster, SecretKey, SignedRoster, TangleId, VerifiedPost,
+    create_identity_root, sign_post,
 };
 use tangle_relay::{RelayNode, RelayOptions, RelayStatus, list_homes};
 use tangle_store::{MemoryDisk, Source, Store, StoreOptions};
@@ -20,6 +21,7 @@ pub struct Fleet {
     roster: SignedRoster,
     configured_rosters: Vec<SignedRoster>,
     start_count: u64,
+    pub device_count: u64,
 }
 
 fn create_key(domain: u8, index: usize) -> SecretKey {
@@ -51,17 +53,35 @@ pub fn get_tangle(index: usize) -> TangleId {
 impl Fleet {
     /// Creates a network of `relay_count` relays, none of which runs.
     pub fn create(relay_count: usize) -> Self {
-        let roster = Roster { version: 1, relays: (0..relay_count).map(create_relay_info).collect() };
+        Self::create_in_zones(relay_count, 1)
+    }
+
+    /// Like [`Self::create`], with each relay in the zone of its index modulo `zone_count`.
+    pub fn create_in_zones(relay_count: usize, zone_count: usize) -> Self {
+        let create_info = |index| RelayInfo { zone: "z".repeat(index % zone_count), ..create_relay_info(index) };
+        let roster = Roster { version: 1, relays: (0..relay_count).map(create_info).collect() };
         let mut network = Network::new(1, NetworkOptions::default());
         let hosts = roster.relays.iter().map(|relay| network.add_host(&relay.address)).collect();
         let roster = SignedRoster::sign(roster, &create_key(2, 0)).unwrap();
         let disks = (0..relay_count).map(|_| Arc::default()).collect();
-        Self { network, hosts, disks, configured_rosters: vec![roster.clone(); relay_count], roster, start_count: 0 }
+        Self {
+            network,
+            hosts,
+            disks,
+            configured_rosters: vec![roster.clone(); relay_count],
+            roster,
+            start_count: 0,
+            device_count: 0,
+        }
     }
 
     /// Starts `relay_count` relays, and runs until all are ready.
     pub fn start(relay_count: usize) -> Self {
-        let mut fleet = Self::create(relay_count);
+        Self::start_in_zones(relay_count, 1)
+    }
+
+    pub fn start_in_zones(relay_count: usize, zone_count: usize) -> Self {
+        let mut fleet = Self::create_in_zones(relay_count, zone_count);
         (0..relay_count).for_each(|index| fleet.start_relay(index));
         fleet.wait_until(|fleet| (0..relay_count).all(|index| fleet.get_node(index).find_problem().is_none()));
         fleet.network.run_for(Duration::from_secs(1));
@@ -126,6 +146,36 @@ impl Fleet {
 
     pub fn get_status(&mut self, index: usize) -> RelayStatus {
         self.get_node(index).get_status()
+    }
+
+    /// Returns the sum of `get_value` over the statuses of the running relays.
+    pub fn sum_statuses(&mut self, get_value: impl Fn(RelayStatus) -> u64) -> u64 {
+        let running: Vec<_> =
+            (0..self.hosts.len()).filter(|&index| self.network.is_running(self.hosts[index])).collect();
+        running.into_iter().map(|index| get_value(self.get_status(index))).sum()
+    }
+
+    pub fn get_ticket(&self) -> NetworkTicket {
+        let addresses = self.roster.roster.relays.iter().take(5).map(|relay| relay.address.clone()).collect();
+        NetworkTicket { operator_key: self.roster.operator_key, addresses }
+    }
+
+    pub fn drain_relay(&mut self, index: usize) {
+        let key = create_relay_info(index).key;
+        self.change_roster(|relays| relays.iter_mut().for_each(|relay| relay.is_draining |= relay.key == key));
+    }
+
+    pub fn remove_relay(&mut self, index: usize) {
+        self.change_roster(|relays| relays.retain(|relay| relay.key != create_relay_info(index).key));
+    }
+
+    /// Stores the first `tangle_count` tangles, with two posts each, on their homes.
+    pub fn fill_relays(&mut self, tangle_count: usize) {
+        for index in 0..tangle_count {
+            let home = self.rank_relays(&get_tangle(index))[0];
+            self.insert_posts(home, create_posts(index, &[1]));
+        }
+        self.network.run_for(Duration::from_secs(40));
     }
 
     /// Returns the homes of `tangle` in rank order, and then the other relays.

@@ -1,8 +1,11 @@
 //! Fleets of relays on a virtual network, for the rules that need exact timing or long periods.
 
 mod currentness;
+mod devices;
 mod disks;
 mod fleet;
 mod links;
+mod reads;
 mod repair;
+mod repair_cost;
 mod rosters;

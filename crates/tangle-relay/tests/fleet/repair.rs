@@ -40,6 +40,7 @@ fn a_substitute_keeps_its_copy_until_all_three_homes_have_it() {
     let [first, second, third, substitute] = fleet.rank_relays(&tangle)[..] else { unreachable!() };
     fleet.kill_relay(first);
     fleet.insert_posts(second, create_posts(0, &[1]));
+    fleet.network.run_for(Duration::from_secs(10));
     fleet.wait_until(|fleet| fleet.get_post_count(substitute, &tangle) == 2);
     // The first home returns and is reachable, but cannot store anything.
     fleet.start_relay(first);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tangle_core::TangleId;
 
-use crate::fleet::{Fleet, create_posts, create_relay_info, get_tangle};
+use crate::fleet::{Fleet, create_posts, get_tangle};
 
 /// Starts six relays that store tangle 0, and returns its homes and the other relays.
 fn start_with_posts() -> (Fleet, TangleId, Vec<usize>, Vec<usize>) {
@@ -15,18 +15,9 @@ fn start_with_posts() -> (Fleet, TangleId, Vec<usize>, Vec<usize>) {
     (fleet, tangle, homes, others)
 }
 
-fn drain_relay(fleet: &mut Fleet, index: usize) {
-    let key = create_relay_info(index).key;
-    fleet.change_roster(|relays| relays.iter_mut().for_each(|relay| relay.is_draining |= relay.key == key));
-}
-
-fn remove_relay(fleet: &mut Fleet, index: usize) {
-    fleet.change_roster(|relays| relays.retain(|relay| relay.key != create_relay_info(index).key));
-}
-
 #[test]
 fn new_homes_are_not_current_while_all_former_ones_are_down() {
-    for change_roster in [drain_relay, remove_relay] {
+    for change_roster in [Fleet::drain_relay, Fleet::remove_relay] {
         let (mut fleet, tangle, homes, others) = start_with_posts();
         homes.iter().for_each(|&home| fleet.kill_relay(home));
         homes[..2].iter().for_each(|&home| change_roster(&mut fleet, home));
@@ -59,19 +50,20 @@ fn three_added_homes_are_not_current_while_all_former_ones_are_down() {
 fn removing_the_last_former_home_ends_the_wait_for_it() {
     let (mut fleet, tangle, homes, others) = start_with_posts();
     homes.iter().for_each(|&home| fleet.kill_relay(home));
-    homes.iter().for_each(|&home| remove_relay(&mut fleet, home));
+    homes.iter().for_each(|&home| fleet.remove_relay(home));
     fleet.wait_until_current(others[0], &tangle, 0);
 }
 
+/// The two may be saving posts behind a partition, until the operator gives up one of them.
 #[test]
-fn a_home_stays_current_while_its_two_dead_partners_are_replaced() {
+fn a_home_whose_two_partners_are_dead_is_current_once_one_of_them_is_removed() {
     let (mut fleet, tangle, homes, _) = start_with_posts();
     homes[..2].iter().for_each(|&home| fleet.wipe_relay(home));
-    for change_roster in [drain_relay, remove_relay] {
-        for &home in &homes[..2] {
-            change_roster(&mut fleet, home);
-            fleet.wait_until_current(homes[2], &tangle, 2);
-        }
+    homes[..2].iter().for_each(|&home| fleet.drain_relay(home));
+    fleet.assert_never_current(&homes[2..], &tangle);
+    for &home in &homes[..2] {
+        fleet.remove_relay(home);
+        fleet.wait_until_current(homes[2], &tangle, 2);
     }
 }
 
@@ -104,7 +96,7 @@ fn added_homes_learn_of_earlier_removals_from_the_other_relays() {
     indexes.iter().for_each(|&index| fleet.insert_posts(0, create_posts(index, &[1])));
     fleet.network.run_for(Duration::from_secs(2));
     (0..3).for_each(|index| fleet.kill_relay(index));
-    (0..2).for_each(|index| remove_relay(&mut fleet, index));
+    (0..2).for_each(|index| fleet.remove_relay(index));
     (6..10).for_each(|index| assert_eq!(fleet.add_relay(), index));
     let is_moved = |tangle: &TangleId| fleet.rank_relays(tangle)[..3].iter().all(|&home| home >= 6);
     let tangle = indexes.into_iter().map(get_tangle).find(is_moved).unwrap();
@@ -120,11 +112,11 @@ fn earlier_departures_do_not_hide_the_latest_former_homes() {
     let (mut fleet, tangle) = (Fleet::start(8), get_tangle(0));
     let first_homes = fleet.rank_relays(&tangle)[..3].to_vec();
     fleet.save_posts(&first_homes, create_posts(0, &[1]));
-    first_homes[..2].iter().for_each(|&home| drain_relay(&mut fleet, home));
+    first_homes[..2].iter().for_each(|&home| fleet.drain_relay(home));
     fleet.wait_until(|fleet| first_homes[..2].iter().all(|&home| fleet.get_post_count(home, &tangle) == 0));
     let homes = fleet.rank_relays(&tangle)[..3].to_vec();
     homes.iter().for_each(|&home| fleet.kill_relay(home));
-    homes.iter().for_each(|&home| drain_relay(&mut fleet, home));
+    homes.iter().for_each(|&home| fleet.drain_relay(home));
     let new_homes = fleet.rank_relays(&tangle)[..3].to_vec();
     fleet.assert_never_current(&new_homes, &tangle);
     homes.iter().for_each(|&home| fleet.start_relay(home));
@@ -139,7 +131,7 @@ fn a_wiped_home_is_not_current_after_a_dead_partner_is_removed_and_the_other_is_
     fleet.wipe_relay(homes[0]);
     fleet.start_relay(homes[0]);
     fleet.assert_never_current(&homes[..1], &tangle);
-    remove_relay(&mut fleet, homes[2]);
+    fleet.remove_relay(homes[2]);
     fleet.assert_never_current(&homes[..1], &tangle);
     fleet.start_relay(homes[1]);
     fleet.wait_until_current(homes[0], &tangle, 2);
@@ -152,8 +144,8 @@ fn a_new_home_is_not_current_after_an_empty_relay_is_drained_and_removed() {
     homes[1..].iter().for_each(|&home| fleet.kill_relay(home));
     fleet.wipe_relay(homes[0]);
     fleet.start_relay(homes[0]);
-    drain_relay(&mut fleet, homes[0]);
+    fleet.drain_relay(homes[0]);
     fleet.assert_never_current(&others, &tangle);
-    remove_relay(&mut fleet, homes[0]);
+    fleet.remove_relay(homes[0]);
     fleet.assert_never_current(&others, &tangle);
 }

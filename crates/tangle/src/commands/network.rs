@@ -123,7 +123,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 
 fn bootstrap_network(directory: &mut NetworkDirectory, context: &Context) -> anyhow::Result<()> {
     let status = fetch_newest_roster(directory)?;
-    let has_new_disk = |report: &RelayReport| report.status.as_ref().is_some_and(|found| !found.has_kept_disk);
+    let has_new_disk = |report: &RelayReport| report.status.as_ref().is_some_and(|found| !found.is_store_complete);
     let status = if status.relays.iter().any(has_new_disk) { directory.bootstrap_relays()? } else { status };
     if let Some(report) = status.relays.iter().find(|report| has_new_disk(report)) {
         return Err(create_error(
@@ -259,7 +259,7 @@ fn format_status(status: &NetworkStatus) -> String {
                 let state = match &found.problem {
                     _ if report.relay.is_draining => "draining",
                     Some(problem) => problem,
-                    None if found.has_kept_disk => "ready",
+                    None if found.is_store_complete => "ready",
                     None => "ready, with a new disk that awaits the unreachable relays",
                 };
                 (counts.map(|count| count.to_string()), state.to_owned())
@@ -271,11 +271,11 @@ fn format_status(status: &NetworkStatus) -> String {
         let counts = counts.map(|count| format!("{count:>8}")).join("  ");
         let _ = writeln!(text, "{:width$}  {counts}  {}", escape_line(&report.relay.address), escape_line(&state));
     }
-    let has_kept_disk = |report: &RelayReport| report.status.as_ref().is_some_and(|found| found.has_kept_disk);
+    let is_store_complete = |report: &RelayReport| report.status.as_ref().is_some_and(|found| found.is_store_complete);
     let verdict = match (status.is_fully_replicated, status.may_have_unreachable_tangles) {
         (true, _) => "One relay may go down.",
         (false, false) => "Keep all relays running.",
-        (false, true) if status.reachable_count == 0 || status.relays.iter().any(has_kept_disk) => {
+        (false, true) if status.reachable_count == 0 || status.relays.iter().any(is_store_complete) => {
             "Further feeds may be on the unreachable relays alone; start or remove those."
         }
         (false, true) => {

@@ -61,7 +61,9 @@ fn substitutes_take_over_from_two_homes_and_then_from_the_third() -> Result<()> 
     scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;
     kill_relay(&mut scenario.fleet, homes[2])?;
     let follower = scenario.assert_readable(&feeds)?;
-    scenario.wait_until("a substitute calls the feed current", || Ok(follower.api.get_feed(&feeds[0].0)?.is_current))
+    assert!(!follower.api.get_feed(&feeds[0].0)?.is_current, "the homes may be saving posts behind a partition");
+    homes[..2].iter().try_for_each(|&home| scenario.fleet.network.relays[home].start().map(drop))?;
+    scenario.wait_until("two homes make the feed current", || Ok(follower.api.get_feed(&feeds[0].0)?.is_current))
 }
 
 #[test]

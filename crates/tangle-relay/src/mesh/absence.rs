@@ -1,0 +1,86 @@
+//! How long another relay has been unavailable, which decides the tangles that get a substitute.
+
+use std::time::Duration;
+
+use crate::replication::limits::{ABSENCE_PERIOD, SINGLE_COPY_DELAY, SMALL_COPY_DELAY, STARTUP_COPY_DELAY};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum AbsenceStage {
+    /// The relay is available, or was a moment ago.
+    #[default]
+    None,
+    /// Tangles that are left with one copy get substitutes.
+    Brief,
+    /// So do small tangles with two copies.
+    Lasting,
+    /// So do all tangles.
+    Long,
+}
+
+#[derive(Default)]
+pub(super) struct Absence {
+    pub stage: AbsenceStage,
+    /// The start of the present absence.
+    start_time: Option<Duration>,
+    /// The sum of the ended absences since `period_start_time`.
+    earlier_duration: Duration,
+    period_start_time: Duration,
+}
+
+impl Absence {
+    /// Gives the relay more time, since the local one has just started. A long absence continues.
+    pub fn restart(&mut self, now: Duration) {
+        if self.stage == AbsenceStage::Long {
+            return;
+        }
+        self.end(now);
+        (self.start_time, self.period_start_time) = (Some(now + STARTUP_COPY_DELAY), now);
+    }
+
+    pub fn end(&mut self, now: Duration) {
+        self.earlier_duration += self.start_time.take().map_or(Duration::ZERO, |time| now.saturating_sub(time));
+        self.stage = AbsenceStage::None;
+    }
+
+    /// Starts or continues an absence, and returns the time of its next stage.
+    pub fn advance(&mut self, now: Duration, substitute_delay: Duration) -> Option<Duration> {
+        if self.start_time.is_none() && now >= self.period_start_time + ABSENCE_PERIOD {
+            (self.earlier_duration, self.period_start_time) = (Duration::ZERO, now);
+        }
+        let start_time = *self.start_time.get_or_insert(now);
+        let long_delay = substitute_delay.saturating_sub(self.earlier_duration).max(SMALL_COPY_DELAY);
+        let stages = [
+            (AbsenceStage::Brief, SINGLE_COPY_DELAY),
+            (AbsenceStage::Lasting, SMALL_COPY_DELAY),
+            (AbsenceStage::Long, long_delay),
+        ];
+        for (stage, delay) in stages {
+            if now < start_time + delay {
+                return Some(start_time + delay);
+            }
+            self.stage = self.stage.max(stage);
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINUTE: Duration = Duration::from_secs(60);
+
+    #[test]
+    fn the_absences_of_one_day_add_up() {
+        let mut absence = Absence::default();
+        let mut run_absence = |start_minute: u32| {
+            absence.advance(start_minute * MINUTE, 15 * MINUTE);
+            absence.advance((start_minute + 6) * MINUTE, 15 * MINUTE);
+            let stage = absence.stage;
+            absence.end((start_minute + 6) * MINUTE);
+            stage
+        };
+        let expected = [AbsenceStage::Lasting, AbsenceStage::Lasting, AbsenceStage::Long, AbsenceStage::Lasting];
+        assert_eq!([0, 60, 120, 25 * 60].map(&mut run_absence), expected);
+    }
+}

@@ -1,0 +1,127 @@
+//! The relays that store and serve a tangle or mailbox, in this relay's view of the fleet.
+
+use serde::{Deserialize, Serialize};
+
+use super::Mesh;
+use super::absence::AbsenceStage;
+use crate::placement::{RelayId, RelaySet};
+use crate::replication::limits::QUORUM_COUNT;
+
+/// The homes of a name, cached for one roster version.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct CachedHomes {
+    /// 0 before the first use.
+    roster_version: u64,
+    homes: RelaySet,
+    /// Has a bit for each of `homes` that is known to have been a home under the previous roster.
+    retained_mask: u8,
+}
+
+impl CachedHomes {
+    pub fn was_home(&self, relay: RelayId) -> bool {
+        self.homes.iter().position(|home| *home == relay).is_some_and(|index| self.retained_mask & (1 << index) != 0)
+    }
+}
+
+/// Why a substitute should copy a tangle, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum CopyReason {
+    SingleCopy,
+    LongAbsence,
+    SmallTangle,
+}
+
+/// The relays that should have a full copy of a tangle.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Targets {
+    pub relays: RelaySet,
+    /// `None` if they are the homes.
+    pub reason: Option<CopyReason>,
+}
+
+impl Mesh {
+    /// Returns the homes of `name`, reachable or not.
+    pub fn get_homes<'a>(&self, name: &[u8; 32], cache: &'a mut CachedHomes) -> &'a RelaySet {
+        let roster_version = self.get_roster_version();
+        if cache.roster_version != roster_version {
+            let homes = self.placement.select_relays(name, |_| true);
+            let is_previous = Some(cache.roster_version) == self.previous_roster_version;
+            let retained = homes.iter().enumerate().filter(|(_, home)| is_previous && cache.homes.contains(home));
+            let retained_mask = retained.map(|(index, _)| 1 << index).sum();
+            *cache = CachedHomes { roster_version, homes, retained_mask };
+        }
+        &cache.homes
+    }
+
+    /// Returns the relays that take new posts: the available homes, with substitutes if those cannot save a post.
+    pub fn list_active(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelaySet {
+        let homes = self.get_homes(name, cache);
+        let available: RelaySet = homes.iter().copied().filter(|&home| self.is_available(home)).collect();
+        if available.len() >= QUORUM_COUNT { available } else { self.list_available(name, cache) }
+    }
+
+    /// Returns the first three available relays in the rank of `name`.
+    pub fn list_available(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelaySet {
+        self.select_relays(name, cache, |relay| self.is_available(relay))
+    }
+
+    /// Like [`Self::list_available`], but a relay that was lost a moment ago keeps its rank. They keep their copies.
+    pub fn list_holders(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelaySet {
+        self.select_relays(name, cache, |relay| self.get_absence(relay) == AbsenceStage::None)
+    }
+
+    /// Returns the homes, or the holders once the absence of homes justifies the cost of a copy.
+    pub fn list_targets(&self, name: &[u8; 32], cache: &mut CachedHomes, is_small: impl FnOnce() -> bool) -> Targets {
+        let homes = self.get_homes(name, cache);
+        let stages = || homes.iter().map(|&home| self.get_absence(home));
+        let present_count = stages().filter(|stage| *stage == AbsenceStage::None).count();
+        let reason = match stages().max().unwrap_or_default() {
+            AbsenceStage::None => None,
+            _ if present_count < QUORUM_COUNT => Some(CopyReason::SingleCopy),
+            AbsenceStage::Long => Some(CopyReason::LongAbsence),
+            AbsenceStage::Lasting => is_small().then_some(CopyReason::SmallTangle),
+            AbsenceStage::Brief => None,
+        };
+        let relays = if reason.is_none() { RelaySet::from_slice(homes) } else { self.list_holders(name, cache) };
+        Targets { relays, reason }
+    }
+
+    /// Chooses the relay that serves `name` to this gateway: an active one, by preference a home that has caught up,
+    /// then the local relay, then by rank. If no relay can store posts, any connected one can still be read.
+    pub fn choose_server(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelayId {
+        let mut candidates = self.list_active(name, cache);
+        if candidates.is_empty() {
+            candidates = self.placement.select_relays(name, |relay| self.get_link(relay).is_some());
+        }
+        let homes = self.get_homes(name, cache);
+        let get_penalty =
+            |relay: &RelayId| (!homes.contains(relay), !self.get_health(*relay).is_caught_up, *relay != RelayId::LOCAL);
+        candidates.into_iter().min_by_key(get_penalty).unwrap_or(RelayId::LOCAL)
+    }
+
+    /// Tells whether a gateway must stop using `server` for `name`. It keeps one that is merely no longer the best, and
+    /// keeps a working substitute until a home returns: the rank of substitutes changes with each relay that returns.
+    pub fn is_server_obsolete(&self, server: RelayId, name: &[u8; 32], cache: &mut CachedHomes) -> bool {
+        let homes = self.get_homes(name, cache);
+        if self.is_available(server) && self.is_in_service(server) {
+            return !homes.contains(&server) && homes.iter().any(|&home| self.is_available(home));
+        }
+        self.choose_server(name, cache) != server
+    }
+
+    fn select_relays(
+        &self,
+        name: &[u8; 32],
+        cache: &mut CachedHomes,
+        is_eligible: impl Fn(RelayId) -> bool,
+    ) -> RelaySet {
+        let homes = self.get_homes(name, cache);
+        if homes.iter().all(|&home| is_eligible(home)) {
+            return RelaySet::from_slice(homes);
+        }
+        // After a partition, relays return one by one. Each would otherwise get copies for the homes that are about to.
+        let is_settled = |relay| self.get_peer(relay).rejoin_time.is_none() || homes.contains(&relay);
+        let relays = self.placement.select_relays(name, |relay| is_eligible(relay) && is_settled(relay));
+        if relays.len() == homes.len() { relays } else { self.placement.select_relays(name, is_eligible) }
+    }
+}

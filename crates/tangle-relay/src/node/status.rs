@@ -1,0 +1,83 @@
+//! The relay's health, as it tells it to the other relays, to its operator and to monitoring.
+
+use tangle_store::Store;
+use tangle_sync::Engine;
+
+use super::Roles;
+use super::disk_monitor::DiskState;
+use crate::context::Context;
+use crate::mesh::Mesh;
+use crate::message::Health;
+use crate::placement::{RelayId, can_hold_all_copies};
+use crate::replication::limits::STALLED_COMMIT_TIMEOUT;
+use crate::status::{Counters, RelayStatus};
+
+impl Roles {
+    /// Makes the other relays route around this one while its commits fail or hang.
+    pub(super) fn update_disk_state(&mut self, context: &mut Context) {
+        let store = context.engine.get_store();
+        let Some(previous_state) = self.disk.update_state(store, context.now.monotonic) else { return };
+        match self.disk.state {
+            DiskState::Writable => tracing::info!("writing to the store works again"),
+            DiskState::Stalled => tracing::error!("a commit hangs; other relays take over until it ends"),
+            DiskState::Failed => {
+                let error = store.get_write_error();
+                tracing::error!(error, "cannot write to the store; other relays take over until a write succeeds");
+            }
+        }
+        let is_writable = self.disk.state == DiskState::Writable;
+        let health = Health { is_writable, ..context.mesh.get_health(RelayId::LOCAL) };
+        context.mesh.set_health(context.io, RelayId::LOCAL, health);
+        if [previous_state, self.disk.state].contains(&DiskState::Failed) {
+            self.replication.forget_currentness(context);
+        } else if is_writable {
+            // The channels stay open, so that a fleet whose disks are all overloaded gets no further work.
+            self.replication.start_epoch(context, None);
+        }
+    }
+
+    /// Returns why the relay should get no traffic, or `None` if it is ready.
+    pub(super) fn find_problem(&self, mesh: &Mesh, store: &Store) -> Option<String> {
+        if let Some(error) = store.get_write_error() {
+            Some(format!("the store cannot be written: {error}; free disk space or replace the disk"))
+        } else if self.disk.state == DiskState::Stalled {
+            Some(format!("a commit has hung for over {STALLED_COMMIT_TIMEOUT:?}; check the disk"))
+        } else if !mesh.is_in_service(RelayId::LOCAL) {
+            Some("the roster lists this relay as draining, or not at all".to_owned())
+        } else {
+            self.replication.find_problem().map(str::to_owned)
+        }
+    }
+
+    pub(super) fn get_status(&mut self, mesh: &Mesh, engine: &Engine, counters: Counters) -> RelayStatus {
+        let (statistics, now) = (engine.get_store().get_statistics(), self.call_time.unwrap_or_default());
+        let mut status = RelayStatus {
+            roster_version: mesh.get_roster_version(),
+            problem: self.find_problem(mesh, engine.get_store()),
+            commit_delay_ms: self.disk.get_commit_delay(now).as_millis() as u64,
+            may_have_unreachable_tangles: can_hold_all_copies(&mesh.get_roster().roster, |relay| {
+                mesh.find_listed_relay(&relay.key).is_none_or(|id| mesh.get_link(id).is_none())
+            }),
+            linked_relay_count: mesh.get_link_count() as u64,
+            roster_relay_count: mesh.get_relay_count() as u64,
+            connection_count: self.gateway.get_session_count() as u64,
+            subscription_count: self.gateway.get_subscription_count() as u64,
+            channel_count: engine.get_channel_count() as u64,
+            tangle_count: statistics.tangle_count as u64,
+            loaded_graph_count: statistics.loaded_graph_count as u64,
+            graph_memory_bytes: statistics.graph_memory_bytes as u64,
+            send_queue_bytes: self.gateway.get_send_queue_bytes() as u64,
+            held_bytes: statistics.held_bytes as u64,
+            mailbox_bytes: self.home.get_mailbox_bytes() as u64,
+            disk_bytes: statistics.disk_bytes,
+            committed_post_count: statistics.committed_post_count,
+            commit_count: statistics.commit_count,
+            write_failure_count: statistics.write_failure_count,
+            damage_count: statistics.damage_count,
+            counters,
+            ..RelayStatus::default()
+        };
+        self.replication.count_copies((mesh, engine), now, &mut status);
+        status
+    }
+}

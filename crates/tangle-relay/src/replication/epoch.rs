@@ -1,0 +1,220 @@
+//! Epochs: how a relay catches up with the fleet after a start, pause, isolation or roster change.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tangle_core::SignedRoster;
+use tangle_sync::CloseReason;
+
+use super::Replication;
+use super::coverage::Coverage;
+use super::former_homes::{FormerHomes, record_removal_coverage, record_removed_relays};
+use super::message::{DiskProgress, RepairMessage};
+use super::peers::{InventoryPhase, PeerState};
+use super::scan::Scope;
+use crate::context::Context;
+use crate::mesh::Mesh;
+use crate::message::Health;
+use crate::placement::RelayId;
+use crate::replication::limits::INVENTORY_TIMEOUT;
+
+/// Knowledge of being current is valid within one epoch.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Epoch {
+    /// Starts at 1.
+    pub number: u64,
+    /// Set until every relay has sent its inventory or was found unreachable.
+    inventory_timeout: Option<Duration>,
+    pub is_isolated: bool,
+    /// Whether the relay has fetched all inventories since it last forgot its currentness.
+    is_caught_up: bool,
+    /// Whether something has changed that `update_progress` depends on.
+    pub is_progress_stale: bool,
+}
+
+impl Epoch {
+    pub fn is_settled(&self) -> bool {
+        self.inventory_timeout.is_none()
+    }
+}
+
+impl Replication {
+    /// Forgets what the relay knew about being current, after a start, a pause, an isolation or a failed write.
+    /// Channels cannot take back `is_current`, so all are closed, and their peers open them again.
+    pub fn forget_currentness(&mut self, context: &mut Context) {
+        self.epoch.is_caught_up = false;
+        self.local.forget_currentness(context.mesh);
+        self.publish_health(context);
+        for (tangle, state) in self.tangles.iterate_states() {
+            state.peers.iter_mut().for_each(|peer| peer.is_synced = false);
+            if context.engine.has_channels(tangle) {
+                context.engine.close_tangle(context.io, tangle, CloseReason::Resync);
+            }
+        }
+        self.start_epoch(context, None);
+    }
+
+    /// Asks all relays for their inventories, or for what they gained since the roster `base_version`. What was
+    /// reported as current stays so.
+    pub fn start_epoch(&mut self, context: &mut Context, base_version: Option<u64>) {
+        let now = context.now.monotonic;
+        (self.epoch.number, self.epoch.inventory_timeout) = (self.epoch.number + 1, Some(now + INVENTORY_TIMEOUT));
+        self.anti_entropy_time = now + context.options.anti_entropy_interval;
+        self.former_homes = FormerHomes::load(context.engine.get_store(), context.mesh);
+        self.peers.resize_with(context.mesh.list_other_relays().count() + 1, PeerState::default);
+        for relay in context.mesh.list_other_relays() {
+            self.peers[relay.to_index()].evidence = None;
+            self.request_inventory(context, relay, base_version);
+        }
+        self.handle_relay_change(context, RelayId::LOCAL);
+    }
+
+    /// Switches the mesh to a verified, newer roster.
+    pub fn adopt_roster(&mut self, context: &mut Context, roster: SignedRoster) {
+        let (mesh, store) = (&*context.mesh, context.engine.get_store_mut());
+        let removed_keys = record_removed_relays(store, (&mesh.get_roster().roster, &roster.roster), |relay| {
+            relay.is_draining && mesh.find_listed_relay(&relay.key).is_some_and(|id| self.has_taken_over(mesh, id))
+        });
+        removed_keys.iter().for_each(|key| record_removal_coverage(store, mesh, key, &self.local.claim.current));
+        let previous_relays: BTreeSet<_> = mesh.list_roster_relays().collect();
+        context.mesh.adopt_roster(context.now.monotonic, context.io, roster);
+        self.local.record_roster(context.engine.get_store_mut(), context.mesh, &previous_relays);
+        self.start_epoch(context, context.mesh.get_previous_roster_version());
+    }
+
+    /// Tells whether this relay has fetched its share from `relay`, and that came from a complete store.
+    fn has_taken_over(&self, mesh: &Mesh, relay: RelayId) -> bool {
+        let accepted = self.peers[relay.to_index()].find_fetched_evidence().and_then(|found| found.accepted.as_ref());
+        accepted.is_some_and(|complete| complete.is_vouched_for(mesh.get_relay_count()))
+            && self.local.claim.complete.has_vouched(relay)
+    }
+
+    /// Advances the relay from unsettled to settled to caught up.
+    pub(super) fn update_progress(&mut self, context: &mut Context) {
+        let is_overdue = self.epoch.inventory_timeout.is_some_and(|timeout| context.now.monotonic >= timeout);
+        if !std::mem::take(&mut self.epoch.is_progress_stale) && !is_overdue {
+            return;
+        }
+        let (mesh, store) = (&*context.mesh, context.engine.get_store_mut());
+        let get_peer = |relay: RelayId| &self.peers[relay.to_index()];
+        let is_awaited =
+            |relay| !mesh.is_resolved(relay) || (mesh.get_link(relay).is_some() && !get_peer(relay).has_inventory());
+        if !self.epoch.is_settled() && !is_overdue && mesh.list_peers().any(is_awaited) {
+            return;
+        }
+        self.epoch.inventory_timeout = None;
+        self.scan.request_scan(Scope::Awaited);
+        if !mesh.is_available(RelayId::LOCAL) {
+            return;
+        }
+        let is_fetching = mesh.list_peers().any(|relay| get_peer(relay).missing_count > 0);
+        let fetched = mesh.list_peers().filter_map(|relay| Some((relay, get_peer(relay).find_fetched_evidence()?)));
+        let fetched: Vec<_> = fetched.collect();
+        let absent_count = mesh.list_peers().count() - fetched.len();
+        let unvouched: Vec<_> = mesh.list_peers().filter(|&id| !self.local.claim.current.has_vouched(id)).collect();
+        self.local.record_inventories((store, mesh), &fetched, self.epoch.is_isolated);
+        unvouched.into_iter().for_each(|relay| self.peers[relay.to_index()].is_claim_used = absent_count > 0);
+        if absent_count == 0 {
+            self.former_homes.forget_removed_relays(store, mesh);
+        }
+        if !is_fetching && !std::mem::replace(&mut self.epoch.is_caught_up, true) {
+            tracing::info!(tangle_count = self.tangles.len(), "caught up with the reachable relays");
+            if !self.local.is_store_complete(mesh) {
+                tracing::warn!(absent_count, "the disk is new, and may lack posts that only unreachable relays have");
+            }
+            self.publish_health(context);
+        }
+    }
+
+    pub(super) fn publish_health(&self, context: &mut Context) {
+        let (is_caught_up, has_damage) = (self.epoch.is_caught_up, self.local.has_damage());
+        let health = Health { is_caught_up, has_damage, ..context.mesh.get_health(RelayId::LOCAL) };
+        context.mesh.set_health(context.io, RelayId::LOCAL, health);
+    }
+
+    pub fn apply_health(&mut self, mesh: &Mesh, relay: RelayId) {
+        if self.peers[relay.to_index()].verify_claim(mesh.get_health(relay)) {
+            self.epoch.is_progress_stale = true;
+        }
+    }
+
+    /// Compares the store with what `relay` remembers of it. Every inventory request carries that.
+    pub(super) fn check_disk(&mut self, context: &mut Context, relay: RelayId, remembered: Option<DiskProgress>) {
+        let (mesh, store) = (&*context.mesh, context.engine.get_store_mut());
+        if !self.history.detect_rollback(store, relay, remembered) {
+            return;
+        }
+        let has_claimed = mesh.list_peers().any(|relay| self.local.claim.complete.is_fetched(relay));
+        self.local.set_complete(store, mesh, Coverage::without_relays(mesh.list_peers()));
+        self.history.rollback_barrier = Some(store.request_barrier());
+        if has_claimed {
+            let witness = mesh.get_key(relay);
+            tracing::warn!(%witness, "the disk lacks posts that it had; it counts as replaced until it has caught up");
+            context.counters.rollback_count += 1;
+            mesh.list_other_relays().for_each(|relay| context.send_repair_message(relay, RepairMessage::RolledBack));
+            self.forget_currentness(context);
+        }
+    }
+
+    /// Takes back what this relay concluded from the claim of `relay`, whose store was rolled back.
+    pub(super) fn handle_rollback(&mut self, context: &mut Context, relay: RelayId) {
+        let peer = &mut self.peers[relay.to_index()];
+        let was_accepted = peer.inventory == InventoryPhase::Verified;
+        if peer.has_inventory() {
+            peer.inventory = InventoryPhase::Verified;
+        }
+        if let Some(evidence) = peer.evidence.as_mut().filter(|_| was_accepted && peer.is_claim_used) {
+            evidence.accepted = None;
+            self.doubt_tangles(context, relay, |other, mesh| !mesh.is_available(other));
+        }
+    }
+
+    /// Two relays that fall silent together may save posts behind a partition, and one may then lose its disk.
+    pub(super) fn handle_joint_silence(&mut self, context: &mut Context, relay: RelayId) {
+        if context.mesh.list_peers().any(|other| context.mesh.are_silent_together(relay, other)) {
+            for other in context.mesh.list_other_relays() {
+                if other == relay || context.mesh.are_silent_together(relay, other) {
+                    self.peers[other.to_index()].evidence = None;
+                    self.local.claim.current.set_unknown(other, true);
+                }
+            }
+            self.doubt_tangles(context, relay, |other, mesh| mesh.are_silent_together(relay, other));
+        }
+    }
+
+    /// Ends the currentness of the tangles whose homes include `relay` and one for which `is_partner` holds.
+    fn doubt_tangles(&mut self, context: &Context, relay: RelayId, is_partner: impl Fn(RelayId, &Mesh) -> bool) {
+        self.local.claim.current.set_unknown(relay, true);
+        for tangle in self.tangles.list_dependents([relay].into_iter()) {
+            let state = self.tangles.get_or_add_state(&tangle);
+            let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
+            if homes.contains(&relay) && homes.iter().any(|&home| home != relay && is_partner(home, context.mesh)) {
+                state.current_epoch = 0;
+            }
+        }
+    }
+
+    /// Takes the operator's word that the network is new, so that no unreachable relay has posts. It does nothing if
+    /// one of those has reported any.
+    pub fn bootstrap_disk(&mut self, context: &mut Context) {
+        let (mesh, store) = (&*context.mesh, context.engine.get_store_mut());
+        let has_posts = |relay| self.history.get_report(store, &mesh.get_key(relay)).is_some();
+        let is_complete = self.local.claim.complete.get_unfetched_count() == 0;
+        if is_complete || mesh.list_peers().any(|relay| !mesh.is_available(relay) && has_posts(relay)) {
+            return;
+        }
+        tracing::info!("the operator has declared the network new; the disk counts as complete");
+        self.local.set_complete(store, mesh, Coverage::default());
+        self.local.claim.current = Coverage::default();
+        self.start_epoch(context, None);
+    }
+
+    /// Returns why the relay is not current for its share, if it is not.
+    pub fn find_problem(&self) -> Option<&'static str> {
+        if self.epoch.is_isolated {
+            Some("at least half of the relays are silent")
+        } else {
+            (!self.epoch.is_caught_up).then_some("catching up with the other relays")
+        }
+    }
+}

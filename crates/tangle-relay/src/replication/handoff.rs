@@ -1,0 +1,112 @@
+//! Dropping a copy that belongs elsewhere, once three other relays have acknowledged all of it as durable.
+
+use tangle_core::TangleId;
+
+use super::Replication;
+use super::message::{OfferKind, RepairMessage};
+use super::tangles::{LocalCopy, TangleState};
+use crate::context::Context;
+use crate::mesh::{Mesh, Targets};
+use crate::placement::{RelayId, RelaySet};
+use crate::replication::limits::{HANDOFF_DELAY, QUORUM_COUNT};
+
+impl TangleState {
+    /// Returns the relays that take this relay's copy, if it may be handed off. They include two homes, so that every
+    /// quorum read meets one of them.
+    fn list_recipients(&mut self, mesh: &Mesh, tangle: &TangleId) -> Option<RelaySet> {
+        let holders = mesh.list_holders(&tangle.0, &mut self.homes);
+        let homes = mesh.get_homes(&tangle.0, &mut self.homes);
+        let home_count = holders.iter().filter(|relay| homes.contains(relay)).count();
+        let is_possible = !homes.is_empty()
+            && holders.len() == homes.len()
+            && holders.iter().all(|&relay| relay != RelayId::LOCAL && mesh.is_available(relay))
+            && (home_count == homes.len() || (home_count >= QUORUM_COUNT && !mesh.is_healing()));
+        is_possible.then_some(holders)
+    }
+}
+
+impl Replication {
+    pub(super) fn is_handoff_due(&mut self, context: &Context, tangle: &TangleId) -> bool {
+        let (state, now) = (self.tangles.get_or_add_state(tangle), context.now.monotonic);
+        // A relay that opened a channel to this one sees it as active, and would only copy the tangle back.
+        if state.peers.iter().any(|peer| peer.channel.is_some_and(|channel| !channel.is_opener)) {
+            state.demand_time = now;
+        }
+        now >= state.demand_time + HANDOFF_DELAY
+            && matches!(state.copy, LocalCopy::Empty | LocalCopy::Stored)
+            && context.engine.get_store().contains_tangle(tangle)
+            && state.list_recipients(context.mesh, tangle).is_some()
+    }
+
+    pub(super) fn hand_off(&mut self, context: &mut Context, tangle: &TangleId) {
+        let Some(recipients) = self.tangles.get_or_add_state(tangle).list_recipients(context.mesh, tangle) else {
+            return;
+        };
+        for &relay in &recipients {
+            let state = self.tangles.get_or_add_state(tangle);
+            if state.get_channel(relay).is_none() && context.now.monotonic >= state.retry_time {
+                context.send_repair_message(relay, RepairMessage::Handoff(*tangle));
+                self.open_directed_channel(context, tangle, relay, (None, true));
+            }
+        }
+        let state = self.tangles.get_or_add_state(tangle);
+        let is_confirmed = |relay: &RelayId| {
+            let channel = state.get_channel(*relay).filter(|&channel| context.engine.is_delivered(channel));
+            channel
+                .and_then(|channel| context.engine.get_stream_offsets(channel))
+                .is_some_and(|found| found.has_sent_log)
+        };
+        if !recipients.iter().all(is_confirmed) {
+            return;
+        }
+        tracing::debug!(%tangle, "handed off a copy");
+        context.counters.handoff_count += 1;
+        (state.current_epoch, state.copy) = (0, LocalCopy::HandedOff);
+        for channel in state.peers.iter().filter_map(|peer| peer.channel).collect::<Vec<_>>() {
+            self.close_channel(context, tangle, channel);
+        }
+        self.drop_handed_off_copy(context, tangle);
+    }
+
+    /// The store refuses while a post of the tangle awaits its commit, which then makes the copy count as stored again.
+    pub(super) fn drop_handed_off_copy(&mut self, context: &mut Context, tangle: &TangleId) {
+        let state = self.tangles.get_or_add_state(tangle);
+        if state.copy != LocalCopy::HandedOff {
+            return;
+        }
+        if state.list_recipients(context.mesh, tangle).is_none() {
+            state.copy = LocalCopy::Stored;
+        } else if !context.engine.has_channels(tangle) && context.engine.get_store_mut().drop_tangle(tangle).is_ok() {
+            (state.copy, state.targets) = (LocalCopy::Empty, Targets::default());
+        }
+    }
+
+    /// Views differ when a single connection is cut. A home declines a handoff that it would only undo.
+    pub(super) fn handle_handoff(&mut self, context: &mut Context, relay: RelayId, tangle: &TangleId) {
+        self.peers[relay.to_index()].announced_handoff = Some(*tangle);
+        self.update_targets(context, tangle);
+        if let Some(state) = self.tangles.find_state_mut(tangle)
+            && state.targets.relays.contains(&relay)
+            && context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL)
+        {
+            context.send_repair_message(relay, RepairMessage::Retain(*tangle));
+        }
+    }
+
+    pub(super) fn handle_retain(&mut self, relay: RelayId, tangle: &TangleId) {
+        if let Some(state) = self.tangles.find_state_mut(tangle).filter(|state| state.copy == LocalCopy::Stored) {
+            state.copy = LocalCopy::RetainedFor(relay);
+            self.schedule.mark_due(tangle);
+        }
+    }
+
+    pub(super) fn handle_release(&mut self, relay: RelayId, tangle: &TangleId) {
+        self.discard_offer(relay, tangle, |kind| kind != OfferKind::Inventory);
+        if let Some(state) =
+            self.tangles.find_state_mut(tangle).filter(|state| state.copy == LocalCopy::RetainedFor(relay))
+        {
+            state.copy = LocalCopy::Stored;
+            self.schedule.mark_due_in_background(tangle);
+        }
+    }
+}

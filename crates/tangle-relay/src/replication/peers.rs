@@ -1,0 +1,86 @@
+//! What this relay has learnt from each other relay's inventory.
+
+use std::collections::BTreeSet;
+
+use tangle_core::TangleId;
+
+use super::coverage::Coverage;
+use super::message::StoreClaim;
+use crate::message::Health;
+use crate::placement::RelayId;
+
+/// What a relay's inventory in this epoch showed. It outlasts the connection.
+pub(super) struct Evidence {
+    pub claim: StoreClaim<Coverage>,
+    /// The accepted claim of completeness. What was fetched under it counts even after the relay's disk is replaced.
+    pub accepted: Option<Coverage>,
+}
+
+impl Evidence {
+    pub fn is_complete(&self, homes: &[RelayId]) -> bool {
+        self.accepted.as_ref().is_some_and(|complete| complete.covers_homes(homes))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum InventoryPhase {
+    #[default]
+    Awaited,
+    /// The relay has not caught up, so another one may still show it that its store was rolled back.
+    Unverified,
+    Verified,
+}
+
+#[derive(Default)]
+pub(super) struct PeerState {
+    /// The number of this relay's last inventory request.
+    pub request_number: u64,
+    pub inventory: InventoryPhase,
+    pub evidence: Option<Evidence>,
+    /// Whether this relay became current by a claim of completeness on the present connection.
+    pub is_claim_used: bool,
+    /// The tangles of the relay's open offers.
+    pub offered_tangles: BTreeSet<TangleId>,
+    /// How many of those came in an inventory.
+    pub missing_count: usize,
+    /// The tangle that the relay's next `Open` hands off.
+    pub announced_handoff: Option<TangleId>,
+}
+
+impl PeerState {
+    pub fn has_inventory(&self) -> bool {
+        self.inventory != InventoryPhase::Awaited
+    }
+
+    /// Returns the evidence once everything that the inventory offered is here.
+    pub fn find_fetched_evidence(&self) -> Option<&Evidence> {
+        self.evidence.as_ref().filter(|_| self.missing_count == 0)
+    }
+
+    pub fn record_claim(&mut self, claim: StoreClaim<Coverage>, health: Health) {
+        let accepted = self.evidence.take().and_then(|earlier| earlier.accepted);
+        (self.inventory, self.evidence) = (InventoryPhase::Unverified, Some(Evidence { claim, accepted }));
+        self.verify_claim(health);
+    }
+
+    /// Accepts or discards the claim of completeness if `health` decides that. Returns whether it accepted it.
+    pub fn verify_claim(&mut self, health: Health) -> bool {
+        let is_decided = self.inventory == InventoryPhase::Unverified && (health.is_caught_up || health.has_damage);
+        let Some(Evidence { claim, accepted }) = self.evidence.as_mut().filter(|_| is_decided) else { return false };
+        self.inventory = InventoryPhase::Verified;
+        let is_accepted = !health.has_damage
+            && accepted.as_ref().is_none_or(|old| old.get_unvouched_count() > claim.complete.get_unvouched_count());
+        if is_accepted {
+            *accepted = Some(claim.complete.clone());
+        }
+        is_accepted
+    }
+
+    /// Forgets the connection, and returns the tangles of the open offers.
+    pub fn disconnect(&mut self) -> BTreeSet<TangleId> {
+        // An inventory that was not fetched in full is no evidence.
+        let evidence = self.evidence.take().filter(|_| self.missing_count == 0);
+        let next = Self { request_number: self.request_number, evidence, ..Self::default() };
+        std::mem::replace(self, next).offered_tangles
+    }
+}

@@ -1,0 +1,186 @@
+//! Reconciling one tangle's replicas: from its state and the present view, start or end whatever it needs.
+
+use std::time::Duration;
+
+use tangle_core::TangleId;
+use tangle_sync::Readiness;
+
+use super::Replication;
+use super::message::OfferKind;
+use super::tangles::{Direction, LocalCopy, Replica, TangleState};
+use super::transfers::TransferKind;
+use crate::context::Context;
+use crate::mesh::Mesh;
+use crate::placement::RelayId;
+use crate::replication::limits::{HANDOFF_DELAY, REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SYNCING_TIMEOUT};
+
+/// What a tangle needs channels for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Need {
+    /// A device waits, or is served by a relay that is not a home: channels to all active relays stay open.
+    Serving,
+    /// Another relay has offered posts that are missing here.
+    Repair,
+    /// The copy belongs elsewhere, and is dropped once three other relays have it.
+    Handoff,
+    None,
+}
+
+impl Replication {
+    pub(super) fn reconcile_replicas(&mut self, context: &mut Context, tangle: &TangleId) {
+        if self.tangles.find_state(tangle).is_none() {
+            return self.transfers.release_slot(tangle);
+        }
+        self.resolve_offers(context, tangle);
+        self.raise_readiness(context, tangle);
+        let need = self.find_need(context, tangle);
+        tracing::trace!(%tangle, ?need, state = ?self.tangles.find_state(tangle), epoch = ?self.epoch, "reconciling");
+        self.close_obsolete_channels(context, tangle, need == Need::Handoff);
+        let state = self.tangles.get_or_add_state(tangle);
+        let has_slot = match need {
+            Need::Repair => {
+                let stored_count = context.engine.get_store().get_durable_count(tangle);
+                let (kind, byte_count) = state.classify_repair(context.mesh, tangle, stored_count);
+                self.transfers.request_slot(tangle, kind, byte_count)
+            }
+            Need::Handoff => self.transfers.request_slot(tangle, TransferKind::Handoff, 0),
+            Need::Serving | Need::None => {
+                self.transfers.release_slot(tangle);
+                false
+            }
+        };
+        // One source at a time: after the first has been fetched, the other offers usually match.
+        let is_idle = !state.is_fetching();
+        let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
+        let sources = state.peers.iter().filter(|peer| peer.offer.is_some() && is_idle).map(|peer| peer.relay);
+        let source = sources.min_by_key(|relay| !homes.contains(relay));
+        match (need, source) {
+            (Need::Serving, Some(relay)) => _ = self.open_channel(context, tangle, relay, None),
+            (Need::Serving, None) if state.peers.iter().all(|peer| peer.offer.is_none()) => {
+                self.open_serving_channels(context, tangle);
+            }
+            (Need::Repair, Some(relay)) if has_slot => _ = self.open_channel(context, tangle, relay, None),
+            (Need::Handoff, _) if has_slot => self.hand_off(context, tangle),
+            (Need::None, _) => {
+                self.close_unused_channels(context, tangle);
+                self.drop_handed_off_copy(context, tangle);
+            }
+            _ => {}
+        }
+        self.schedule_next_reconciliation(context, tangle, need);
+    }
+
+    fn raise_readiness(&mut self, context: &mut Context, tangle: &TangleId) {
+        if self.tangles.find_state(tangle).is_none_or(|state| state.readiness == Readiness::Current) {
+            return;
+        }
+        let readiness = self.evaluate_readiness(context.mesh, tangle);
+        if readiness == Readiness::Current && self.local.is_damaged(tangle) {
+            self.local.set_damaged(context.engine.get_store_mut(), context.mesh, tangle, false);
+            self.publish_health(context);
+        }
+        let state = self.tangles.get_or_add_state(tangle);
+        let readiness = state.limit_syncing(readiness, context.now.monotonic);
+        state.waiting_time.take_if(|_| readiness == Readiness::Current);
+        if readiness > state.readiness {
+            state.readiness = readiness;
+            for channel in state.peers.iter().filter_map(|peer| peer.channel) {
+                context.engine.raise_readiness(context.io, channel, readiness);
+            }
+            self.caught_up_identities.extend((state.watcher_count > 0).then_some(*tangle));
+            self.update_reads(context, tangle, readiness);
+        }
+    }
+
+    fn find_need(&mut self, context: &mut Context, tangle: &TangleId) -> Need {
+        let (state, mesh, now) = (self.tangles.get_or_add_state(tangle), &*context.mesh, context.now.monotonic);
+        let is_home = mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
+        // A relay that cannot write fetches nothing, but still hands off.
+        let is_writable = mesh.is_available(RelayId::LOCAL);
+        if !is_home || state.waiting_time.is_some() {
+            let replica_count = state.peers.iter().filter(|peer| peer.channel.is_some()).count();
+            if state.watcher_count > 0 || context.engine.list_channels(tangle).len() > replica_count {
+                state.demand_time = now;
+                return if is_writable { Need::Serving } else { Need::None };
+            }
+            state.waiting_time = None;
+        }
+        if is_writable && self.local.is_damaged(tangle) {
+            return Need::Serving;
+        }
+        if is_writable && state.peers.iter().any(|peer| peer.offer.is_some()) {
+            return Need::Repair;
+        }
+        if is_home {
+            return Need::None;
+        }
+        if state.peers.iter().all(|peer| peer.channel.is_none() || peer.direction == Direction::Outbound) {
+            state.current_epoch = 0;
+        }
+        if self.is_handoff_due(context, tangle) { Need::Handoff } else { Need::None }
+    }
+
+    /// Closes this relay's own channels that are idle, or that bring it posts that it no longer needs.
+    fn close_unused_channels(&mut self, context: &mut Context, tangle: &TangleId) {
+        let state = self.tangles.get_or_add_state(tangle);
+        let is_idle = context.now.monotonic >= state.activity_time + REPLICA_IDLE_TIMEOUT;
+        let needs_posts = context.mesh.list_available(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
+        let unused = state.peers.iter().filter(|peer| is_idle || (peer.is_synced && !needs_posts));
+        let channels = unused.filter_map(|peer| peer.channel).filter(|&channel| context.engine.is_delivered(channel));
+        for channel in channels.filter(|channel| channel.is_opener).collect::<Vec<_>>() {
+            self.close_channel(context, tangle, channel);
+        }
+    }
+
+    /// Sets the tangle's timer, or forgets a tangle that is neither stored nor used.
+    fn schedule_next_reconciliation(&mut self, context: &mut Context, tangle: &TangleId, need: Need) {
+        let (state, now) = (self.tangles.get_or_add_state(tangle), context.now.monotonic);
+        state.peers.retain(|peer| peer.channel.is_some() || peer.offer.is_some());
+        state.peers.shrink_to_fit();
+        let is_stored = context.engine.get_store().contains_tangle(tangle);
+        let is_used = need != Need::None
+            || state.watcher_count > 0
+            || !state.peers.is_empty()
+            || context.engine.has_channels(tangle)
+            || self.local.is_damaged(tangle);
+        let is_home = context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
+        let get_future = |time: Duration| (time > now).then_some(time);
+        let is_polled = !state.peers.is_empty() || (is_used && !is_stored) || state.copy == LocalCopy::HandedOff;
+        let times = [
+            state.waiting_time.and_then(|time| get_future(time + SYNCING_TIMEOUT)),
+            get_future(state.retry_time).filter(|_| need != Need::None),
+            get_future(state.demand_time + HANDOFF_DELAY).filter(|_| is_stored && !is_home),
+            (need == Need::Handoff && self.transfers.is_running(tangle)).then_some(now + REPLICA_RETRY_DELAY),
+            (is_polled && !self.transfers.is_waiting(tangle))
+                .then(|| get_future(state.activity_time + REPLICA_IDLE_TIMEOUT).unwrap_or(now + REPLICA_IDLE_TIMEOUT)),
+        ];
+        self.schedule.set_timer(tangle, times.into_iter().flatten().min());
+        if !is_used {
+            state.readiness = Readiness::Current;
+        }
+        self.schedule.set_awaited(tangle, state.readiness != Readiness::Current || need == Need::Serving);
+        if !is_stored && !is_used {
+            self.tangles.remove_state(tangle);
+        }
+    }
+}
+
+impl TangleState {
+    /// Returns the kind and the size of the transfer that the open offers call for.
+    fn classify_repair(&mut self, mesh: &Mesh, tangle: &TangleId, stored_count: u32) -> (TransferKind, u64) {
+        let homes = mesh.get_homes(&tangle.0, &mut self.homes);
+        let offer = self.peers.iter().filter_map(|peer| peer.offer.as_ref()).min_by_key(|offer| offer.kind);
+        // A substitute that has most of the tangle is only keeping up with it.
+        if let Some(offer) = offer.filter(|offer| !homes.contains(&RelayId::LOCAL) && stored_count <= offer.count / 2)
+            && let OfferKind::Copy(reason) = offer.kind
+        {
+            return (TransferKind::Copy(reason), offer.byte_count);
+        }
+        let is_home_inventory = |peer: &Replica| peer.has_inventory_offer() && homes.contains(&peer.relay);
+        match self.peers.iter().any(is_home_inventory) {
+            true if homes.iter().all(|&home| mesh.is_available(home)) => (TransferKind::InventoryRepair, 0),
+            true => (TransferKind::SingleCopyRepair, 0),
+            false => (TransferKind::Repair, 0),
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Replication's part of a relay's status.
+
+use std::time::Duration;
+
+use tangle_sync::Engine;
+
+use super::Replication;
+use super::tangles::{LocalCopy, Replica};
+use crate::mesh::Mesh;
+use crate::placement::RelayId;
+use crate::replication::limits::MAX_COUNTED_COPY_LAG;
+use crate::status::RelayStatus;
+
+impl Replication {
+    /// Counts the tangles that lack copies. It visits all of them at once, so it uses only what is cached with each.
+    pub fn count_copies(&mut self, (mesh, engine): (&Mesh, &Engine), now: Duration, status: &mut RelayStatus) {
+        status.is_store_complete = self.local.is_store_complete(mesh);
+        let expected_count = mesh.get_expected_copy_count();
+        let is_compared = |(relay, peer): (RelayId, &super::PeerState)| {
+            let is_offered = peer.has_inventory() && !self.scan.has_request(relay);
+            mesh.is_available(relay) && (relay == RelayId::LOCAL || is_offered)
+        };
+        let compared: Vec<bool> = (0..).map(RelayId).zip(&self.peers).map(is_compared).collect();
+        let is_lagging = |replica: &Replica| {
+            let offsets = replica.channel.and_then(|channel| engine.get_stream_offsets(channel));
+            replica.unacknowledged.zip(offsets).is_some_and(|((commit_time, sent_bytes), offsets)| {
+                now >= commit_time + MAX_COUNTED_COPY_LAG && offsets.acknowledged_bytes <= sent_bytes
+            })
+        };
+        for (tangle, state) in self.tangles.iterate_states() {
+            let is_behind = self.local.is_damaged(tangle) || state.peers.iter().any(Replica::has_inventory_offer);
+            if is_behind {
+                let offered_count = state.peers.iter().filter_map(|peer| Some(peer.offer.as_ref()?.count)).max();
+                let stored_count = engine.get_store().get_durable_count(tangle);
+                status.pending_repair_count += 1;
+                status.pending_repair_post_count += u64::from(offered_count.unwrap_or(0).saturating_sub(stored_count));
+            }
+            if matches!(state.copy, LocalCopy::Empty | LocalCopy::HandedOff) {
+                continue;
+            }
+            let is_home = mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
+            status.substitute_count += u64::from(!is_home);
+            let mut holders = state.targets.relays.iter().filter(|&&relay| {
+                let is_complete = match relay {
+                    RelayId::LOCAL => !is_behind,
+                    _ => !state.unconfirmed.contains(&relay) && !state.find_replica(relay).is_some_and(is_lagging),
+                };
+                is_complete && compared.get(relay.to_index()) == Some(&true)
+            });
+            if holders.clone().count() < expected_count {
+                status.under_replicated_count += 1;
+                status.primary_under_replicated_count +=
+                    u64::from(holders.next().is_none_or(|&first| first == RelayId::LOCAL));
+            }
+        }
+    }
+}

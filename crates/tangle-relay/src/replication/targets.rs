@@ -1,0 +1,95 @@
+//! Keeping a stored tangle's targets up to date, and offering it to those that get its posts by no channel.
+
+use tangle_core::TangleId;
+
+use super::Replication;
+use super::message::OfferKind;
+use super::tangles::{LocalCopy, TangleState, TangleTable};
+use crate::context::Context;
+use crate::mesh::CopyReason;
+use crate::placement::{RelayId, RelaySet};
+use crate::replication::limits::SMALL_TANGLE_BYTES;
+
+impl TangleState {
+    pub fn mark_unconfirmed(&mut self, relay: RelayId) {
+        if !self.unconfirmed.contains(&relay) {
+            self.unconfirmed.push(relay);
+        }
+    }
+}
+
+impl Replication {
+    /// Offers the tangle to its new substitutes, and releases its former ones. A new home asks for an inventory.
+    pub(super) fn update_targets(&mut self, context: &Context, tangle: &TangleId) {
+        let Some(state) = self.tangles.find_state_mut(tangle) else { return };
+        let is_small = || context.engine.get_store().get_stored_bytes(tangle) <= SMALL_TANGLE_BYTES;
+        let targets = context.mesh.list_targets(&tangle.0, &mut state.homes, is_small);
+        let homes = RelaySet::from_slice(context.mesh.get_homes(&tangle.0, &mut state.homes));
+        let substitutes: RelaySet = targets.relays.iter().copied().filter(|relay| !homes.contains(relay)).collect();
+        let mut dependencies: RelaySet = homes.iter().chain(&substitutes).copied().collect();
+        dependencies.retain(|relay| *relay != RelayId::LOCAL);
+        // Any relay that returns may become a target, or take the copy that this relay hands off.
+        if targets.relays.len() < homes.len() || !targets.relays.contains(&RelayId::LOCAL) {
+            dependencies.push(TangleTable::ANY_RELAY);
+        }
+        if state.copy != LocalCopy::Empty && state.targets != targets {
+            let previous = std::mem::replace(&mut state.targets, targets);
+            state.unconfirmed.retain(|relay| state.targets.relays.contains(relay));
+            for &relay in previous.relays.iter().filter(|&&relay| relay != RelayId::LOCAL) {
+                if !state.targets.relays.contains(&relay) && !homes.contains(&relay) {
+                    self.outbox.queue_release(relay, tangle);
+                }
+            }
+            for &relay in substitutes.iter().filter(|&&relay| relay != RelayId::LOCAL) {
+                if !previous.relays.contains(&relay) || state.unconfirmed.contains(&relay) {
+                    state.mark_unconfirmed(relay);
+                    let kind = state.targets.reason.map_or(OfferKind::Update, OfferKind::Copy);
+                    self.outbox.queue_offer(context, relay, tangle, kind);
+                }
+            }
+        }
+        self.tangles.set_dependencies(tangle, dependencies);
+    }
+
+    /// Follows a commit of new posts.
+    pub(super) fn offer_commit(&mut self, context: &mut Context, tangle: &TangleId) {
+        let (state, now) = (self.tangles.get_or_add_state(tangle), context.now.monotonic);
+        state.activity_time = now;
+        for replica in &mut state.peers {
+            // Only an acceptor acknowledges at once.
+            let channel = replica.channel.filter(|&id| id.is_opener && !context.engine.is_delivered(id));
+            if let Some(offsets) = channel.and_then(|channel| context.engine.get_stream_offsets(channel)) {
+                replica.unacknowledged.take_if(|(_, sent_bytes)| offsets.acknowledged_bytes > *sent_bytes);
+                replica.unacknowledged.get_or_insert((now, offsets.sent_bytes));
+            }
+        }
+        if matches!(state.copy, LocalCopy::Empty | LocalCopy::HandedOff) {
+            state.copy = LocalCopy::Stored;
+            self.update_targets(context, tangle);
+        }
+        let state = self.tangles.get_or_add_state(tangle);
+        let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
+        if !relays.contains(&RelayId::LOCAL) && !self.schedule.has_timer(tangle) {
+            self.schedule.mark_due(tangle);
+        }
+        relays.extend(state.targets.relays.iter().copied().filter(|_| state.targets.reason.is_some()));
+        relays.retain(|relay| *relay != RelayId::LOCAL && state.get_channel(*relay).is_none());
+        relays.into_iter().for_each(|relay| self.offer_update(context, relay, tangle));
+    }
+
+    /// Offers the tangle to `relay` if that is active or a target.
+    pub(super) fn offer_update(&mut self, context: &Context, relay: RelayId, tangle: &TangleId) {
+        let (state, mesh) = (self.tangles.get_or_add_state(tangle), &*context.mesh);
+        let kind = if mesh.get_homes(&tangle.0, &mut state.homes).contains(&relay) {
+            OfferKind::Update
+        } else if mesh.list_active(&tangle.0, &mut state.homes).contains(&relay) {
+            // After a partition, the commits are mostly repairs, and the substitutes are about to be replaced by homes.
+            if mesh.is_healing() { OfferKind::Copy(CopyReason::SingleCopy) } else { OfferKind::Update }
+        } else if let Some(reason) = state.targets.reason.filter(|_| state.targets.relays.contains(&relay)) {
+            OfferKind::Copy(reason)
+        } else {
+            return;
+        };
+        self.outbox.queue_offer(context, relay, tangle, kind);
+    }
+}

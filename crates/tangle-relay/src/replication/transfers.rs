@@ -1,0 +1,142 @@
+//! The slots and rate limits of the transfers that no device waits for.
+//!
+//! A partition makes substitutes of most relays for most tangles. Copying all of those at full speed saturates both
+//! sides, and after healing each copy must be handed off again. What is still queued then costs nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tangle_core::TangleId;
+use tangle_sync::{Rate, TokenBucket};
+
+use crate::mesh::CopyReason;
+use crate::replication::limits::{
+    HANDOFF_RATE, MAX_BACKGROUND_TRANSFERS, MAX_PACED_TRANSFERS, SINGLE_COPY_RATE, SMALL_COPY_RATE, THIRD_COPY_RATE,
+    TRANSFER_COST_BYTES,
+};
+
+/// A paced queue wakes this long after its first transfer may start, so that several share frames and commits.
+const BATCH_DELAY: Duration = Duration::from_millis(80);
+
+/// In the order of their priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum TransferKind {
+    /// A home fetches what only one other reachable home has.
+    SingleCopyRepair,
+    /// A home fetches what another home's inventory offers. The other offers mostly repeat that.
+    InventoryRepair,
+    Repair,
+    Copy(CopyReason),
+    Handoff,
+}
+
+impl TransferKind {
+    /// Returns the rate limit, and what a transfer of `byte_count` bytes costs against it.
+    fn get_rate_and_cost(self, byte_count: u64) -> Option<(Rate, u64)> {
+        Some(match self {
+            Self::SingleCopyRepair | Self::InventoryRepair | Self::Repair => return None,
+            // One large tangle must not hold up the others that have a single copy.
+            Self::Copy(CopyReason::SingleCopy) => {
+                (SINGLE_COPY_RATE, byte_count.min(SINGLE_COPY_RATE.burst_count) + TRANSFER_COST_BYTES)
+            }
+            Self::Copy(CopyReason::LongAbsence) => (THIRD_COPY_RATE, byte_count.min(1 << 32) + TRANSFER_COST_BYTES),
+            Self::Copy(CopyReason::SmallTangle) => (SMALL_COPY_RATE, byte_count.min(SMALL_COPY_RATE.burst_count)),
+            Self::Handoff => (HANDOFF_RATE, 1),
+        })
+    }
+
+    fn get_slot_count(self) -> usize {
+        if self <= Self::Copy(CopyReason::SingleCopy) { MAX_BACKGROUND_TRANSFERS } else { MAX_PACED_TRANSFERS }
+    }
+}
+
+#[derive(Default)]
+struct Queue {
+    /// The tangles with their sizes, by their arrival numbers.
+    tangles: BTreeMap<u64, (TangleId, u64)>,
+    bucket: TokenBucket,
+}
+
+#[derive(Default)]
+pub(super) struct Transfers {
+    running: BTreeSet<TangleId>,
+    queues: BTreeMap<TransferKind, Queue>,
+    /// The queue and the arrival number of each waiting tangle.
+    positions: HashMap<TangleId, (TransferKind, u64)>,
+    arrival_count: u64,
+}
+
+impl Transfers {
+    pub fn is_running(&self, tangle: &TangleId) -> bool {
+        self.running.contains(tangle)
+    }
+
+    pub fn is_waiting(&self, tangle: &TangleId) -> bool {
+        self.positions.contains_key(tangle)
+    }
+
+    /// Tells whether `tangle` holds a slot. Otherwise it waits for one.
+    pub fn request_slot(&mut self, tangle: &TangleId, kind: TransferKind, byte_count: u64) -> bool {
+        if !self.is_running(tangle) && self.positions.get(tangle).is_none_or(|(queued_kind, _)| *queued_kind != kind) {
+            self.release_slot(tangle);
+            self.arrival_count += 1;
+            self.positions.insert(*tangle, (kind, self.arrival_count));
+            self.queues.entry(kind).or_default().tangles.insert(self.arrival_count, (*tangle, byte_count));
+        }
+        self.is_running(tangle)
+    }
+
+    /// Ends the transfer of `tangle`, or its wait.
+    pub fn release_slot(&mut self, tangle: &TangleId) {
+        self.running.remove(tangle);
+        if let Some((kind, number)) = self.positions.remove(tangle) {
+            self.queues.entry(kind).or_default().tangles.remove(&number);
+        }
+    }
+
+    /// Gives a slot to the next tangle that may have one. A paced copy costs `cost_factor` times its size.
+    pub fn start_next(&mut self, now: Duration, cost_factor: u64) -> Option<(TangleId, TransferKind)> {
+        for (&kind, queue) in self.queues.iter_mut().filter(|(kind, _)| self.running.len() < kind.get_slot_count()) {
+            let Some(entry) = queue.tangles.first_entry() else { continue };
+            let cost_factor = if kind == TransferKind::Handoff { 1 } else { cost_factor };
+            let limit = kind.get_rate_and_cost(entry.get().1);
+            if limit.is_none_or(|(rate, cost)| queue.bucket.take_tokens(cost * cost_factor, rate, now).is_ok()) {
+                let (tangle, _) = entry.remove();
+                self.positions.remove(&tangle);
+                self.running.insert(tangle);
+                return Some((tangle, kind));
+            }
+        }
+        None
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        let waiting = self.queues.iter().filter(|(_, queue)| !queue.tangles.is_empty());
+        let get_start_time = |(kind, queue): (&TransferKind, &Queue)| {
+            kind.get_rate_and_cost(0)
+                .map_or(Duration::ZERO, |(rate, _)| queue.bucket.get_ready_time(rate) + BATCH_DELAY)
+        };
+        waiting.filter(|(kind, _)| self.running.len() < kind.get_slot_count()).map(get_start_time).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_single_copy_overtakes_third_copies_that_wait_for_their_bytes() {
+        let (mut transfers, tangles) = (Transfers::default(), [1, 2, 3].map(|byte| TangleId::from([byte; 32])));
+        let (now, byte_count) = (Duration::from_secs(1000), 100 * THIRD_COPY_RATE.token_count);
+        for tangle in &tangles[..2] {
+            assert!(!transfers.request_slot(tangle, TransferKind::Copy(CopyReason::LongAbsence), byte_count));
+        }
+        let start_next = |transfers: &mut Transfers, now| transfers.start_next(now, 1).map(|(tangle, _)| tangle);
+        assert_eq!(start_next(&mut transfers, now), Some(tangles[0]));
+        transfers.request_slot(&tangles[2], TransferKind::Copy(CopyReason::SingleCopy), byte_count);
+        assert_eq!(start_next(&mut transfers, now), Some(tangles[2]));
+        assert_eq!(start_next(&mut transfers, now + Duration::from_secs(80)), None);
+        assert_eq!(start_next(&mut transfers, now + Duration::from_secs(101)), Some(tangles[1]));
+    }
+}

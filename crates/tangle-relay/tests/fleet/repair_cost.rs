@@ -1,0 +1,96 @@
+//! Repairs, handoffs and scans cost what was lost or moved, and wait for no unrelated relay.
+
+use std::time::Duration;
+
+use tangle_core::TangleId;
+use tangle_virtual::HostId;
+
+use crate::fleet::{Fleet, get_tangle};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Starts six relays with 12 feeds that are too large for an early third copy.
+fn start_with_large_feeds() -> (Fleet, HostId, Vec<TangleId>) {
+    let mut fleet = Fleet::start(6);
+    let (author, feeds) = fleet.start_author(12);
+    feeds.repeat(6).into_iter().for_each(|feed| _ = fleet.publish_post(author, feed, 16_000));
+    fleet.wait_until_saved(author);
+    fleet.network.run_for(MINUTE);
+    (fleet, author, feeds)
+}
+
+fn count_copies(fleet: &mut Fleet, relays: impl Iterator<Item = usize>, feed: &TangleId) -> usize {
+    relays.filter(|&index| fleet.get_post_count(index, feed) > 0).count()
+}
+
+#[test]
+fn an_absence_of_five_seconds_costs_only_the_posts_of_that_time() {
+    let (mut fleet, author, feeds) = start_with_large_feeds();
+    let feeds: Vec<_> = feeds.into_iter().filter(|feed| fleet.rank_relays(feed)[..3].contains(&0)).collect();
+    fleet.kill_relay(0);
+    let earlier_count = fleet.sum_statuses(|status| status.committed_post_count);
+    feeds.iter().cycle().take(6).for_each(|&feed| _ = fleet.publish_post(author, feed, 200));
+    fleet.wait_until_saved(author);
+    fleet.network.run_for(Duration::from_secs(5));
+    fleet.start_relay(0);
+    fleet.network.run_for(MINUTE);
+    assert_eq!(fleet.get_status(0).committed_post_count, 6);
+    assert_eq!(fleet.sum_statuses(|status| status.committed_post_count) - earlier_count, 3 * 6);
+}
+
+#[test]
+fn large_tangles_get_a_third_copy_after_15_minutes_which_a_restart_does_not_repeat() {
+    let (mut fleet, author, feeds) = start_with_large_feeds();
+    let feed = *feeds.iter().find(|feed| fleet.rank_relays(feed)[..3].contains(&0)).unwrap();
+    fleet.kill_relay(0);
+    fleet.network.run_for(14 * MINUTE);
+    assert_eq!(count_copies(&mut fleet, 1..6, &feed), 2);
+    assert!(fleet.sum_statuses(|status| status.under_replicated_count) > 0);
+    fleet.network.run_for(2 * MINUTE);
+    assert_eq!(count_copies(&mut fleet, 1..6, &feed), 3);
+
+    (1..6).for_each(|index| fleet.kill_relay(index));
+    (1..6).for_each(|index| fleet.start_relay(index));
+    fleet.network.run_for(Duration::from_secs(5));
+    assert_eq!(fleet.sum_statuses(|status| status.under_replicated_count), 0);
+    fleet.publish_post(author, feed, 200);
+    fleet.network.run_for(Duration::from_secs(5));
+    assert_eq!(fleet.sum_statuses(|status| status.committed_post_count), 3);
+}
+
+#[test]
+fn a_tangle_with_a_single_copy_does_not_wait() {
+    let (mut fleet, _, feeds) = start_with_large_feeds();
+    let ranked = fleet.rank_relays(&feeds[0]);
+    ranked[..2].iter().for_each(|&home| fleet.kill_relay(home));
+    fleet.network.run_for(Duration::from_secs(2));
+    assert_eq!(count_copies(&mut fleet, ranked[2..].iter().copied(), &feeds[0]), 3);
+}
+
+#[test]
+fn a_relay_drains_with_a_full_disk_and_while_another_is_absent() {
+    for is_full in [false, true] {
+        let mut fleet = Fleet::start(6);
+        fleet.fill_relays(40);
+        let held: Vec<_> = (0..40).map(get_tangle).filter(|tangle| fleet.get_post_count(0, tangle) > 0).collect();
+        fleet.kill_relay(5);
+        if is_full {
+            fleet.disks[0].set_capacity(Some(0));
+        }
+        fleet.drain_relay(0);
+        fleet.wait_until(|fleet| fleet.get_status(0).substitute_count == 0);
+        assert!(!held.is_empty() && held.iter().all(|tangle| count_copies(&mut fleet, 1..5, tangle) == 3));
+    }
+}
+
+#[test]
+fn a_restart_makes_each_relay_visit_only_the_tangles_that_it_shares_with_that_one() {
+    let mut fleet = Fleet::start(20);
+    fleet.fill_relays(2000);
+    let shared_count = 2 * fleet.get_status(0).tangle_count;
+    fleet.kill_relay(0);
+    let earlier_count = fleet.sum_statuses(|status| status.counters.scanned_tangle_count);
+    fleet.network.run_for(Duration::from_secs(5));
+    let visit_count = fleet.sum_statuses(|status| status.counters.scanned_tangle_count) - earlier_count;
+    assert!((shared_count..=2 * shared_count).contains(&visit_count), "{visit_count} of {shared_count}");
+}
