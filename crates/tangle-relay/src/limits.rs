@@ -47,6 +47,8 @@ impl Default for RelayLimits {
 
 /// The number of relays that store each tangle.
 pub const HOME_COUNT: usize = 3;
+/// The number of homes that save a post, and that answer a read.
+pub const QUORUM_COUNT: usize = 2;
 
 /// The period of a relay's housekeeping. No request waits for it.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(250);
@@ -155,11 +157,26 @@ pub const MAX_MAILBOX_REPAIR_QUEUE_BYTES: usize = 1 << 20;
 /// The period at which a home deletes expired mailbox messages and unused counters.
 pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
 
-/// An unreachable relay is replaced by a substitute for background copies after this long. New posts go to the
-/// substitute at once.
-pub const SUBSTITUTE_DELAY: Duration = Duration::from_secs(1);
-/// The same for a relay that was never reached since this one started, so that a fleet can start in any order.
-pub const STARTUP_SUBSTITUTE_DELAY: Duration = Duration::from_secs(10);
+/// A tangle that absent homes leave with a single copy gets substitutes after this long. New posts go to those at once.
+pub const SINGLE_COPY_DELAY: Duration = Duration::from_secs(1);
+/// A tangle of up to this size gets a substitute for its third copy after this long.
+pub const SMALL_TANGLE_BYTES: u64 = 64 << 10;
+pub const SMALL_COPY_DELAY: Duration = Duration::from_secs(10);
+/// The absences of a relay within this period add up.
+pub const ABSENCE_PERIOD: Duration = Duration::from_secs(24 * 3600);
+/// After a start, no other relay counts as absent for this long, so that a fleet can start in any order.
+pub const STARTUP_COPY_DELAY: Duration = Duration::from_secs(9);
+/// Two relays whose connections time out within this time may be behind one partition.
+pub const JOINT_SILENCE_WINDOW: Duration = Duration::from_secs(3);
+/// A relay whose commit takes this long counts as unable to write.
+pub const STALLED_COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The status counts no copy whose relay has yet to acknowledge a post that was committed this long ago.
+pub const MAX_COUNTED_COPY_LAG: Duration = Duration::from_millis(500);
+/// A home asks the other homes for their votes on a read if they have not come after this long.
+pub const VOTE_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The most votes of one tick that wait for their reads, and of one tangle that wait for their posts.
+pub const MAX_EARLY_VOTES: usize = 65_536;
+pub const MAX_PENDING_VOTES: usize = 64;
 /// A relay stops waiting for the inventories of relays that are not homes of a tangle after this long.
 pub const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A home that is catching up on a tangle answers devices with the posts that it has after this long.
@@ -168,8 +185,6 @@ pub const SYNCING_TIMEOUT: Duration = Duration::from_secs(2);
 pub const OFFER_DELAY: Duration = Duration::from_millis(200);
 /// An offer names its heads if they are at most this many, and the graph is in memory.
 pub const MAX_OFFER_HEADS: usize = 8;
-/// A substitute may discard an offer after this long, by when it has the view that the sender had then.
-pub const OFFER_EXPIRY: Duration = Duration::from_secs(1);
 /// The delay before a failed replica channel is opened again.
 pub const REPLICA_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A replica channel is closed after its tangle has had no new post for this long.
@@ -180,27 +195,30 @@ pub const HANDOFF_DELAY: Duration = Duration::from_secs(2);
 pub const PROGRESS_REPORTS_PER_TICK: usize = 10;
 /// The most earlier runs that a disk accounts for. A relay that remembers an older one causes a needless catch-up.
 pub const MAX_REMEMBERED_RUNS: usize = 256;
-/// The most roster changes across which a home stays current without catching up with the whole fleet again.
-pub const MAX_CURRENT_PLACEMENTS: usize = 32;
 /// The most relays that a relay remembers as removed without a handoff.
 pub const MAX_REMEMBERED_REMOVALS: usize = 256;
 /// The pause between two passes of the scrub, which reads 1 MiB of the store in each tick.
 pub const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 /// The most tangles that are repaired or handed off in the background at one time.
 pub const MAX_BACKGROUND_TRANSFERS: usize = 64;
-/// A handoff starts only while fewer transfers than this run.
-pub const MAX_CONCURRENT_HANDOFFS: usize = 32;
-/// The posts that a relay offers to substitutes for full copies. It takes about a quarter of a core to receive them.
-pub const BACKGROUND_RATE: Rate = Rate::per_second(8000, 16_000);
-/// What each copy or handoff costs against that rate, beyond its posts.
-pub const TRANSFER_COST_POSTS: u64 = 20;
+/// A handoff or a third copy starts only while fewer transfers than this run.
+pub const MAX_PACED_TRANSFERS: usize = 32;
+/// The bytes that a substitute fetches of tangles with a single copy. That takes about a quarter of a core.
+pub const SINGLE_COPY_RATE: Rate = Rate::per_second(3 << 20, 6 << 20);
+/// The same for third copies after a long absence, and for those of small tangles before.
+pub const THIRD_COPY_RATE: Rate = Rate::per_second(1 << 20, 2 << 20);
+pub const SMALL_COPY_RATE: Rate = Rate::per_second(16 << 10, 512 << 10);
+/// What each copy costs against the first two rates, beyond its bytes.
+pub const TRANSFER_COST_BYTES: u64 = 8 << 10;
+/// The tangles that a relay hands off.
+pub const HANDOFF_RATE: Rate = Rate::per_second(400, 800);
 /// A relay that is isolated or healing copies this many times more slowly, since the missing homes probably run.
 pub const ISOLATED_COST_FACTOR: u64 = 10;
 /// The most tangles that a scan visits, and the most that are offered, between two polls of the sockets.
 pub const BATCH_TANGLES: usize = 1024;
 /// The least time between the starts of two scans, for each tangle that the first visited and each that it had
-/// reviewed. It bounds their share of a core.
+/// reconciled. It bounds their share of a core.
 pub const SCAN_INTERVAL_PER_TANGLE: Duration = Duration::from_micros(3);
-pub const SCAN_INTERVAL_PER_REVIEW: Duration = Duration::from_micros(50);
+pub const SCAN_INTERVAL_PER_RECONCILIATION: Duration = Duration::from_micros(50);
 /// The send queue size of a link from which offers wait. It exceeds the size at which posts wait.
 pub const OFFER_QUEUE_BYTES: usize = 4 * SEND_QUEUE_BYTES;

@@ -98,6 +98,9 @@ impl Gateway {
             return Err(refusal);
         }
         session.routes.insert(device.number, route);
+        if let Some((server, homes)) = self.routes.find_relays(context.mesh, &open.tangle) {
+            self.vote_requests.add_read(context.mesh, (&open.tangle, homes), (server, route.number));
+        }
         if open.features.contains(Features::REVOCATION_UPLOAD) && reader.may_revoke() {
             self.routes.get_route(route).into_iter().for_each(|route| route.traffic = Traffic::RevocationUpload);
         }

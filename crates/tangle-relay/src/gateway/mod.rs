@@ -12,6 +12,7 @@ mod requests;
 mod routes;
 mod session;
 mod speculation;
+mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,6 +25,7 @@ use self::rate_limit::RateLimiter;
 pub(crate) use self::rate_limit::get_limited_address;
 use self::routes::RouteTable;
 use self::session::Session;
+use self::votes::VoteRequests;
 use crate::context::Context;
 use crate::limits::{GATEWAY_START_TIMEOUT, MAX_DEVICE_FRAME_BYTES, POLICY_RETRY_DELAY};
 use crate::placement::RelayId;
@@ -38,6 +40,7 @@ pub(crate) struct Gateway {
     closed_connections: Vec<ConnectionId>,
     routes: RouteTable,
     fan_out: FanOut,
+    vote_requests: VoteRequests,
     /// While set, sessions wait for the first links, so that they are not routed to substitutes.
     start_timeout: Option<Duration>,
     /// The relays whose link was lost since the last rerouting. A new link has none of the old one's state.
@@ -137,6 +140,7 @@ impl Gateway {
 
     /// Moves channels, authentications and mailbox watches away from relays that no longer serve them.
     pub fn flush(&mut self, context: &mut Context) {
+        self.vote_requests.send_requests(context);
         if let Some(timeout) = self.start_timeout {
             let mesh = &context.mesh;
             if context.now.monotonic < timeout && !mesh.list_other_relays().all(|relay| mesh.is_resolved(relay)) {

@@ -148,6 +148,12 @@ impl RouteTable {
         id
     }
 
+    /// Returns the relay that serves `tangle`, and the tangle's homes.
+    pub fn find_relays(&mut self, mesh: &Mesh, tangle: &TangleId) -> Option<(RelayId, &[RelayId])> {
+        let subscription = self.subscriptions.get_mut(tangle)?;
+        Some((subscription.server, mesh.get_homes(&tangle.0, &mut subscription.homes)))
+    }
+
     pub fn remove_route(&mut self, id: RouteId) -> Option<Route> {
         let route = self.routes.remove(&id)?;
         let followers = &mut self.subscriptions.get_mut(&route.tangle)?.followers;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::replication::limits::{ABSENCE_PERIOD, SINGLE_COPY_DELAY, SMALL_COPY_DELAY, STARTUP_COPY_DELAY};
+use crate::limits::{ABSENCE_PERIOD, SINGLE_COPY_DELAY, SMALL_COPY_DELAY, STARTUP_COPY_DELAY};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum AbsenceStage {

@@ -7,10 +7,10 @@ use rand::seq::SliceRandom;
 use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Features, Io, Keepalive, send_relay_message};
 
 use super::{Link, Mesh, MeshEvent, Peer};
+use crate::limits::{MAX_DIAL_DELAY, MIN_CONCURRENT_DIALS, MIN_DIAL_DELAY, SECONDARY_DIAL_DELAY};
 use crate::message::{Health, RelayMessage};
 use crate::options::RelayOptions;
 use crate::placement::RelayId;
-use crate::replication::limits::{MAX_DIAL_DELAY, MIN_CONCURRENT_DIALS, MIN_DIAL_DELAY, SECONDARY_DIAL_DELAY};
 
 impl Mesh {
     pub fn get_next_timeout(&self) -> Option<Duration> {

@@ -15,9 +15,9 @@ use tangle_sync::{ConnectionId, Io, Salt, send_relay_message};
 
 use self::absence::{Absence, AbsenceStage};
 pub(crate) use self::selection::{CachedHomes, CopyReason, Targets};
+use crate::limits::{HOME_COUNT, JOINT_SILENCE_WINDOW};
 use crate::message::{Health, RelayMessage};
 use crate::placement::{Placement, RelayId};
-use crate::replication::limits::{HOME_COUNT, JOINT_SILENCE_WINDOW};
 
 /// An established connection to another relay, or the loopback link.
 #[derive(Clone, Copy)]

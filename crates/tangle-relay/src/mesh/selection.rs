@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Mesh;
 use super::absence::AbsenceStage;
+use crate::limits::QUORUM_COUNT;
 use crate::placement::{RelayId, RelaySet};
-use crate::replication::limits::QUORUM_COUNT;
 
 /// The homes of a name, cached for one roster version.
 #[derive(Clone, Debug, Default)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tangle_store::{BarrierId, Store, StoreEvent};
 
-use crate::replication::limits::STALLED_COMMIT_TIMEOUT;
+use crate::limits::STALLED_COMMIT_TIMEOUT;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum DiskState {

@@ -6,10 +6,10 @@ use tangle_sync::Engine;
 use super::Roles;
 use super::disk_monitor::DiskState;
 use crate::context::Context;
+use crate::limits::STALLED_COMMIT_TIMEOUT;
 use crate::mesh::Mesh;
 use crate::message::Health;
 use crate::placement::{RelayId, can_hold_all_copies};
-use crate::replication::limits::STALLED_COMMIT_TIMEOUT;
 use crate::status::{Counters, RelayStatus};
 
 impl Roles {

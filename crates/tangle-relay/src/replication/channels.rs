@@ -9,8 +9,8 @@ use tangle_sync::{
 use super::Replication;
 use super::tangles::Direction;
 use crate::context::Context;
+use crate::limits::{MAX_BACKGROUND_TRANSFERS, REPLICA_RETRY_DELAY};
 use crate::placement::RelayId;
-use crate::replication::limits::{MAX_BACKGROUND_TRANSFERS, REPLICA_RETRY_DELAY};
 
 impl Replication {
     /// Opens the missing channels to the tangle's active relays, so that the next commit goes to them at once.

@@ -6,9 +6,9 @@
 use serde::{Deserialize, Serialize};
 use tangle_core::PublicKey;
 
+use crate::limits::HOME_COUNT;
 use crate::mesh::Mesh;
 use crate::placement::RelayId;
-use crate::replication::limits::HOME_COUNT;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct BitSet(Vec<u8>);

@@ -13,9 +13,9 @@ use super::coverage::Coverage;
 use super::peers::Evidence;
 use super::tangles::LocalCopy;
 use crate::context::Context;
+use crate::limits::QUORUM_COUNT;
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, RelaySet};
-use crate::replication::limits::QUORUM_COUNT;
 
 /// What became of the posts that a former home had.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -13,10 +13,10 @@ use super::message::{DiskProgress, RepairMessage};
 use super::peers::{InventoryPhase, PeerState};
 use super::scan::Scope;
 use crate::context::Context;
+use crate::limits::INVENTORY_TIMEOUT;
 use crate::mesh::Mesh;
 use crate::message::Health;
 use crate::placement::RelayId;
-use crate::replication::limits::INVENTORY_TIMEOUT;
 
 /// Knowledge of being current is valid within one epoch.
 #[derive(Clone, Copy, Debug, Default)]

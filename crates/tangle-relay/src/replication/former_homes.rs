@@ -10,9 +10,9 @@ use tangle_core::{PublicKey, RelayInfo, Roster, TangleId};
 use tangle_store::Store;
 
 use super::coverage::Coverage;
+use crate::limits::MAX_REMEMBERED_REMOVALS;
 use crate::mesh::Mesh;
 use crate::placement::{Placement, RelayId, RelaySet};
-use crate::replication::limits::MAX_REMEMBERED_REMOVALS;
 use crate::values::{read_value, write_value};
 
 /// The value lists the relays that left the roster before this one had fetched its share of their copies.

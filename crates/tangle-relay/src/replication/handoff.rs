@@ -6,9 +6,9 @@ use super::Replication;
 use super::message::{OfferKind, RepairMessage};
 use super::tangles::{LocalCopy, TangleState};
 use crate::context::Context;
+use crate::limits::{HANDOFF_DELAY, QUORUM_COUNT};
 use crate::mesh::{Mesh, Targets};
 use crate::placement::{RelayId, RelaySet};
-use crate::replication::limits::{HANDOFF_DELAY, QUORUM_COUNT};
 
 impl TangleState {
     /// Returns the relays that take this relay's copy, if it may be handed off. They include two homes, so that every

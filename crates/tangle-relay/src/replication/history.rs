@@ -11,8 +11,8 @@ use tangle_store::{BarrierId, Store};
 
 use super::message::{DiskProgress, RepairMessage};
 use crate::context::Context;
+use crate::limits::{MAX_REMEMBERED_RUNS, PROGRESS_REPORTS_PER_TICK};
 use crate::placement::RelayId;
-use crate::replication::limits::{MAX_REMEMBERED_RUNS, PROGRESS_REPORTS_PER_TICK};
 use crate::values::{read_value, write_value};
 
 /// The value is `(earlier_runs, run)`, where `run` has the sequence number at its start.

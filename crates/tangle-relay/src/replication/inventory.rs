@@ -11,8 +11,8 @@ use super::former_homes::list_removed_relays;
 use super::message::{InventoryRequest, Offer, OfferKind, RepairMessage};
 use super::peers::InventoryPhase;
 use crate::context::Context;
+use crate::limits::{BATCH_TANGLES, MAX_OFFER_HEADS, OFFER_QUEUE_BYTES};
 use crate::placement::RelayId;
-use crate::replication::limits::{BATCH_TANGLES, MAX_OFFER_HEADS, OFFER_QUEUE_BYTES};
 
 /// The delay before offers are tried again on a connection whose send queue is full.
 const CONGESTION_DELAY: Duration = Duration::from_millis(10);

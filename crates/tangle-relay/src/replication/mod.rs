@@ -16,7 +16,6 @@ mod former_homes;
 mod handoff;
 mod history;
 mod inventory;
-pub(crate) mod limits;
 mod message;
 mod outbox;
 mod peers;
@@ -43,7 +42,7 @@ use self::epoch::Epoch;
 use self::former_homes::FormerHomes;
 pub(crate) use self::former_homes::record_removed_relays;
 use self::history::DiskHistory;
-pub(crate) use self::message::RepairMessage;
+pub(crate) use self::message::{Ballot, RepairMessage};
 use self::message::{StoreClaim, Vote};
 use self::outbox::Outbox;
 use self::peers::PeerState;
@@ -54,9 +53,9 @@ use self::tangles::{LocalCopy, TangleTable};
 use self::transfers::{TransferKind, Transfers};
 use crate::context::Context;
 use crate::home::HOME_SOURCE;
+use crate::limits::{BATCH_TANGLES, ISOLATED_COST_FACTOR, MAX_OFFER_HEADS};
 use crate::mesh::Mesh;
 use crate::placement::RelayId;
-use crate::replication::limits::{BATCH_TANGLES, ISOLATED_COST_FACTOR, MAX_OFFER_HEADS};
 
 pub(crate) struct Replication {
     tangles: TangleTable,

@@ -7,8 +7,8 @@ use tangle_core::TangleId;
 
 use super::message::{Ballot, OfferKind, RepairMessage, Vote};
 use crate::context::Context;
+use crate::limits::{BATCH_TANGLES, OFFER_DELAY};
 use crate::placement::RelayId;
-use crate::replication::limits::{BATCH_TANGLES, OFFER_DELAY};
 
 /// The offers for one relay. Their checkpoints are read when they are sent.
 pub(super) struct OfferQueue {

@@ -10,9 +10,9 @@ use super::Replication;
 use super::inventory::has_prefix;
 use super::message::{Ballot, ChannelOffset, Vote};
 use crate::context::Context;
+use crate::limits::{MAX_PENDING_VOTES, SYNCING_TIMEOUT, VOTE_RETRY_DELAY};
 use crate::mesh::CachedHomes;
 use crate::placement::RelayId;
-use crate::replication::limits::{MAX_PENDING_VOTES, SYNCING_TIMEOUT, VOTE_RETRY_DELAY};
 
 impl Replication {
     /// Answers a device's `Open`, which the gateway `relay` has passed on.
@@ -34,10 +34,6 @@ impl Replication {
             let votes = self.reads.add_read(context.now.monotonic, &tangle, (channel, id), local_readiness);
             votes.into_iter().for_each(|(voter, vote)| self.handle_vote(context, voter, vote));
             self.update_read(context, &tangle, channel);
-            let homes = context.mesh.get_homes(&tangle.0, &mut self.tangles.get_or_add_state(&tangle).homes);
-            for &home in homes.iter().filter(|&&home| home != RelayId::LOCAL) {
-                self.outbox.get_batch(home).vote_requests.push((tangle, Ballot::Read(id)));
-            }
         }
     }
 

@@ -9,8 +9,8 @@ use tangle_core::TangleId;
 use tangle_sync::{ChannelId, Readiness};
 
 use super::message::{Ballot, Vote};
+use crate::limits::{MAX_EARLY_VOTES, QUORUM_COUNT, SYNCING_TIMEOUT, VOTE_RETRY_DELAY};
 use crate::placement::RelayId;
-use crate::replication::limits::{MAX_EARLY_VOTES, QUORUM_COUNT, SYNCING_TIMEOUT, VOTE_RETRY_DELAY};
 
 pub(super) struct Read {
     id: u64,
@@ -69,7 +69,7 @@ pub(super) struct ReadTable {
     tangles: BTreeMap<TangleId, TangleReads>,
     channels: HashMap<u64, ChannelId>,
     /// The votes that overtook their read, by its ID: those since the last tick, then those of the tick before.
-    early_votes: [HashMap<u64, SmallVec<[(RelayId, Vote); 1]>>; 2],
+    early_votes: [HashMap<u64, Vec<(RelayId, Vote)>>; 2],
     /// Ascending, since all timers have one delay.
     retry_timers: VecDeque<(Duration, TangleId)>,
     read_count: u64,

@@ -10,9 +10,9 @@ use super::message::OfferKind;
 use super::tangles::{Direction, LocalCopy, Replica, TangleState};
 use super::transfers::TransferKind;
 use crate::context::Context;
+use crate::limits::{HANDOFF_DELAY, REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SYNCING_TIMEOUT};
 use crate::mesh::Mesh;
 use crate::placement::RelayId;
-use crate::replication::limits::{HANDOFF_DELAY, REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SYNCING_TIMEOUT};
 
 /// What a tangle needs channels for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

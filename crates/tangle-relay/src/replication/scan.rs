@@ -10,8 +10,8 @@ use super::Replication;
 use super::message::{InventoryRequest, OfferKind};
 use super::tangles::{LocalCopy, TangleTable};
 use crate::context::Context;
+use crate::limits::{BATCH_TANGLES, SCAN_INTERVAL_PER_RECONCILIATION, SCAN_INTERVAL_PER_TANGLE};
 use crate::placement::{RelayId, RelaySet};
-use crate::replication::limits::{BATCH_TANGLES, SCAN_INTERVAL_PER_RECONCILIATION, SCAN_INTERVAL_PER_TANGLE};
 
 /// What a scan visits. Each scope includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -6,9 +6,9 @@ use tangle_sync::Engine;
 
 use super::Replication;
 use super::tangles::{LocalCopy, Replica};
+use crate::limits::MAX_COUNTED_COPY_LAG;
 use crate::mesh::Mesh;
 use crate::placement::RelayId;
-use crate::replication::limits::MAX_COUNTED_COPY_LAG;
 use crate::status::RelayStatus;
 
 impl Replication {

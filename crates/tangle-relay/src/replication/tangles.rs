@@ -8,9 +8,9 @@ use tangle_core::TangleId;
 use tangle_sync::{ChannelId, Readiness};
 
 use super::message::{Offer, OfferKind};
+use crate::limits::SYNCING_TIMEOUT;
 use crate::mesh::{CachedHomes, Targets};
 use crate::placement::{RelayId, RelaySet};
-use crate::replication::limits::SYNCING_TIMEOUT;
 
 /// Which way a replica channel carries posts. A relay that is about to drop its copy gets none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

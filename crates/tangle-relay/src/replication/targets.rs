@@ -6,9 +6,9 @@ use super::Replication;
 use super::message::OfferKind;
 use super::tangles::{LocalCopy, TangleState, TangleTable};
 use crate::context::Context;
+use crate::limits::SMALL_TANGLE_BYTES;
 use crate::mesh::CopyReason;
 use crate::placement::{RelayId, RelaySet};
-use crate::replication::limits::SMALL_TANGLE_BYTES;
 
 impl TangleState {
     pub fn mark_unconfirmed(&mut self, relay: RelayId) {

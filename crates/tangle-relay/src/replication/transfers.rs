@@ -10,11 +10,11 @@ use foldhash::HashMap;
 use tangle_core::TangleId;
 use tangle_sync::{Rate, TokenBucket};
 
-use crate::mesh::CopyReason;
-use crate::replication::limits::{
+use crate::limits::{
     HANDOFF_RATE, MAX_BACKGROUND_TRANSFERS, MAX_PACED_TRANSFERS, SINGLE_COPY_RATE, SMALL_COPY_RATE, THIRD_COPY_RATE,
     TRANSFER_COST_BYTES,
 };
+use crate::mesh::CopyReason;
 
 /// A paced queue wakes this long after its first transfer may start, so that several share frames and commits.
 const BATCH_DELAY: Duration = Duration::from_millis(80);
