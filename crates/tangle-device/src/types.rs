@@ -62,6 +62,8 @@ pub struct Status {
     pub is_current: bool,
     /// The address of the connected relay.
     pub relay_address: Option<String>,
+    /// Why the relays decline to serve this device, if they do.
+    pub relay_refusal: Option<String>,
     pub local_peer_count: usize,
     pub feed_count: usize,
     pub current_feed_count: usize,
@@ -108,6 +110,8 @@ pub struct FeedStatus {
     pub is_public: Option<bool>,
     pub owner: Option<IdentityId>,
     pub role: Option<Role>,
+    /// Whether the person has lost their role, other than by leaving.
+    pub is_removed: bool,
     /// The number of shown content posts.
     pub post_count: u64,
     pub held_count: u64,

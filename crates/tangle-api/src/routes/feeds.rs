@@ -95,6 +95,7 @@ fn describe_feed(node: &mut DeviceNode, feed: TangleId, overview: FeedOverview) 
         id: feed.to_string(),
         name: overview.name.unwrap_or_default(),
         role: overview.role.map(Into::into),
+        is_removed: overview.role.is_none() && node.get_feed(feed)?.is_removed,
         is_public: overview.is_public.unwrap_or(false),
         is_followed: node.is_feed_followed(&feed),
         post_count: overview.post_count,

@@ -28,6 +28,8 @@ pub struct Feed {
     /// Empty until the feed's root post arrives.
     pub name: String,
     pub role: Option<Role>,
+    /// Whether the person has lost their role, other than by leaving. A members-only feed then gets no new posts.
+    pub is_removed: bool,
     pub is_public: bool,
     pub is_followed: bool,
     /// The number of shown content posts.

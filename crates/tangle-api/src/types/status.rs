@@ -43,6 +43,8 @@ pub struct Status {
     /// Whether the device is connected to a relay, or is connecting and has not yet found them unreachable.
     pub is_relay_expected: bool,
     pub relay_address: Option<String>,
+    /// Why the relays decline to serve this device, if they do.
+    pub relay_refusal: Option<String>,
     /// The number of connected devices on the local network.
     pub local_peer_count: u64,
     pub personal_feed: Option<String>,

@@ -36,6 +36,7 @@ async function refreshPage() {
   }
   const warnings = listWarnings(
     status,
+    feed,
     feed?.role === null ? joins.findLast((join) => join.feed === feed.id) : undefined,
   );
   renderIfChanged(statusBanners, warnings, () => warnings.map((warning) => html("p", { class: "banner" }, warning)));
@@ -45,11 +46,12 @@ async function refreshPage() {
   document.title = unreadCount > 0 ? `(${unreadCount}) tangle` : "tangle";
 }
 
-/** @type {(status: Status, join: Join | undefined) => string[]} */
-function listWarnings(status, join) {
+/** @type {(status: Status, feed: Feed | undefined, join: Join | undefined) => string[]} */
+function listWarnings(status, feed, join) {
   const problem = status.delivery_problem;
   return [
     status.is_revoked && messages.deviceRevoked,
+    feed?.is_removed && messages.removedFromFeed,
     problem &&
       messages.deliveryProblem(formatTime(problem.since), messages.problemCauses[problem.code] ?? problem.detail),
     join?.state === "pending" && messages.joinPending(join.feed_name),

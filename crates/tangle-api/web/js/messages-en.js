@@ -33,6 +33,7 @@ export const english = {
   },
   /** @type {(count: number, total: number) => string} */
   catchingUp: (count, total) => `Catching up: ${count} of ${total} feeds`,
+  removedFromFeed: "You were removed from this feed. An admin can add you again.",
   goOffline: "Go offline",
   goOnline: "Go online",
   rename: "Rename",

@@ -32,6 +32,7 @@ export const chinese = {
     revoked: "已撤销",
   },
   catchingUp: (count, total) => `正在同步：${count}/${total} 个频道`,
+  removedFromFeed: "你已被移出此频道。管理员可以重新添加你。",
   goOffline: "设为离线",
   goOnline: "恢复在线",
   rename: "改名",

@@ -23,6 +23,7 @@ export interface Feed {
   id: string;
   name: string;
   role: Role | null;
+  is_removed: boolean;
   post_count: number;
   unread_count: number;
 }

@@ -170,6 +170,9 @@ fn check_relays(status: &Status, relay_error: Option<String>) -> Finding {
         _ if !status.is_online => {
             create_failure("this device is set to offline", "run the daemon without `--offline`, or set it online")
         }
+        None if let Some(reason) = &status.relay_refusal => {
+            create_failure(format!("a relay refused this device: {reason}"), "show this message to the operator")
+        }
         None => create_failure(
             format!("no relay is reachable: {}", relay_error.as_deref().unwrap_or("none has answered yet")),
             "check the connection, or ask the operator whether the relays run",

@@ -29,6 +29,7 @@ impl DeviceNode {
             is_relay_expected: self.is_relay_expected(),
             is_current: self.is_current(),
             relay_address: self.gateway.get_connected_address().map(str::to_owned),
+            relay_refusal: self.gateway.get_refusal().map(|refusal| refusal.reason.clone()),
             local_peer_count: self.peers.list_live_connections().count(),
             feed_count: self.feed_list.followed.len(),
             current_feed_count: self.feed_list.followed.len().saturating_sub(stale_feed_count),
@@ -63,32 +64,27 @@ impl DeviceNode {
     /// The counts and the digest cover the posts that are on disk.
     pub fn get_feed(&mut self, feed: TangleId) -> Result<FeedStatus> {
         self.check_followed(&feed)?;
-        let checkpoint = self.get_store_mut().get_durable_checkpoint(&feed)?;
-        let mut status = FeedStatus {
-            id: feed,
-            name: self.invites.get_invited_feed_name(&feed),
-            is_public: None,
-            owner: None,
-            role: None,
-            post_count: 0,
-            held_count: 0,
-            head_count: 0,
-            digest: PostId::from_bytes(checkpoint.digest).to_string(),
-            is_current: self.is_tangle_current(&feed),
-            unsaved_count: self.outbox.get_tangle_unsaved_count(&feed),
-        };
-        let Some(graph) = self.context.engine.get_store_mut().get_graph(&feed)? else { return Ok(status) };
-        if let Some(root) = graph.get_root().filter(|_| graph.is_feed()) {
-            status.name = body::decode_feed_name(root.body().bytes_or_empty());
-            status.is_public = Some(graph.is_public());
-            status.owner = Some(root.identity());
-        }
-        let uncommitted_count = (checkpoint.count..graph.len()).filter(|&index| graph.is_content(index)).count();
-        status.post_count = u64::from(graph.get_content_count()) - uncommitted_count as u64;
-        status.role = graph.get_role(&self.context.identity.id);
-        status.held_count = graph.get_held_count() as u64;
-        status.head_count = graph.get_head_count() as u64;
-        Ok(status)
+        let (identity, is_current) = (self.context.identity.id, self.subscriptions.is_current(&feed));
+        let unsaved_count = self.outbox.get_tangle_unsaved_count(&feed);
+        let status = self.get_store_mut().read_graph(&feed, |graph| {
+            let (root, role) = (graph.get_root().filter(|_| graph.is_feed()), graph.get_role(&identity));
+            let revocation = graph.find_role_revocation(&identity).filter(|_| role.is_none());
+            FeedStatus {
+                id: feed,
+                name: root.and_then(|root| body::decode_feed_name(root.body().bytes_or_empty())),
+                is_public: root.map(|_| graph.is_public()),
+                owner: root.map(|root| root.identity()),
+                role,
+                is_removed: revocation.is_some_and(|index| graph.get_author(index).0 != identity),
+                post_count: graph.get_content_count().into(),
+                held_count: graph.get_held_count() as u64,
+                head_count: graph.get_head_count() as u64,
+                digest: PostId::from_bytes(graph.get_checkpoint(graph.len()).digest).to_string(),
+                is_current,
+                unsaved_count,
+            }
+        })?;
+        Ok(FeedStatus { name: status.name.or_else(|| self.invites.get_invited_feed_name(&feed)), ..status })
     }
 
     fn find_delivery_problem(&self) -> Option<DeliveryProblem> {
@@ -110,14 +106,17 @@ impl DeviceNode {
         } else if let Some(refusal) = refusal {
             (Refused, format!("a relay refused the posts ({}); they are kept and offered again", refusal.reason))
         } else if gateway.get_key_status() == Some(KeyStatus::Unknown) {
-            (Refused, "the relays do not accept this device's key; link or recover the device again".into())
+            (Refused, "the relays do not accept this device's key; pair or recover the device again".into())
         } else if let Some(refusal) = gateway.get_refusal() {
             (Refused, format!("a relay refused this device: {}", refusal.reason))
         } else if !gateway.is_connected() {
             let error = self.get_relay_error()?;
             (RelaysUnreachable, format!("no relay is reachable ({error}); check the connection, or ask the operator"))
         } else if self.outbox.get_held_count() > 0 && self.is_current() {
-            (StorageFailed, "damage to the disk took a post that they follow, and the relays lack it; sync directly with a device that has it".into())
+            (
+                StorageFailed,
+                "damage took one of their ancestors, which the relays lack; sync directly with a member".into(),
+            )
         } else if gateway.is_stalled() {
             (
                 TooFewReceipts,

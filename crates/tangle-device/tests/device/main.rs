@@ -4,6 +4,8 @@ mod support;
 
 mod backlog;
 mod connection;
+mod damage;
+mod feed_list;
 mod invites;
 mod keys;
 mod outbox;

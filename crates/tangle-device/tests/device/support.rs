@@ -19,7 +19,8 @@ pub struct World {
     pub network: Network,
     pub ticket: NetworkTicket,
     pub relays: Vec<HostId>,
-    devices: BTreeMap<HostId, (SecretKey, Arc<MemoryDisk>)>,
+    roster: SignedRoster,
+    pub devices: BTreeMap<HostId, (SecretKey, Arc<MemoryDisk>)>,
     seed_count: u8,
 }
 
@@ -31,31 +32,54 @@ pub fn get_address(host: HostId) -> String {
     format!("host{}:1", host.0)
 }
 
+fn get_relay_key(host: HostId) -> SecretKey {
+    SecretKey::from_bytes([200 + host.0 as u8; 32])
+}
+
+fn start_empty_relay(network: &mut Network, roster: &SignedRoster, host: HostId) {
+    let store = Store::open(Arc::new(MemoryDisk::new()), StoreOptions::for_relay()).unwrap();
+    let node = RelayNode::new(get_relay_key(host), roster.clone(), RelayOptions::default(), store, host.0 as u64);
+    network.start_node(host, get_relay_key(host).public_key(), node.unwrap());
+}
+
 impl World {
     pub fn start() -> Self {
+        Self::start_with_relays(3)
+    }
+
+    pub fn start_with_relays(relay_count: usize) -> Self {
         let options = NetworkOptions { latency: ROUND_TRIP / 2..=ROUND_TRIP / 2, ..Default::default() };
         let mut network = Network::new(1, options);
-        let relays: Vec<_> = (0..3).map(|index| network.add_host(&get_address(HostId(index)))).collect();
-        let get_key = |host: HostId| SecretKey::from_bytes([200 + host.0 as u8; 32]);
+        let relays: Vec<_> = (0..relay_count).map(|index| network.add_host(&get_address(HostId(index)))).collect();
         let describe = |&host| RelayInfo {
-            key: get_key(host).public_key(),
+            key: get_relay_key(host).public_key(),
             address: get_address(host),
             zone: String::new(),
             is_draining: false,
         };
         let roster = Roster { version: 1, relays: relays.iter().map(describe).collect() };
         let roster = SignedRoster::sign(roster, &SecretKey::from_bytes([255; 32])).unwrap();
-        for &host in &relays {
-            let store = Store::open(Arc::new(MemoryDisk::new()), StoreOptions::for_relay()).unwrap();
-            let node = RelayNode::new(get_key(host), roster.clone(), RelayOptions::default(), store, host.0 as u64);
-            network.start_node(host, get_key(host).public_key(), node.unwrap());
-        }
+        relays.iter().for_each(|&host| start_empty_relay(&mut network, &roster, host));
         network.run_for(Duration::from_secs(5));
         let ticket = NetworkTicket {
             operator_key: roster.operator_key,
             addresses: relays.iter().copied().map(get_address).collect(),
         };
-        Self { network, ticket, relays, devices: BTreeMap::new(), seed_count: 0 }
+        Self { network, ticket, relays, roster, devices: BTreeMap::new(), seed_count: 0 }
+    }
+
+    pub fn wipe_relay(&mut self, relay: HostId) {
+        self.network.stop_node(relay, Stop::Kill);
+        start_empty_relay(&mut self.network, &self.roster, relay);
+    }
+
+    /// Counts the relays that have committed `post`.
+    pub fn count_relay_copies(&mut self, feed: TangleId, post: PostId) -> usize {
+        let has_post = |relay: &&HostId| {
+            let store = self.network.get_node::<RelayNode>(**relay).get_store_mut();
+            store.read_graph(&feed, |graph| graph.get_index(&post).is_some()).unwrap()
+        };
+        self.relays.iter().filter(has_post).count()
     }
 
     pub fn draw_seed(&mut self) -> [u8; 32] {

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use axum::http::Method;
 use tangle_api::types::{Feed, Post, PostPage, PostState};
 
+use super::feed::REMOVAL_NOTE;
 use crate::context::Context;
 use crate::error::create_error;
 use crate::output::format::{format_count, format_time, shorten_id};
@@ -122,7 +123,11 @@ async fn list_notes(session: &Session, feed: &Feed, args: &Args) -> anyhow::Resu
     let is_unreadable = feed.role.is_none() && !feed.is_public;
     let notes = [
         (feed.post_count == 0 && !args.follow && !is_unreadable, "No posts yet.".to_owned()),
-        (is_unreadable, "You have no role in this feed, so you get no new posts. An admin can grant one.".to_owned()),
+        (feed.is_removed, REMOVAL_NOTE.to_owned()),
+        (
+            is_unreadable && !feed.is_removed,
+            "You have no role in this feed, so you get no new posts. An admin can grant one.".to_owned(),
+        ),
         (omitted_count > 0, format!("{} not shown; --all prints them.", format_count(omitted_count, "earlier post"))),
         (feed.held_count > 0, format!("{} held until their ancestors arrive.", format_count(feed.held_count, "post"))),
         (is_behind, "This feed has not been reconciled with a relay, so newer posts may be missing.".to_owned()),

@@ -52,6 +52,9 @@ fn format_status(status: &Status, palette: Palette) -> Vec<String> {
     let relays = match (&status.network, status.is_connected) {
         (None, _) => palette.paint_warning("none; `tangle connect TICKET` joins a network"),
         (Some(_), false) if !status.is_online => palette.paint_warning("switched off"),
+        (Some(_), false) if let Some(reason) = &status.relay_refusal => {
+            palette.paint_warning(format!("refused: {}", escape_line(reason)))
+        }
         (Some(_), false) => palette.paint_warning("not connected"),
         (Some(_), true) => palette.paint_success(format!(
             "connected to {}",

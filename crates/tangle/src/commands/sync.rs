@@ -86,6 +86,8 @@ async fn sync_with_relays(session: &Session) -> anyhow::Result<()> {
         let (current_count, feed_count, unsaved_count) =
             (status.current_feed_count, status.feed_count, status.unsaved_count);
         format!("the sync stalled with {current_count} of {feed_count} feeds current and {unsaved_count} posts unsaved")
+    } else if let Some(reason) = &status.relay_refusal {
+        format!("a relay refused this device: {reason}")
     } else {
         "the device is not connected to a relay".to_owned()
     };

@@ -8,6 +8,8 @@ mod api;
 mod bad_input;
 mod cluster;
 mod commands;
+mod device_answers;
+mod device_disk;
 mod device_faults;
 mod fleet;
 mod formats;

@@ -8,7 +8,6 @@ use tangle_core::{Graph, PostId, TangleId};
 use tangle_store::Store;
 
 use crate::Result;
-use crate::node::outbox::list_recent_past;
 use crate::node::values::Table;
 
 const SNAPSHOTS: Table<ListEntries> = Table::new("feed-list/1/");
@@ -125,10 +124,7 @@ impl ListEntries {
             return None;
         }
         let mut follows = self.follows.get(&entry.feed).cloned().unwrap_or_default();
-        if let Some(&lowest_index) = follows.first() {
-            let past = list_recent_past(graph, index, lowest_index);
-            follows.retain(|follow| past.binary_search_by(|ancestor| follow.cmp(ancestor)).is_err());
-        }
+        follows.retain(|&follow| !graph.is_in_past(follow, index));
         follows.extend(entry.is_followed.then_some(index));
         Some(follows)
     }

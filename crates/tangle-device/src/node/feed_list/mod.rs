@@ -7,6 +7,7 @@ mod entries;
 mod root;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tangle_core::{Graph, KeyLevel, TangleId};
 use tangle_store::Store;
@@ -47,7 +48,7 @@ pub(crate) struct FeedList {
     scope: Vec<TangleId>,
     local_changes: BTreeMap<TangleId, LocalChange>,
     /// When to read the lists again and to post the local changes.
-    retry_time: Option<std::time::Duration>,
+    retry_time: Option<Duration>,
     /// The tangles for which the result of `is_followed` or `is_list` has changed.
     changed_tangles: BTreeSet<TangleId>,
 }
@@ -77,7 +78,7 @@ impl FeedList {
         Ok((self.followed.len() < limit).then_some(()).ok_or(FeedError::TooManyFeeds { limit })?)
     }
 
-    pub fn get_next_timeout(&self) -> Option<std::time::Duration> {
+    pub fn get_next_timeout(&self) -> Option<Duration> {
         self.retry_time
     }
 
@@ -93,12 +94,14 @@ impl FeedList {
         if context.identity.feed_lists.contains(&feed) || self.is_known_identity(context.get_store_mut(), &feed)? {
             return Err(FeedError::NotAFeed { id: feed }.into());
         }
-        self.add_entry(context, now, Entry { feed, is_followed: true })
+        self.add_entry(context, now, Entry { feed, is_followed: true });
+        Ok(())
     }
 
     pub fn unfollow(&mut self, context: &mut Context, now: Time, feed: TangleId) -> Result<()> {
         self.check_followed(&feed)?;
-        self.add_entry(context, now, Entry { feed, is_followed: false })
+        self.add_entry(context, now, Entry { feed, is_followed: false });
+        Ok(())
     }
 
     /// Takes in what has changed in the identity log and in the committed lists. A failure is retried by `flush`.
@@ -124,14 +127,12 @@ impl FeedList {
         if !take_due_timer(&mut self.retry_time, now) {
             return;
         }
-        let result = self.refresh(context).and_then(|()| {
-            let unposted = self.local_changes.iter().filter(|(_, change)| change.position.is_none());
-            let entries =
-                Vec::from_iter(unposted.map(|(&feed, change)| Entry { feed, is_followed: change.is_followed }));
-            entries.into_iter().try_for_each(|entry| self.add_entry(context, now, entry))
-        });
-        self.retry_time =
-            log_failure("update the feed list", result).is_none().then_some(now.monotonic + READ_RETRY_INTERVAL);
+        let is_read = log_failure("read the feed list", self.refresh(context)).is_some();
+        self.retry_time = (!is_read).then_some(now.monotonic + READ_RETRY_INTERVAL);
+        let unposted = self.local_changes.iter().filter(|(_, change)| is_read && change.position.is_none());
+        for entry in Vec::from_iter(unposted.map(|(&feed, change)| Entry { feed, is_followed: change.is_followed })) {
+            self.add_entry(context, now, entry);
+        }
     }
 
     fn read_identity(&mut self, context: &Context, changed_feeds: &mut Vec<TangleId>) {
@@ -161,16 +162,20 @@ impl FeedList {
         Ok(feeds.any(|feed| store.read_graph(feed, |graph| graph.get_role(id).is_some()).unwrap_or(false)))
     }
 
-    fn add_entry(&mut self, context: &mut Context, now: Time, entry: Entry) -> Result<()> {
+    /// It cannot fail, so an operation that ends with it applies wholly.
+    fn add_entry(&mut self, context: &mut Context, now: Time, entry: Entry) {
         let Entry { feed, is_followed } = entry;
-        let position = self.post_entry(context, now, entry)?;
+        let position =
+            log_failure("write to the feed list", self.post_entry(context, now, entry)).unwrap_or_else(|| {
+                self.retry_time = Some(now.monotonic + READ_RETRY_INTERVAL);
+                None
+            });
         match position {
             Some(_) => PENDING_FOLLOWS.delete(context.get_store_mut(), &feed.0),
             None => PENDING_FOLLOWS.put(context.get_store_mut(), &feed.0, &is_followed),
         }
         self.local_changes.insert(feed, LocalChange { is_followed, position });
         self.update_feed(context, feed);
-        Ok(())
     }
 
     /// Returns `None` if the device's key cannot write to the list at present.

@@ -117,7 +117,7 @@ impl Gateway {
 
     /// Returns why a relay has declined to serve this device, until one accepts it.
     pub fn get_refusal(&self) -> Option<&Refusal> {
-        self.refusal.as_ref()
+        self.refusal.as_ref().filter(|_| self.is_online && !self.dialer.has_failed())
     }
 
     pub fn is_stalled(&self) -> bool {

@@ -17,7 +17,6 @@ use tangle_core::{PostId, Receipt, TangleId};
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 use tangle_sync::{ConnectionId, ControlMessage, Io, Time, send_control_message};
 
-pub(super) use self::posts::list_recent_past;
 use self::posts::{TangleOutbox, UnsavedPost, list_own_posts};
 pub(super) use self::record::list_kept_receipts;
 use self::record::{BOUNDS, Bounds, ReceiptWriter};

@@ -1,6 +1,6 @@
 //! The unsaved posts of one tangle, and the effect of a receipt on them.
 
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tangle_core::{Graph, PostId, PublicKey};
@@ -67,10 +67,15 @@ impl TangleOutbox {
     pub fn list_confirmed_indexes(&self, graph: &Graph, index: u32, relay: PublicKey) -> Vec<u32> {
         // Stopping at a post that this relay has confirmed keeps the walk short. A fork that it misses is asked for.
         let unconfirmed = self.posts.range(..=index).rev().take_while(|(_, post)| post.relay != Some(relay));
-        let Some((&lowest_index, _)) = unconfirmed.last() else { return Vec::new() };
-        let mut past = list_recent_past(graph, index, lowest_index);
-        past.retain(|index| self.posts.contains_key(index));
-        past
+        // Each post is usually the parent of the next, which is the cheapest case of the test.
+        let mut confirmed: Vec<u32> = Vec::new();
+        for (&post, _) in unconfirmed {
+            let is_parent = confirmed.last().is_some_and(|&child| graph.get_parents(child).contains(&post));
+            if post == index || is_parent || graph.is_in_past(post, index) {
+                confirmed.push(post);
+            }
+        }
+        confirmed
     }
 
     /// Adds a receipt of another relay than before. Returns the post's ID if it is saved now.
@@ -78,18 +83,6 @@ impl TangleOutbox {
         self.posts.get_mut(&index)?.relay.replace(relay)?;
         self.posts.remove(&index).map(|post| post.id)
     }
-}
-
-/// Lists entry `index` and its ancestors by parents down to `lowest_index`, descending.
-pub(in crate::node) fn list_recent_past(graph: &Graph, index: u32, lowest_index: u32) -> Vec<u32> {
-    let (mut queue, mut past) = (BinaryHeap::from([index]), Vec::new());
-    while let Some(index) = queue.pop() {
-        if past.last() != Some(&index) {
-            queue.extend(graph.get_parents(index).iter().filter(|&&parent| parent >= lowest_index));
-            past.push(index);
-        }
-    }
-    past
 }
 
 /// Lists the tangle's own posts among the entries `range` whose key `is_local`.

@@ -18,6 +18,8 @@ use crate::output::escape_line;
 use crate::output::format::{format_table, format_variant, shorten_id};
 use crate::session::{Session, encode_component, run_synced};
 
+pub const REMOVAL_NOTE: &str = "You were removed from this feed. An admin can add you again.";
+
 const EXAMPLES: &str = "\
 Examples:
   tangle feed create Garden
@@ -128,8 +130,8 @@ fn format_feed_name(feed: &Feed) -> String {
     if feed.name.is_empty() { shorten_id(&feed.id).to_owned() } else { escape_line(&feed.name) }
 }
 
-fn format_role(role: Option<Role>) -> String {
-    role.map_or_else(|| "none".to_owned(), format_variant)
+fn format_own_role(feed: &Feed) -> String {
+    feed.role.map_or_else(|| if feed.is_removed { "removed" } else { "none" }.to_owned(), format_variant)
 }
 
 async fn create_feed(session: &Session, name: String, is_public: bool) -> anyhow::Result<()> {
@@ -151,7 +153,7 @@ async fn list_feeds(session: &Session) -> anyhow::Result<()> {
     session.output.print_result(&list, || {
         let rows = list.feeds.iter().map(|feed| {
             let (post_count, unread_count) = (feed.post_count.to_string(), feed.unread_count.to_string());
-            [shorten_id(&feed.id).to_owned(), format_role(feed.role), post_count, unread_count, format_feed_name(feed)]
+            [shorten_id(&feed.id).to_owned(), format_own_role(feed), post_count, unread_count, format_feed_name(feed)]
         });
         format_table(["ID", "ROLE", "POSTS", "UNREAD", "NAME"], rows)
     })
@@ -164,7 +166,7 @@ async fn show_feed(session: &Session, feed: &str) -> anyhow::Result<()> {
             format!("Name     {}", format_feed_name(&feed)),
             format!("ID       {}", feed.id),
             format!("Readers  {}", if feed.is_public { "anyone with the ID" } else { "members only" }),
-            format!("Role     {}", format_role(feed.role)),
+            format!("Role     {}", if feed.is_removed { REMOVAL_NOTE.to_owned() } else { format_own_role(&feed) }),
             format!("Posts    {} shown, {} unread, {} held", feed.post_count, feed.unread_count, feed.held_count),
             format!(
                 "Digest   {} ({})",

@@ -1,0 +1,93 @@
+//! Read errors and damage on a device's disk, and posts that the relays have lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tangle_core::{PostId, Role, TangleId};
+use tangle_device::{DeviceNode, NodeOptions};
+use tangle_store::{Store, StoreOptions};
+use tangle_virtual::{HostId, Stop};
+
+use crate::support::World;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Publishes posts offline, and kills the device once they are on its disk.
+fn publish_and_kill(world: &mut World, device: HostId, feed: TangleId, post_count: usize) -> Vec<PostId> {
+    world.set_online(device, false);
+    let mut ids = Vec::new();
+    for _ in 0..post_count {
+        ids.extend(world.publish(device, feed, 1).unwrap());
+        world.network.run_for(SECOND);
+    }
+    world.network.stop_node(device, Stop::Kill);
+    ids
+}
+
+#[test]
+fn no_read_errors_at_the_start_make_an_unsaved_post_saved() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feed = world.create_feed(phone);
+    world.wait_until_settled(phone);
+    let id = publish_and_kill(&mut world, phone, feed, 1)[0];
+    let (key, original) = world.devices[&phone].clone();
+    let mut started_count = 0;
+    for (first_read, error_count) in (0..100).flat_map(|read| [1, 2, 1000].map(|count| (read, count))) {
+        let disk = Arc::new(original.copy_contents());
+        let first_read = disk.get_read_count() + first_read;
+        disk.set_failing_reads(first_read..first_read + error_count);
+        let Ok(store) = Store::open(disk.clone(), StoreOptions::for_device()) else { continue };
+        let Ok(mut node) = DeviceNode::open(store, key.clone(), NodeOptions::default()) else { continue };
+        started_count += u32::from(disk.get_read_count() > first_read);
+        assert!(node.get_unsaved_count() >= 1, "read {first_read}");
+        disk.clear_read_errors();
+        assert!(!node.get_own_post_state(&feed, &id).unwrap().is_saved, "read {first_read}");
+        node.close().unwrap();
+        let mut node =
+            DeviceNode::open(crate::support::open_store(&disk), key.clone(), NodeOptions::default()).unwrap();
+        assert!(!node.get_own_post_state(&feed, &id).unwrap().is_saved, "read {first_read}");
+    }
+    assert!(started_count > 0, "no start survived a read error");
+}
+
+#[test]
+fn a_saved_post_of_an_unfollowed_feed_is_uploaded_again_when_its_homes_lose_it() {
+    for relay_count in 3..4 {
+        let mut world = World::start_with_relays(relay_count);
+        let phone = world.add_person();
+        let feeds: Vec<_> = (0..8).map(|_| world.create_feed(phone)).collect();
+        let posts: Vec<_> = feeds.iter().map(|&feed| (feed, world.publish(phone, feed, 1).unwrap()[0])).collect();
+        world.wait_until_settled(phone);
+        feeds.iter().for_each(|&feed| world.call(phone, |node, now| node.unfollow_feed(now, feed)).unwrap());
+        world.network.run_for(10 * SECOND);
+        world.restart_device(phone, true);
+        world.network.run_for(10 * SECOND);
+
+        // Of eight relays the gateway stays, and with it the connection.
+        let gateway = (relay_count > 3).then(|| world.find_gateway(phone));
+        for relay in world.relays.clone().into_iter().filter(|relay| Some(*relay) != gateway) {
+            world.wipe_relay(relay);
+        }
+        assert!(posts.iter().any(|&(feed, id)| world.count_relay_copies(feed, id) == 0));
+        world.network.run_for(10 * SECOND);
+        posts.iter().for_each(|&(feed, id)| assert_eq!(world.count_relay_copies(feed, id), 3, "{relay_count} relays"));
+    }
+}
+
+#[test]
+fn an_unfollowed_feed_with_own_posts_is_not_downloaded() {
+    let mut world = World::start();
+    let (admin, member) = (world.add_person(), world.add_person());
+    let feed = world.create_feed(admin);
+    world.add_member(admin, feed, member, Role::Writer);
+    world.network.run_for(2 * SECOND);
+    world.publish(member, feed, 1).unwrap();
+    world.call(member, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.network.run_for(5 * SECOND);
+    let entry_count = world.get_node(member).get_store().get_durable_count(&feed);
+    world.publish(admin, feed, 10).unwrap();
+    world.restart_device(member, true);
+    world.network.run_for(60 * SECOND);
+    assert_eq!(world.get_node(member).get_store().get_durable_count(&feed), entry_count);
+}

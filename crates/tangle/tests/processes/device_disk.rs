@@ -1,0 +1,88 @@
+//! Commands on a device whose disk is full or damaged, or that is killed.
+
+use std::io::Write;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use tangle_harness::Result;
+
+use crate::support::{assert_contains, create_harness};
+
+/// Runs the commands on a full copy of the data directory `$1` at `$2`, and then with free space again.
+const FULL_DISK_SCRIPT: &str = r#"
+set -eu
+mount -t tmpfs -o size=16m tmpfs "$2"
+cp -a "$1" "$2/device"
+export TANGLE_DATA_DIR=$2/device
+cat /dev/zero >"$2/filler" || true
+for size in 4000 1; do
+  while "$0" post Other "$(printf "%0${size}d" 0)" >/dev/null; do :; done
+done
+"$0" log Garden
+"$0" export "$3"
+"$0" feed unfollow Garden
+echo "full: $("$0" feed list | grep -c Garden)"
+rm "$2/filler"
+"$0" post Other again
+echo "free: $("$0" feed list | grep -c Garden) $(ls "$2/device" | grep -c unfollow)"
+"#;
+
+#[test]
+fn log_export_and_unfollow_work_on_a_full_disk() -> Result<()> {
+    let harness = create_harness()?;
+    let (mount_point, export) = (harness.allocate_path("disk"), harness.allocate_path("export"));
+    std::fs::create_dir(&mount_point)?;
+    let create_command = || {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount"]);
+        command
+    };
+    if !create_command()
+        .args(["mount", "-t", "tmpfs", "tmpfs"])
+        .arg(&mount_point)
+        .status()
+        .is_ok_and(|status| status.success())
+    {
+        return Ok(writeln!(std::io::stderr(), "skipped the full disk: it needs unprivileged mount namespaces")?);
+    }
+    let (mut phone, other) = (harness.start_person("Wu Lin", None)?, harness.start_person("Zhao Min", None)?);
+    let feed = other.api.create_feed("Garden", false)?;
+    other.api.add_member(&feed, &phone.api, "reader")?;
+    other.api.publish(&feed, "an unread post")?;
+    phone.api.sync_with(&other.api)?;
+    let other_feed = phone.api.create_feed("Other", false)?;
+    phone.process.terminate()?;
+
+    let arguments = ["sh", "-c", FULL_DISK_SCRIPT, env!("CARGO_BIN_EXE_tangle")];
+    let output = create_command().args(arguments).args([&phone.data_directory, &mount_point, &export]).output()?;
+    assert!(output.status.success(), "{output:?}");
+    assert_contains(&String::from_utf8_lossy(&output.stderr), "No space left");
+    for expected in ["an unread post", "Unfollowed Garden", "full: 0", "free: 0 0"] {
+        assert_contains(&String::from_utf8_lossy(&output.stdout), expected);
+    }
+    other.run_json(&["import", export.to_str().unwrap()])?;
+    other.api.get_feed(&other_feed).map(drop)
+}
+
+fn list_file_names(directory: &Path) -> Vec<std::ffi::OsString> {
+    let mut names: Vec<_> = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+    names.sort();
+    names
+}
+
+#[test]
+fn a_killed_import_leaves_no_file() -> Result<()> {
+    let harness = create_harness()?;
+    let mut phone = harness.create_device("phone");
+    phone.init_identity("Wu Lin", None)?;
+    let expected = list_file_names(&phone.data_directory);
+    let mut command = harness.create_command(&[]);
+    let mut import =
+        command.args(["import", "-", "--data-dir"]).arg(&phone.data_directory).stdin(Stdio::piped()).spawn()?;
+    // This exceeds a pipe's capacity, so the command is storing its input when the write returns.
+    import.stdin.as_mut().unwrap().write_all(&vec![0; 4 << 20])?;
+    import.kill()?;
+    import.wait()?;
+    assert_eq!(list_file_names(&phone.data_directory), expected);
+    Ok(())
+}
