@@ -27,7 +27,7 @@ pub use graph::*;
 pub use id::{IdPrefix, IdentityId, PostId, TangleId};
 pub use key::{PublicKey, SecretKey, Signature};
 pub use key_proof::{KeyProof, KeyProofError};
-pub use paging::{PageFault, PageKey, PageSource, catch_page_fault};
+pub use paging::{PageFault, PageKey, PageSource, catch_page_fault, visit_past_faults};
 pub use post::{
     BodyDigest, ClearBody, FORMAT_VERSION, FormatError, Header, KeyLevel, Kind, Part, PartsRoot, Post, PostBody, Role,
     VerifiedPost, create_identity_root, derive_identity_id, sign_consent, sign_post, verify_consent,

@@ -59,6 +59,15 @@ pub fn catch_page_fault<T>(operation: impl FnOnce() -> T) -> Result<T, PageFault
         .map_err(|payload| *payload.downcast().unwrap_or_else(|panic| resume_unwind(panic)))
 }
 
+/// Calls `visit` with every item, also after a fault, and then raises the first fault. The source thus learns of many
+/// missing pages at once, and a retry needs as many rounds as one item does.
+pub fn visit_past_faults<T>(items: impl IntoIterator<Item = T>, mut visit: impl FnMut(T)) {
+    let faults = items.into_iter().filter_map(|item| catch_page_fault(|| visit(item)).err());
+    if let Some(fault) = faults.reduce(|first, _| first) {
+        fault.raise();
+    }
+}
+
 /// What the tables of one graph share.
 pub(crate) struct Pager {
     source: Arc<dyn PageSource>,
