@@ -60,8 +60,6 @@ const FAILING_WORKLOADS: &[&str] = &[
     "names",
     "quotas",
     "read-errors",
-    "stalled-disks",
-    "two-homes",
 ];
 
 pub type Hook = fn(&mut World) -> Result<()>;
