@@ -6,6 +6,7 @@ use tangle_store::MemoryDisk;
 use tangle_virtual::Stop;
 
 use super::Workload;
+use crate::simulate::convergence::CONVERGENCE_TIMEOUT;
 use crate::simulate::machine::Machine;
 use crate::simulate::world::World;
 
@@ -19,6 +20,8 @@ pub const WORKLOAD: Workload = Workload {
 };
 
 fn stop_relays_permanently(world: &mut World) -> Result<()> {
+    // The relays of a new network cannot tell it from one that lost its disks until they have heard from each other.
+    world.run_for(CONVERGENCE_TIMEOUT)?;
     world.check_convergence()?;
     let relays = world.roster.roster.relays.clone();
     let has_zone = |zone: &str| relays.iter().any(|relay| relay.zone == zone);
@@ -46,7 +49,7 @@ fn replace_disks_and_restart(world: &mut World) -> Result<()> {
         world.record_action("wipe", host, ());
         world.replace_disk(host, MemoryDisk::new());
         world.start_machine(host)?;
-        world.run_for(crate::simulate::convergence::CONVERGENCE_TIMEOUT)?;
+        world.run_for(CONVERGENCE_TIMEOUT)?;
         world.check_convergence().context("after a disk's replacement")?;
     }
     world.restart_relays()?;
