@@ -27,6 +27,12 @@ use crate::{Error, OwnPostState, Result};
 /// The stored bounds include at most this many needless log entries, which a start after a crash visits.
 const MAX_BOUNDS_LAG: u32 = 1024;
 
+struct UnreadTangle {
+    error: Error,
+    /// The log entries that may be unsaved posts.
+    candidate_count: u32,
+}
+
 #[derive(Default)]
 pub(super) struct Outbox {
     /// None is empty.
@@ -36,7 +42,7 @@ pub(super) struct Outbox {
     /// The stored bounds of every tangle with own posts.
     bounds: BTreeMap<TangleId, Option<Bounds>>,
     /// The tangles that could not be searched for unsaved posts. Their bounds stay until a search succeeds.
-    unread_tangles: BTreeMap<TangleId, Error>,
+    unread_tangles: BTreeMap<TangleId, UnreadTangle>,
     read_retry_time: Option<Duration>,
     due_tangles: BTreeSet<TangleId>,
     repeat_time: Option<Duration>,
@@ -64,14 +70,14 @@ impl Outbox {
         outbox
     }
 
-    /// An unread tangle counts as at least one post.
+    /// In an unread tangle, every entry that may be an unsaved post counts.
     pub fn get_unsaved_count(&self) -> u64 {
         self.list_tangles().map(|tangle| self.get_tangle_unsaved_count(tangle)).sum()
     }
 
     pub fn get_tangle_unsaved_count(&self, tangle: &TangleId) -> u64 {
         let known_count = self.tangles.get(tangle).map_or(0, TangleOutbox::get_count) as u64;
-        known_count.max(self.unread_tangles.contains_key(tangle).into())
+        known_count.max(self.unread_tangles.get(tangle).map_or(0, |unread| unread.candidate_count.into()))
     }
 
     pub fn has_unsaved_posts(&self, tangle: &TangleId) -> bool {
@@ -97,7 +103,7 @@ impl Outbox {
     }
 
     pub fn get_read_error(&self) -> Option<&Error> {
-        self.unread_tangles.values().next()
+        self.unread_tangles.values().next().map(|unread| &unread.error)
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -148,8 +154,11 @@ impl Outbox {
                 if !has_bounds {
                     self.store_bounds(context, tangle, Some(Bounds { tail_index: range.start, ..Bounds::default() }));
                 }
-                self.mark_unread(tangle, error);
+                self.mark_unread(tangle, range.start, error);
             }
+        }
+        if let Some(unread) = self.unread_tangles.get_mut(&tangle) {
+            unread.candidate_count += range.len() as u32;
         }
     }
 
@@ -232,7 +241,7 @@ impl Outbox {
     fn read_tangle(&mut self, context: &mut Context, tangle: TangleId) {
         match self.try_read_tangle(context, tangle) {
             Ok(()) => drop(self.unread_tangles.remove(&tangle)),
-            Err(error) => self.mark_unread(tangle, error),
+            Err(error) => self.mark_unread(tangle, context.get_store().get_durable_count(&tangle), error),
         }
         self.changed_tangles.insert(tangle);
     }
@@ -262,13 +271,14 @@ impl Outbox {
         Ok(())
     }
 
-    fn mark_unread(&mut self, tangle: TangleId, error: Error) {
+    fn mark_unread(&mut self, tangle: TangleId, entry_count: u32, error: Error) {
         if !self.unread_tangles.contains_key(&tangle) {
             tracing::warn!(%tangle, %error, "cannot read the outbox; the tangle's own posts count as unsaved");
+            let candidate_count = self.count_bounded_entries(&tangle, entry_count).max(1);
+            self.unread_tangles.insert(tangle, UnreadTangle { error, candidate_count });
             self.read_retry_time = Some(Duration::ZERO);
             self.changed_tangles.insert(tangle);
         }
-        self.unread_tangles.insert(tangle, error);
     }
 
     /// `posts` ascend by log index.
@@ -327,10 +337,13 @@ impl Outbox {
         self.tangles.get(tangle).map_or(0..0, TangleOutbox::get_range)
     }
 
+    fn count_bounded_entries(&self, tangle: &TangleId, entry_count: u32) -> u32 {
+        let Some(Some(bounds)) = self.bounds.get(tangle) else { return 0 };
+        bounds.range.len() as u32 + entry_count.saturating_sub(bounds.tail_index)
+    }
+
     fn are_bounds_lagging(&self, tangle: &TangleId, entry_count: u32) -> bool {
-        let Some(Some(bounds)) = self.bounds.get(tangle) else { return false };
-        let covered_count = bounds.range.len() as u32 + entry_count.saturating_sub(bounds.tail_index);
-        covered_count > self.get_range(tangle).len() as u32 + MAX_BOUNDS_LAG
+        self.count_bounded_entries(tangle, entry_count) > self.get_range(tangle).len() as u32 + MAX_BOUNDS_LAG
     }
 
     /// Stores bounds that exclude the saved posts among the first `examined_count` entries.
