@@ -3,6 +3,7 @@
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use tangle_core::{IdentityId, PostId, PublicKey, TangleId};
+use tangle_device::error::ViewError;
 use tangle_device::view::{matches_prefix, select_unique_match};
 use tangle_device::{App, Device, DeviceNode, Error};
 
@@ -67,7 +68,7 @@ impl Caller {
             }
             let is_longer_than_id = query.len() > feed.to_string().len();
             match node.find_person(feed, &query) {
-                Err(Error::NotFound(_)) if is_longer_than_id => Ok(query),
+                Err(Error::View(ViewError::NoMatch { .. })) if is_longer_than_id => Ok(query),
                 result => result.map(|identity| identity.to_string()),
             }
         };

@@ -8,26 +8,80 @@
 //! every change, from the post kinds alone (`journal/edits-and-names.md`).
 
 use bytes::Bytes;
-use tangle_core::PostId;
+use serde::{Deserialize, Serialize};
+use tangle_core::{ClearBody, PostId, Role};
 
 const TAG_TEXT: u8 = 1;
 const TAG_REPLY: u8 = 2;
-const TAG_EDIT: u8 = 3;
-const TAG_DELETION: u8 = 4;
-const TAG_HIDING: u8 = 5;
+const TAG_LEGACY_EDIT: u8 = 3;
+const TAG_LEGACY_DELETION: u8 = 4;
+const TAG_LEGACY_HIDING: u8 = 5;
 const TAG_FEED_NAME: u8 = 6;
+const TAG_EDIT: u8 = 7;
+
+/// What a change does. The kinds of one value are ordered from the least restrictive to the most. Except for an edit,
+/// the discriminant is the type of a [`ClearBody`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    Edit = 1,
+    Restore = 2,
+    Delete = 3,
+    Show = 4,
+    Hide = 5,
+    Remove = 6,
+}
+
+impl ChangeKind {
+    const WITHOUT_TEXT: [Self; 5] = [Self::Restore, Self::Delete, Self::Show, Self::Hide, Self::Remove];
+
+    pub fn get_value(self) -> ChangedValue {
+        match self {
+            Self::Edit => ChangedValue::Text,
+            Self::Restore | Self::Delete => ChangedValue::Deletion,
+            Self::Show | Self::Hide | Self::Remove => ChangedValue::Visibility,
+        }
+    }
+}
+
+/// One of a message's three independent values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChangedValue {
+    Text,
+    Deletion,
+    Visibility,
+}
+
+impl ChangedValue {
+    pub const ALL: [Self; 3] = [Self::Text, Self::Deletion, Self::Visibility];
+
+    pub fn get_required_role(self) -> Role {
+        match self {
+            Self::Text => Role::Writer,
+            Self::Deletion => Role::Reader,
+            Self::Visibility => Role::Admin,
+        }
+    }
+
+    /// Returns the kind of change that returns the value to its state in a new message.
+    pub fn get_initial_kind(self) -> ChangeKind {
+        match self {
+            Self::Text => ChangeKind::Edit,
+            Self::Deletion => ChangeKind::Restore,
+            Self::Visibility => ChangeKind::Show,
+        }
+    }
+}
 
 /// A decoded post body.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Body {
     /// A message, in a `content` post.
     Text { text: String, reply_to: Option<PostId> },
-    /// Replaces the text of the author's post `target`, in a `merge` post.
-    Edit { target: PostId, text: String },
-    /// Permanently removes the text of the author's post `target`, in a `merge` post.
-    Deletion { target: PostId },
-    /// An admin hides `target` or shows it again, in a `merge` post.
-    Hiding { target: PostId, is_hidden: bool },
+    /// A change to the message `target`, in a `merge` post. Only an edit has a text.
+    Change { kind: ChangeKind, target: PostId, text: String },
+    /// An edit, deletion, hiding or showing as version 0.1 wrote it.
+    LegacyChange { kind: ChangeKind, target: PostId, text: String },
     /// A feed's name, in its `feed_root`.
     FeedName { name: String },
 }
@@ -43,9 +97,15 @@ impl Body {
         let (tag, id, flag, text) = match self {
             Self::Text { text, reply_to: None } => (TAG_TEXT, None, None, text.as_str()),
             Self::Text { text, reply_to } => (TAG_REPLY, *reply_to, None, text.as_str()),
-            Self::Edit { target, text } => (TAG_EDIT, Some(*target), None, text.as_str()),
-            Self::Deletion { target } => (TAG_DELETION, Some(*target), None, ""),
-            Self::Hiding { target, is_hidden } => (TAG_HIDING, Some(*target), Some(*is_hidden), ""),
+            Self::Change { kind: ChangeKind::Edit, target, text } => (TAG_EDIT, Some(*target), None, text.as_str()),
+            Self::Change { kind, target, .. } => {
+                return ClearBody { body_type: *kind as u8, target: Some(*target), parts: None, data: &[] }.encode();
+            }
+            Self::LegacyChange { kind, target, text } => match kind.get_value() {
+                ChangedValue::Text => (TAG_LEGACY_EDIT, Some(*target), None, text.as_str()),
+                ChangedValue::Deletion => (TAG_LEGACY_DELETION, Some(*target), None, ""),
+                ChangedValue::Visibility => (TAG_LEGACY_HIDING, Some(*target), Some(*kind != ChangeKind::Show), ""),
+            },
             Self::FeedName { name } => (TAG_FEED_NAME, None, None, name.as_str()),
         };
         let mut bytes = Vec::with_capacity(2 + size_of::<PostId>() + text.len());
@@ -60,14 +120,27 @@ impl Body {
 
     /// Returns `None` for an empty body, an unknown tag or a malformed body.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
+        if let Some(body) = ClearBody::decode(bytes) {
+            let kind = ChangeKind::WITHOUT_TEXT.into_iter().find(|kind| *kind as u8 == body.body_type)?;
+            let change = Self::Change { kind, target: body.target?, text: String::new() };
+            return (body.parts.is_none() && body.data.is_empty()).then_some(change);
+        }
         let (&tag, rest) = bytes.split_first()?;
         let mut reader = FieldReader(rest);
         let body = match tag {
             TAG_TEXT => Self::Text { reply_to: None, text: reader.read_text()? },
             TAG_REPLY => Self::Text { reply_to: Some(reader.read_id()?), text: reader.read_text()? },
-            TAG_EDIT => Self::Edit { target: reader.read_id()?, text: reader.read_text()? },
-            TAG_DELETION => Self::Deletion { target: reader.read_id()? },
-            TAG_HIDING => Self::Hiding { is_hidden: reader.read_flag()?, target: reader.read_id()? },
+            TAG_EDIT => Self::Change { kind: ChangeKind::Edit, target: reader.read_id()?, text: reader.read_text()? },
+            TAG_LEGACY_EDIT => {
+                Self::LegacyChange { kind: ChangeKind::Edit, target: reader.read_id()?, text: reader.read_text()? }
+            }
+            TAG_LEGACY_DELETION => {
+                Self::LegacyChange { kind: ChangeKind::Delete, target: reader.read_id()?, text: String::new() }
+            }
+            TAG_LEGACY_HIDING => {
+                let kind = if reader.read_flag()? { ChangeKind::Hide } else { ChangeKind::Show };
+                Self::LegacyChange { kind, target: reader.read_id()?, text: String::new() }
+            }
             TAG_FEED_NAME => Self::FeedName { name: reader.read_text()? },
             _ => return None,
         };
@@ -126,12 +199,14 @@ mod tests {
         let text = || "吴\r\n".to_owned();
         let id = &ID.0[..];
         let utf8 = "吴\r\n".as_bytes();
-        let cases: [(Body, &[&[u8]]); 6] = [
+        let cases: [(Body, &[&[u8]]); 8] = [
             (Body::from_text(text()), &[&[1], utf8]),
             (Body::Text { text: text(), reply_to: Some(ID) }, &[&[2], id, utf8]),
-            (Body::Edit { target: ID, text: text() }, &[&[3], id, utf8]),
-            (Body::Deletion { target: ID }, &[&[4], id]),
-            (Body::Hiding { target: ID, is_hidden: true }, &[&[5, 1], id]),
+            (Body::LegacyChange { kind: ChangeKind::Edit, target: ID, text: text() }, &[&[3], id, utf8]),
+            (Body::LegacyChange { kind: ChangeKind::Delete, target: ID, text: String::new() }, &[&[4], id]),
+            (Body::LegacyChange { kind: ChangeKind::Hide, target: ID, text: String::new() }, &[&[5, 1], id]),
+            (Body::Change { kind: ChangeKind::Edit, target: ID, text: text() }, &[&[7], id, utf8]),
+            (Body::Change { kind: ChangeKind::Delete, target: ID, text: String::new() }, &[&[0x80, 3, 1], id, &[0]]),
             (Body::FeedName { name: text() }, &[&[6], utf8]),
         ];
         for (body, expected_parts) in cases {
@@ -142,8 +217,8 @@ mod tests {
 
     #[test]
     fn unknown_and_malformed_bodies_decode_to_none() {
-        let deletion_with_trailer = [&[TAG_DELETION][..], &ID.0, b"x"].concat();
-        let hiding_with_bad_flag = [&[TAG_HIDING, 2][..], &ID.0].concat();
+        let deletion_with_trailer = [&[TAG_LEGACY_DELETION][..], &ID.0, b"x"].concat();
+        let hiding_with_bad_flag = [&[TAG_LEGACY_HIDING, 2][..], &ID.0].concat();
         for bytes in [
             &[][..],
             &[200, b'a'],

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{Kind, Post, Signature, TangleId};
+use tangle_core::{Graph, IdentityId, Kind, Post, Signature, TangleId};
 
 /// The JSON body of an `add_key` or `identity_merge`. Unknown fields are ignored, so that later versions can add some.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,11 +38,19 @@ impl ProfileRecord {
     }
 }
 
-/// Returns the display name that the valid `posts` of one identity log give, in any order: the latest by timestamp.
-pub fn get_display_name<'a>(posts: impl Iterator<Item = &'a Post>) -> Option<String> {
+/// Returns the name in the body of an identity post.
+pub fn decode_name(post: &Post) -> Option<String> {
+    ProfileRecord::decode(post).name
+}
+
+/// Returns the display name that the posts of `identity` in `graph` give: the last in display order, which follows
+/// causality, of those that are not concurrent with the revocation of their key.
+pub fn get_display_name(graph: &Graph, identity: &IdentityId) -> Option<String> {
+    let posts = graph.list_identity_posts(identity).into_iter();
     posts
-        .filter(|post| matches!(post.header().kind, Kind::IdentityMerge))
-        .filter_map(|post| Some((post.header().timestamp, post.id(), ProfileRecord::decode(post).name?)))
-        .max()
-        .map(|(_, _, name)| name)
+        .filter(|post| matches!(post.kind(), Kind::IdentityMerge))
+        .filter_map(|post| Some((graph.get_index(&post.id())?, decode_name(&post)?)))
+        .filter(|(index, _)| !graph.is_concurrent_with_key_revocation(*index))
+        .max_by(|left, right| graph.compare_display_order(left.0, right.0))
+        .map(|(_, name)| name)
 }

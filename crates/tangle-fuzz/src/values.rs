@@ -3,7 +3,7 @@
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use tangle_core::{Post, PostDecoder, PostEncoder, PostId, SignedRoster, decode_posts, encode_posts};
-use tangle_device::body::Body;
+use tangle_device::body::{Body, ChangeKind};
 use tangle_sync::{ChannelMessage, ConnectionId, Frame};
 
 use crate::session::{ROSTER, SESSION};
@@ -24,7 +24,7 @@ pub fn check_posts(input: &[u8]) -> bool {
         assert_eq!((actual.id(), actual.header(), actual.body()), (expected.id(), expected.header(), expected.body()));
         assert_eq!(actual.signature(), expected.signature());
     }
-    tangle_device::profile::get_display_name(posts.iter());
+    posts.iter().for_each(|post| drop(tangle_device::profile::decode_name(post)));
     is_accepted
 }
 
@@ -105,9 +105,11 @@ pub fn list_body_seeds() -> Vec<Vec<u8>> {
     let bodies = [
         Body::from_text(text()),
         Body::Text { text: text(), reply_to: Some(target) },
-        Body::Edit { target, text: text() },
-        Body::Deletion { target },
-        Body::Hiding { target, is_hidden: true },
+        Body::Change { kind: ChangeKind::Edit, target, text: text() },
+        Body::Change { kind: ChangeKind::Delete, target, text: String::new() },
+        Body::LegacyChange { kind: ChangeKind::Edit, target, text: text() },
+        Body::LegacyChange { kind: ChangeKind::Delete, target, text: String::new() },
+        Body::LegacyChange { kind: ChangeKind::Hide, target, text: String::new() },
         Body::FeedName { name: text() },
     ];
     bodies.iter().map(|body| body.encode().into()).collect()

@@ -1,6 +1,7 @@
 //! The route tables, by who may call them. The router and the OpenAPI document are both built from these.
 
 mod archives;
+mod changes;
 mod devices;
 mod events;
 mod explanations;
@@ -31,6 +32,7 @@ pub(crate) fn create_app_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(posts::list_posts, posts::create_post))
         .routes(routes!(posts::create_post_batch))
         .routes(routes!(posts::get_post, posts::edit_post, posts::delete_post))
+        .routes(routes!(posts::restore_post))
         .routes(routes!(explanations::explain_post))
         .routes(routes!(explanations::get_neighborhood))
         .routes(routes!(events::stream_events))
@@ -55,6 +57,8 @@ pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(members::list_lapsed_members))
         .routes(routes!(members::restore_members))
         .routes(routes!(posts::set_visibility))
+        .routes(routes!(changes::list_revoked_changes))
+        .routes(routes!(changes::undo_changes))
         .routes(routes!(invites::list_invites, invites::create_invite))
         .routes(routes!(invites::withdraw_invite))
         .routes(routes!(invites::list_joins, invites::join_feed))

@@ -116,10 +116,16 @@ pub async fn edit_post(
     change_post(&caller, id, PostChange::Edit { text: request.text }).await
 }
 
-/// Permanently stops showing the text of an own post.
+/// Stops showing the text of an own post.
 #[utoipa::path(delete, path = "/v1/posts/{id}", params(("id" = String, Path)), responses((status = 200, body = Post)))]
 pub async fn delete_post(caller: Caller, Path(id): Path<String>) -> ApiResult<Json<Post>> {
     change_post(&caller, id, PostChange::Delete).await
+}
+
+/// Undoes the deletion of an own post.
+#[utoipa::path(post, path = "/v1/posts/{id}/restorations", params(("id" = String, Path)), responses((status = 200, body = Post)))]
+pub async fn restore_post(caller: Caller, Path(id): Path<String>) -> ApiResult<Json<Post>> {
+    change_post(&caller, id, PostChange::Restore).await
 }
 
 /// Hides a post or shows it again. It requires the role `admin`.

@@ -3,6 +3,7 @@
 //! In a path, `{feed}` is a feed's ID, a unique ID prefix or its name; `{id}` and `{key}` are an ID
 //! or a unique prefix. Every error is a [`Problem`].
 
+mod change;
 mod common;
 mod device;
 mod feed;
@@ -10,6 +11,7 @@ mod invite;
 mod post;
 mod status;
 
+pub use change::*;
 pub use common::*;
 pub use device::*;
 pub use feed::*;

@@ -6,6 +6,10 @@ use super::Composition;
 use crate::limits::{MAX_LINKS, MAX_PARENTS};
 use crate::{FormatError, Header, IdentityId, Kind, PostId, SecretKey, sign_post};
 
+/// The body of a grant or revocation that has no other. Those of version 0.1 are empty, and keep their effect on its edits
+/// and deletions.
+const MARKER_BODY: Bytes = Bytes::from_static(&[0]);
+
 pub(super) struct Signer<'a> {
     pub secret_key: &'a SecretKey,
     pub identity: IdentityId,
@@ -45,7 +49,8 @@ impl Signer<'_> {
             let merged_links = links.split_off(links.len().saturating_sub(MAX_LINKS));
             parents.push(self.sign_one(merge_kind, Bytes::new(), merged_parents, merged_links)?);
         }
-        let id = self.sign_one(kind, body, parents, links)?;
+        let needs_marker = body.is_empty() && (kind.is_revocation() || matches!(kind, Kind::Grant { .. }));
+        let id = self.sign_one(kind, if needs_marker { MARKER_BODY } else { body }, parents, links)?;
         self.composition.ids.push(id);
         Ok(id)
     }

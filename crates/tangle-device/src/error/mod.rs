@@ -12,6 +12,7 @@ mod disk;
 mod feed;
 mod network;
 mod phrase;
+mod view;
 
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ pub use self::disk::DiskError;
 pub use self::feed::FeedError;
 pub use self::network::NetworkError;
 pub use self::phrase::PhraseError;
+pub use self::view::ViewError;
 
 /// The result of a device operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -95,6 +97,7 @@ macro_rules! combine_errors {
 
 combine_errors! {
     App(AppError),
+    View(ViewError),
     Archive(ArchiveError),
     Disk(DiskError),
     Feed(FeedError),

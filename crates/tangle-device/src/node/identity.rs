@@ -51,7 +51,7 @@ impl IdentityState {
         Self {
             id,
             principal: log.get_principal(key),
-            name: get_display_name(posts.iter()),
+            name: get_display_name(&log, &id),
             feed_lists: records.iter().filter_map(|(_, record)| record.feed_list).collect(),
             personal_feed: records.iter().find_map(|(_, record)| record.personal_feed),
             local_recovery_key: recovery_key.filter(|_| is_added_by_recovery),

@@ -79,7 +79,7 @@ pub struct DeviceNode {
     gateway: gateway::Gateway,
     peers: peer::Peers,
     invites: invite::Invites,
-    pub(crate) view: crate::view::ViewState,
+    pub(crate) view: crate::view::OutcomeCache,
 }
 
 impl DeviceNode {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tangle_core::limits::MAX_BODY_BYTES;
-use tangle_core::{ComposeError, Composer, Composition, Graph, Kind, PostId, SecretKey, TangleId};
+use tangle_core::{ComposeError, Composer, Composition, Graph, Kind, PostId, PublicKey, SecretKey, TangleId};
 use tangle_sync::Time;
 
 use super::DeviceNode;
@@ -32,6 +32,21 @@ impl DeviceNode {
             self.idempotency.record_result(self.context.engine.get_store_mut(), request, &ids);
         }
         Ok(ids)
+    }
+
+    /// Signs a `merge` that has the entries `parents` among its parents.
+    pub(crate) fn publish_merge(
+        &mut self,
+        now: Time,
+        feed: TangleId,
+        body: Bytes,
+        parents: &[u32],
+        app_key: Option<PublicKey>,
+    ) -> Result<()> {
+        self.feed_list.check_followed(&feed)?;
+        let signer = app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?;
+        self.sign_posts(now, feed, signer.as_ref(), |composer, graph| composer.compose_merge(graph, body, parents))
+            .map(drop)
     }
 
     /// Creates a feed and follows it.

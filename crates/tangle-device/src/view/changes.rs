@@ -1,32 +1,15 @@
 //! Edits, deletions and hiding: who may make them, and which one wins.
 //!
-//! The outcome is a function of a feed's valid posts, so every peer renders a message alike.
+//! The winners depend only on a message's changes and their causal pasts. Every peer therefore renders a message alike,
+//! and receiving a revocation changes nothing but labels.
 
-use foldhash::HashMap;
-use smallvec::SmallVec;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
 use tangle_core::{Graph, IdentityId, KeyLevel, PostId, PublicKey, Role};
 
-use crate::body::Body;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum ChangeKind {
-    Edit,
-    Delete,
-    Hide,
-    Unhide,
-}
-
-impl ChangeKind {
-    /// Returns the kind and the target of the change in `body`.
-    pub fn from_body(body: &Body) -> Option<(Self, PostId)> {
-        match *body {
-            Body::Edit { target, .. } => Some((Self::Edit, target)),
-            Body::Deletion { target } => Some((Self::Delete, target)),
-            Body::Hiding { target, is_hidden } => Some((if is_hidden { Self::Hide } else { Self::Unhide }, target)),
-            Body::Text { .. } | Body::FeedName { .. } => None,
-        }
-    }
-}
+use crate::body::{Body, ChangeKind, ChangedValue};
+use crate::error::ViewError;
 
 /// The signer of a change, with the rights that it has or proves.
 #[derive(Clone, Copy, Debug)]
@@ -38,77 +21,128 @@ pub(super) struct Authority {
 }
 
 impl Authority {
-    /// Checks a change to a message of `author`. The error names the missing right.
-    pub fn check_change(&self, kind: ChangeKind, author: (IdentityId, PublicKey)) -> Result<(), &'static str> {
-        use ChangeKind::*;
-        match kind {
-            Hide | Unhide if self.is_app => Err("an app key cannot hide posts or show them again"),
-            Hide | Unhide if self.role < Some(Role::Admin) => Err("hiding a post requires the role `admin`"),
-            Edit | Delete if self.identity != author.0 => Err("only its author can edit or delete a post"),
-            Edit | Delete if self.is_app && self.key != author.1 => Err("an app key can change only its own posts"),
-            Edit if self.role < Some(Role::Writer) => Err("editing a post requires the role `writer`"),
+    /// Checks a change to `value` of a message by `author`.
+    pub fn check_change(&self, value: ChangedValue, author: (IdentityId, PublicKey)) -> Result<(), ViewError> {
+        use ChangedValue::*;
+        let role = value.get_required_role();
+        match value {
+            Visibility if self.is_app => Err(ViewError::AppCannotHide),
+            Text | Deletion if self.identity != author.0 => Err(ViewError::NotAuthor),
+            Text | Deletion if self.is_app && self.key != author.1 => Err(ViewError::NotSignedByApp),
+            _ if self.role < Some(role) => Err(ViewError::ChangeNeedsRole { role }),
             _ => Ok(()),
         }
     }
 }
 
-#[derive(Clone, Copy)]
-struct Change {
-    index: u32,
-    kind: ChangeKind,
-}
-
-/// The combined effect of a message's changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Outcome {
-    Unchanged,
-    /// The text is in the post with this log index.
-    Edited(u32),
-    Deleted,
-    Hidden,
-}
-
-/// The changes in one feed, by target. A target may arrive after its changes.
-#[derive(Default)]
-pub(super) struct ChangeIndex(HashMap<PostId, SmallVec<[Change; 2]>>);
-
-impl ChangeIndex {
-    /// Records the valid `merge` post at `index`, if its body is a change.
-    pub fn add_post(&mut self, index: u32, body: &[u8]) {
-        if let Some((kind, target)) = Body::decode(body).as_ref().and_then(ChangeKind::from_body) {
-            self.0.entry(target).or_default().push(Change { index, kind });
-        }
-    }
-
-    /// A deletion is final. Among edits, and among hiding and showing, the last in display order wins.
-    pub fn get_outcome(&self, graph: &Graph, target_index: u32) -> Outcome {
-        let Some(changes) = self.0.get(&graph.get_id(target_index)) else { return Outcome::Unchanged };
-        let author = graph.get_author(target_index);
-        let find_last = |kinds: &[ChangeKind]| {
-            changes
-                .iter()
-                .filter(|change| kinds.contains(&change.kind) && change.is_effective(graph, author))
-                .max_by(|left, right| graph.compare_display_order(left.index, right.index))
-        };
-        if find_last(&[ChangeKind::Delete]).is_some() {
-            Outcome::Deleted
-        } else if find_last(&[ChangeKind::Hide, ChangeKind::Unhide]).is_some_and(|last| last.kind == ChangeKind::Hide) {
-            Outcome::Hidden
-        } else {
-            find_last(&[ChangeKind::Edit]).map_or(Outcome::Unchanged, |edit| Outcome::Edited(edit.index))
-        }
-    }
+/// A change that counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Change {
+    /// The log index of its `merge` post.
+    pub index: u32,
+    pub kind: ChangeKind,
+    /// Whether it has a body of version 0.1, and so keeps that version's meaning.
+    is_legacy: bool,
 }
 
 impl Change {
-    /// A change that is concurrent with its signer's revocation has no effect, or a thief could erase or rewrite all
-    /// of a person's messages by signing on old parents. A removed member's deletion counts while its key is live.
-    fn is_effective(&self, graph: &Graph, author: (IdentityId, PublicKey)) -> bool {
-        let (identity, key) = graph.get_author(self.index);
-        let (level, role) = graph.get_proven_rights(self.index);
-        let authority = Authority { identity, key, is_app: level == KeyLevel::App, role: Some(role) };
-        let is_key_live = || graph.list_keys(&identity).iter().any(|info| info.key == key && info.revoked_by.is_none());
-        authority.check_change(self.kind, author).is_ok()
-            && (!graph.is_late(self.index) || (self.kind == ChangeKind::Delete && is_key_live()))
+    /// Returns the change in the `body` of the `merge` post at `index`, with its target.
+    pub fn decode(index: u32, body: &[u8]) -> Option<(Self, PostId)> {
+        match Body::decode(body)? {
+            Body::Change { kind, target, .. } => Some((Self { index, kind, is_legacy: false }, target)),
+            Body::LegacyChange { kind, target, .. } => Some((Self { index, kind, is_legacy: true }, target)),
+            _ => None,
+        }
     }
+
+    /// Returns whether the change can count. Only that of 0.1 may precede its target, so `has_right` decides later.
+    pub fn has_target_in_past(&self, graph: &Graph, target: &PostId) -> bool {
+        let is_in_past = |target| graph.is_content(target) && graph.is_in_past(target, self.index);
+        self.is_legacy || graph.get_index(target).is_some_and(is_in_past)
+    }
+
+    /// Returns whether the change's own proofs permit it, and no revocation of 0.1 has voided it.
+    pub fn has_right(&self, graph: &Graph, target_index: u32) -> bool {
+        let ((identity, key), (level, role)) = (graph.get_author(self.index), graph.get_proven_rights(self.index));
+        let authority = Authority { identity, key, is_app: level == KeyLevel::App, role: Some(role) };
+        authority.check_change(self.kind.get_value(), graph.get_author(target_index)).is_ok()
+            && !(self.is_legacy && graph.is_voided_by_legacy_revocation(self.index, self.kind != ChangeKind::Delete))
+    }
+
+    pub fn is_labelled(&self, graph: &Graph) -> bool {
+        graph.is_concurrent_with_loss_of_role(self.index, self.kind.get_value().get_required_role())
+    }
+
+    /// Returns whether the past of `observer`, or else the whole log, cancels its key or, for visibility, its role.
+    pub fn is_signer_revoked(&self, graph: &Graph, observer: Option<u32>) -> bool {
+        let proofs = graph.get_cancelled_proofs(self.index, observer);
+        proofs.is_key_cancelled || (proofs.is_role_cancelled && self.kind.get_value() == ChangedValue::Visibility)
+    }
+}
+
+/// The combined effect of a message's changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Outcome {
+    /// The winner of each of [`ChangedValue::ALL`].
+    pub winners: [Option<Change>; 3],
+    pub has_labelled_change: bool,
+}
+
+impl Outcome {
+    pub fn compute(graph: &Graph, changes: &[Change]) -> Self {
+        Self {
+            winners: ChangedValue::ALL.map(|value| select_winner(graph, changes, value)),
+            has_labelled_change: changes.iter().any(|change| change.is_labelled(graph)),
+        }
+    }
+
+    pub fn get_winner(&self, value: ChangedValue) -> Option<Change> {
+        self.winners[value as usize]
+    }
+
+    /// Returns the kind of change that gives `value` its present state.
+    pub fn get_kind(&self, value: ChangedValue) -> ChangeKind {
+        self.get_winner(value).map_or(value.get_initial_kind(), |change| change.kind)
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.get_kind(ChangedValue::Deletion) == ChangeKind::Delete
+    }
+}
+
+/// Returns the most restrictive of the latest changes of `value` that are not overridden.
+pub(super) fn select_winner(graph: &Graph, changes: &[Change], value: ChangedValue) -> Option<Change> {
+    let mut changes: Vec<Change> = changes.iter().copied().filter(|change| change.kind.get_value() == value).collect();
+    loop {
+        let remaining = list_not_overridden(graph, &changes, &list_not_overridden(graph, &changes, &changes));
+        if remaining.len() == changes.len() {
+            break;
+        }
+        changes = remaining;
+    }
+    let latest_indexes = graph.list_maximal(&changes.iter().map(|change| change.index).collect::<Vec<_>>());
+    changes.retain(|change| latest_indexes.binary_search(&change.index).is_ok());
+    let compare_order = |left: &Change, right: &Change| graph.compare_display_order(left.index, right.index);
+    // Among the changes of 0.1, the display order alone decides.
+    let legacy_winner = changes.extract_if(.., |change| change.is_legacy).max_by(compare_order);
+    changes
+        .into_iter()
+        .chain(legacy_winner)
+        .max_by(|left, right| left.kind.cmp(&right.kind).then(compare_order(left, right)))
+}
+
+fn list_not_overridden(graph: &Graph, changes: &[Change], overriders: &[Change]) -> Vec<Change> {
+    // The changes under one pair of proofs share their result, so thousands by one thief cost one pass.
+    let samples: BTreeMap<_, _> =
+        changes.iter().map(|change| (graph.get_proof_indexes(change.index), change)).collect();
+    let is_overridden = |change: &Change| {
+        change.is_signer_revoked(graph, None)
+            && overriders
+                .iter()
+                .rev()
+                .any(|other| !other.is_legacy && change.is_signer_revoked(graph, Some(other.index)))
+    };
+    let overridden: BTreeSet<_> =
+        samples.into_iter().filter(|(_, change)| is_overridden(change)).map(|(proofs, _)| proofs).collect();
+    changes.iter().copied().filter(|change| !overridden.contains(&graph.get_proof_indexes(change.index))).collect()
 }

@@ -3,11 +3,10 @@
 use tangle_core::{Kind, TangleId};
 use tangle_store::Arrival;
 
-use super::changes::ChangeKind;
+use super::changes::Change;
 use super::limits::READ_CHUNK_POST_COUNT;
 use super::reader::FeedReader;
 use super::{EventBatch, EventKind, PostEvent};
-use crate::body::Body;
 use crate::{DeviceNode, Result};
 
 impl DeviceNode {
@@ -33,8 +32,8 @@ impl DeviceNode {
     }
 
     fn has_messages(&mut self, tangle: &TangleId) -> Result<bool> {
-        Ok(self.get_feed_list_id() != Some(*tangle)
-            && self.get_store_mut().get_graph(tangle)?.is_some_and(|graph| graph.is_feed()))
+        Ok(!self.context.identity.feed_lists.contains(tangle)
+            && self.get_store_mut().read_graph(tangle, |graph| graph.is_feed())?)
     }
 }
 
@@ -59,18 +58,23 @@ impl FeedReader<'_> {
 
     /// Returns the event of the entry at `index`, if it has one, with the index of the post that the event carries.
     fn classify_entry(&mut self, index: u32) -> Result<Option<(EventKind, u32)>> {
-        if self.get_graph().is_content(index) {
+        let (is_content, is_revocation) = self.read_graph(|graph| {
+            let is_revocation =
+                graph.get_control_post(index).map(|post| matches!(post.kind(), Kind::Revoke { .. } | Kind::KeyNotice));
+            (graph.is_content(index), is_revocation)
+        })?;
+        if is_content {
             return Ok(Some((EventKind::Post, index)));
         }
-        if let Some(post) = self.get_graph().get_control_post(index) {
-            let is_revocation = matches!(post.kind(), Kind::Revoke { .. } | Kind::KeyNotice);
+        if let Some(is_revocation) = is_revocation {
             return Ok(is_revocation.then_some((EventKind::Revocation, index)));
         }
-        let change = Body::decode(self.read_posts(&[index])?[0].body().bytes_or_empty())
-            .as_ref()
-            .and_then(ChangeKind::from_body);
-        let target_index = change.and_then(|(_, target)| self.find_durable_index(&target));
-        let target_index = target_index.filter(|&target| target < index && self.get_graph().is_content(target));
+        let Some((_, target)) = Change::decode(index, self.read_posts(&[index])?[0].body().bytes_or_empty()) else {
+            return Ok(None);
+        };
+        let target_index = self.read_graph(|graph| {
+            graph.get_index(&target).filter(|&target| target < index && graph.is_content(target))
+        })?;
         Ok(target_index.map(|target| (EventKind::Update, target)))
     }
 }

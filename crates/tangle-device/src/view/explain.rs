@@ -2,24 +2,28 @@
 
 use std::collections::{BTreeSet, BinaryHeap};
 
-use tangle_core::{Explanation, Kind, Post, PostId, Rejection, TangleId, Verdict};
+use tangle_core::{Explanation, Graph, Kind, Post, PostId, Rejection, TangleId, Verdict};
 
 use super::limits::{NEIGHBOR_COUNT, NEIGHBOR_SEARCH_LENGTH};
 use super::reader::FeedReader;
 use super::{PostDetail, PostExplanation, PostSummary};
-use crate::{DeviceNode, Error, Result};
+use crate::error::ViewError;
+use crate::{DeviceNode, Result};
 
 impl DeviceNode {
     /// Returns the post `id` of `tangle`. A valid post is unknown until it is on disk.
     pub fn get_post(&mut self, tangle: TangleId, id: PostId) -> Result<PostDetail> {
         self.read_feed(tangle, |reader| {
             let verdict = reader.get_verdict(&id)?;
-            let stored = if let Some(index) = reader.find_durable_index(&id) {
+            let stored = if let Some(index) = reader.read_graph(|graph| graph.get_index(&id))? {
                 let post = reader.read_posts(&[index])?.remove(0);
-                Some((reader.render_posts(&[index])?.remove(0), reader.summarize_post(&post)))
+                Some((reader.render_posts(&[index])?.remove(0), reader.summarize_post(&post)?))
+            } else if let Some(post) =
+                reader.read_graph(|graph| graph.get_held_post(&id).map(|post| Post::clone(post)))?
+            {
+                Some((reader.render_header(&post)?, reader.summarize_post(&post)?))
             } else {
-                let held_post = reader.get_graph().get_held_post(&id);
-                held_post.map(|post| (reader.render_header(post), reader.summarize_post(post)))
+                None
             };
             Ok(PostDetail { id, tangle, verdict, stored })
         })
@@ -34,24 +38,28 @@ impl DeviceNode {
     pub fn list_neighbors(&mut self, tangle: TangleId, id: PostId) -> Result<Vec<PostSummary>> {
         self.read_feed(tangle, |reader| {
             reader.get_verdict(&id)?;
-            let indexes = reader.find_durable_index(&id).map(|index| reader.list_neighbors(index)).unwrap_or_default();
-            Ok(reader.read_posts(&indexes)?.iter().map(|post| reader.summarize_post(post)).collect())
+            let indexes = reader.read_graph(|graph| graph.get_index(&id).map(|index| list_neighbors(graph, index)))?;
+            reader.read_posts(&indexes.unwrap_or_default())?.iter().map(|post| reader.summarize_post(post)).collect()
         })
     }
 }
 
 impl FeedReader<'_> {
-    fn get_verdict(&self, id: &PostId) -> Result<Verdict> {
-        let verdict = self.get_graph().get_verdict(id);
-        verdict
-            .filter(|verdict| *verdict != Verdict::Valid || self.find_durable_index(id).is_some())
-            .ok_or_else(|| Error::NotFound(format!("this device knows no post {id}")))
+    fn get_verdict(&mut self, id: &PostId) -> Result<Verdict> {
+        // The graph also calls a valid post held until it is committed.
+        let verdict = self.read_graph(|graph| {
+            graph.get_verdict(id).filter(|verdict| *verdict != Verdict::Held || graph.get_held_post(id).is_some())
+        })?;
+        Ok(verdict.ok_or(ViewError::UnknownPost { id: *id })?)
     }
 
-    fn explain_post(&self, id: &PostId) -> Result<PostExplanation> {
-        let graph = self.get_graph();
-        let summarize_control_post =
-            |id: PostId| Some(self.summarize_post(graph.get_control_post(graph.get_index(&id)?)?));
+    fn summarize_control_posts(&mut self, ids: impl IntoIterator<Item = PostId>) -> Result<Vec<PostSummary>> {
+        let indexes: Vec<u32> =
+            self.read_graph(|graph| ids.into_iter().filter_map(|id| graph.get_index(&id)).collect())?;
+        self.read_posts(&indexes)?.iter().map(|post| self.summarize_post(post)).collect()
+    }
+
+    fn explain_post(&mut self, id: &PostId) -> Result<PostExplanation> {
         let mut explanation = PostExplanation {
             verdict: self.get_verdict(id)?,
             reason: String::new(),
@@ -60,13 +68,11 @@ impl FeedReader<'_> {
             revocation: None,
             missing: Vec::new(),
         };
-        explanation.reason = match graph.explain_post(id) {
+        explanation.reason = match self.read_graph(|graph| graph.explain_post(id))? {
             Some(Explanation::Valid { key_chain, role_chain, concurrent_revocation }) => {
-                explanation.key_chain =
-                    key_chain.iter().filter_map(|step| summarize_control_post(step.grant)).collect();
-                explanation.role_chain =
-                    role_chain.iter().filter_map(|step| summarize_control_post(step.grant)).collect();
-                explanation.revocation = concurrent_revocation.and_then(summarize_control_post);
+                explanation.key_chain = self.summarize_control_posts(key_chain.iter().map(|step| step.grant))?;
+                explanation.role_chain = self.summarize_control_posts(role_chain.iter().map(|step| step.grant))?;
+                explanation.revocation = self.summarize_control_posts(concurrent_revocation)?.pop();
                 match concurrent_revocation {
                     None => "the author was authorized in the post's causal past".to_owned(),
                     Some(revocation) => format!(
@@ -84,7 +90,7 @@ impl FeedReader<'_> {
             Some(Explanation::Rejected(rejection)) => {
                 if let Rejection::RevokedKey { revocation, .. } | Rejection::RevokedRole { revocation, .. } = rejection
                 {
-                    explanation.revocation = summarize_control_post(revocation);
+                    explanation.revocation = self.summarize_control_posts([revocation])?.pop();
                 }
                 rejection.to_string()
             }
@@ -92,52 +98,22 @@ impl FeedReader<'_> {
         Ok(explanation)
     }
 
-    /// Returns ascending log indexes.
-    fn list_neighbors(&self, center: u32) -> Vec<u32> {
-        let graph = self.get_graph();
-        let mut ancestors = BTreeSet::new();
-        let mut frontier = BinaryHeap::from([center]);
-        while let Some(index) = frontier.pop().filter(|_| ancestors.len() <= NEIGHBOR_COUNT) {
-            if ancestors.insert(index) {
-                frontier.extend(graph.get_parents(index));
-            }
-        }
-        let (mut descendants, mut concurrent_posts) = (vec![center], Vec::new());
-        let first_index = ancestors.first().copied().unwrap_or(center);
-        let search_range = first_index.max(center.saturating_sub(NEIGHBOR_SEARCH_LENGTH))
-            ..self.get_durable_count().min(center.saturating_add(NEIGHBOR_SEARCH_LENGTH));
-        for index in search_range.filter(|index| !ancestors.contains(index)) {
-            let parents = graph.get_parents(index);
-            if parents.iter().any(|parent| descendants.contains(parent)) {
-                descendants.push(index);
-                if descendants.len() > NEIGHBOR_COUNT {
-                    break;
-                }
-            } else if concurrent_posts.len() < NEIGHBOR_COUNT
-                && parents.iter().any(|parent| ancestors.contains(parent) || concurrent_posts.contains(parent))
-            {
-                concurrent_posts.push(index);
-            }
-        }
-        ancestors.extend(descendants.into_iter().chain(concurrent_posts));
-        ancestors.into_iter().collect()
-    }
-
-    fn summarize_post(&self, post: &Post) -> PostSummary {
-        let list_names = |identities: &[_]| identities.iter().map(|identity| self.get_name(identity)).collect();
+    fn summarize_post(&mut self, post: &Post) -> Result<PostSummary> {
+        let mut list_names =
+            |identities: &[_]| identities.iter().map(|identity| self.get_name(identity)).collect::<Result<_>>();
         let (subjects, level): (Vec<String>, _) = match post.kind() {
             Kind::AddKey { key, level, .. } => (vec![key.to_string()], Some(level.to_string())),
             Kind::RevokeKey { keys } => (keys.iter().map(ToString::to_string).collect(), None),
-            Kind::Grant { identities, role } => (list_names(identities), Some(role.to_string())),
-            Kind::Revoke { identities, kept_role } => (list_names(identities), kept_role.map(|role| role.to_string())),
+            Kind::Grant { identities, role } => (list_names(identities)?, Some(role.to_string())),
+            Kind::Revoke { identities, kept_role } => (list_names(identities)?, kept_role.map(|role| role.to_string())),
             _ => (Vec::new(), None),
         };
         let header = post.header();
-        PostSummary {
+        Ok(PostSummary {
             id: post.id(),
             kind: post.kind().name(),
             identity: post.identity(),
-            author_name: self.get_name(&post.identity()),
+            author_name: self.get_name(&post.identity())?,
             key: header.key,
             timestamp: header.timestamp,
             parents: header.parents.clone(),
@@ -145,8 +121,38 @@ impl FeedReader<'_> {
             description: describe_post(post.kind(), &subjects.join(", ")),
             subjects,
             level,
+        })
+    }
+}
+
+/// Returns ascending log indexes.
+fn list_neighbors(graph: &Graph, center: u32) -> Vec<u32> {
+    let mut ancestors = BTreeSet::new();
+    let mut frontier = BinaryHeap::from([center]);
+    while let Some(index) = frontier.pop().filter(|_| ancestors.len() <= NEIGHBOR_COUNT) {
+        if ancestors.insert(index) {
+            frontier.extend(graph.get_parents(index));
         }
     }
+    let (mut descendants, mut concurrent_posts) = (vec![center], Vec::new());
+    let first_index = ancestors.first().copied().unwrap_or(center);
+    let search_range = first_index.max(center.saturating_sub(NEIGHBOR_SEARCH_LENGTH))
+        ..graph.len().min(center.saturating_add(NEIGHBOR_SEARCH_LENGTH));
+    for index in search_range.filter(|index| !ancestors.contains(index)) {
+        let parents = graph.get_parents(index);
+        if parents.iter().any(|parent| descendants.contains(parent)) {
+            descendants.push(index);
+            if descendants.len() > NEIGHBOR_COUNT {
+                break;
+            }
+        } else if concurrent_posts.len() < NEIGHBOR_COUNT
+            && parents.iter().any(|parent| ancestors.contains(parent) || concurrent_posts.contains(parent))
+        {
+            concurrent_posts.push(index);
+        }
+    }
+    ancestors.extend(descendants.into_iter().chain(concurrent_posts));
+    ancestors.into_iter().collect()
 }
 
 fn describe_post(kind: &Kind, subjects: &str) -> String {

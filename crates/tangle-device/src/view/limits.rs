@@ -11,8 +11,12 @@ pub const MAX_SHOWN_NAME_CHARACTERS: usize = 100;
 /// The shortest ID prefix that selects a post, feed, identity or key.
 pub const MIN_PREFIX_LENGTH: usize = 4;
 
+/// How far back a revoked signer's changes are listed by default.
+pub const CHANGE_REVIEW_PERIOD: std::time::Duration = std::time::Duration::from_hours(7 * 24);
+
 /// The posts that one read loads, which bounds the memory for their bodies.
 pub(super) const READ_CHUNK_POST_COUNT: usize = 128;
+pub(super) const MAX_CACHED_OUTCOME_COUNT: usize = 4096;
 /// The ancestors, the descendants and the concurrent posts, each, in a post's neighborhood.
 pub(super) const NEIGHBOR_COUNT: usize = 6;
 /// The log entries on each side of a post that are searched for its neighborhood.

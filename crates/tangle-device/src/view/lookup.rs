@@ -6,7 +6,8 @@ use std::ops::RangeInclusive;
 use tangle_core::{Graph, IdentityId, PostId, PublicKey, TangleId, Verdict};
 
 use super::limits::MIN_PREFIX_LENGTH;
-use crate::{DeviceNode, Error, KeyInfo, Result};
+use crate::error::ViewError;
+use crate::{DeviceNode, KeyInfo, Result};
 
 /// Returns whether the text form of `id` starts with `query`, which must not be too short to be deliberate.
 pub fn matches_prefix(id: &impl Display, query: &str) -> bool {
@@ -21,9 +22,9 @@ pub fn select_unique_match<T: Display + Ord>(noun: &str, query: &str, mut matche
     if matches.len() > 1 {
         let ids: Vec<_> = matches.iter().take(LISTED_MATCH_COUNT).map(T::to_string).collect();
         let (match_count, ids) = (matches.len(), ids.join(", "));
-        return Err(Error::Conflict(format!("{noun} {query:?} has {match_count} matches; use an ID, such as {ids}")));
+        return Err(ViewError::AmbiguousQuery { noun: noun.into(), query: query.into(), match_count, ids }.into());
     }
-    matches.pop().ok_or_else(|| Error::NotFound(format!("this device knows no {noun} {query:?}")))
+    matches.pop().ok_or_else(|| ViewError::NoMatch { noun: noun.into(), query: query.into() }.into())
 }
 
 /// Returns the one of `keys` whose prefix or name is `query`. A name selects only live keys, so that it can be used
@@ -64,7 +65,7 @@ impl DeviceNode {
                 None => {}
             }
         }
-        tangles_with_post.pop().ok_or_else(|| Error::NotFound(format!("this device knows no post {id}")))
+        tangles_with_post.pop().ok_or(ViewError::UnknownPost { id }.into())
     }
 
     /// Returns `None`, and loads nothing, for most tangles that have no post with an ID in `ids`.
@@ -75,7 +76,7 @@ impl DeviceNode {
 
     /// Returns the person in `feed` whom `query` names: by display name, with or without its suffix, or by ID prefix.
     pub fn find_person(&mut self, feed: TangleId, query: &str) -> Result<IdentityId> {
-        let matches = self.read_feed(feed, |reader| Ok(reader.index.names.find_identities(query.trim())))?;
+        let matches = self.read_feed(feed, |reader| reader.find_identities(query.trim()))?;
         select_unique_match("person", query, matches)
     }
 }

@@ -6,6 +6,7 @@
 mod changes;
 mod events;
 mod explain;
+mod index;
 pub mod limits;
 mod lookup;
 mod names;
@@ -15,55 +16,55 @@ mod stream;
 #[cfg(test)]
 mod tests;
 mod types;
+mod undo;
 mod write;
-
-use std::collections::BTreeMap;
 
 pub use lookup::{find_key, matches_prefix, select_unique_match};
 pub use stream::PostStream;
-use tangle_core::{IdentityId, TangleId};
+use tangle_core::{Graph, IdentityId, PostId, TangleId};
 pub use types::*;
 pub use write::encode_message;
 
-use self::reader::{FeedIndex, FeedReader};
+pub(crate) use self::index::OutcomeCache;
+use self::reader::FeedReader;
 pub use crate::node::overview::FeedOverview;
 use crate::{DeviceNode, Result};
-
-/// The indexes of the tangles that have been read since the start.
-#[derive(Default)]
-pub(crate) struct ViewState(BTreeMap<TangleId, FeedIndex>);
 
 impl DeviceNode {
     /// Returns the display names of `identities` in `feed`, each different from every other person's there.
     pub fn list_names(&mut self, feed: TangleId, identities: &[IdentityId]) -> Result<Vec<String>> {
-        self.read_feed(feed, |reader| Ok(identities.iter().map(|identity| reader.get_name(identity)).collect()))
+        self.read_feed(feed, |reader| identities.iter().map(|identity| reader.get_name(identity)).collect())
+    }
+
+    pub fn get_change_history(&mut self, feed: TangleId, target: PostId) -> Result<ChangeHistory> {
+        self.read_feed(feed, |reader| reader.get_change_history(target))
     }
 
     /// Returns the number of other people's messages that arrived since [`DeviceNode::mark_read`].
     pub fn get_unread_count(&mut self, feed: TangleId) -> Result<u64> {
-        if self.get_store().get_durable_count(&feed) == 0 {
-            return Ok(0);
-        }
-        self.read_feed(feed, |reader| Ok(reader.count_unread()))
+        let marker = self.get_store().get_value(&build_marker_key(&feed));
+        let read_count = marker.and_then(|bytes| bytes.try_into().ok()).map_or(0, u32::from_le_bytes);
+        let identity = self.get_identity();
+        let count_unread =
+            |graph: &Graph| graph.count_content_by_others(&identity, read_count.min(graph.len())..graph.len());
+        Ok(self.get_store_mut().read_graph(&feed, count_unread)?.into())
     }
 
     /// Marks every message of `feed` as read on this device.
     pub fn mark_read(&mut self, feed: TangleId) -> Result<()> {
-        if self.get_unread_count(feed)? == 0 {
-            return Ok(());
+        if self.get_unread_count(feed)? > 0 {
+            self.clear_overview_unread_count(feed);
+            let read_count = self.get_store_mut().read_graph(&feed, Graph::len)?;
+            self.get_store_mut().put_value(&build_marker_key(&feed), read_count.to_le_bytes().to_vec());
         }
-        self.clear_overview_unread_count(feed);
-        self.read_feed(feed, |reader| {
-            reader.mark_read();
-            Ok(())
-        })
+        Ok(())
     }
 
     fn read_feed<T>(&mut self, feed: TangleId, read: impl FnOnce(&mut FeedReader<'_>) -> Result<T>) -> Result<T> {
-        // The reader borrows the whole node, so the index leaves it for the duration.
-        let mut index = self.view.0.remove(&feed).unwrap_or_default();
-        let result = read(&mut FeedReader::open(self, feed, &mut index)?);
-        self.view.0.insert(feed, index);
-        result
+        read(&mut FeedReader::open(self, feed)?)
     }
+}
+
+fn build_marker_key(feed: &TangleId) -> Vec<u8> {
+    [b"view/read/".as_slice(), &feed.0].concat()
 }

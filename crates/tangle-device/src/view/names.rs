@@ -1,62 +1,76 @@
 //! The display names of the people in one feed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use tangle_core::{IdentityId, Kind, Post, PostId};
+use serde::{Deserialize, Serialize};
+use tangle_core::IdentityId;
 
+use super::index::Table;
 use super::limits::{MAX_SHOWN_NAME_CHARACTERS, MIN_PREFIX_LENGTH};
-use crate::profile::get_display_name;
+use super::reader::FeedReader;
+use crate::Result;
 
 const SUFFIX_MARK: char = '#';
 const UNNAMED_PREFIX_LENGTH: usize = 8;
 
-struct NameEntry {
+#[derive(Serialize, Deserialize)]
+struct NameRow {
+    identity: IdentityId,
     name: String,
-    skeleton: String,
-    /// The timestamp and ID of the post that gives the name.
-    version: (u64, PostId),
+    /// `None` for a name without letters or digits.
+    skeleton_hash: Option<[u8; 16]>,
 }
 
-/// A function of the identity posts in a feed, whatever their arrival order.
-#[derive(Default)]
-pub(super) struct NameDirectory {
-    names: BTreeMap<IdentityId, NameEntry>,
-    identities_by_skeleton: BTreeMap<String, BTreeSet<IdentityId>>,
+impl NameRow {
+    fn get_namesakes_key(&self) -> [u8; 16] {
+        self.skeleton_hash.unwrap_or_default()
+    }
 }
 
-impl NameDirectory {
-    pub fn add_post(&mut self, post: &Post) {
-        if !matches!(post.kind(), Kind::IdentityMerge) {
-            return;
+impl FeedReader<'_> {
+    pub fn set_name(&mut self, identity: IdentityId, name: Option<String>) -> Result<()> {
+        if let Some(old_row) = self.get_row::<NameRow>(Table::Names, &identity.0)? {
+            let mut namesakes = self.list_namesakes(&old_row)?;
+            namesakes.remove(&identity);
+            self.put_row(
+                Table::Namesakes,
+                &old_row.get_namesakes_key(),
+                Some(&namesakes).filter(|set| !set.is_empty()),
+            );
         }
-        let identity = post.identity();
-        let Some(name) = get_display_name([post].into_iter()) else { return };
-        let version = (post.header().timestamp, post.id());
-        if let Some(old) = self.names.get(&identity) {
-            if old.version > version {
-                return;
-            }
-            self.identities_by_skeleton.entry(old.skeleton.clone()).or_default().remove(&identity);
+        let row = name.map(|name| {
+            let name: String = name.trim().chars().take(MAX_SHOWN_NAME_CHARACTERS).collect();
+            let skeleton = compute_skeleton(&name);
+            let skeleton_hash = blake3::hash(skeleton.as_bytes()).as_bytes().first_chunk().copied();
+            NameRow { identity, name, skeleton_hash: skeleton_hash.filter(|_| !skeleton.is_empty()) }
+        });
+        self.put_row(Table::Names, &identity.0, row.as_ref());
+        if let Some(row) = row {
+            let mut namesakes = self.list_namesakes(&row)?;
+            namesakes.insert(identity);
+            self.put_row(Table::Namesakes, &row.get_namesakes_key(), Some(&namesakes));
         }
-        let name: String = name.trim().chars().take(MAX_SHOWN_NAME_CHARACTERS).collect();
-        let skeleton = compute_skeleton(&name);
-        self.identities_by_skeleton.entry(skeleton.clone()).or_default().insert(identity);
-        self.names.insert(identity, NameEntry { name, skeleton, version });
+        Ok(())
+    }
+
+    fn list_namesakes(&mut self, row: &NameRow) -> Result<BTreeSet<IdentityId>> {
+        Ok(self.get_row(Table::Namesakes, &row.get_namesakes_key())?.unwrap_or_default())
     }
 
     /// Returns the name, followed by a prefix of the identity's ID if the name could be taken for another person's.
     /// The prefix grows until it is unique, so mining an ID with the same prefix gains nothing.
-    pub fn get_unique_name(&self, identity: &IdentityId) -> String {
-        let (name, skeleton) = self.names.get(identity).map_or(("", ""), |entry| (&entry.name, &entry.skeleton));
-        let namesakes = self.identities_by_skeleton.get(skeleton);
-        let is_ambiguous = namesakes.is_some_and(|identities| identities.len() > 1);
-        if !is_ambiguous && !skeleton.is_empty() && !name.contains(SUFFIX_MARK) {
-            return name.to_owned();
+    pub fn get_name(&mut self, identity: &IdentityId) -> Result<String> {
+        let row = self.get_row::<NameRow>(Table::Names, &identity.0)?;
+        let namesakes = row.as_ref().map(|row| self.list_namesakes(row)).transpose()?;
+        let (name, has_skeleton) = row.map(|row| (row.name, row.skeleton_hash.is_some())).unwrap_or_default();
+        let is_ambiguous = namesakes.as_ref().is_some_and(|identities| identities.len() > 1);
+        if !is_ambiguous && has_skeleton && !name.contains(SUFFIX_MARK) {
+            return Ok(name);
         }
         let id = identity.to_string();
         // In a sorted set, the IDs with the longest common prefix are the two adjacent ones.
         let adjacent_ids = namesakes
-            .into_iter()
+            .iter()
             .flat_map(|identities| [identities.range(..identity).next_back(), identities.range(identity..).nth(1)])
             .flatten();
         let common_length = adjacent_ids
@@ -64,18 +78,19 @@ impl NameDirectory {
             .max();
         let min_length = if name.is_empty() { UNNAMED_PREFIX_LENGTH } else { MIN_PREFIX_LENGTH };
         let length = common_length.map_or(0, |length| length + 1).max(min_length);
-        format!("{name} {SUFFIX_MARK}{}", &id[..length]).trim_start().to_owned()
+        Ok(format!("{name} {SUFFIX_MARK}{}", &id[..length]).trim_start().to_owned())
     }
 
     /// Lists the people whom `query` names, with or without the suffix, or whose ID starts with it.
-    pub fn find_identities(&self, query: &str) -> Vec<IdentityId> {
+    pub fn find_identities(&mut self, query: &str) -> Result<Vec<IdentityId>> {
         let (query_name, prefix) = query.rsplit_once(SUFFIX_MARK).unwrap_or((query, ""));
         let query_name = query_name.trim().to_lowercase();
         let is_match = |identity: &IdentityId, name: &str| {
             (name.to_lowercase() == query_name && identity.to_string().starts_with(prefix))
                 || super::matches_prefix(identity, query.trim_start_matches(SUFFIX_MARK))
         };
-        self.names.iter().filter(|(identity, entry)| is_match(identity, &entry.name)).map(|(id, _)| *id).collect()
+        let rows = self.scan_rows::<NameRow>(Table::Names, &[])?;
+        Ok(rows.iter().filter(|row| is_match(&row.identity, &row.name)).map(|row| row.identity).collect())
     }
 }
 

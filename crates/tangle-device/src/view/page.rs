@@ -1,24 +1,24 @@
 //! Pages of messages in display order.
 
-use tangle_core::{PageFilter, TangleId};
+use tangle_core::{Graph, PageFilter, TangleId};
 
 use super::limits::{MAX_PAGE_POST_COUNT, MAX_PAGE_TEXT_BYTES, READ_CHUNK_POST_COUNT};
-use super::reader::FeedReader;
 use super::{Page, PageCursor};
-use crate::{DeviceNode, Error, Result};
+use crate::error::ViewError;
+use crate::{DeviceNode, Result};
 
 impl DeviceNode {
-    /// Lists up to `limit` durable messages of `feed` from `cursor`.
+    /// Lists up to `limit` messages of `feed` from `cursor`.
     pub fn list_posts(&mut self, feed: TangleId, cursor: PageCursor, limit: usize) -> Result<Page> {
         if !(1..=MAX_PAGE_POST_COUNT).contains(&limit) {
-            return Err(Error::InvalidInput(format!("limit is {limit}; it must be from 1 to {MAX_PAGE_POST_COUNT}")));
+            return Err(ViewError::InvalidPageSize { post_count: limit, limit: MAX_PAGE_POST_COUNT }.into());
         }
         let sequence = self.get_store().get_last_sequence();
-        if self.is_feed_followed(&feed) && self.get_store_mut().get_graph(&feed)?.is_none() {
+        if self.is_feed_followed(&feed) && !self.get_store().contains_tangle(&feed) {
             return Ok(Page { posts: Vec::new(), has_more: false, sequence });
         }
         self.read_feed(feed, |reader| {
-            let indexes = reader.list_durable_indexes(cursor, limit + 1)?;
+            let indexes = reader.read_graph(|graph| list_page_indexes(graph, cursor, limit + 1))??;
             let mut posts = Vec::new();
             let mut text_bytes = 0;
             for chunk in indexes[..limit.min(indexes.len())].chunks(READ_CHUNK_POST_COUNT) {
@@ -37,27 +37,13 @@ impl DeviceNode {
     }
 }
 
-impl FeedReader<'_> {
-    /// Lists up to `count` durable content posts, nearest to the cursor first.
-    fn list_durable_indexes(&self, cursor: PageCursor, count: usize) -> Result<Vec<u32>> {
-        let graph = self.get_graph();
-        let (PageCursor::After(id) | PageCursor::Before(id)) = cursor;
-        let find_start = |id| {
-            self.find_durable_index(&id)
-                .filter(|index| graph.get_control_post(*index).is_none_or(|post| post.tangle() == self.feed))
-                .ok_or_else(|| Error::NotFound(format!("feed {} has no post {id}", self.feed)))
-        };
-        let start = id.map(find_start).transpose()?;
-        // Any entry that is still being committed can fall inside the page.
-        let candidate_count = count + (graph.len() - self.get_durable_count()) as usize;
-        let mut indexes = match cursor {
-            PageCursor::After(_) => graph.list_page_after(start, candidate_count, PageFilter::Content),
-            PageCursor::Before(_) => {
-                graph.list_page_before(start, candidate_count, PageFilter::Content).into_iter().rev().collect()
-            }
-        };
-        indexes.retain(|index| *index < self.get_durable_count());
-        indexes.truncate(count);
-        Ok(indexes)
-    }
+/// Lists up to `count` content posts, nearest to the cursor first.
+fn list_page_indexes(graph: &Graph, cursor: PageCursor, count: usize) -> Result<Vec<u32>> {
+    let (PageCursor::After(id) | PageCursor::Before(id)) = cursor;
+    let is_in_feed = |index: &u32| graph.get_control_post(*index).is_none_or(|post| post.tangle() == graph.tangle());
+    let start = id.map(|id| graph.get_index(&id).filter(is_in_feed).ok_or(ViewError::NotMessage { id })).transpose()?;
+    Ok(match cursor {
+        PageCursor::After(_) => graph.list_page_after(start, count, PageFilter::Content),
+        PageCursor::Before(_) => graph.list_page_before(start, count, PageFilter::Content).into_iter().rev().collect(),
+    })
 }

@@ -7,8 +7,9 @@ use tangle_core::{Post, PostId, Role, TangleId};
 use tempfile::TempDir;
 
 use super::{PageCursor, PostChange, RenderedPost, TextState};
-use crate::body::Body;
-use crate::{Device, DeviceOptions, Error, PublishRequest, Result};
+use crate::body::{Body, ChangeKind};
+use crate::error::ErrorKind;
+use crate::{Device, DeviceOptions, PublishRequest, Result};
 
 /// A device that follows one feed.
 struct Peer {
@@ -71,6 +72,10 @@ impl Peer {
     }
 }
 
+fn create_change(kind: ChangeKind, target: PostId, text: &str) -> Body {
+    Body::Change { kind, target, text: text.to_owned() }
+}
+
 fn create_edit(text: &str) -> PostChange {
     PostChange::Edit { text: text.to_owned() }
 }
@@ -81,17 +86,17 @@ async fn changes_without_the_right_are_refused_and_ignored() {
     let target = owner.publish_body(Body::from_text("original")).await;
     let writer = owner.add_member("Zhao Min", Role::Writer).await;
     for change in [create_edit("forged"), PostChange::Delete, PostChange::SetHidden { is_hidden: true }] {
-        assert!(matches!(writer.change_post(target, change).await, Err(Error::Forbidden(_))));
+        assert_eq!(writer.change_post(target, change).await.unwrap_err().get_kind(), ErrorKind::Forbidden);
     }
-    writer.publish_body(Body::Edit { target, text: "forged".to_owned() }).await;
-    writer.publish_body(Body::Deletion { target }).await;
-    writer.publish_body(Body::Hiding { target, is_hidden: true }).await;
+    writer.publish_body(create_change(ChangeKind::Edit, target, "forged")).await;
+    writer.publish_body(create_change(ChangeKind::Delete, target, "")).await;
+    writer.publish_body(create_change(ChangeKind::Hide, target, "")).await;
     let own_post = writer.publish_body(Body::from_text("before the demotion")).await;
     owner.pull_from(&writer).await;
 
     owner.device.grant_role(owner.feed, vec![writer.device.get_identity().to_string()], Role::Reader).await.unwrap();
     writer.pull_from(&owner).await;
-    writer.publish_body(Body::Edit { target: own_post, text: "after the demotion".to_owned() }).await;
+    writer.publish_body(create_change(ChangeKind::Edit, own_post, "after the demotion")).await;
     owner.pull_from(&writer).await;
     assert_eq!(owner.get_text(target).await, (TextState::Original, "original".to_owned()));
     assert_eq!(owner.get_text(own_post).await, (TextState::Original, "before the demotion".to_owned()));
@@ -116,7 +121,7 @@ async fn every_arrival_order_renders_alike() {
     writer.change_post(ids[0], create_edit("edit 1")).await.unwrap();
     writer.change_post(ids[0], create_edit("edit 2")).await.unwrap();
     writer.change_post(ids[1], PostChange::Delete).await.unwrap();
-    writer.publish_body(Body::Edit { target: ids[1], text: "revived".to_owned() }).await;
+    writer.publish_body(create_change(ChangeKind::Edit, ids[1], "revived")).await;
     for (peer, index, is_hidden) in [(&owner, 2, true), (&admin, 2, true), (&owner, 2, false), (&admin, 3, true)] {
         peer.change_post(ids[index], PostChange::SetHidden { is_hidden }).await.unwrap();
     }
@@ -144,7 +149,7 @@ async fn every_arrival_order_renders_alike() {
 // posts ─┬─ revoke                        (owner)
 //        └─ hide ── edit ── deletion      (admin)
 #[tokio::test]
-async fn a_removed_member_can_only_delete_behind_its_revocation() {
+async fn a_removed_admins_concurrent_changes_stay_until_the_owner_undoes_them() {
     let owner = Peer::create("Wu Lin", None).await;
     let hidden = owner.publish_body(Body::from_text("visible")).await;
     let admin = owner.add_member("Zhao Min", Role::Admin).await;
@@ -157,9 +162,53 @@ async fn a_removed_member_can_only_delete_behind_its_revocation() {
     admin.change_post(deleted, PostChange::Delete).await.unwrap();
 
     owner.pull_from(&admin).await;
+    assert_eq!(owner.get_text(hidden).await, (TextState::Hidden, String::new()));
+    let undo_changes = |node: &mut crate::DeviceNode, now| {
+        let changes = node.list_revoked_changes(now, &super::ChangeFilter::default())?;
+        node.undo_changes(now, &changes.iter().map(|change| change.id).collect::<Vec<_>>())
+    };
+    assert_eq!(owner.device.call_and_commit(undo_changes).await, Ok(1));
     assert_eq!(owner.get_text(hidden).await, (TextState::Original, "visible".to_owned()));
-    assert_eq!(owner.get_text(edited).await, (TextState::Original, "original".to_owned()));
+    assert_eq!(owner.get_text(edited).await, (TextState::Edited, "rewritten".to_owned()));
     assert_eq!(owner.get_text(deleted).await, (TextState::Deleted, String::new()));
+}
+
+// post ─┬─ revoke, of either version ── grant     (owner)
+//       └─ edit of version 0.1                    (writer)
+#[tokio::test]
+async fn only_a_legacy_revocation_voids_a_legacy_edit_and_no_grant_revives_it() {
+    for (revocation_body, expected_text) in [(&[][..], "original"), (&[0], "rewritten")] {
+        let owner = Peer::create("Wu Lin", None).await;
+        let writer = owner.add_member("Zhao Min", Role::Writer).await;
+        let target = writer.publish_body(Body::from_text("original")).await;
+        owner.pull_from(&writer).await;
+        writer.publish_body(Body::LegacyChange { kind: ChangeKind::Edit, target, text: "rewritten".into() }).await;
+        let grant = owner.read_log().await.into_iter().find(|post| post.kind().name() == "grant").unwrap();
+        let kind = tangle_core::Kind::Revoke { identities: vec![writer.device.get_identity()], kept_role: None };
+        let header = tangle_core::Header { parents: vec![target], links: Vec::new(), kind, ..grant.header().clone() };
+        let secret_key = owner.device.call(|node, _| Ok(node.context.secret_key.clone())).await.unwrap();
+        let revocation = tangle_core::sign_post(header, bytes::Bytes::from(revocation_body), &secret_key).unwrap();
+        owner.device.import_posts(owner.feed, vec![revocation.into_post()]).await.unwrap();
+        owner.pull_from(&writer).await;
+        assert_eq!(owner.get_text(target).await.1, expected_text);
+        owner
+            .device
+            .grant_role(owner.feed, vec![writer.device.get_identity().to_string()], Role::Writer)
+            .await
+            .unwrap();
+        assert_eq!(owner.get_text(target).await.1, expected_text);
+    }
+}
+
+#[test]
+fn a_new_name_replaces_one_that_was_set_with_a_clock_ahead() {
+    let disk = std::sync::Arc::new(tangle_store::MemoryDisk::new());
+    let store = tangle_store::Store::open(disk, tangle_store::StoreOptions::for_device()).unwrap();
+    let create_time = |hour: u64| tangle_sync::Time { unix_ms: hour * 3_600_000, ..Default::default() };
+    let (mut node, _) =
+        crate::DeviceNode::create(create_time(108), store, [1; 32], "Old", None, Default::default()).unwrap();
+    node.set_display_name(create_time(100), "New").unwrap();
+    assert_eq!(node.get_display_name(), Some("New"));
 }
 
 #[tokio::test]
@@ -262,7 +311,7 @@ async fn a_lookup_after_a_restart_loads_only_the_graph_with_the_post() {
         let list_loaded = |node: &crate::DeviceNode| {
             [feed, other_feed].map(|feed| node.get_store().get_loaded_graph(&feed).is_some())
         };
-        assert!(matches!(node.find_post(&PostId([7; 32]).to_string(), None), Err(crate::Error::NotFound(_))));
+        assert_eq!(node.find_post(&PostId([7; 32]).to_string(), None).unwrap_err().get_kind(), ErrorKind::NotFound);
         assert_eq!(list_loaded(node), [false, false]);
         assert_eq!(node.find_post(&id.to_string()[..6].to_uppercase(), None)?, (feed, id));
         assert_eq!(list_loaded(node), [true, false]);

@@ -3,6 +3,7 @@
 use tangle_core::{IdentityId, PostId, PublicKey, TangleId, Verdict};
 
 use crate::OwnPostState;
+use crate::body::ChangeKind;
 
 /// A post with every edit, deletion and hiding applied.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,7 +20,7 @@ pub struct RenderedPost {
     pub state: TextState,
     pub reply_to: Option<PostId>,
     pub is_concurrent_with_revocation: bool,
-    /// Present if a key on this device signed the post.
+    /// Present if a key on this device signed the post or a change that is in effect: the least saved of those.
     pub own_state: Option<OwnPostState>,
 }
 
@@ -60,7 +61,7 @@ pub enum EventKind {
     Post,
     /// An edit, deletion or hiding of the message.
     Update,
-    /// A `revoke` or `key_notice`, which is the event's post. It can label earlier messages and void their changes.
+    /// A `revoke` or `key_notice`, which is the event's post. It can label earlier messages.
     Revocation,
 }
 
@@ -86,9 +87,52 @@ pub struct EventBatch {
 /// A change to a message.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PostChange {
-    Edit { text: String },
+    Edit {
+        text: String,
+    },
     Delete,
-    SetHidden { is_hidden: bool },
+    /// Undoes a deletion.
+    Restore,
+    SetHidden {
+        is_hidden: bool,
+    },
+}
+
+/// The changes that count for one message, and their effect.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChangeHistory {
+    /// In display order.
+    pub changes: Vec<PostId>,
+    /// Those that are concurrent with their signer's revocation.
+    pub labelled_changes: Vec<PostId>,
+    /// The winning edit, or the message itself.
+    pub text_source: PostId,
+    pub is_deleted: bool,
+    pub visibility: ChangeKind,
+}
+
+/// Selects among the changes of revoked keys and admins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ChangeFilter {
+    pub feed: Option<TangleId>,
+    pub key: Option<PublicKey>,
+    pub identity: Option<IdentityId>,
+    /// The earliest claimed time, by default seven days ago. A labelled change is selected whatever time it claims.
+    pub since_ms: Option<u64>,
+}
+
+/// A change whose key or admin role has since been revoked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RevokedChange {
+    pub id: PostId,
+    pub feed: TangleId,
+    pub target: PostId,
+    pub kind: ChangeKind,
+    pub identity: IdentityId,
+    pub author_name: String,
+    pub key: PublicKey,
+    pub timestamp: u64,
+    pub is_concurrent_with_revocation: bool,
 }
 
 /// A post of any kind and verdict.

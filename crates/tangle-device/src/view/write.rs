@@ -5,12 +5,14 @@ use tangle_core::{PostId, PublicKey, TangleId};
 use tangle_sync::Time;
 
 use super::PostChange;
-use super::changes::{Authority, ChangeKind, Outcome};
+use super::changes::Authority;
 use super::limits::MAX_TEXT_BYTES;
-use crate::body::Body;
-use crate::{DeviceNode, Error, PublishRequest, Result};
+use super::reader::FeedReader;
+use crate::body::{Body, ChangeKind, ChangedValue};
+use crate::error::ViewError;
+use crate::{DeviceNode, Result};
 
-/// Returns the body of a message for [`PublishRequest`], or [`Error::TooLarge`].
+/// Returns the body of a message for [`PublishRequest`](crate::PublishRequest).
 pub fn encode_message(text: String, reply_to: Option<PostId>) -> Result<Bytes> {
     check_text_size(&text)?;
     Ok(Body::Text { text, reply_to }.encode())
@@ -18,9 +20,41 @@ pub fn encode_message(text: String, reply_to: Option<PostId>) -> Result<Bytes> {
 
 fn check_text_size(text: &str) -> Result<()> {
     if text.len() > MAX_TEXT_BYTES {
-        return Err(Error::TooLarge(format!("text has {} bytes; the limit is {MAX_TEXT_BYTES}", text.len())));
+        return Err(ViewError::TextTooLarge { byte_count: text.len(), limit: MAX_TEXT_BYTES }.into());
     }
     Ok(())
+}
+
+/// A change that is ready to be signed.
+pub(super) struct ChangeDraft {
+    pub body: Bytes,
+    /// The target and its latest changes.
+    pub parents: Vec<u32>,
+}
+
+impl FeedReader<'_> {
+    /// Checks that this device's key, or `app_key`, may change `value` of the message at `target_index`.
+    pub fn check_change(&mut self, target_index: u32, value: ChangedValue, app_key: Option<PublicKey>) -> Result<()> {
+        let (identity, key) = (self.node.get_identity(), app_key.unwrap_or(self.node.get_key()));
+        Ok(self.read_graph(|graph| {
+            let authority = Authority { identity, key, is_app: app_key.is_some(), role: graph.get_role(&identity) };
+            authority.check_change(value, graph.get_author(target_index))
+        })??)
+    }
+
+    pub fn draft_change(&mut self, target_index: u32, kind: ChangeKind, text: String) -> Result<ChangeDraft> {
+        let changes = self.list_changes(target_index)?;
+        let (target, parents) = self.read_graph(|graph| {
+            // Direct parents, for each value, spare every peer a traversal when it compares the changes.
+            let list_latest = |value| {
+                let changes = changes.iter().filter(|change| change.kind.get_value() == value);
+                graph.list_maximal(&changes.map(|change| change.index).collect::<Vec<_>>())
+            };
+            let parents = ChangedValue::ALL.into_iter().flat_map(list_latest).chain([target_index]);
+            (graph.get_id(target_index), parents.collect())
+        })?;
+        Ok(ChangeDraft { body: Body::Change { kind, target, text }.encode(), parents })
+    }
 }
 
 impl DeviceNode {
@@ -34,33 +68,23 @@ impl DeviceNode {
         change: PostChange,
         app_key: Option<PublicKey>,
     ) -> Result<()> {
-        let body = match change {
-            PostChange::Edit { text } => check_text_size(&text).map(|()| Body::Edit { target, text })?,
-            PostChange::Delete => Body::Deletion { target },
-            PostChange::SetHidden { is_hidden } => Body::Hiding { target, is_hidden },
+        let (kind, text) = match change {
+            PostChange::Edit { text } => (ChangeKind::Edit, text),
+            PostChange::Delete => (ChangeKind::Delete, String::new()),
+            PostChange::Restore => (ChangeKind::Restore, String::new()),
+            PostChange::SetHidden { is_hidden: true } => (ChangeKind::Hide, String::new()),
+            PostChange::SetHidden { is_hidden: false } => (ChangeKind::Show, String::new()),
         };
-        let (kind, _) = ChangeKind::from_body(&body).expect("each of the bodies above is a change");
-        let (identity, key) = (self.get_identity(), app_key.unwrap_or(self.get_key()));
-        let outcome = self.read_feed(feed, |reader| {
-            let graph = reader.get_graph();
-            let index = reader.find_durable_index(&target).filter(|index| graph.is_content(*index));
-            let index = index.ok_or_else(|| Error::NotFound(format!("post {target} is not a shown message")))?;
-            let authority = Authority { identity, key, is_app: app_key.is_some(), role: graph.get_role(&identity) };
-            authority.check_change(kind, graph.get_author(index)).map_err(|reason| Error::Forbidden(reason.into()))?;
-            Ok(reader.index.changes.get_outcome(graph, index))
-        })?;
-        match (outcome, kind) {
-            (Outcome::Deleted, ChangeKind::Delete) => Ok(()),
-            (Outcome::Deleted, _) => Err(Error::Conflict(format!("post {target} has been deleted"))),
-            _ => {
-                let request = PublishRequest {
-                    bodies: vec![body.encode()],
-                    is_merge: true,
-                    app_key,
-                    ..PublishRequest::default()
-                };
-                self.publish(now, feed, request).map(drop)
+        check_text_size(&text)?;
+        let draft = self.read_feed(feed, |reader| {
+            let index = reader.find_message(&target)?;
+            reader.check_change(index, kind.get_value(), app_key)?;
+            match (reader.get_outcome(index)?.is_deleted(), kind) {
+                (true, ChangeKind::Delete) | (false, ChangeKind::Restore) => Ok(None),
+                (true, ChangeKind::Restore) | (false, _) => reader.draft_change(index, kind, text).map(Some),
+                (true, _) => Err(ViewError::PostDeleted { id: target }.into()),
             }
-        }
+        })?;
+        draft.map_or(Ok(()), |draft| self.publish_merge(now, feed, draft.body, &draft.parents, app_key))
     }
 }

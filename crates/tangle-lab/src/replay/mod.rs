@@ -1,5 +1,6 @@
-//! `tangle-lab replay`: judges test vectors with the product's ingest path and store.
+//! `tangle-lab replay`: authorizes test vectors with the product's ingest path and store.
 
+mod changes;
 mod delivery;
 mod scenario;
 mod signing;
@@ -67,20 +68,28 @@ pub fn run(args: Args, _output: Output) -> anyhow::Result<()> {
 pub fn replay_scenario(scenario: &Scenario, shuffle_seed: Option<u64>) -> anyhow::Result<Verdicts> {
     let signed = signing::sign_symbolic_posts(&scenario.posts);
     let mut store = delivery::deliver_posts(&signed.iter().flatten().cloned().collect::<Vec<_>>(), shuffle_seed)?;
-    let mut verdicts =
-        Verdicts { rejected: list_rejected(scenario, &signed, &mut store)?, order: Vec::new(), labelled: Vec::new() };
+    let mut verdicts = Verdicts {
+        rejected: list_rejected(scenario, &signed, &mut store)?,
+        order: Vec::new(),
+        labelled: Vec::new(),
+        changes: None,
+    };
 
     let pairs = signed.iter().zip(&scenario.posts);
     let names: HashMap<PostId, &String> =
         pairs.filter_map(|(post, symbolic)| Some((post.as_ref()?.id(), &symbolic.id))).collect();
-    if let Some((feed, _)) = names.iter().find(|(_, name)| ***name == scenario.feed)
-        && let Some(graph) = store.get_graph(feed)?
-    {
-        for index in graph.list_page_after(None, usize::MAX, PageFilter::AllKinds) {
-            let name = names[&graph.get_id(index)];
-            verdicts.order.push(name.clone());
-            verdicts.labelled.extend(graph.is_concurrent_with_revocation(index).then(|| name.clone()));
-        }
+    let Some((&feed, _)) = names.iter().find(|(_, name)| ***name == scenario.feed) else { return Ok(verdicts) };
+    let posts: Vec<_> = store.read_graph(&feed, |graph| {
+        let indexes = graph.list_page_after(None, usize::MAX, PageFilter::AllKinds).into_iter();
+        indexes.map(|index| (names[&graph.get_id(index)], graph.is_concurrent_with_revocation(index))).collect()
+    })?;
+    for (name, is_labelled) in posts {
+        verdicts.order.push(name.clone());
+        verdicts.labelled.extend(is_labelled.then(|| name.clone()));
+    }
+    let expects_changes = scenario.expected.as_ref().is_some_and(|expected| expected.changes.is_some());
+    if expects_changes || scenario.posts.iter().any(|post| post.change.is_some()) {
+        verdicts.changes = Some(changes::read_change_verdicts(store, scenario, &names, &verdicts.rejected)?);
     }
     Ok(verdicts)
 }
@@ -91,7 +100,7 @@ fn list_rejected(scenario: &Scenario, signed: &[Option<Post>], store: &mut Store
     let (mut rejected, mut deliverable) = (Vec::new(), HashSet::new());
     for (symbolic, post) in scenario.posts.iter().zip(signed) {
         let verdict = match post {
-            Some(post) => store.get_graph(&post.tangle())?.and_then(|graph| graph.get_verdict(&post.id())),
+            Some(post) => store.read_graph(&post.tangle(), |graph| graph.get_verdict(&post.id()))?,
             None => None,
         };
         let is_deliverable =

@@ -1,6 +1,9 @@
 //! The test-vector format: histories in which names stand for hashes and keys.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+use tangle_device::body::ChangeKind;
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Scenario {
@@ -29,6 +32,14 @@ pub struct SymbolicPost {
     pub subjects: Vec<String>,
     pub level: Option<String>,
     pub scope: Vec<String>,
+    pub change: Option<SymbolicChange>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct SymbolicChange {
+    #[serde(rename = "type")]
+    pub kind: ChangeKind,
+    pub target: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,4 +50,25 @@ pub struct Verdicts {
     pub order: Vec<String>,
     /// The posts of `order` that are `concurrent_with_revocation`.
     pub labelled: Vec<String>,
+    /// Present for a scenario with changes.
+    #[serde(flatten)]
+    pub changes: Option<ChangeVerdicts>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeVerdicts {
+    /// The changes that count, in input order.
+    pub counted: Vec<String>,
+    /// For each content post of the feed.
+    pub outcomes: BTreeMap<String, ChangeOutcome>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeOutcome {
+    /// The winning edit, or the post itself.
+    pub text: String,
+    pub is_deleted: bool,
+    pub visibility: ChangeKind,
+    /// In display order.
+    pub labelled_changes: Vec<String>,
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{Header, Kind, Post, PostId, SecretKey, sign_consent, sign_post};
+use tangle_device::body::Body;
 
 use super::scenario::SymbolicPost;
 
@@ -31,7 +32,11 @@ pub fn sign_symbolic_posts(posts: &[SymbolicPost]) -> Vec<Option<Post>> {
 
 fn iterate_references(post: &SymbolicPost) -> impl Iterator<Item = &String> {
     let lists = [&post.parents, &post.links, &post.subjects, &post.scope].into_iter().flatten();
-    lists.chain([&post.tangle, &post.identity]).chain(&post.key_proof).chain(&post.role_proof)
+    lists
+        .chain([&post.tangle, &post.identity])
+        .chain(&post.key_proof)
+        .chain(&post.role_proof)
+        .chain(post.change.iter().map(|change| &change.target))
 }
 
 struct Names {
@@ -73,7 +78,13 @@ impl Names {
             kind,
         };
         // The body keeps posts distinct whose other fields are equal.
-        let signed = sign_post(header, Bytes::from(post.id.clone()), self.get_key(&post.key)).ok()?;
+        let body = match &post.change {
+            Some(change) => {
+                Body::Change { kind: change.kind, target: self.get_id(&change.target), text: post.id.clone() }.encode()
+            }
+            None => Bytes::from(post.id.clone()),
+        };
+        let signed = sign_post(header, body, self.get_key(&post.key)).ok()?;
         self.ids.insert(post.id.clone(), signed.id());
         Some(signed.into_post())
     }

@@ -34,6 +34,11 @@ fn generated_scenarios_agree_in_any_order() {
 }
 
 #[test]
+fn change_scenarios_agree_in_any_order() {
+    assert_scenarios_agree(include_str!("../fixtures/change-scenarios.jsonl"), 15);
+}
+
+#[test]
 fn command_prints_verdicts_and_fails_only_on_a_wrong_expectation() {
     let mut scenario: serde_json::Value = serde_json::from_str(NAMED_SCENARIOS.lines().next().unwrap()).unwrap();
     let expected: Verdicts = serde_json::from_value(scenario["expected"].take()).unwrap();

@@ -19,6 +19,7 @@ mod relay;
 mod status;
 mod sync;
 mod ticket;
+mod undo;
 mod web;
 
 use crate::context::Context;
@@ -31,6 +32,7 @@ pub enum Command {
     Edit(post::EditArgs),
     Delete(post::DeleteArgs),
     Hide(post::HideArgs),
+    Undo(undo::Args),
     Feed(feed::Args),
     Device(device::Args),
     App(app::Args),
@@ -66,6 +68,7 @@ impl Command {
             Self::Edit(args) => post::run_edit(args, context).await,
             Self::Delete(args) => post::run_delete(args, context).await,
             Self::Hide(args) => post::run_hide(args, context).await,
+            Self::Undo(args) => undo::run(args, context).await,
             Self::Feed(args) => feed::run(args, context).await,
             Self::Device(args) => device::run(args, context).await,
             Self::App(args) => app::run(args, context).await,

@@ -52,10 +52,13 @@ pub struct EditArgs {
 ///
 /// Devices stop showing and returning its text. The signed post stays on the disks of devices and relays.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  tangle delete k3f9x")]
+#[command(after_help = "Examples:\n  tangle delete k3f9x\n  tangle delete k3f9x --undo")]
 pub struct DeleteArgs {
     /// The post's ID prefix, as `tangle log` shows it
     post: String,
+    /// Restore the deleted post
+    #[arg(long)]
+    undo: bool,
 }
 
 /// Hide a post from every member, as an admin
@@ -117,8 +120,9 @@ pub async fn run_edit(args: EditArgs, context: &Context) -> anyhow::Result<()> {
 
 pub async fn run_delete(args: DeleteArgs, context: &Context) -> anyhow::Result<()> {
     let path = format!("/v1/posts/{}", encode_component(&args.post));
-    let post = run_synced(context, async |session| session.client.call(Method::DELETE, &path).await).await?;
-    print_change(&post, "Deleted", context)
+    let (method, path) = if args.undo { (Method::POST, path + "/restorations") } else { (Method::DELETE, path) };
+    let post = run_synced(context, async |session| session.client.call(method, &path).await).await?;
+    print_change(&post, if args.undo { "Restored" } else { "Deleted" }, context)
 }
 
 pub async fn run_hide(args: HideArgs, context: &Context) -> anyhow::Result<()> {

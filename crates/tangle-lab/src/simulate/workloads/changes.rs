@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tangle_core::{Kind, Post, PostId, TangleId};
 use tangle_device::DeviceNode;
-use tangle_device::body::Body;
+use tangle_device::body::{Body, ChangeKind};
 use tangle_device::view::{PageCursor, PostChange, RenderedPost, TextState};
 use tangle_virtual::HostId;
 
@@ -74,9 +74,10 @@ fn change_post(world: &mut World) -> Result<()> {
 
 fn decode_change(post: &Post) -> Option<(PostId, Change)> {
     let (target, change_type) = match Body::decode(post.body().bytes()?)? {
-        Body::Edit { target, text } => (target, ChangeType::Edit(text)),
-        Body::Deletion { target } => (target, ChangeType::Delete),
-        Body::Hiding { target, is_hidden } => (target, if is_hidden { ChangeType::Hide } else { ChangeType::Show }),
+        Body::Change { kind: ChangeKind::Edit, target, text } => (target, ChangeType::Edit(text)),
+        Body::Change { kind: ChangeKind::Delete, target, .. } => (target, ChangeType::Delete),
+        Body::Change { kind: ChangeKind::Hide, target, .. } => (target, ChangeType::Hide),
+        Body::Change { kind: ChangeKind::Show, target, .. } => (target, ChangeType::Show),
         _ => return None,
     };
     Some((target, Change { post: post.clone(), change_type }))

@@ -1,0 +1,72 @@
+//! Reviewing and undoing the changes of revoked keys and admins.
+
+use std::fmt::Display;
+use std::str::FromStr;
+
+use axum::Json;
+use tangle_device::body;
+use tangle_device::view::{self, ChangeFilter};
+
+use crate::caller::Caller;
+use crate::convert::convert_all;
+use crate::error::{ApiError, ApiResult};
+use crate::extract::{JsonBody, Query};
+use crate::types::*;
+
+/// Lists the edits, deletions and hidings by revoked keys and admins that are in effect and that this person may undo.
+#[utoipa::path(get, path = "/v1/revoked-changes", params(RevokedChangeQuery), responses((status = 200, body = RevokedChangeList)))]
+pub async fn list_revoked_changes(
+    caller: Caller,
+    Query(query): Query<RevokedChangeQuery>,
+) -> ApiResult<Json<RevokedChangeList>> {
+    let (mut feed, mut person) = (None, query.person);
+    if let Some(query) = query.feed {
+        let feed = *feed.insert(caller.resolve_feed(&query).await?);
+        person = caller.resolve_people(feed, Vec::from_iter(person)).await?.pop();
+    }
+    let filter = ChangeFilter {
+        feed,
+        key: query.key.map(|key| parse_id("key", &key)).transpose()?,
+        identity: person.map(|person| parse_id("person", &person)).transpose()?,
+        since_ms: query.since,
+    };
+    let changes = caller.device.call(move |node, now| node.list_revoked_changes(now, &filter)).await?;
+    Ok(Json(RevokedChangeList { changes: convert_all(changes) }))
+}
+
+/// Undoes changes by signing new ones: all of them or none.
+#[utoipa::path(post, path = "/v1/reversals", request_body = ReversalRequest, responses((status = 200, body = Reversal)))]
+pub async fn undo_changes(caller: Caller, JsonBody(request): JsonBody<ReversalRequest>) -> ApiResult<Json<Reversal>> {
+    let ids = request.ids.iter().map(|id| parse_id("ids", id)).collect::<ApiResult<Vec<_>>>()?;
+    let change_count = caller.device.call_and_commit(move |node, now| node.undo_changes(now, &ids)).await?;
+    Ok(Json(Reversal { change_count: change_count as u64 }))
+}
+
+fn parse_id<T: FromStr<Err: Display>>(field: &str, text: &str) -> ApiResult<T> {
+    text.trim()
+        .parse()
+        .map_err(|error| ApiError::invalid_input(format!("{field} has the invalid ID {text:?}: {error}")))
+}
+
+impl From<view::RevokedChange> for RevokedChange {
+    fn from(change: view::RevokedChange) -> Self {
+        Self {
+            id: change.id.to_string(),
+            feed: change.feed.to_string(),
+            target: change.target.to_string(),
+            kind: match change.kind {
+                body::ChangeKind::Edit => ChangeKind::Edit,
+                body::ChangeKind::Restore => ChangeKind::Restore,
+                body::ChangeKind::Delete => ChangeKind::Delete,
+                body::ChangeKind::Show => ChangeKind::Show,
+                body::ChangeKind::Hide => ChangeKind::Hide,
+                body::ChangeKind::Remove => ChangeKind::Remove,
+            },
+            identity: change.identity.to_string(),
+            author_name: change.author_name,
+            key: change.key.to_string(),
+            timestamp: change.timestamp,
+            concurrent_with_revocation: change.is_concurrent_with_revocation,
+        }
+    }
+}

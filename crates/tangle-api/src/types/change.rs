@@ -1,0 +1,67 @@
+//! The changes of revoked keys and admins.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// The query of `GET /v1/revoked-changes`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct RevokedChangeQuery {
+    pub feed: Option<String>,
+    /// A whole key.
+    pub key: Option<String>,
+    /// A person's ID or, with `feed`, a name or ID prefix.
+    pub person: Option<String>,
+    /// The earliest claimed time, in Unix milliseconds; the default is seven days ago. A change that is concurrent with
+    /// the revocation is listed whatever time it claims.
+    #[param(maximum = 9_007_199_254_740_991_u64)]
+    pub since: Option<u64>,
+}
+
+/// The response of `GET /v1/revoked-changes`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RevokedChangeList {
+    pub changes: Vec<RevokedChange>,
+}
+
+/// An edit, deletion or hiding whose key or admin role has since been revoked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RevokedChange {
+    pub id: String,
+    pub feed: String,
+    /// The changed post.
+    pub target: String,
+    pub kind: ChangeKind,
+    pub identity: String,
+    pub author_name: String,
+    pub key: String,
+    pub timestamp: u64,
+    pub concurrent_with_revocation: bool,
+}
+
+/// What a change does to its post.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    Edit,
+    Restore,
+    Delete,
+    Show,
+    Hide,
+    Remove,
+}
+
+/// The body of `POST /v1/reversals`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReversalRequest {
+    /// The whole IDs of the changes to undo.
+    pub ids: Vec<String>,
+}
+
+/// The response of `POST /v1/reversals`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Reversal {
+    /// The new changes that were signed: one for each text, deletion or visibility that was set back.
+    pub change_count: u64,
+}
