@@ -113,3 +113,10 @@ That still missed the target by almost 2 MB, with 8.1 of 8.6 MB of code resident
 On the quiet VM, three alternating runs gave 16.7 MB (16.5-16.9) at 8916a1c and 13.4 MB (13.3-13.5) with the last build.
 A symbol's hash changes with every build, so the list has a wildcard in its place, which also pulls in unused instances of
 generic functions. Run the script again after large changes; a stale list only loses part of the gain.
+
+## Removed again
+
+The linker's function order needed a traced list of 2,135 symbols, which each rename made stale without any failure, and
+a linker script that some linkers refuse. It was deleted, with the relay's restart for huge pages, whose gain over many
+feeds was within the noise ([ingest.md](ingest.md)). Link-time optimization and a single codegen unit moved to the `dist`
+profile, because they made the README's first command compile for about four minutes.

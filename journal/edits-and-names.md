@@ -37,6 +37,22 @@ the label `concurrent_with_revocation` has no effect. The label is a function of
 The cost: an honest deletion, made offline on a device that is then revoked, is undone, and its text shows again until
 it is deleted from another device. A removed member cannot delete again, so their deletions count while their key is live.
 
+That cost was a fault: receiving a revocation made deleted text reappear for everyone. The third design never voids a
+change. Deletion became reversible, a change that has a revocation in its past overrides the revoked signer's changes,
+and `tangle undo` signs such changes. The outcome then depends only on the changes and their own pasts.
+
+It needs ancestry between arbitrary posts, which authorization never did. An honest change therefore names its target
+and the latest earlier changes as direct parents, so the comparison ends at the first step. Overriding is evaluated once
+for each pair of proofs, not for each pair of changes. The view agreed with the executable model on 301 generated
+scenarios with changes, delivered in shuffled order with restarts.
+
+Changes of version 0.1 had to stay as their readers last saw them. Marking only new revocations was not enough: the old
+rule asks whether the author can still write, so a new grant would have revived a voided edit. New grants carry the
+one-byte marker too.
+
+The index of changes and names moved from memory into the store's rows. Building it at each start visited every control
+post, which grows with a feed's membership.
+
 ## Names
 
 A name in a feed post would leave readers and silent members nameless. It is in the identity log instead, which every
