@@ -32,8 +32,6 @@ pub const MAX_PEER_TANGLE_CHANNELS: usize = 2;
 pub const MAX_PEER_QUEUE_BYTES: usize = 16 << 20;
 /// The most addresses from discovery that a device keeps.
 pub const MAX_DISCOVERED_ADDRESSES: usize = 256;
-/// A measured clock offset is applied to timestamps from this size.
-pub const MIN_CORRECTED_CLOCK_OFFSET: Duration = Duration::from_secs(30);
 
 /// The failure detection between two devices.
 pub(crate) const PEER_KEEPALIVE: Keepalive =

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tangle_sync::{Engine, Io, Refusal, RefusalCode, Time, send_relay_message};
+use tangle_sync::{Engine, Io, NetworkTime, Refusal, RefusalCode, Time, send_relay_message};
 
 use crate::mesh::Mesh;
 use crate::message::RelayMessage;
@@ -12,7 +12,12 @@ use crate::replication::RepairMessage;
 use crate::status::Counters;
 
 pub(crate) struct Context<'a> {
+    /// Its `unix_ms` is corrected if the other relays outvote this one's clock.
     pub now: Time,
+    /// The uncorrected clock.
+    pub wall_clock_ms: u64,
+    /// The median of the relays' clocks, once it is known.
+    pub network_time: Option<NetworkTime>,
     pub io: &'a mut dyn Io,
     pub mesh: &'a mut Mesh,
     pub engine: &'a mut Engine,

@@ -4,6 +4,7 @@
 //! `mesh` to `home` and the sync engine of the relay that `placement` selects, and `replication` copies the posts to the
 //! other homes. [`RelayServer`] runs the node on real sockets and a real disk, and [`operator`] manages a network.
 
+mod clock;
 mod config;
 mod context;
 mod gateway;
@@ -28,3 +29,4 @@ pub use options::RelayOptions;
 pub use placement::list_homes;
 pub use server::{RelayServer, ServerError, back_up_relay, check_relay};
 pub use status::{Counters, RelayStatus};
+pub use tangle_sync::is_clock_wrong;

@@ -146,9 +146,9 @@ pub const REQUEST_RESERVE: Rate = Rate::per_second(4 << 10, 256 << 10);
 pub const MIN_ADDRESS_RESERVE_BYTES_PER_DAY: u64 = 4 << 30;
 
 pub const MAX_MAILBOX_MESSAGE_BYTES: usize = 256 << 10;
-pub const MAX_MAILBOX_MESSAGES: usize = 1024;
-pub const MAX_MAILBOX_BYTES: usize = 4 << 20;
-pub const MAX_WATCHED_MAILBOXES: usize = 1024;
+pub const MAX_MAILBOX_MESSAGES: usize = 8192;
+/// A watcher gets a copy from each home, and those must fit [`MAX_DEVICE_QUEUE_BYTES`].
+pub const MAX_MAILBOX_BYTES: usize = 8 << 20;
 pub const MAILBOX_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
 /// The least time between the starts of two passes that offer all mailbox messages.
 pub const MAILBOX_OFFER_INTERVAL: Duration = Duration::from_secs(1);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{IdentityId, PostId, PublicKey, Receipt, SignedRoster, TangleId};
-use tangle_sync::{Features, MailboxId, Reader, Refusal};
+use tangle_sync::{Features, MailboxId, MailboxRemoval, Reader, Refusal};
 
 use crate::replication::RepairMessage;
 use crate::status::RelayStatus;
@@ -41,6 +41,10 @@ pub(crate) enum RelayMessage {
     /// From the operator: the network is new, so the relays that are unreachable have no posts.
     Bootstrap,
     Mailbox(MailboxRepair),
+    /// The sender's uncorrected wall clock.
+    Clock {
+        unix_ms: u64,
+    },
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -77,6 +81,8 @@ pub(crate) enum SessionRequest {
         message: Bytes,
     },
     MailboxWatch(MailboxId),
+    MailboxUnwatch(MailboxId),
+    MailboxRemove(MailboxRemoval),
     /// The device has disconnected.
     End,
     /// A message of a later release, which the receiver skips.

@@ -43,6 +43,8 @@ pub struct RelayStatus {
     pub commit_count: u64,
     pub write_failure_count: u64,
     pub damage_count: u64,
+    /// This relay's wall clock minus the median of the relays' clocks; `None` until another relay has reported.
+    pub clock_offset_ms: Option<i64>,
     pub counters: Counters,
 }
 

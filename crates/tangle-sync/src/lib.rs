@@ -4,6 +4,7 @@
 //! [`reconcile`] finds the difference of two sets when no checkpoint matches. [`Node`] and [`Io`] separate all of this
 //! from the driver that owns the sockets.
 
+mod clock;
 mod engine;
 pub mod limits;
 pub mod message;
@@ -13,14 +14,16 @@ pub mod reconcile;
 mod split_mix;
 mod token_bucket;
 
+pub use clock::{ClockBounds, NetworkTime, is_clock_wrong};
 pub use engine::{
     AcceptOptions, Admission, ConnectionStatistics, Engine, EngineEvent, OpenOptions, Readiness, StreamOffsets, Upload,
     admit_all,
 };
 pub use message::{
     Access, ChannelId, ChannelMessage, CloseReason, ControlMessage, Features, Frame, FrameError, Hello, HelloError,
-    KeyStatus, MailboxId, Open, Reader, Refusal, RefusalCode, SyncStatus, Violation, blind_tangle_id, decode_key_proof,
-    send_channel_body, send_channel_message, send_control_message, send_relay_message,
+    KeyStatus, MailboxId, MailboxRemoval, Open, Reader, Refusal, RefusalCode, SyncStatus, Violation, blind_tangle_id,
+    decode_key_proof, hash_mailbox_message, send_channel_body, send_channel_message, send_control_message,
+    send_relay_message,
 };
 pub use node::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Io, Keepalive, Node, Salt, Time};
 pub use split_mix::mix_bits;

@@ -141,3 +141,8 @@ pub const REFILL_RATE: Rate = Rate::per_second(20, 100);
 
 /// A device that refills a tangle keeps the tangle's other followers waiting for at most this long.
 pub const REFILL_TURN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A wall clock that is this far from the relays' time counts as wrong, and is corrected.
+pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(30);
+/// The most mailboxes that one connection watches.
+pub const MAX_WATCHED_MAILBOXES: usize = 1024;

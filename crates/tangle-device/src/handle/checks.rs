@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use super::Device;
 use super::directory::KEY_FILE_NAME;
 use super::driver::run_blocking;
-use crate::limits::MIN_CORRECTED_CLOCK_OFFSET;
 use crate::{Check, DeviceNode, Result, Status};
 
 /// How long the checks wait for a device that has just started to reach a relay and save its posts.
@@ -148,11 +147,11 @@ fn check_clock(status: &Status) -> Finding {
     };
     let offset = Duration::from_millis(offset_ms.unsigned_abs());
     let detail = format!(
-        "the clock is {:.1} s {} the relay's",
+        "the clock is {:.1} s {} the relays' time",
         offset.as_secs_f64(),
         if offset_ms > 0 { "behind" } else { "ahead of" }
     );
-    match offset < MIN_CORRECTED_CLOCK_OFFSET {
+    match offset < tangle_sync::limits::CLOCK_TOLERANCE {
         true => Ok(detail),
         false => create_failure(
             detail,

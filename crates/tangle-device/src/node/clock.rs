@@ -1,39 +1,63 @@
-//! The time for timestamps and expiries: the wall clock, corrected by the offset measured against the relays.
+//! The time for timestamps and expiries: the wall clock, unless it is far from the time that most relays agree on.
 
 use tangle_store::Store;
-use tangle_sync::Time;
+use tangle_sync::limits::CLOCK_TOLERANCE;
+use tangle_sync::{ClockBounds, NetworkTime, Time, is_clock_wrong};
 
 use super::values::Setting;
-use crate::limits::MIN_CORRECTED_CLOCK_OFFSET;
 
-/// The last measured offset if it was large enough to be applied, else `None`.
-const CLOCK_OFFSET: Setting<Option<i64>> = Setting::new("clock-offset/1");
+/// The wall clock and the relays' time at the last measurement, in Unix ms, if the wall clock was wrong then.
+const CORRECTION: Setting<Option<(u64, u64)>> = Setting::new("clock-correction/1");
 
 pub(crate) struct Clock {
+    /// What the relays have said in this run.
+    network_time: Option<NetworkTime>,
+    correction: Option<(u64, u64)>,
     offset_ms: Option<i64>,
 }
 
 impl Clock {
     pub fn load(store: &Store) -> Self {
-        Self { offset_ms: CLOCK_OFFSET.get(store).flatten() }
+        Self { network_time: None, correction: CORRECTION.get(store).flatten(), offset_ms: None }
     }
 
-    /// Returns the wall clock, corrected by the last measured offset if that is large.
     pub fn get_time_ms(&self, now: Time) -> u64 {
-        now.unix_ms.saturating_add_signed(self.get_applied_offset_ms().unwrap_or(0))
+        if let Some(network_time) = self.network_time {
+            return network_time.get_time_ms(now);
+        }
+        let Some((wall_clock_ms, network_ms)) = self.correction else { return now.unix_ms };
+        // The clock may have been set right since the previous run. Of the readings with and without the correction,
+        // the earliest possible one never dates a post in the future.
+        let readings = [now.unix_ms, now.unix_ms.saturating_add(network_ms).saturating_sub(wall_clock_ms)];
+        let earliest_ms = network_ms.saturating_sub(CLOCK_TOLERANCE.as_millis() as u64 / 2);
+        readings.into_iter().filter(|&reading| reading >= earliest_ms).min().unwrap_or(network_ms)
     }
 
-    /// Returns a relay's clock minus this device's clock, as last measured.
+    /// Tells whether `unix_ms` has passed by the relays' time. What cannot be undone never rests on the wall clock alone.
+    pub fn has_passed(&self, now: Time, unix_ms: u64) -> bool {
+        self.network_time.is_some_and(|network_time| network_time.get_time_ms(now) >= unix_ms)
+    }
+
+    /// Returns the relays' time minus the wall clock, if a relay has answered in this run.
     pub fn get_offset_ms(&self) -> Option<i64> {
         self.offset_ms
     }
 
-    pub fn record_relay_time(&mut self, store: &mut Store, now: Time, relay_unix_ms: u64) {
-        self.offset_ms = relay_unix_ms.checked_signed_diff(now.unix_ms);
-        CLOCK_OFFSET.put(store, &self.get_applied_offset_ms());
+    pub fn record_relay_time(&mut self, store: &mut Store, now: Time, bounds: ClockBounds) {
+        self.network_time = Some(NetworkTime { bounds, measurement_time: now.monotonic });
+        self.offset_ms = None;
+        self.update_offset(store, now);
     }
 
-    fn get_applied_offset_ms(&self) -> Option<i64> {
-        self.offset_ms.filter(|offset| u128::from(offset.unsigned_abs()) >= MIN_CORRECTED_CLOCK_OFFSET.as_millis())
+    /// Stores the correction after a new measurement or a step of the wall clock.
+    pub fn update_offset(&mut self, store: &mut Store, now: Time) {
+        let Some(network_time) = self.network_time else { return };
+        let offset_ms = network_time.get_offset_ms(now);
+        if self.offset_ms.replace(offset_ms).is_none_or(|previous| is_clock_wrong(previous.saturating_sub(offset_ms))) {
+            let correction = is_clock_wrong(offset_ms).then(|| (now.unix_ms, network_time.get_time_ms(now)));
+            if std::mem::replace(&mut self.correction, correction) != correction {
+                CORRECTION.put(store, &correction);
+            }
+        }
     }
 }

@@ -44,6 +44,7 @@ impl Node for DeviceNode {
     }
 
     fn flush(&mut self, now: Time, io: &mut dyn Io) {
+        self.context.clock.update_offset(self.context.engine.get_store_mut(), now);
         self.handle_engine_events(now, io);
         loop {
             self.commits.retry_failed_writes(self.context.get_store_mut(), now);

@@ -3,6 +3,7 @@
 mod support;
 
 mod backlog;
+mod clocks;
 mod connection;
 mod damage;
 mod feed_list;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tangle_core::{PostId, Receipt, TangleId};
-use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
+use tangle_sync::limits::{MAX_RECEIPT_REQUEST_IDS, MAX_WATCHED_MAILBOXES};
 use tangle_sync::{
     ConnectionId, ControlMessage, MailboxId, Refusal, RefusalCode, send_control_message, send_relay_message,
 };
@@ -14,14 +14,13 @@ use super::rate_limit::Traffic;
 use super::session::{Session, send_request};
 use crate::context::Context;
 use crate::limits::{
-    MAILBOX_COST_FACTOR, MAX_MAILBOX_MESSAGE_BYTES, MAX_SESSION_RECEIPTS, MAX_WATCHED_MAILBOXES, POLICY_RETRY_DELAY,
-    REQUEST_COST_BYTES,
+    MAILBOX_COST_FACTOR, MAX_MAILBOX_MESSAGE_BYTES, MAX_SESSION_RECEIPTS, POLICY_RETRY_DELAY, REQUEST_COST_BYTES,
 };
 use crate::mesh::CachedHomes;
 use crate::message::{RelayMessage, SessionRequest};
 
-/// What the verification of a presented receipt costs against the upload rates.
-const RECEIPT_COST_BYTES: u64 = 4096;
+/// What the verification of a signature costs against the upload rates.
+const SIGNATURE_COST_BYTES: u64 = 4096;
 
 impl Gateway {
     pub(super) fn handle_request(
@@ -33,7 +32,9 @@ impl Gateway {
     ) {
         let (cost, traffic) = match &message {
             ControlMessage::MailboxPut { .. } => (length as u64 * MAILBOX_COST_FACTOR, Traffic::Upload),
-            ControlMessage::Receipt(_) => (length as u64 + RECEIPT_COST_BYTES, Traffic::Request),
+            ControlMessage::Receipt(_) | ControlMessage::MailboxRemove(_) => {
+                (length as u64 + SIGNATURE_COST_BYTES, Traffic::Request)
+            }
             _ => (length as u64 + REQUEST_COST_BYTES, Traffic::Request),
         };
         let result = self.charge_session(context, connection, cost, traffic);
@@ -53,6 +54,18 @@ impl Gateway {
             }
             ControlMessage::MailboxPut { mailbox, message } => put_message(context, connection, mailbox, message),
             ControlMessage::MailboxWatch { mailbox } => session.add_watch(context, connection, mailbox),
+            ControlMessage::MailboxUnwatch { mailbox } => {
+                for relay in session.mailboxes.remove(&mailbox).unwrap_or_default() {
+                    send_request(context, relay, connection, SessionRequest::MailboxUnwatch(mailbox));
+                }
+                Ok(())
+            }
+            ControlMessage::MailboxRemove(removal) => {
+                for relay in context.mesh.list_available(&removal.mailbox, &mut CachedHomes::default()) {
+                    send_request(context, relay, connection, SessionRequest::MailboxRemove(removal.clone()));
+                }
+                Ok(())
+            }
             _ => Ok(()),
         });
         if let Err(refusal) = result {
@@ -98,7 +111,7 @@ impl Session {
             return Err(context.create_refusal(RefusalCode::MailboxLimit, reason, POLICY_RETRY_DELAY));
         }
         let relays = self.mailboxes.entry(mailbox).or_default();
-        for relay in context.mesh.list_active(&mailbox, &mut CachedHomes::default()) {
+        for relay in context.mesh.list_available(&mailbox, &mut CachedHomes::default()) {
             send_request(context, relay, connection, SessionRequest::MailboxWatch(mailbox));
             if !relays.contains(&relay) {
                 relays.push(relay);
@@ -110,7 +123,7 @@ impl Session {
     /// Tells the relays that have become active for a watched mailbox of the watch.
     pub(super) fn watch_mailboxes(&mut self, context: &mut Context, connection: ConnectionId) {
         for (mailbox, relays) in &mut self.mailboxes {
-            for relay in context.mesh.list_active(mailbox, &mut CachedHomes::default()) {
+            for relay in context.mesh.list_available(mailbox, &mut CachedHomes::default()) {
                 if !relays.contains(&relay) {
                     relays.push(relay);
                     send_request(context, relay, connection, SessionRequest::MailboxWatch(*mailbox));
@@ -153,7 +166,7 @@ fn put_message(
         let reason = format!("a mailbox message of {length} bytes exceeds the limit of {MAX_MAILBOX_MESSAGE_BYTES}");
         return Err(context.create_refusal(RefusalCode::SizeLimit, reason, POLICY_RETRY_DELAY));
     }
-    for relay in context.mesh.list_active(&mailbox, &mut CachedHomes::default()) {
+    for relay in context.mesh.list_available(&mailbox, &mut CachedHomes::default()) {
         send_request(context, relay, connection, SessionRequest::MailboxPut { mailbox, message: message.clone() });
     }
     Ok(())

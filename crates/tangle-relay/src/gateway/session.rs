@@ -7,8 +7,8 @@ use bytes::Bytes;
 use tangle_core::{IdentityId, PostId, PublicKey};
 use tangle_sync::limits::GATEWAY_KEEPALIVE;
 use tangle_sync::{
-    CloseReason, ConnectionId, ConnectionInfo, ControlMessage, Features, Frame, Hello, KeyStatus, MailboxId, Reader,
-    Refusal, RefusalCode, Salt, send_control_message,
+    ClockBounds, CloseReason, ConnectionId, ConnectionInfo, ControlMessage, Features, Frame, Hello, KeyStatus,
+    MailboxId, Reader, Refusal, RefusalCode, Salt, send_control_message,
 };
 
 use super::Gateway;
@@ -90,9 +90,19 @@ impl Gateway {
         if let Err(refusal) = self.admit_session(context, connection, identity, proof_bytes) {
             return self.close_with_refusal(context, connection, refusal);
         }
+        if let Some(time) = context.network_time {
+            send_control_message(context.io, connection, &ControlMessage::Clock(time.get_bounds(context.now)));
+        }
         self.pending_sessions.insert(connection, context.now.monotonic + AUTHENTICATION_TIMEOUT);
         if self.start_timeout.is_none() {
             self.reroute_session(context, connection, &BTreeSet::new());
+        }
+    }
+
+    pub fn announce_time(&self, context: &mut Context, bounds: ClockBounds) {
+        let connections: BTreeSet<_> = self.sessions.keys().copied().collect();
+        for connection in connections {
+            send_control_message(context.io, connection, &ControlMessage::Clock(bounds));
         }
     }
 
@@ -237,7 +247,7 @@ impl Gateway {
         send_control_message(
             context.io,
             connection,
-            &ControlMessage::Welcome { unix_ms: context.now.unix_ms, status, features: Features::SUPPORTED },
+            &ControlMessage::Welcome { status, features: Features::SUPPORTED },
         );
         let routes: Vec<_> = session.routes.values().copied().collect();
         if !self.confirm_speculation(context, connection) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tangle_store::Store;
-use tangle_sync::{ConnectionId, MailboxId, RefusalCode};
+use tangle_sync::{ConnectionId, MailboxId, MailboxRemoval, RefusalCode, hash_mailbox_message};
 
 use super::mailbox_repair::MailboxScan;
 use super::{Client, decode_number, list_clients_on};
@@ -28,7 +28,14 @@ pub(super) struct Mailboxes {
     watched: BTreeMap<Client, BTreeSet<MailboxId>>,
     /// The size of all stored messages, which `remove_expired_messages` first computes at the start.
     pub stored_bytes: usize,
+    sizes: BTreeMap<MailboxId, MailboxSize>,
     pub scan: MailboxScan,
+}
+
+#[derive(Clone, Copy, Default)]
+struct MailboxSize {
+    message_count: usize,
+    byte_count: usize,
 }
 
 impl Mailboxes {
@@ -47,14 +54,13 @@ impl Mailboxes {
         message: Bytes,
         retention: Duration,
     ) -> Result<(), &'static str> {
-        let key = get_message_key(&MessageName { mailbox, hash: blake3::hash(&message).into() });
+        let key = get_message_key(&MessageName { mailbox, hash: hash_mailbox_message(&message) });
         let store = context.engine.get_store();
         let previous_expiry_ms = store.get_value(&key).and_then(decode_number);
         if previous_expiry_ms.is_none() {
-            let stored = list_messages(store, &mailbox);
-            let mailbox_bytes = stored.iter().map(|message| message.len()).sum::<usize>() + message.len();
-            if stored.len() >= MAX_MAILBOX_MESSAGES
-                || mailbox_bytes > MAX_MAILBOX_BYTES
+            let size = self.sizes.get(&mailbox).copied().unwrap_or_default();
+            if size.message_count >= MAX_MAILBOX_MESSAGES
+                || size.byte_count + message.len() > MAX_MAILBOX_BYTES
                 || message.len() > MAX_MAILBOX_MESSAGE_BYTES
             {
                 return Err("the mailbox is full");
@@ -62,7 +68,7 @@ impl Mailboxes {
             if !self.has_room(context, message.len()) {
                 return Err("the relay's mailbox storage is full");
             }
-            self.stored_bytes += message.len() + MESSAGE_OVERHEAD_BYTES;
+            self.count_message(mailbox, message.len());
         }
         let expiry_ms = (context.now.unix_ms + retention.as_millis() as u64).max(previous_expiry_ms.unwrap_or(0));
         context.engine.get_store_mut().put_value(&key, [&expiry_ms.to_le_bytes()[..], &message].concat());
@@ -96,14 +102,14 @@ impl Mailboxes {
         }
     }
 
+    pub fn remove_watch(&mut self, client: Client, mailbox: MailboxId) {
+        remove_member(&mut self.watchers, &mailbox, &client);
+        remove_member(&mut self.watched, &client, &mailbox);
+    }
+
     pub fn remove_watcher(&mut self, client: Client) {
         for mailbox in self.watched.remove(&client).unwrap_or_default() {
-            if let Some(watchers) = self.watchers.get_mut(&mailbox) {
-                watchers.remove(&client);
-                if watchers.is_empty() {
-                    self.watchers.remove(&mailbox);
-                }
-            }
+            remove_member(&mut self.watchers, &mailbox, &client);
         }
     }
 
@@ -113,19 +119,48 @@ impl Mailboxes {
         }
     }
 
+    pub fn remove_messages(&mut self, context: &mut Context, removal: &MailboxRemoval) {
+        let (store, mailbox) = (context.engine.get_store_mut(), removal.mailbox);
+        let Some(size) = self.sizes.get_mut(&mailbox).filter(|_| removal.verify()) else { return };
+        for key in removal.hashes.iter().map(|&hash| get_message_key(&MessageName { mailbox, hash })) {
+            if let Some((_, message)) = store.get_value(&key).and_then(split_value) {
+                size.message_count = size.message_count.saturating_sub(1);
+                size.byte_count = size.byte_count.saturating_sub(message.len());
+                self.stored_bytes = self.stored_bytes.saturating_sub(message.len() + MESSAGE_OVERHEAD_BYTES);
+                store.delete_value(&key);
+            }
+        }
+    }
+
+    /// Also counts the remaining messages. A clock that no other relay confirms deletes nothing.
     pub fn remove_expired_messages(&mut self, context: &mut Context) {
+        let now_ms = context.network_time.map_or(0, |time| time.get_bounds(context.now).earliest_ms);
         let store = context.engine.get_store_mut();
         let mut expired_keys = Vec::new();
-        self.stored_bytes = 0;
+        (self.stored_bytes, self.sizes) = (0, BTreeMap::new());
         for (key, value) in store.list_values(MAILBOX_PREFIX) {
-            match decode_number(value) {
-                Some(expiry_ms) if expiry_ms > context.now.unix_ms => {
-                    self.stored_bytes += value.len() - EXPIRY_BYTES + MESSAGE_OVERHEAD_BYTES;
+            match split_value(value).zip(key[MAILBOX_PREFIX.len()..].first_chunk()) {
+                Some(((expiry_ms, message), mailbox)) if expiry_ms > now_ms => {
+                    self.count_message(*mailbox, message.len())
                 }
                 _ => expired_keys.push(key.to_vec()),
             }
         }
         expired_keys.iter().for_each(|key| store.delete_value(key));
+    }
+
+    fn count_message(&mut self, mailbox: MailboxId, message_bytes: usize) {
+        let size = self.sizes.entry(mailbox).or_default();
+        size.message_count += 1;
+        size.byte_count += message_bytes;
+        self.stored_bytes += message_bytes + MESSAGE_OVERHEAD_BYTES;
+    }
+}
+
+/// Removes `member` from the set at `key`, and that set if it becomes empty.
+fn remove_member<K: Ord, T: Ord>(sets: &mut BTreeMap<K, BTreeSet<T>>, key: &K, member: &T) {
+    if sets.get_mut(key).is_some_and(|set| set.remove(member) && set.is_empty()) {
+        sets.remove(key);
     }
 }
 

@@ -37,7 +37,7 @@ impl Mailboxes {
         }
         let mut offers = BTreeMap::<RelayId, Vec<MessageName>>::new();
         for names in names.chunk_by(|left, right| left.mailbox == right.mailbox) {
-            for relay in context.mesh.list_active(&names[0].mailbox, &mut CachedHomes::default()) {
+            for relay in context.mesh.list_available(&names[0].mailbox, &mut CachedHomes::default()) {
                 offers.entry(relay).or_default().extend(names);
             }
         }

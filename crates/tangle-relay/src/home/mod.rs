@@ -79,6 +79,8 @@ impl Home {
             }
             SessionRequest::MailboxWatch(mailbox) => self.mailboxes.add_watcher(context, client, mailbox),
             SessionRequest::Unknown => {}
+            SessionRequest::MailboxUnwatch(mailbox) => self.mailboxes.remove_watch(client, mailbox),
+            SessionRequest::MailboxRemove(removal) => self.mailboxes.remove_messages(context, &removal),
             SessionRequest::End => {
                 self.authenticator.remove_client(replication, client);
                 self.mailboxes.remove_watcher(client);

@@ -12,6 +12,7 @@ use tangle_sync::{
 };
 
 use super::Roles;
+use crate::clock::FleetClock;
 use crate::context::Context;
 use crate::mesh::MeshEvent;
 use crate::message::RelayMessage;
@@ -149,6 +150,7 @@ impl Roles {
                 self.gateway.handle_response(context, relay, ConnectionId(session), response);
             }
             RelayMessage::Repair(message) => self.replication.handle_message(context, relay, message),
+            RelayMessage::Clock { unix_ms } => self.clock.record_reading(context, relay, unix_ms),
             RelayMessage::Mailbox(message) => self.home.handle_mailbox_repair(context, relay, message),
             RelayMessage::Health(health) => {
                 context.mesh.set_health(context.io, relay, health);
@@ -222,6 +224,7 @@ impl Roles {
             self.home.handle_view_change();
             let relay = match event {
                 MeshEvent::LinkUp(relay) => {
+                    FleetClock::send_report(context, relay);
                     self.replication.handle_link_up(context, relay);
                     relay
                 }

@@ -16,6 +16,7 @@ use tangle_sync::{ConnectionId, Engine, Event, Io, Node, Reader, Time};
 
 use self::connections::ConnectionTable;
 use self::disk_monitor::DiskMonitor;
+use crate::clock::FleetClock;
 use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::home::Home;
@@ -49,6 +50,7 @@ struct Roles {
     disk: DiskMonitor,
     gateway: Gateway,
     home: Home,
+    clock: FleetClock,
     replication: Replication,
     /// The reader of the last `ProxiedOpen`.
     last_reader: Reader,
@@ -96,6 +98,7 @@ impl RelayNode {
             disk: DiskMonitor::default(),
             gateway: Gateway::default(),
             home: Home::default(),
+            clock: FleetClock::default(),
             last_reader: Reader::Relay,
             absent_keys,
             call_time: None,
@@ -170,8 +173,11 @@ impl RelayNode {
         driver: &mut dyn Io,
         action: impl FnOnce(&mut Roles, &mut Context) -> T,
     ) -> T {
+        let network_time = self.roles.clock.get_median();
         let mut context = Context {
-            now,
+            now: Time { unix_ms: network_time.map_or(now.unix_ms, |time| time.get_time_ms(now)), ..now },
+            wall_clock_ms: now.unix_ms,
+            network_time,
             io: &mut LoopbackIo { driver, queue: &mut self.loopback },
             mesh: &mut self.mesh,
             engine: &mut self.engine,
@@ -271,6 +277,9 @@ impl Roles {
             self.absent_keys = absent_keys;
         }
         self.connections.close_expired(context);
+        if let Some(bounds) = self.clock.update_median(context) {
+            self.gateway.announce_time(context, bounds);
+        }
         self.gateway.handle_tick(context);
         self.home.handle_tick(context);
         self.replication.handle_tick(context);

@@ -68,6 +68,7 @@ impl Roles {
             graph_memory_bytes: statistics.graph_memory_bytes as u64,
             send_queue_bytes: self.gateway.get_send_queue_bytes() as u64,
             held_bytes: statistics.held_bytes as u64,
+            clock_offset_ms: self.clock.get_offset_ms(),
             mailbox_bytes: self.home.get_mailbox_bytes() as u64,
             disk_bytes: statistics.disk_bytes,
             committed_post_count: statistics.committed_post_count,

@@ -4,11 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{IdentityId, KeyProof, KeyProofError, PostId, PublicKey, Receipt, SignedRoster, TangleId};
 
-use super::{Features, Refusal};
+use super::{Features, MailboxId, MailboxRemoval, Refusal};
+use crate::ClockBounds;
 use crate::node::Salt;
-
-/// Names a mailbox: a hash of the secret in an invite.
-pub type MailboxId = [u8; 32];
 
 /// A message about a whole connection between a device and its gateway, or between two devices.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,7 +15,6 @@ pub enum ControlMessage {
     Hello(Hello),
     /// A gateway's answer to `Hello`, sent again if the status changes.
     Welcome {
-        unix_ms: u64,
         status: KeyStatus,
         features: Features,
     },
@@ -43,6 +40,12 @@ pub enum ControlMessage {
     Refused(Refusal),
     /// A message between two devices, which the device crate defines.
     Peer(Bytes),
+    /// From a gateway that knows the relays' time: before `Welcome`, and whenever that time changes.
+    Clock(ClockBounds),
+    MailboxUnwatch {
+        mailbox: MailboxId,
+    },
+    MailboxRemove(MailboxRemoval),
     /// Asks the gateway for `Homes`.
     HomesRequest(Vec<TangleId>),
     /// For each tangle, the relays that the gateway now passes a `ReceiptRequest` to.

@@ -10,15 +10,17 @@ mod channel;
 mod control;
 mod features;
 mod frame;
+mod mailbox;
 mod refusal;
 
 pub use channel::{
     Access, ChannelMessage, CloseReason, Open, Reader, ShortDigest, SyncStatus, blind_tangle_id, shorten_digest,
 };
-pub use control::{ControlMessage, Hello, HelloError, KeyStatus, MailboxId, decode_key_proof};
+pub use control::{ControlMessage, Hello, HelloError, KeyStatus, decode_key_proof};
 pub use features::Features;
 pub use frame::{
     ChannelId, Frame, FrameError, send_channel_body, send_channel_message, send_control_message, send_relay_message,
 };
 pub(crate) use frame::{encode_value, send_broadcast};
+pub use mailbox::{MailboxId, MailboxRemoval, hash_mailbox_message};
 pub use refusal::{Refusal, RefusalCode, Violation};

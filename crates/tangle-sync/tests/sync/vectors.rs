@@ -44,7 +44,7 @@ fn list_control_frames() -> Vec<Value> {
             roster_version: 300,
             salt: SALT,
         }),
-        ControlMessage::Welcome { unix_ms: 1_800_000_000_000, status: KeyStatus::Revoked, features: FEATURES },
+        ControlMessage::Welcome { status: KeyStatus::Revoked, features: FEATURES },
         ControlMessage::Roster(SignedRoster::sign(Roster { version: 1, relays: vec![relay] }, &key).unwrap()),
         ControlMessage::ReceiptRequest(vec![(ID, PostId([0x33; 32]))]),
         ControlMessage::Receipt(Receipt::sign(vec![ID], &key)),
@@ -53,6 +53,12 @@ fn list_control_frames() -> Vec<Value> {
         ControlMessage::MailboxMessage { mailbox, message: bytes.clone() },
         ControlMessage::Refused(create_refusal()),
         ControlMessage::Peer(bytes),
+        ControlMessage::Clock(tangle_sync::ClockBounds {
+            earliest_ms: 1_800_000_000_000,
+            latest_ms: 1_800_000_000_020,
+        }),
+        ControlMessage::MailboxUnwatch { mailbox },
+        ControlMessage::MailboxRemove(tangle_sync::MailboxRemoval::sign(&key, vec![[0x44; 32]])),
     ];
     messages.iter().map(|message| describe_frame(message, |io| send_control_message(io, CONNECTION, message))).collect()
 }

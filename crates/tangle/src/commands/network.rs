@@ -243,6 +243,19 @@ fn find_report<'a>(status: &'a NetworkStatus, relay: &RelayInfo) -> Option<&'a R
     status.relays.iter().find(|report| report.relay.key == relay.key)
 }
 
+/// Returns nothing unless the relay's clock is wrong.
+fn format_clock_warning(offset_ms: Option<i64>) -> String {
+    let Some(offset_ms) = offset_ms.filter(|&offset_ms| tangle_relay::is_clock_wrong(offset_ms)) else {
+        return String::new();
+    };
+    let offset = Duration::from_secs(offset_ms.unsigned_abs().saturating_add(500) / 1000);
+    let direction = if offset_ms > 0 { "ahead of" } else { "behind" };
+    format!(
+        "; its clock is {} {direction} the others: turn on time synchronization",
+        humantime::format_duration(offset)
+    )
+}
+
 fn format_status(status: &NetworkStatus) -> String {
     let width = status.relays.iter().map(|report| report.relay.address.len()).max().unwrap_or(0).max(5);
     let mut text =
@@ -262,7 +275,10 @@ fn format_status(status: &NetworkStatus) -> String {
                     None if found.is_store_complete => "ready",
                     None => "ready, with a new disk that awaits the unreachable relays",
                 };
-                (counts.map(|count| count.to_string()), state.to_owned())
+                (
+                    counts.map(|count| count.to_string()),
+                    format!("{state}{}", format_clock_warning(found.clock_offset_ms)),
+                )
             }
             None => {
                 (["-"; 4].map(String::from), format!("unreachable: {}", report.error.as_deref().unwrap_or_default()))

@@ -263,7 +263,7 @@ impl Gateway {
         let session = self.session.as_mut()?;
         session.refusal = None;
         match message {
-            ControlMessage::Welcome { unix_ms, status, features: _ } => {
+            ControlMessage::Welcome { status, features: _ } => {
                 if session.key_status.replace(status).is_none() {
                     tracing::info!(address = session.address, ?status, "connected to a relay");
                     let round_trip = now.monotonic.saturating_sub(session.hello_time);
@@ -272,11 +272,12 @@ impl Gateway {
                 }
                 self.refusal = None;
                 self.dialer.record_success();
-                if session.is_trusted {
-                    context.clock.record_relay_time(context.engine.get_store_mut(), now, unix_ms);
-                }
                 context.record_change();
             }
+            ControlMessage::Clock(bounds) if session.is_trusted => {
+                context.clock.record_relay_time(context.engine.get_store_mut(), now, bounds);
+            }
+            ControlMessage::Clock(_) => {}
             ControlMessage::Roster(roster) => match self.adopt_roster(context, roster) {
                 Ok(()) if self.trust_session_if_listed() => {}
                 Ok(()) => self.close_session(context, now, "the relay is not in the roster"),

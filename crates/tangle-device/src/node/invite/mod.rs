@@ -170,7 +170,9 @@ impl DeviceNode {
     /// Watches the mailboxes of the unexpired invites, and returns whether there are any.
     fn refresh_issued_invites(&mut self, now: Time, io: &mut dyn Io, gateway: Option<ConnectionId>) -> bool {
         let now_ms = self.context.clock.get_time_ms(now);
-        let is_obsolete = |invite: &IssuedInvite| invite.get_rendezvous().expires_ms + RETENTION_MS < now_ms;
+        let is_obsolete = |invite: &IssuedInvite| {
+            self.context.clock.has_passed(now, invite.get_rendezvous().expires_ms + RETENTION_MS)
+        };
         for (mailbox, _) in self.invites.issued.extract_if(.., |_, invite| is_obsolete(invite)) {
             ISSUED_INVITES.delete(self.context.engine.get_store_mut(), &mailbox);
             device::ACCEPTANCES.delete(self.context.engine.get_store_mut(), &mailbox);
