@@ -2,18 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use serde::Serialize;
 
 use crate::check::{CheckDepth, check_records};
-use crate::disk::{Disk, FileName, read_if_intact};
-use crate::limits::MAX_BACKUP_ATTEMPTS;
-use crate::log::recovery::{check_format_file, write_format_file};
-use crate::log::snapshot::SNAPSHOT_FILES;
+use crate::disk::{Disk, FileName, TreeName, is_data_loss, read_if_intact};
+use crate::format::{read_format_version, write_format_file};
+use crate::limits::{MAX_BACKUP_ATTEMPTS, MAX_MAINTENANCE_STEP_BYTES};
+use crate::migration::version_1::SNAPSHOT_FILES;
 use crate::{Result, StoreError};
+
+/// The unit in which disks lose data.
+const SECTOR_BYTES: usize = 512;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct BackupReport {
+    /// Segments and packs.
     pub segment_count: usize,
     pub byte_count: u64,
 }
@@ -22,75 +27,107 @@ pub struct BackupReport {
 /// everything that was durable when the call began. Open a running store's directory with `FileDisk::open_read_only`.
 ///
 /// A damaged store is copied as it is, and the call then fails with `BackupDamaged`.
-pub fn back_up_store(source: &dyn Disk, destination: &dyn Disk) -> Result<BackupReport> {
-    check_format_file(source)?;
+pub fn back_up_store(source: &dyn Disk, destination: Arc<dyn Disk>) -> Result<BackupReport> {
+    let version = read_format_version(source)?;
     if !destination.list_files()?.is_empty() {
         return Err(StoreError::DestinationNotEmpty);
     }
     let mut copied_lengths = BTreeMap::new();
     for _ in 0..MAX_BACKUP_ATTEMPTS {
-        let snapshots = read_snapshots(source)?;
-        copy_segments(source, destination, &mut copied_lengths)?;
-        // A segment that a snapshot needs is deleted only after that snapshot is replaced.
-        if read_snapshots(source)? != snapshots {
+        let roots = read_root_files(source)?;
+        copy_files(source, &*destination, &mut copied_lengths)?;
+        // A file that a root file needs is deleted only after that one is replaced.
+        if read_root_files(source)? != roots {
             continue;
         }
         let unsynced = read_if_intact(source, FileName::Unsynced, 0)?;
         let mut byte_count = copied_lengths.values().sum();
-        for (name, snapshot) in snapshots.into_iter().chain(unsynced.map(|contents| (FileName::Unsynced, contents))) {
-            destination.replace_file(name, &snapshot)?;
-            byte_count += snapshot.len() as u64;
+        for (name, contents) in roots.into_iter().chain(unsynced.map(|contents| (FileName::Unsynced, contents))) {
+            destination.replace_file(name, &contents)?;
+            byte_count += contents.len() as u64;
         }
         // The format file comes last, so that an interrupted backup is never taken for a store.
         destination.sync_directory()?;
-        write_format_file(destination)?;
-        let problems = check_records(destination, CheckDepth::Ids)?.problems;
-        if !problems.is_empty() {
-            return Err(StoreError::BackupDamaged { problems });
-        }
-        return Ok(BackupReport { segment_count: copied_lengths.len(), byte_count });
+        write_format_file(&*destination, version)?;
+        check_copy(source, &destination, find_last_segment(copied_lengths.keys()))?;
+        let segment_count = copied_lengths.keys().filter(|name| !matches!(name, FileName::Run(..))).count();
+        return Ok(BackupReport { segment_count, byte_count });
     }
     Err(StoreError::BackupInterrupted { attempt_count: MAX_BACKUP_ATTEMPTS })
 }
 
-fn read_snapshots(source: &dyn Disk) -> io::Result<Vec<(FileName, Vec<u8>)>> {
-    let read_snapshot = |name| Ok(read_if_intact(source, name, 0)?.map(|snapshot| (name, snapshot)));
-    SNAPSHOT_FILES.into_iter().map(read_snapshot).filter_map(io::Result::transpose).collect()
+fn check_copy(source: &dyn Disk, copy: &Arc<dyn Disk>, last_segment: Option<FileName>) -> Result<()> {
+    let report = check_records(copy, CheckDepth::Ids)?;
+    let mut problems = report.problems;
+    if let Some(name) = last_segment.filter(|_| report.torn_bytes > 0) {
+        // A commit that was being written has been completed since.
+        let offset = copy.get_length(name)?.saturating_sub(report.torn_bytes);
+        let tail = copy.read_to_end(name, offset)?;
+        let has_zeroed_sector = tail.split(|byte| *byte != 0).any(|zeros| zeros.len() >= SECTOR_BYTES);
+        if has_zeroed_sector && read_if_intact(source, name, offset)? == Some(tail) {
+            problems.push(format!("{name} has zeros in place of its last commits, from offset {offset}"));
+        }
+    }
+    if problems.is_empty() { Ok(()) } else { Err(StoreError::BackupDamaged { problems }) }
 }
 
-/// Reads a segment whose padding is being overwritten. One read could see zeros in place of a frame and then the next
-/// frame, which recovery takes for damage. A second read differs from it within those zeros.
-fn read_stable_prefix(source: &dyn Disk, name: FileName) -> io::Result<Vec<u8>> {
-    let (mut first, second) = (source.read_to_end(name, 0)?, source.read_to_end(name, 0)?);
-    first.truncate(first.iter().zip(&second).take_while(|(left, right)| left == right).count());
-    Ok(first)
+/// Reads the files that say which others are needed. The rows of tangles are left out, and derived again on use.
+fn read_root_files(source: &dyn Disk) -> io::Result<Vec<(FileName, Vec<u8>)>> {
+    let names = [FileName::Manifest(TreeName::Index), FileName::Catalog].into_iter().chain(SNAPSHOT_FILES);
+    let read_file = |name| Ok(read_if_intact(source, name, 0)?.map(|contents| (name, contents)));
+    names.map(read_file).filter_map(io::Result::transpose).collect()
 }
 
-/// Makes the segments of `destination` equal to those of `source`. Only the last one of a pass can have been growing.
-fn copy_segments(
+fn find_last_segment<'a>(names: impl IntoIterator<Item = &'a FileName>) -> Option<FileName> {
+    names.into_iter().filter(|name| matches!(name, FileName::Segment(_))).max().copied()
+}
+
+/// Makes the segments, packs and index runs of `destination` equal to those of `source`.
+fn copy_files(
     source: &dyn Disk,
     destination: &dyn Disk,
     copied_lengths: &mut BTreeMap<FileName, u64>,
 ) -> io::Result<()> {
-    let mut segments = source.list_files()?;
-    segments.retain(|name| matches!(name, FileName::Segment(_)));
-    let last_copied = copied_lengths.keys().next_back().copied();
-    for (name, _) in copied_lengths.extract_if(.., |name, _| Some(*name) == last_copied || !segments.contains(name)) {
-        destination.remove_file(name)?;
-    }
-    for &name in &segments {
-        if copied_lengths.contains_key(&name) {
-            continue;
-        }
-        let is_last = segments.last() == Some(&name);
-        match if is_last { read_stable_prefix(source, name) } else { source.read_to_end(name, 0) } {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            result => {
-                let contents = result?;
-                destination.replace_file(name, &contents)?;
-                copied_lengths.insert(name, contents.len() as u64);
-            }
+    let mut names = source.list_files()?;
+    names.retain(|name| matches!(name, FileName::Segment(_) | FileName::Pack(_) | FileName::Run(TreeName::Index, _)));
+    // The log comes last, so that it has the erasure of any bytes that were zeroed before they were copied.
+    names.sort_by_key(|name| matches!(name, FileName::Segment(_)));
+    // The last segment of a pass may have changed without growing.
+    let (last_copied, last_segment) = (find_last_segment(copied_lengths.keys()), find_last_segment(&names));
+    let is_outdated = |name: &FileName, length: &mut u64| {
+        Some(*name) == last_copied || source.get_length(*name).ok() != Some(*length)
+    };
+    copied_lengths.extract_if(.., is_outdated).try_for_each(|(name, _)| destination.remove_file(name))?;
+    names.retain(|name| !copied_lengths.contains_key(name));
+    for name in names {
+        let result = match Some(name) == last_segment {
+            true => copy_stable_prefix(source, destination, name),
+            false => copy_file(source, destination, name),
+        };
+        match result {
+            // The file was removed meanwhile.
+            Err(error) if is_data_loss(&error) => drop(destination.remove_file(name)),
+            result => drop(copied_lengths.insert(name, result?)),
         }
     }
     Ok(())
+}
+
+fn copy_file(source: &dyn Disk, destination: &dyn Disk, name: FileName) -> io::Result<u64> {
+    let length = source.get_length(name)?;
+    destination.create_file(name)?;
+    for offset in (0..length).step_by(MAX_MAINTENANCE_STEP_BYTES) {
+        let mut buffer = vec![0; (length - offset).min(MAX_MAINTENANCE_STEP_BYTES as u64) as usize];
+        source.read_at(name, offset, &mut buffer)?;
+        destination.write_at(name, offset, &buffer)?;
+    }
+    destination.sync_file(name).map(|()| length)
+}
+
+/// Copies a segment whose padding is being overwritten. One read could see padding in place of a frame and then the
+/// next frame, which recovery takes for damage. A second read differs from it within that padding.
+fn copy_stable_prefix(source: &dyn Disk, destination: &dyn Disk, name: FileName) -> io::Result<u64> {
+    let (first, second) = (source.read_to_end(name, 0)?, source.read_to_end(name, 0)?);
+    let length = first.iter().zip(&second).take_while(|(left, right)| left == right).count();
+    destination.replace_file(name, &first[..length]).map(|()| length as u64)
 }

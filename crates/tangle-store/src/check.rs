@@ -1,14 +1,19 @@
 //! The offline integrity check.
 
+use std::sync::Arc;
+
 use serde::Serialize;
 use tangle_core::{Post, TangleId, verify_posts};
 
-use crate::disk::{Disk, read_if_intact};
-use crate::limits::MAX_BATCH_POSTS;
-use crate::log::recovery::Recovery;
-use crate::log::snapshot::{SNAPSHOT_FILES, decode_snapshot};
+use crate::disk::{Disk, FileName, TreeName};
+use crate::format::read_format_version;
+use crate::index::catalog::Catalog;
+use crate::index::recovery::Recovery;
+use crate::limits::{FORMAT_VERSION, MAX_BATCH_POSTS};
 use crate::reader::TangleReader;
-use crate::{Result, StoreError};
+use crate::salvage::Salvaged;
+use crate::tree::DamagedRows;
+use crate::{Result, StoreError, StoreOptions};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct CheckReport {
@@ -23,29 +28,39 @@ pub struct CheckReport {
     pub problems: Vec<String>,
 }
 
-/// Reads every live record, recomputes every post ID and verifies every signature. It changes nothing.
-pub fn check_store(disk: &dyn Disk) -> Result<CheckReport> {
-    check_records(disk, CheckDepth::Signatures)
-}
-
 #[derive(Clone, Copy)]
 pub(crate) enum CheckDepth {
     Ids,
     Signatures,
 }
 
-pub(crate) fn check_records(disk: &dyn Disk, depth: CheckDepth) -> Result<CheckReport> {
-    let Recovery { index, report: open_report, mut problems, .. } = Recovery::read_disk(disk, false)?;
-    if open_report.was_empty {
-        return Err(StoreError::NotAStore);
+/// Reads every post, recomputes its ID and verifies its signature. It changes nothing, except that it first migrates a
+/// store of an older format.
+pub fn check_store(disk: Arc<dyn Disk>) -> Result<CheckReport> {
+    check_records(&disk, CheckDepth::Signatures)
+}
+
+pub(crate) fn check_records(disk: &Arc<dyn Disk>, depth: CheckDepth) -> Result<CheckReport> {
+    if read_format_version(&**disk)? < FORMAT_VERSION {
+        crate::format::prepare_store(disk)?;
     }
-    for name in SNAPSHOT_FILES {
-        let problem = format!("{name} fails its checksum");
-        let is_damaged =
-            read_if_intact(disk, name, 0)?.is_some_and(|snapshot| decode_snapshot(&snapshot, false).is_none());
-        if is_damaged && !problems.contains(&problem) {
-            problems.push(problem);
+    let mut files = disk.list_files()?;
+    match check_files(disk, &files, depth) {
+        Err(StoreError::Io(error)) if DamagedRows::find_in(&error).is_some() => {
+            files.retain(|name| *name != FileName::Manifest(TreeName::Index));
+            let mut report = check_files(disk, &files, depth)?;
+            report.problems.push(error.to_string());
+            Ok(report)
         }
+        result => result,
+    }
+}
+
+fn check_files(disk: &Arc<dyn Disk>, files: &[FileName], depth: CheckDepth) -> Result<CheckReport> {
+    let options = StoreOptions { max_memtable_bytes: usize::MAX, ..StoreOptions::for_relay() };
+    let Recovery { index, report: open_report, mut problems, .. } = Recovery::read_disk(disk, files, &options)?;
+    if !Catalog::read_file(&**disk, index.header.marker)?.is_intact {
+        problems.push(format!("{} is missing or damaged", FileName::Catalog));
     }
     let mut report = CheckReport {
         tangle_count: index.tangles.len(),
@@ -54,10 +69,9 @@ pub(crate) fn check_records(disk: &dyn Disk, depth: CheckDepth) -> Result<CheckR
         problems,
         ..CheckReport::default()
     };
-    for (&number, indexed) in &index.tangles {
-        let Some(id) = indexed.id else { continue };
-        let reader = TangleReader { disk, id, number, indexed };
-        let (intact_count, count) = (count_intact_posts(reader, depth)?, indexed.get_count());
+    for (number, indexed) in index.tangles {
+        let Some(reader) = TangleReader::new(index.tree.get_reader(), number, indexed) else { continue };
+        let (id, intact_count, count) = (reader.id, count_intact_posts(&reader, depth)?, reader.indexed.count);
         report.post_count += u64::from(intact_count);
         let problem = if intact_count < count {
             format!("tangle {id}: {} of {count} posts are damaged", count - intact_count)
@@ -72,14 +86,18 @@ pub(crate) fn check_records(disk: &dyn Disk, depth: CheckDepth) -> Result<CheckR
     Ok(report)
 }
 
-fn count_intact_posts(reader: TangleReader, depth: CheckDepth) -> Result<u32> {
+fn count_intact_posts(reader: &TangleReader, depth: CheckDepth) -> Result<u32> {
     let count_valid = |posts: Vec<Post>| match depth {
         CheckDepth::Ids => posts.len(),
         CheckDepth::Signatures => verify_posts(posts).0.len(),
     };
-    let (mut batch, mut intact_count) = (Vec::<Post>::new(), 0);
-    reader.scan_posts(None, |_, posts| {
-        batch.extend(posts);
+    let (mut batch, mut intact_count) = (Vec::new(), 0);
+    reader.scan_posts(|_, entries| {
+        batch.extend(
+            entries
+                .into_iter()
+                .filter_map(|(_, entry)| if let Salvaged::Post(post) = entry { Some(post) } else { None }),
+        );
         if batch.len() >= MAX_BATCH_POSTS {
             intact_count += count_valid(std::mem::take(&mut batch));
         }

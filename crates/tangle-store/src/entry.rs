@@ -3,8 +3,11 @@
 //! Everything that a valid content post refers to is an earlier entry of the same log, so it is stored as a log index.
 //! The tangle, identity and key follow from the log and the key proof, and are not stored.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tangle_core::{
     BodyDigest, Graph, Header, Kind, Post, PostBody, PostDecoder, PostEncoder, PostId, Signature, TangleId,
     append_serialized,
@@ -14,16 +17,24 @@ use crate::serialization::take_value;
 
 const SIGNATURE_BYTES: usize = 64;
 
+/// The start of a referenced post's ID. If damage takes that post, this recognizes it when it arrives again.
+pub(crate) type Hint = [u8; 2];
+/// Matches any post.
+pub(crate) const UNKNOWN_HINT: Hint = [0; 2];
+
+/// A content post's signature and body.
+pub(crate) type Payload = (Signature, PostBody);
+
 /// The order of variants and fields is part of the format.
 #[derive(Serialize, Deserialize)]
-enum EntryHeader {
-    /// Followed by the post as a self-contained stream of `length` bytes.
-    Control {
-        length: u32,
-    },
-    /// Followed by the parents and the links, each as its distance back from this entry.
+enum EntryHeader<'a> {
+    /// The post as a self-contained stream.
+    Control(&'a [u8]),
+    /// Followed by the parents and links as distances back from this entry, and by the hints.
     Content(ContentFields),
     Merge(ContentFields),
+    DetachedContent(ContentFields),
+    DetachedMerge(ContentFields),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -32,17 +43,20 @@ pub(crate) struct ContentFields {
     pub timestamp: u64,
     pub key_proof: u32,
     pub role_proof: u32,
-    body_length: u32,
-    parent_count: u16,
-    link_count: u16,
+    pub parent_count: u16,
+    pub link_count: u16,
 }
 
 pub(crate) struct ContentEntry<'a> {
     pub fields: ContentFields,
     pub is_merge: bool,
+    /// The slot has the body's digest in place of the body.
+    pub is_detached: bool,
     pub parents: &'a [u32],
     pub links: &'a [u32],
-    payload_offset: usize,
+    /// One for each item of `iterate_references`.
+    pub hints: &'a [Hint],
+    pub slot_index: usize,
 }
 
 pub(crate) enum Entry<'a> {
@@ -67,44 +81,62 @@ impl IndexResolver for Graph {
     }
 }
 
+pub(crate) fn get_hint(id: &PostId) -> Hint {
+    [id.0[0], id.0[1].max(1)]
+}
+
 /// Appends the metadata of `post`, which is entry `index` of `graph`.
 pub(crate) fn encode_metadata(graph: &Graph, index: u32, post: &Post, output: &mut Vec<u8>) {
     let header = post.header();
     if header.kind.is_control() {
         let mut encoded = Vec::new();
         PostEncoder::new().encode(post, &mut encoded);
-        append_serialized(&EntryHeader::Control { length: encoded.len() as u32 }, output);
-        return output.extend_from_slice(&encoded);
+        return Entry::Control(&encoded).encode(index, output);
     }
     let (key_proof, role_proof) = graph.get_proof_indexes(index);
-    let fields = ContentFields {
-        id: post.id(),
-        timestamp: header.timestamp,
-        key_proof,
-        role_proof,
-        body_length: post.body().len() as u32 | if post.body().is_detached() { DETACHED_FLAG } else { 0 },
-        parent_count: header.parents.len() as u16,
-        link_count: header.links.len() as u16,
-    };
-    let is_merge = matches!(header.kind, Kind::Merge);
-    append_serialized(&if is_merge { EntryHeader::Merge(fields) } else { EntryHeader::Content(fields) }, output);
-    for ancestor in graph.get_parents(index).iter().chain(graph.get_links(index)) {
-        append_serialized(&(index - ancestor), output);
+    let (parent_count, link_count) = (header.parents.len() as u16, header.links.len() as u16);
+    let references = header.key_proof.iter().chain(&header.role_proof).chain(&header.parents).chain(&header.links);
+    Entry::Content(ContentEntry {
+        fields: ContentFields {
+            id: post.id(),
+            timestamp: header.timestamp,
+            key_proof,
+            role_proof,
+            parent_count,
+            link_count,
+        },
+        is_merge: matches!(header.kind, Kind::Merge),
+        is_detached: post.body().is_detached(),
+        parents: graph.get_parents(index),
+        links: graph.get_links(index),
+        hints: &references.map(get_hint).collect::<SmallVec<[Hint; 16]>>(),
+        slot_index: 0,
+    })
+    .encode(index, output);
+}
+
+/// Appends the contents of a slot.
+pub(crate) fn encode_payload(signature: &Signature, body: &PostBody, output: &mut Vec<u8>) {
+    output.extend_from_slice(&signature.0);
+    match body {
+        PostBody::Present(bytes) => output.extend_from_slice(bytes),
+        PostBody::Detached(digest) => append_serialized(digest, output),
     }
 }
 
-pub(crate) fn get_payload_length(post: &Post) -> usize {
-    if post.kind().is_control() { 0 } else { SIGNATURE_BYTES + post.body().bytes().map_or(HASH_BYTES, Bytes::len) }
+pub(crate) fn estimate_payload_bytes(post: &Post) -> usize {
+    if post.kind().is_control() {
+        0
+    } else {
+        SIGNATURE_BYTES + post.body().bytes().map_or(size_of::<BodyDigest>(), Bytes::len)
+    }
 }
 
-pub(crate) fn encode_payload(post: &Post, output: &mut Vec<u8>) {
-    if !post.kind().is_control() {
-        output.extend_from_slice(&post.signature().0);
-        output.extend_from_slice(match post.body() {
-            PostBody::Present(bytes) => bytes,
-            PostBody::Detached(digest) => &digest.hash,
-        });
-    }
+pub(crate) fn decode_payload(slot: &Bytes, is_detached: bool) -> Option<Payload> {
+    let (signature, body) = slot.split_first_chunk::<SIGNATURE_BYTES>()?;
+    let body =
+        if is_detached { PostBody::Detached(postcard::from_bytes(body).ok()?) } else { slot.slice_ref(body).into() };
+    Some((Signature(*signature), body))
 }
 
 /// Copies `encoded`, so that a post that stays in a graph does not keep a read buffer allocated.
@@ -112,63 +144,91 @@ pub(crate) fn decode_control_post(encoded: &[u8]) -> Option<Post> {
     PostDecoder::new().decode(Bytes::copy_from_slice(encoded)).ok()?.pop()
 }
 
-/// Decodes the metadata of one record, entry by entry.
+/// Lists those of the encoded `entries` that were stored without their bodies. Returns `None` if one is malformed.
+pub(crate) fn list_detached_indexes(entries: &[u8], range: Range<u32>) -> Option<Vec<u32>> {
+    let (mut decoder, mut indexes) = (EntryDecoder::new(entries), Vec::new());
+    for index in range {
+        if matches!(decoder.decode_entry(index)?, Entry::Content(entry) if entry.is_detached) {
+            indexes.push(index);
+        }
+    }
+    Some(indexes)
+}
+
+/// Decodes the entries of one record, one by one.
 pub(crate) struct EntryDecoder<'a> {
-    metadata: &'a [u8],
-    payload_offset: usize,
-    ancestors: Vec<u32>,
+    input: &'a [u8],
+    slot_count: usize,
+    ancestors: SmallVec<[u32; 16]>,
 }
 
 impl<'a> EntryDecoder<'a> {
-    pub fn new(metadata: &'a [u8]) -> Self {
-        Self { metadata, payload_offset: 0, ancestors: Vec::new() }
+    pub fn new(input: &'a [u8]) -> Self {
+        Self { input, slot_count: 0, ancestors: SmallVec::new() }
     }
 
     /// Decodes the next entry, whose log index is `index`. Returns `None` if it is malformed.
     pub fn decode_entry(&mut self, index: u32) -> Option<Entry<'_>> {
-        let (fields, is_merge) = match take_value(&mut self.metadata)? {
-            EntryHeader::Control { length } => return self.metadata.split_off(..length as usize).map(Entry::Control),
-            EntryHeader::Content(fields) => (fields, false),
-            EntryHeader::Merge(fields) => (fields, true),
+        let (fields, is_merge, is_detached) = match take_value(&mut self.input)? {
+            EntryHeader::Control(encoded) => return Some(Entry::Control(encoded)),
+            EntryHeader::Content(fields) => (fields, false, false),
+            EntryHeader::Merge(fields) => (fields, true, false),
+            EntryHeader::DetachedContent(fields) => (fields, false, true),
+            EntryHeader::DetachedMerge(fields) => (fields, true, true),
         };
         self.ancestors.clear();
         for _ in 0..u32::from(fields.parent_count) + u32::from(fields.link_count) {
-            self.ancestors.push(index.checked_sub(take_value(&mut self.metadata)?)?);
+            self.ancestors.push(index.checked_sub(take_value(&mut self.input)?)?);
         }
+        let hints = self.input.split_off(..(2 + self.ancestors.len()) * size_of::<Hint>())?.as_chunks().0;
         let (parents, links) = self.ancestors.split_at(fields.parent_count.into());
-        let payload_offset = self.payload_offset;
-        self.payload_offset += SIGNATURE_BYTES + fields.get_stored_body_length();
-        Some(Entry::Content(ContentEntry { fields, is_merge, parents, links, payload_offset }))
-    }
-}
-
-/// Set in `body_length` if the payload has the body's hash in place of the body.
-const DETACHED_FLAG: u32 = 1 << 20;
-const HASH_BYTES: usize = 32;
-
-impl ContentFields {
-    fn get_stored_body_length(&self) -> usize {
-        if self.body_length >= DETACHED_FLAG { HASH_BYTES } else { self.body_length as usize }
+        let slot_index = self.slot_count;
+        self.slot_count += 1;
+        Some(Entry::Content(ContentEntry { fields, is_merge, is_detached, parents, links, hints, slot_index }))
     }
 }
 
 impl ContentEntry<'_> {
-    /// Returns this entry's signature and body within its record's `payload`.
-    pub fn split_payload(&self, payload: &Bytes) -> Option<(Signature, PostBody)> {
-        let stored =
-            payload.get(self.payload_offset..)?.get(..SIGNATURE_BYTES + self.fields.get_stored_body_length())?;
-        let (signature, body) = stored.split_first_chunk::<SIGNATURE_BYTES>()?;
-        let body = match self.fields.body_length.checked_sub(DETACHED_FLAG) {
-            Some(length) => PostBody::Detached(BodyDigest { length, hash: body.try_into().ok()? }),
-            None => payload.slice_ref(body).into(),
-        };
-        Some((Signature(*signature), body))
+    /// Yields the log indexes of the key proof, the role proof, the parents and the links.
+    pub fn iterate_references(&self) -> impl Iterator<Item = u32> {
+        [self.fields.key_proof, self.fields.role_proof]
+            .into_iter()
+            .chain(self.parents.iter().chain(self.links).copied())
     }
 }
 
 impl Entry<'_> {
+    pub fn encode(&self, index: u32, output: &mut Vec<u8>) {
+        let entry = match self {
+            Self::Control(encoded) => return append_serialized(&EntryHeader::Control(encoded), output),
+            Self::Content(entry) => entry,
+        };
+        let create_header = match (entry.is_merge, entry.is_detached) {
+            (false, false) => EntryHeader::Content,
+            (true, false) => EntryHeader::Merge,
+            (false, true) => EntryHeader::DetachedContent,
+            (true, true) => EntryHeader::DetachedMerge,
+        };
+        append_serialized(&create_header(entry.fields), output);
+        entry.parents.iter().chain(entry.links).for_each(|ancestor| append_serialized(&(index - ancestor), output));
+        output.extend_from_slice(entry.hints.as_flattened());
+    }
+
+    /// Returns `None` if the entry is malformed.
+    pub fn compute_id(&self) -> Option<PostId> {
+        match self {
+            Self::Control(encoded) => decode_control_post(encoded).as_ref().map(Post::id),
+            Self::Content(entry) => Some(entry.fields.id),
+        }
+    }
+
     /// Rebuilds the post. Returns `None` if something that it needs is lost, or if it does not hash to its stored ID.
-    pub fn build_post(&self, tangle: TangleId, payload: Option<&Bytes>, resolver: &impl IndexResolver) -> Option<Post> {
+    pub fn build_post(
+        &self,
+        tangle: TangleId,
+        payload: Option<Payload>,
+        resolver: &impl IndexResolver,
+    ) -> Option<Post> {
         let entry = match self {
             Self::Control(encoded) => return decode_control_post(encoded),
             Self::Content(entry) => entry,
@@ -193,7 +253,7 @@ impl Entry<'_> {
             role_proof: Some(resolver.resolve_id(entry.fields.role_proof)?),
             kind: if entry.is_merge { Kind::Merge } else { Kind::Content },
         };
-        let (signature, body) = entry.split_payload(payload?)?;
+        let (signature, body) = payload?;
         let post = Post::new(header, body, signature).ok()?;
         (post.id() == entry.fields.id).then_some(post)
     }

@@ -33,6 +33,10 @@ pub enum StoreError {
     /// [`StoreEvent::Loaded`](crate::StoreEvent::Loaded) of `tangle`.
     #[error("a part of tangle {tangle} is being read from the disk; retry later")]
     Loading { tangle: TangleId },
+    #[error(
+        "cannot migrate the store to the present format, which needs about {needed_bytes} free bytes: {cause}; the store is unchanged"
+    )]
+    MigrationFailed { needed_bytes: u64, cause: io::Error },
     #[error("the backup destination already contains a store; use an empty directory")]
     DestinationNotEmpty,
     #[error("the store is damaged, and the backup has only what is intact: {}", problems.join("; "))]

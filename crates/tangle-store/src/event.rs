@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tangle_core::{PostId, Rejection, TangleId};
+use tangle_core::{BodyDigest, PostId, Rejection, TangleId};
 
 /// The caller's tag for the origin of a submission. The store only hands it back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,6 +31,8 @@ pub enum StoreEvent {
     /// Every post of a submission that the store keeps, duplicates and held posts included, is durable.
     /// It follows the submission's `Committed` events. A tangle's `submit` calls are reported in order.
     Ingested { submission: SubmissionId, tangle: TangleId, source: Source, report: IngestReport },
+    /// The bodies that `put_bodies` accepted for the entries `indexes` are durable and readable.
+    BodiesCommitted { tangle: TangleId, indexes: Vec<u32> },
     /// Everything that was inserted, put or deleted before the barrier was requested is durable.
     BarrierReached { barrier: BarrierId },
     /// The job that `request_graph` started has ended.
@@ -72,6 +74,14 @@ pub struct Arrival {
     pub range: Range<u32>,
 }
 
+/// A log entry that lacks its body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MissingBody {
+    pub index: u32,
+    pub id: PostId,
+    pub digest: BodyDigest,
+}
+
 /// What opening a store found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct OpenReport {
@@ -82,7 +92,7 @@ pub struct OpenReport {
     /// Bytes at the end of the log that are no valid frame: an interrupted commit, or a durable one that was damaged
     /// later. Each open reports some of them until the next commit is durable.
     pub torn_bytes: u64,
-    /// Bytes of the log that were replayed after the snapshot.
+    /// Bytes of the log that were replayed after the last flush of the index.
     pub replayed_bytes: u64,
 }
 
@@ -102,7 +112,7 @@ pub struct StoreStatistics {
     pub graph_memory_bytes: usize,
     pub pending_bytes: usize,
     pub held_bytes: usize,
-    /// The size of the log and the snapshots.
+    /// The size of the log, the catalog and the indexes.
     pub disk_bytes: u64,
     pub verified_count: u64,
     pub committed_post_count: u64,

@@ -7,15 +7,11 @@ use std::{fmt, io};
 use tangle_core::TangleId;
 
 use crate::disk::{Disk, FileName};
-use crate::log::compaction::CompactionStep;
-use crate::log::index::{Change, Index};
-use crate::log::record::TangleNumber;
-use crate::log::scrub::{ScrubCursor, ScrubStep, scrub_records};
-use crate::log::snapshot::{encode_snapshot, write_snapshot};
+use crate::index::change::Change;
 use crate::log::writer::LogWriter;
 use crate::operation::{Operation, ValueChange, build_frame};
 use crate::store::loading::{LoadRequest, LoadResult};
-use crate::store::maintenance::{MaintenanceOutcome, MaintenanceTask};
+use crate::store::maintenance::{Completion, MaintenanceTask};
 use crate::verification::{Chunk, Priority, VerifiedChunk, verify_chunks};
 
 /// The kind of thread that a job belongs on.
@@ -41,39 +37,31 @@ pub(crate) enum Task {
     /// Does no work. Its round trip lets the owner serve other tangles before insertion into this one continues.
     Resume(TangleId),
     Load(Box<LoadRequest>),
-    Maintain(Box<MaintenanceTask>),
+    Maintain(MaintenanceTask),
     Function(Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>),
     Disk {
         disk: Arc<dyn Disk>,
         writer: LogWriter,
-        task: DiskTask,
+        task: CommitTask,
     },
 }
 
-pub(crate) enum DiskTask {
-    Commit { operations: Vec<Operation>, value_changes: Vec<ValueChange> },
-    Compact { index: Arc<Index>, segment: u32 },
-    Snapshot { index: Arc<Index> },
-    Scrub { index: Arc<Index>, cursor: ScrubCursor },
+pub(crate) struct CommitTask {
+    pub operations: Vec<Operation>,
+    pub value_changes: Vec<ValueChange>,
 }
 
 pub(crate) enum Outcome {
     Verified(Priority, Vec<VerifiedChunk>),
     Resumed(TangleId),
     Loaded(Box<LoadResult>),
-    Maintained(Box<MaintenanceOutcome>),
+    Maintained(Completion),
     Output(Box<dyn Any + Send>),
-    Disk { writer: LogWriter, outcome: DiskOutcome },
+    Disk { writer: LogWriter, outcome: CommitOutcome },
 }
 
-pub(crate) enum DiskOutcome {
-    Committed { changes: Vec<Change> },
-    CommitFailed { operations: Vec<Operation>, error: io::Error },
-    Compacted { changes: Vec<Change>, damaged_tangles: Vec<TangleNumber> },
-    SnapshotWritten { snapshot_bytes: u64, removed_segments: Vec<u32> },
-    Scrubbed(ScrubStep),
-    MaintenanceFailed { error: io::Error },
-}
+/// The changes of the index, or the operations to commit again and the error.
+pub(crate) type CommitOutcome = Result<Vec<Change>, (Vec<Operation>, io::Error)>;
 
 impl Job {
     /// Wraps a computation of the store's owner, who takes its output with [`JobResult::into_output`].
@@ -108,7 +96,7 @@ impl Job {
     pub fn is_small_commit(&self) -> bool {
         const MAX_BYTES: usize = 64 << 10;
         const MAX_VALUE_COUNT: usize = 64;
-        let Task::Disk { task: DiskTask::Commit { operations, value_changes }, .. } = &self.0 else { return false };
+        let Task::Disk { task: CommitTask { operations, value_changes }, .. } = &self.0 else { return false };
         value_changes.len() <= MAX_VALUE_COUNT
             && operations.iter().map(Operation::estimate_bytes).sum::<usize>() <= MAX_BYTES
     }
@@ -118,11 +106,10 @@ impl Job {
             Task::Verify(priority, chunks) => Outcome::Verified(priority, verify_chunks(chunks)),
             Task::Resume(tangle) => Outcome::Resumed(tangle),
             Task::Load(request) => Outcome::Loaded(Box::new(request.run())),
-            Task::Maintain(task) => Outcome::Maintained(Box::new(task.run())),
+            Task::Maintain(task) => Outcome::Maintained(task()),
             Task::Function(function) => Outcome::Output(function()),
             Task::Disk { disk, mut writer, task } => {
-                let outcome =
-                    task.run(&*disk, &mut writer).unwrap_or_else(|error| DiskOutcome::MaintenanceFailed { error });
+                let outcome = task.run(&*disk, &mut writer);
                 Outcome::Disk { writer, outcome }
             }
         })
@@ -141,37 +128,17 @@ impl JobResult {
     }
 }
 
-impl DiskTask {
-    fn run(self, disk: &dyn Disk, writer: &mut LogWriter) -> io::Result<DiskOutcome> {
-        match self {
-            Self::Commit { operations, value_changes } => {
-                Ok(match writer.append_frame(disk, build_frame(&operations, &value_changes)) {
-                    Ok(changes) => DiskOutcome::Committed { changes },
-                    Err(error) => DiskOutcome::CommitFailed { operations, error },
-                })
-            }
-            Self::Compact { index, segment } => {
-                if segment == writer.get_position().segment {
-                    writer.seal_segment();
-                }
-                let CompactionStep { frame, damaged_tangles } = CompactionStep::read_segment(disk, &index, segment)?;
-                Ok(DiskOutcome::Compacted { changes: writer.append_frame(disk, frame)?, damaged_tangles })
-            }
-            Self::Scrub { index, cursor } => scrub_records(disk, &index, cursor).map(DiskOutcome::Scrubbed),
-            Self::Snapshot { index } => {
-                let snapshot = encode_snapshot(&index);
-                write_snapshot(disk, &snapshot)?;
-                // A removal that a crash undoes is harmless, so the directory is not synced again.
-                let removed_segments: Vec<u32> = index.list_empty_segments().collect();
-                for &segment in &removed_segments {
-                    match disk.remove_file(FileName::Segment(segment)) {
-                        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                        _ => {}
-                    }
-                }
-                Ok(DiskOutcome::SnapshotWritten { snapshot_bytes: snapshot.len() as u64, removed_segments })
-            }
-        }
+impl CommitTask {
+    fn run(self, disk: &dyn Disk, writer: &mut LogWriter) -> CommitOutcome {
+        let mut append_frame = || writer.append_frame(disk, build_frame(&self.operations, &self.value_changes));
+        let result = append_frame().or_else(|error| {
+            let needs_reserve =
+                error.kind() == io::ErrorKind::StorageFull && self.operations.iter().any(Operation::is_drop);
+            if needs_reserve && disk.remove_file(FileName::Reserve).is_ok() { append_frame() } else { Err(error) }
+        });
+        result
+            .map(|records| records.iter().map(Change::from_record).collect())
+            .map_err(|error| (self.operations, error))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Durable storage, group commit and the one ingest path of devices and relays.
 //!
 //! A [`Store`] has no threads and no clock. Its owner submits posts, runs the [`Job`]s from [`Store::poll_job`]
-//! wherever it likes, hands back their results, and reads [`StoreEvent`]s. `docs/storage.md` gives the byte layout.
+//! wherever it likes, hands back their results, and reads [`StoreEvent`]s. `docs/storage.md` gives the design.
 
 mod backup;
 mod check;
@@ -9,14 +9,19 @@ mod disk;
 mod entry;
 mod error;
 mod event;
+mod format;
+mod index;
 mod job;
 pub mod limits;
 mod log;
+mod maintenance;
+mod migration;
 mod operation;
 mod options;
 mod private_file;
 mod reader;
 mod rows;
+mod salvage;
 mod serialization;
 mod store;
 mod tree;
@@ -27,11 +32,14 @@ pub use backup::{BackupReport, back_up_store};
 pub use check::{CheckReport, check_store};
 pub use disk::{Disk, FileDisk, FileName, MemoryDisk, TreeName};
 pub use error::{Result, StoreError};
-pub use event::{Arrival, BarrierId, IngestReport, OpenReport, Source, StoreEvent, StoreStatistics, SubmissionId};
+pub use event::{
+    Arrival, BarrierId, IngestReport, MissingBody, OpenReport, Source, StoreEvent, StoreStatistics, SubmissionId,
+};
 pub use job::{Job, JobResult, Lane};
 pub use options::StoreOptions;
 pub use private_file::{create_private_directory, write_secret_file};
 pub use rows::RowReader;
+pub use salvage::IncompletePost;
 pub use store::Store;
 pub use tree::RowKey;
 pub use verification::Priority;

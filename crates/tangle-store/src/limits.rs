@@ -1,7 +1,9 @@
 //! Fixed limits of the store. The configurable ones are in [`StoreOptions`](crate::StoreOptions).
 
-/// The on-disk format that this crate reads and writes.
-pub const FORMAT_VERSION: u32 = 1;
+/// The on-disk format that this crate writes. It migrates older ones.
+pub const FORMAT_VERSION: u32 = 2;
+/// The layout of the log's index. An index with another version is rebuilt when a store is opened.
+pub const INDEX_VERSION: u32 = 1;
 /// The layout of the rows of `put_rows`. Rows with another version are discarded when a store is opened.
 pub const ROW_VERSION: u32 = 1;
 /// Signatures in one verification job.
@@ -16,14 +18,10 @@ pub const RESERVED_HELD_BYTES: usize = 256 << 10;
 pub const MAX_STORED_REJECTIONS: usize = 100_000;
 /// A record is closed when it reaches this size. It is the unit of reading and of damage.
 pub const TARGET_RECORD_BYTES: usize = 32 << 10;
-/// Bytes that one compaction job moves, which bounds how long it delays a commit.
-pub const MAX_COMPACTION_STEP_BYTES: usize = 2 << 20;
 /// Bytes that one maintenance job writes between two syncs.
 pub const MAX_MAINTENANCE_STEP_BYTES: usize = 1 << 20;
 /// Bytes that one scrub job reads.
 pub const MAX_SCRUB_STEP_BYTES: usize = 1 << 20;
-/// Bytes of intact posts after a damaged record that a repair keeps. The rest is fetched again.
-pub const MAX_SALVAGED_BYTES: usize = 256 << 20;
 /// File descriptors that a store keeps open.
 pub const MAX_OPEN_FILES: usize = 128;
 /// Passes of an online backup. Each pass copies only what the previous ones lack.

@@ -1,40 +1,92 @@
 //! Changes that await a commit. They are encoded into records on the disk lane.
 
-use tangle_core::{Post, PostId, Rejection, VerifiedPost, append_serialized, encode_posts};
+use bytes::Bytes;
+use tangle_core::{Post, PostId, Rejection, TangleId, VerifiedPost, encode_posts};
 
-use crate::entry::{encode_payload, get_payload_length};
+use crate::entry::{encode_payload, estimate_payload_bytes};
+use crate::index::schema::{Table, Truncations};
 use crate::limits::POST_OVERHEAD_BYTES;
 use crate::log::frame::FrameBuilder;
 use crate::log::record::{RecordKind, TangleNumber};
+use crate::log::sequences::SequenceRuns;
+use crate::serialization::encode_value;
 
 pub(crate) enum Operation {
     Entries(PendingEntries),
+    Tangle {
+        tangle: TangleNumber,
+        id: TangleId,
+        truncations: Truncations,
+    },
     Held {
         tangle: TangleNumber,
         posts: Vec<Post>,
         rejections: Vec<(PostId, Rejection)>,
     },
-    /// A record without metadata or payload.
+    /// Puts one blob for each of `indexes`, or deletes them if `blobs` is empty.
+    Blobs {
+        tangle: TangleNumber,
+        epoch: u32,
+        table: Table,
+        indexes: Vec<u32>,
+        blobs: Vec<Bytes>,
+    },
+    /// A record without metadata or slots.
     Bare(RecordKind),
 }
 
 impl Operation {
     /// Estimates the size of the operation's record.
     pub fn estimate_bytes(&self) -> usize {
-        const RECORD_HEADER_BYTES: usize = 32;
+        const RECORD_HEADER_BYTES: usize = 96;
+        const SLOT_ENTRY_BYTES: usize = 8;
         RECORD_HEADER_BYTES
             + match self {
-                Self::Entries(entries) => entries.get_length(),
+                Self::Entries(entries) => entries.get_length() + entries.posts.len() * SLOT_ENTRY_BYTES,
                 Self::Held { posts, .. } => posts.iter().map(estimate_post_bytes).sum(),
-                Self::Bare(_) => 0,
+                Self::Blobs { blobs, .. } => blobs.iter().map(|blob| blob.len() + SLOT_ENTRY_BYTES).sum(),
+                Self::Tangle { .. } | Self::Bare(_) => 0,
             }
+    }
+
+    pub fn is_drop(&self) -> bool {
+        matches!(self, Self::Bare(RecordKind::DropTangle { .. }))
+    }
+
+    fn add_record(&self, frame: &mut FrameBuilder) {
+        match *self {
+            Self::Entries(ref entries @ PendingEntries { tangle, epoch, first_index, digest, .. }) => {
+                for post in entries.posts.iter().filter(|post| !post.kind().is_control()) {
+                    frame.slots.push_slot(|output| encode_payload(&post.signature(), post.body(), output));
+                }
+                let kind =
+                    RecordKind::Entries { tangle, epoch, first_index, count: entries.posts.len() as u32, digest };
+                frame.add_record(kind, &[&entries.sequences.encode(), &entries.metadata]);
+            }
+            Self::Tangle { tangle, id, ref truncations } => {
+                frame.add_record(RecordKind::Tangle { tangle, id }, &[&encode_value(truncations)]);
+            }
+            Self::Held { tangle, ref posts, ref rejections } => {
+                frame.slots.push_slot(|output| output.extend_from_slice(&encode_posts(posts)));
+                frame.add_record(RecordKind::Held { tangle }, &[&encode_value(rejections)]);
+            }
+            Self::Blobs { tangle, epoch, table, ref indexes, ref blobs } => {
+                blobs.iter().for_each(|blob| frame.slots.push_slot(|output| output.extend_from_slice(blob)));
+                frame.add_record(RecordKind::Blobs { tangle, epoch }, &[&encode_value(&(table, indexes))]);
+            }
+            Self::Bare(kind) => frame.add_record(kind, &[]),
+        }
     }
 }
 
 /// The contents of one `Entries` record.
 pub(crate) struct PendingEntries {
+    pub id: TangleId,
     pub tangle: TangleNumber,
+    pub epoch: u32,
     pub first_index: u32,
+    pub digest: Option<[u8; 32]>,
+    pub sequences: SequenceRuns,
     pub metadata: Vec<u8>,
     pub posts: Vec<VerifiedPost>,
     pub payload_length: usize,
@@ -45,8 +97,9 @@ impl PendingEntries {
         self.metadata.len() + self.payload_length
     }
 
-    pub fn push_post(&mut self, post: VerifiedPost) {
-        self.payload_length += get_payload_length(&post);
+    pub fn push_post(&mut self, post: VerifiedPost, sequence: u64) {
+        self.payload_length += estimate_payload_bytes(&post);
+        self.sequences.push_run(sequence, 1);
         self.posts.push(post);
     }
 }
@@ -64,30 +117,13 @@ pub(crate) fn estimate_post_bytes(post: &Post) -> usize {
 
 pub(crate) fn build_frame(operations: &[Operation], value_changes: &[ValueChange]) -> FrameBuilder {
     let mut frame = FrameBuilder::with_capacity(operations.iter().map(Operation::estimate_bytes).sum());
-    let mut buffer = Vec::new();
-    for operation in operations {
-        buffer.clear();
-        match operation {
-            Operation::Entries(PendingEntries { tangle, first_index, metadata, posts, .. }) => {
-                posts.iter().for_each(|post| encode_payload(post, &mut buffer));
-                let kind =
-                    RecordKind::Entries { tangle: *tangle, first_index: *first_index, count: posts.len() as u32 };
-                frame.add_record(kind, metadata, &buffer);
-            }
-            Operation::Held { tangle, posts, rejections } => {
-                append_serialized(rejections, &mut buffer);
-                frame.add_record(RecordKind::Held { tangle: *tangle }, &buffer, &encode_posts(posts));
-            }
-            Operation::Bare(kind) => frame.add_record(*kind, &[], &[]),
-        }
-    }
+    // Every later record of a tangle depends on its `Tangle` record, so that is written twice.
+    let descriptions = operations.iter().filter(|operation| matches!(operation, Operation::Tangle { .. }));
+    operations.iter().chain(descriptions).for_each(|operation| operation.add_record(&mut frame));
     for (key, value) in value_changes {
         match value {
-            Some(value) => {
-                let kind = RecordKind::PutValue { key_length: key.len() as u32 };
-                frame.add_record(kind, &[key.as_slice(), value].concat(), &[]);
-            }
-            None => frame.add_record(RecordKind::DeleteValue, key, &[]),
+            Some(value) => frame.add_record(RecordKind::PutValue { key_length: key.len() as u32 }, &[key, value]),
+            None => frame.add_record(RecordKind::DeleteValue, &[key]),
         }
     }
     frame

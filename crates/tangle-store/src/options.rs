@@ -27,11 +27,14 @@ pub struct StoreOptions {
     pub segment_bytes: u32,
     /// The zeros that a small commit writes beyond the end of the log, to make the next syncs cheaper.
     pub preallocated_bytes: u32,
-    /// The least growth of the log between two index snapshots.
-    pub snapshot_interval_bytes: u64,
+    /// The index is flushed when the log has grown by this much, which bounds what a restart replays.
+    pub flush_interval_bytes: u64,
     /// Whether to compact a segment once a ninth of it is garbage, which copies eight bytes for each one that it frees.
     /// It is off for relays, which make little garbage and write much (journal/large-stores.md).
     pub compacts_eagerly: bool,
+    /// Whether a commit stores each tangle's checkpoint digest, so that after a crash no graph is opened for it. It
+    /// costs 32 bytes a commit and is off for devices, which have few active tangles (journal/store-index.md).
+    pub commits_digests: bool,
 }
 
 impl StoreOptions {
@@ -46,10 +49,11 @@ impl StoreOptions {
             tracks_arrivals: true,
             index_cache_bytes: 1 << 20,
             max_memtable_bytes: 1 << 20,
-            segment_bytes: 32 << 20,
+            segment_bytes: 8 << 20,
             preallocated_bytes: 32 << 10,
-            snapshot_interval_bytes: 4 << 20,
+            flush_interval_bytes: 4 << 20,
             compacts_eagerly: true,
+            commits_digests: false,
         }
     }
 
@@ -59,8 +63,10 @@ impl StoreOptions {
             tracks_arrivals: false,
             index_cache_bytes: 16 << 20,
             max_memtable_bytes: 4 << 20,
-            snapshot_interval_bytes: 16 << 20,
+            segment_bytes: 32 << 20,
+            flush_interval_bytes: 8 << 20,
             compacts_eagerly: false,
+            commits_digests: true,
             ..Self::for_device()
         }
     }

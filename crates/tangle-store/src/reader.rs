@@ -1,21 +1,34 @@
-//! Reads one tangle's records back into a graph or into posts.
+//! Reads one tangle's records, from any thread.
 
-use std::collections::BTreeMap;
 use std::io;
+use std::iter::Peekable;
+use std::ops::Range;
 
-use tangle_core::{Graph, Post, PostId, Rejection, StoredContent, TangleId, VerifiedPost, decode_posts};
+use bytes::Bytes;
+use tangle_core::{PostId, Rejection, TangleId, VerifiedPost, decode_posts};
 
-use crate::disk::Disk;
-use crate::entry::{ContentEntry, ContentFields, Entry, EntryDecoder, IndexResolver, decode_control_post};
-use crate::log::index::{Extent, IndexedTangle};
-use crate::log::record::{ReadMode, Record, RecordKind, RecordReader, TangleNumber};
+use crate::disk::is_data_loss;
+use crate::entry::{Entry, EntryDecoder, Payload, decode_payload};
+use crate::index::schema::{Blob, Extent, IndexedTangle, Table};
+use crate::log::reader::{ReadMode, RecordReader};
+use crate::log::record::{Record, RecordKind, TangleNumber};
+use crate::log::sequences::SequenceRuns;
+use crate::serialization::compute_checksum;
+use crate::tree::{PinnedTree, TreeReader};
 
-#[derive(Clone, Copy)]
-pub(crate) struct TangleReader<'a> {
-    pub disk: &'a dyn Disk,
+/// The extents that a scan looks up before it reads their records.
+const SCAN_BATCH_EXTENTS: usize = 1024;
+
+/// It also reads entries that became durable after its creation, until the tangle is truncated or dropped.
+#[derive(Clone)]
+pub(crate) struct TangleReader {
+    pub tree: TreeReader,
     pub id: TangleId,
     pub number: TangleNumber,
-    pub indexed: &'a IndexedTangle,
+    /// The tangle's state when the reader was created.
+    pub indexed: IndexedTangle,
+    /// The entries whose bodies are erased but may still be on the disk, ascending.
+    pub erased_indexes: Vec<u32>,
 }
 
 #[derive(Default)]
@@ -25,56 +38,207 @@ pub(crate) struct StoredHeld {
     pub is_damaged: bool,
 }
 
-impl<'a> TangleReader<'a> {
-    /// Yields each extent with its record, or with `None` if the record's head is damaged.
-    pub fn read_extents(
-        self,
-        extents: &'a [Extent],
-        mode: ReadMode,
-    ) -> impl Iterator<Item = io::Result<(&'a Extent, Option<Record>)>> {
-        let records = RecordReader::new(self.disk, extents.iter().map(|extent| extent.location), mode);
-        extents.iter().zip(records).map(move |(extent, record)| {
-            Ok((extent, record?.filter(|record| record.kind == extent.get_record_kind(self.number))))
-        })
+/// Returns the arrival sequence numbers of an `Entries` record, and its encoded entries.
+pub(crate) fn split_metadata(record: &Record) -> Option<(SequenceRuns, &[u8])> {
+    let mut metadata = &record.metadata[..];
+    Some((SequenceRuns::take_from(&mut metadata, Extent::from_record(record)?.1.count)?, metadata))
+}
+
+impl TangleReader {
+    /// Returns `None` if the tangle has no ID.
+    pub fn new(tree: &TreeReader, number: TangleNumber, indexed: IndexedTangle) -> Option<Self> {
+        Some(Self { tree: tree.clone(), id: indexed.id?, number, indexed, erased_indexes: Vec::new() })
     }
 
-    /// Rebuilds the graph from metadata alone. After damage it is shorter than the indexed log.
-    pub fn restore_graph(self) -> io::Result<Graph> {
-        let mut graph = Graph::new(self.id);
-        for result in self.read_extents(&self.indexed.extents, ReadMode::Metadata) {
-            let (extent, record) = result?;
-            let record = record.filter(|_| extent.first_index == graph.len());
-            if record.and_then(|record| restore_entries(&mut graph, extent, &record)).is_none() {
-                break;
+    /// Yields the extents that end after `first_index`, ascending. They have gaps only after damage.
+    pub fn scan_extents<'a>(
+        &'a self,
+        tree: &PinnedTree<'a>,
+        first_index: u32,
+    ) -> impl Iterator<Item = io::Result<Extent>> + use<'a> {
+        let rows = Table::Extents.scan_rows::<Extent>(tree, self.number, first_index.saturating_add(1));
+        let is_void = |extent: &Extent| !extent.is_live(&self.indexed.truncations);
+        rows.map(|row| Ok(row?.1)).filter(move |extent: &io::Result<_>| !extent.as_ref().is_ok_and(is_void))
+    }
+
+    /// Calls `visit` with each extent that overlaps `range` and with its record, or with `None` if the record's head is
+    /// damaged, until `visit` returns false.
+    pub fn visit_records(
+        &self,
+        range: Range<u32>,
+        mode: ReadMode,
+        mut visit: impl FnMut(&Extent, Option<Record>) -> io::Result<bool>,
+    ) -> io::Result<()> {
+        let tree = self.tree.pin_version();
+        let (mut remaining, mut next_index) = (self.scan_extents(&tree, range.start), range.start);
+        loop {
+            let mut extents = Vec::new();
+            while next_index < range.end && extents.len() < SCAN_BATCH_EXTENTS {
+                let extent = remaining.next().transpose()?.filter(|extent| extent.first_index < range.end);
+                next_index = extent.map_or(range.end, |extent| extent.get_range().end);
+                extents.extend(extent);
+            }
+            let records = RecordReader::new(self.tree.get_disk(), extents.iter().map(|extent| extent.location), mode);
+            for (extent, record) in extents.iter().zip(records) {
+                if !visit(extent, record?)? {
+                    return Ok(());
+                }
+            }
+            if next_index >= range.end {
+                return Ok(());
             }
         }
-        Ok(graph)
     }
 
-    /// Calls `visit` with the ID of each entry, from metadata alone. Returns false if a record is damaged.
-    pub fn scan_ids(self, mut visit: impl FnMut(PostId)) -> io::Result<bool> {
-        for result in self.read_extents(&self.indexed.extents, ReadMode::Metadata) {
-            let (extent, Some(record)) = result? else { return Ok(false) };
-            let mut decoder = EntryDecoder::new(&record.metadata);
-            for index in extent.first_index..extent.get_end() {
-                let id = decoder.decode_entry(index).and_then(|entry| match entry {
-                    Entry::Control(encoded) => decode_control_post(encoded).as_ref().map(Post::id),
-                    Entry::Content(entry) => Some(entry.fields.id),
-                });
-                let Some(id) = id else { return Ok(false) };
-                visit(id);
+    /// Calls `visit` with the entries of `range`, from metadata alone, until one is damaged or `visit` returns `None`.
+    /// Returns the index of that entry, or the end of `range`.
+    pub fn visit_entries(&self, range: Range<u32>, mut visit: impl FnMut(u32, Entry) -> Option<()>) -> io::Result<u32> {
+        let mut next_index = range.start;
+        let mut visit_record = |extent: &Extent, record: Record| {
+            let mut decoder =
+                EntryDecoder::new(split_metadata(&record).filter(|_| extent.first_index <= next_index)?.1);
+            for index in extent.first_index..extent.get_range().end.min(range.end) {
+                let entry = decoder.decode_entry(index)?;
+                if index == next_index {
+                    visit(index, entry)?;
+                    next_index += 1;
+                }
+            }
+            Some(())
+        };
+        self.visit_records(range.clone(), ReadMode::Metadata, |extent, record| {
+            Ok(record.and_then(|record| visit_record(extent, record)).is_some())
+        })?;
+        Ok(next_index)
+    }
+
+    /// Calls `visit` with the entries at the ascending `indexes` and their payloads, while it returns `Some(true)` and
+    /// until somewhat more than `max_bytes` are read. Returns `None` if a record is damaged or `visit` does.
+    pub fn read_entries(
+        &self,
+        indexes: impl Iterator<Item = u32>,
+        max_bytes: usize,
+        mut visit: impl FnMut(u32, &Entry, Option<Payload>) -> Option<bool>,
+    ) -> io::Result<Option<()>> {
+        let tree = self.tree.pin_version();
+        let Some((extents, selected)) = self.select_extents(&tree, indexes.peekable(), max_bytes)? else {
+            return Ok(None);
+        };
+        let mut selected = selected.into_iter().peekable();
+        let locations = extents.iter().map(|extent| extent.location);
+        for (extent, record) in extents.iter().zip(RecordReader::new(self.tree.get_disk(), locations, ReadMode::Whole))
+        {
+            let record = record?;
+            let Some((record, (_, entries))) = record.as_ref().zip(record.as_ref().and_then(split_metadata)) else {
+                return Ok(None);
+            };
+            let mut decoder = EntryDecoder::new(entries);
+            for index in extent.get_range() {
+                let Some(entry) = decoder.decode_entry(index) else { return Ok(None) };
+                if selected.next_if_eq(&index).is_some() {
+                    match visit(index, &entry, self.read_payload(record, &entry, index)?) {
+                        Some(true) if selected.peek().is_some() => {}
+                        result => return Ok(result.map(drop)),
+                    }
+                }
+            }
+        }
+        Ok(Some(()))
+    }
+
+    /// Selects extents before any is read, so that adjacent ones share a read and none past `max_bytes` is read.
+    fn select_extents(
+        &self,
+        tree: &PinnedTree,
+        mut indexes: Peekable<impl Iterator<Item = u32>>,
+        max_bytes: usize,
+    ) -> io::Result<Option<(Vec<Extent>, Vec<u32>)>> {
+        let (mut extents, mut selected, mut selected_bytes) = (Vec::new(), Vec::new(), 0);
+        // Recent entries are found without reading a run.
+        let mut remaining = self.scan_extents(&tree.without_runs(), indexes.peek().copied().unwrap_or(0));
+        while let Some(&index) = indexes.peek().filter(|_| selected_bytes <= max_bytes) {
+            let has_index = |extent: &Extent| extent.get_range().contains(&index);
+            let mut extent = remaining.next().transpose()?;
+            if !extent.as_ref().is_some_and(has_index) {
+                remaining = self.scan_extents(tree, index);
+                extent = remaining.next().transpose()?;
+            }
+            let Some(extent) = extent.filter(has_index) else { return Ok(None) };
+            let previous_count = selected.len();
+            selected.extend(std::iter::from_fn(|| indexes.next_if(|index| *index < extent.get_range().end)));
+            selected_bytes +=
+                extent.location.length as usize * (selected.len() - previous_count) / extent.count as usize;
+            extents.push(extent);
+        }
+        Ok(Some((extents, selected)))
+    }
+
+    /// Returns `None` for a control entry, and if the payload is damaged.
+    pub fn read_payload(&self, record: &Record, entry: &Entry, index: u32) -> io::Result<Option<Payload>> {
+        let Entry::Content(entry) = entry else { return Ok(None) };
+        let read_erased =
+            || Ok::<_, io::Error>(self.read_blob(Table::Erased, index)?.and_then(|blob| decode_payload(&blob?, true)));
+        let (signature, body) =
+            match record.get_slot(entry.slot_index).and_then(|slot| decode_payload(&slot, entry.is_detached)) {
+                Some(payload) => payload,
+                None => match read_erased()? {
+                    Some(payload) => payload,
+                    None => return Ok(None),
+                },
+            };
+        if self.erased_indexes.binary_search(&index).is_ok() {
+            return Ok(Some((signature, body.to_detached())));
+        }
+        match if body.is_detached() { self.read_blob(Table::Bodies, index)? } else { None } {
+            None => Ok(Some((signature, body))),
+            Some(Some(bytes)) => Ok(Some((signature, bytes.into()))),
+            Some(None) => read_erased(),
+        }
+    }
+
+    pub fn find_blob(&self, table: Table, index: u32) -> io::Result<Option<Blob>> {
+        let blob: Option<Blob> = table.get_row(&self.tree.pin_version(), self.number, index)?;
+        Ok(blob.filter(|blob| table.is_blob_live(index, blob.epoch, &self.indexed.truncations)))
+    }
+
+    /// Returns `None` if there is no such blob, and `Some(None)` if its bytes are erased or damaged.
+    pub fn read_blob(&self, table: Table, index: u32) -> io::Result<Option<Option<Bytes>>> {
+        let _pin = self.tree.pin_version();
+        self.find_blob(table, index)?.map(|blob| self.read_blob_bytes(&blob)).transpose()
+    }
+
+    /// Returns `None` if the bytes are erased or damaged.
+    pub fn read_blob_bytes(&self, Blob { file, slot, .. }: &Blob) -> io::Result<Option<Bytes>> {
+        match self.tree.get_disk().read_bytes(file.get_name(), slot.offset.into(), slot.length as usize) {
+            Err(error) if is_data_loss(&error) => Ok(None),
+            result => Ok(Some(result?).filter(|bytes| compute_checksum(bytes) == slot.checksum)),
+        }
+    }
+
+    /// Returns whether all payloads of the entries in `record` are readable.
+    pub fn check_record(&self, extent: &Extent, record: Option<&Record>) -> io::Result<bool> {
+        let Some((record, (_, entries))) = record.zip(record.and_then(split_metadata)) else { return Ok(false) };
+        let mut decoder = EntryDecoder::new(entries);
+        for index in extent.get_range() {
+            match decoder.decode_entry(index) {
+                Some(Entry::Control(_)) => {}
+                Some(entry) if self.read_payload(record, &entry, index)?.is_some() => {}
+                _ => return Ok(false),
             }
         }
         Ok(true)
     }
 
-    pub fn read_held(self) -> io::Result<StoredHeld> {
+    /// Compaction may have moved the records since the reader was created, so only a new reader can prove damage.
+    pub fn read_held(&self) -> io::Result<StoredHeld> {
         let mut held = StoredHeld::default();
-        for record in RecordReader::new(self.disk, self.indexed.held_records.iter().copied(), ReadMode::Whole) {
+        for record in
+            RecordReader::new(self.tree.get_disk(), self.indexed.held_records.iter().copied(), ReadMode::Whole)
+        {
             let record = record?.filter(|record| record.kind == RecordKind::Held { tangle: self.number });
             let decoded = record.and_then(|record| {
                 let rejections: Vec<_> = postcard::from_bytes(&record.metadata).ok()?;
-                Some((rejections, decode_posts(record.get_payload()?.clone()).ok()?))
+                Some((rejections, decode_posts(record.get_slot(0)?).ok()?))
             });
             held.is_damaged |= decoded.is_none();
             let (rejections, posts) = decoded.unwrap_or_default();
@@ -82,67 +246,5 @@ impl<'a> TangleReader<'a> {
             held.posts.extend(posts.into_iter().map(VerifiedPost::from_trusted_storage));
         }
         Ok(held)
-    }
-
-    /// Calls `visit` with each extent and those of its posts that can be rebuilt, continuing past damage.
-    /// A loaded graph supplies the IDs that damaged records lost.
-    pub fn scan_posts(self, graph: Option<&Graph>, mut visit: impl FnMut(&Extent, Vec<Post>)) -> io::Result<()> {
-        let mut resolver = ScanResolver { graph, ids: Vec::new(), control_posts: BTreeMap::new() };
-        for result in self.read_extents(&self.indexed.extents, ReadMode::Whole) {
-            let (extent, record) = result?;
-            resolver.ids.resize(extent.first_index as usize, None);
-            let mut posts = Vec::new();
-            if let Some(record) = record {
-                let (mut decoder, payload) = (EntryDecoder::new(&record.metadata), record.get_payload());
-                for index in extent.first_index..extent.get_end() {
-                    let Some(entry) = decoder.decode_entry(index) else { break };
-                    let post = entry.build_post(self.id, payload, &resolver);
-                    resolver.ids.push(match &entry {
-                        Entry::Content(entry) => Some(entry.fields.id),
-                        Entry::Control(_) => post.as_ref().map(Post::id),
-                    });
-                    resolver
-                        .control_posts
-                        .extend(post.clone().filter(|post| post.kind().is_control()).map(|post| (index, post)));
-                    posts.extend(post);
-                }
-            }
-            visit(extent, posts);
-        }
-        Ok(())
-    }
-}
-
-fn restore_entries(graph: &mut Graph, extent: &Extent, record: &Record) -> Option<()> {
-    let mut decoder = EntryDecoder::new(&record.metadata);
-    for index in extent.first_index..extent.get_end() {
-        match decoder.decode_entry(index)? {
-            Entry::Control(encoded) => {
-                graph.restore_control(VerifiedPost::from_trusted_storage(decode_control_post(encoded)?)).ok()?;
-            }
-            Entry::Content(ContentEntry { fields, is_merge, parents, links, .. }) => {
-                let ContentFields { id, timestamp, key_proof, role_proof, .. } = fields;
-                graph
-                    .restore_content(StoredContent { id, is_merge, timestamp, parents, links, key_proof, role_proof })
-                    .ok()?;
-            }
-        }
-    }
-    Some(())
-}
-
-struct ScanResolver<'a> {
-    graph: Option<&'a Graph>,
-    ids: Vec<Option<PostId>>,
-    control_posts: BTreeMap<u32, Post>,
-}
-
-impl IndexResolver for ScanResolver<'_> {
-    fn resolve_id(&self, index: u32) -> Option<PostId> {
-        self.ids.get(index as usize)?.or_else(|| self.graph?.resolve_id(index))
-    }
-
-    fn resolve_control_post(&self, index: u32) -> Option<&Post> {
-        self.control_posts.get(&index).or_else(|| self.graph?.resolve_control_post(index))
     }
 }

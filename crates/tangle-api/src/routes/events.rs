@@ -62,8 +62,9 @@ async fn resolve_cursor(caller: &Caller, cursor: &str) -> ApiResult<u64> {
         "now" => last_sequence,
         text => text.parse().map_err(|_| ApiError::invalid_input(format!("after is {text:?}, not an event ID")))?,
     };
-    if sequence > last_sequence {
-        let detail = format!("after is {sequence}, but this device's last event ID is {last_sequence}");
+    if !caller.device.call(move |node, _| Ok(node.get_store().is_known_sequence(sequence)?)).await? {
+        let detail =
+            format!("after is {sequence}, which this device never issued; its last event ID is {last_sequence}");
         return Err(ApiError::from(Error::Conflict(detail))
             .with_hint("the ID is from another device or from before a restore; start again from 0"));
     }

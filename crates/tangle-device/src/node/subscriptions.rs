@@ -25,8 +25,6 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(300);
 const HINT_WINDOW: Duration = Duration::from_millis(500);
 /// The reconciliation hints in one flight. Each reads a graph and costs bytes.
 const MAX_HINT_COUNT: usize = 16;
-/// The arrivals that order the first flight after a start.
-const LOADED_ARRIVAL_COUNT: usize = 2048;
 
 /// Why a tangle has a channel. A flight opens channels in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -139,12 +137,7 @@ impl Subscriptions {
     }
 
     pub fn load_activity(&mut self, store: &Store) {
-        let after_sequence = store.get_last_sequence().saturating_sub(LOADED_ARRIVAL_COUNT as u64);
-        for arrival in store.list_arrivals(after_sequence, LOADED_ARRIVAL_COUNT) {
-            if let Some(state) = self.tangles.get_mut(&arrival.tangle) {
-                state.activity = arrival.first_sequence;
-            }
-        }
+        self.tangles.iter_mut().for_each(|(tangle, state)| state.activity = store.get_last_arrival(tangle));
     }
 
     pub fn record_activity(&mut self, now: Time, tangle: TangleId, sequence: u64, is_own: bool) {

@@ -14,15 +14,16 @@ impl DeviceNode {
     pub fn list_events(&mut self, after_sequence: u64, feeds: Option<&[TangleId]>) -> Result<EventBatch> {
         let mut batch = EventBatch { sequence: after_sequence, ..EventBatch::default() };
         let mut remaining_count = READ_CHUNK_POST_COUNT;
+        self.get_store_mut().renumber_lost_posts(after_sequence);
         while remaining_count > 0
-            && let Some(mut arrival) = { self.get_store().iterate_arrivals(batch.sequence).next() }
+            && let Some(mut arrival) = self.get_store().find_next_arrival(batch.sequence)?
         {
             if feeds.is_none_or(|feeds| feeds.contains(&arrival.tangle)) && self.has_messages(&arrival.tangle)? {
                 arrival.range.end = arrival.range.end.min(arrival.range.start + remaining_count as u32);
                 remaining_count -= arrival.range.len();
                 self.read_feed(arrival.tangle, |reader| reader.append_events(&arrival, &mut batch.events))?;
             } else {
-                // A run of any length is skipped in one step, so that a backlog does not delay another feed's events.
+                // A whole run is skipped in one step, so that a backlog does not delay another feed's events.
                 remaining_count -= 1;
             }
             batch.sequence = arrival.first_sequence + arrival.range.len() as u64 - 1;

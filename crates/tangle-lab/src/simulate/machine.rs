@@ -72,7 +72,7 @@ impl Machine {
         // Small limits make a few posts exercise snapshots, compaction, eviction and backpressure.
         store_options.preallocated_bytes = 4096;
         if rng.random_ratio(1, 3) {
-            (store_options.segment_bytes, store_options.snapshot_interval_bytes) = (8192, 4096);
+            (store_options.segment_bytes, store_options.flush_interval_bytes) = (8192, 4096);
         }
         if rng.random_ratio(1, 5) {
             store_options.max_graph_memory_bytes = 0;

@@ -111,7 +111,7 @@ impl RelayServer {
 pub fn back_up_relay(data_directory: &Path, output_directory: &Path) -> Result<BackupReport, StoreError> {
     let source = FileDisk::open_read_only(data_directory)?;
     let destination = Arc::new(FileDisk::open(output_directory)?);
-    let report = tangle_store::back_up_store(&source, &*destination)?;
+    let report = tangle_store::back_up_store(&source, destination.clone())?;
     // A relay that starts from the copy lacks later posts, and must not count as one that kept its disk.
     let mut store = Store::open(destination, StoreOptions::for_relay())?;
     mark_disk_as_replaced(&mut store);
@@ -123,5 +123,5 @@ pub fn back_up_relay(data_directory: &Path, output_directory: &Path) -> Result<B
 pub fn check_relay(data_directory: &Path) -> Result<CheckReport, StoreError> {
     // The first call fails for a missing directory, which the second would create.
     FileDisk::open_read_only(data_directory)?;
-    tangle_store::check_store(&FileDisk::open(data_directory)?)
+    tangle_store::check_store(Arc::new(FileDisk::open(data_directory)?))
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::{Disk, FileName};
+use crate::limits::MAX_MAINTENANCE_STEP_BYTES;
 
 #[derive(Clone)]
 pub(crate) struct DiskReader {
@@ -48,6 +49,10 @@ impl FileAppender {
 
     pub fn get_length(&self) -> u64 {
         self.written_bytes + self.buffer.len() as u64
+    }
+
+    pub fn is_buffer_full(&self) -> bool {
+        self.buffer.len() >= MAX_MAINTENANCE_STEP_BYTES
     }
 
     /// Writes and syncs the buffer. Syncing each step bounds the dirty pages that a commit's sync may wait for.

@@ -166,6 +166,14 @@ impl Disk for FileDisk {
         }
     }
 
+    #[cfg(target_os = "linux")]
+    fn erase_range(&self, name: FileName, offset: u64, length: u64) -> io::Result<()> {
+        use rustix::fs::{FallocateFlags, fallocate};
+
+        fallocate(self.open_file(name)?, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length)
+            .or_else(|_| self.write_at(name, offset, &vec![0; length as usize]))
+    }
+
     /// Tolerates a file that the lock's holder truncates or replaces meanwhile, as it does during an online backup.
     fn read_to_end(&self, name: FileName, offset: u64) -> io::Result<Vec<u8>> {
         let mut file = File::open(self.get_path(name))?;

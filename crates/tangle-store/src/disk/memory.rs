@@ -48,6 +48,8 @@ struct Inode {
     synced_suffix: Vec<u8>,
     /// Pages that a failed fsync marked clean without writing them, as Linux does.
     lost_range: Range<usize>,
+    /// Erased ranges, which take no space: the length of each by its offset.
+    holes: BTreeMap<usize, usize>,
 }
 
 impl Inode {
@@ -99,7 +101,8 @@ impl State {
     }
 
     fn get_used_bytes(&self) -> u64 {
-        self.directory.values().map(|&number| self.inodes[number].data.len() as u64).sum()
+        let inodes = self.directory.values().map(|&number| &self.inodes[number]);
+        inodes.map(|inode| inode.data.len().saturating_sub(inode.holes.values().sum()) as u64).sum()
     }
 
     /// Counts a call, and returns its injected error, if any.
@@ -139,7 +142,9 @@ impl MemoryDisk {
 
     /// Returns an independent copy with no injected faults. Crash it and open it later to simulate a rollback.
     pub fn copy_contents(&self) -> Self {
-        let state = State { capacity: None, failing_calls: 0..0, ..self.lock_state().clone() };
+        let mut state = State { capacity: None, failing_calls: 0..0, ..self.lock_state().clone() };
+        // Like a real copy, it does not repeat the random numbers of the original.
+        state.marker_count += 1 << 16;
         let copy = Self { state: Mutex::new(state) };
         copy.clear_read_errors();
         copy
@@ -269,6 +274,14 @@ impl Disk for MemoryDisk {
         inode.data.resize(inode.data.len().max(range.end), 0);
         inode.data[range].copy_from_slice(written);
         result
+    }
+
+    fn erase_range(&self, name: FileName, offset: u64, length: u64) -> io::Result<()> {
+        let (mut state, range) = (self.start_call()?, offset as usize..(offset + length) as usize);
+        let inode = state.get_inode(name)?;
+        inode.data.get_mut(range.clone()).ok_or(io::ErrorKind::UnexpectedEof)?.fill(0);
+        inode.holes.insert(range.start, range.len());
+        Ok(())
     }
 
     fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {

@@ -15,10 +15,16 @@ pub use memory::MemoryDisk;
 pub enum FileName {
     /// The format version.
     Format,
-    /// One of the two copies of the index snapshot.
+    /// One of the two copies of the index of format 1.
     Snapshot(u8),
     /// A segment of the log.
     Segment(u32),
+    /// Records that compaction has moved out of segments.
+    Pack(u32),
+    /// The tangles and values at one position of the log.
+    Catalog,
+    /// Space that is released to drop a tangle on a full disk.
+    Reserve,
     /// A file being written, which is renamed when complete.
     Temporary,
     /// The values that are written without a sync.
@@ -36,6 +42,8 @@ pub enum FileName {
 /// A rebuildable index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum TreeName {
+    /// The index of the log.
+    Index,
     /// What the store's users derive from each tangle's log.
     Rows,
 }
@@ -51,6 +59,11 @@ impl FileName {
             Some(("maintenance", "new")) => Self::MaintenanceTemporary,
             Some(("rows", "manifest")) => Self::Manifest(TreeName::Rows),
             Some((number, "rows")) => Self::Run(TreeName::Rows, number.parse().ok()?),
+            None if name == "catalog" => Self::Catalog,
+            None if name == "reserve" => Self::Reserve,
+            Some((number, "pack")) => Self::Pack(number.parse().ok()?),
+            Some((number, "index")) => Self::Run(TreeName::Index, number.parse().ok()?),
+            Some(("index", "manifest")) => Self::Manifest(TreeName::Index),
             Some(("index", copy)) => Self::Snapshot(copy.parse().ok()?),
             Some((number, "log")) => Self::Segment(number.parse().ok()?),
             _ => return None,
@@ -65,6 +78,11 @@ impl fmt::Display for FileName {
             Self::Format => formatter.write_str("format"),
             Self::Snapshot(copy) => write!(formatter, "index.{copy}"),
             Self::Segment(number) => write!(formatter, "{number:08}.log"),
+            Self::Pack(number) => write!(formatter, "{number:08}.pack"),
+            Self::Catalog => formatter.write_str("catalog"),
+            Self::Reserve => formatter.write_str("reserve"),
+            Self::Manifest(TreeName::Index) => formatter.write_str("index.manifest"),
+            Self::Run(TreeName::Index, number) => write!(formatter, "{number:08}.index"),
             Self::Temporary => formatter.write_str("temporary"),
             Self::Unsynced => formatter.write_str("unsynced"),
             Self::UnsyncedTemporary => formatter.write_str("unsynced.new"),
@@ -91,12 +109,17 @@ pub trait Disk: Send + Sync {
     fn rename_file(&self, source: FileName, destination: FileName) -> io::Result<()>;
     fn remove_file(&self, name: FileName) -> io::Result<()>;
     fn sync_directory(&self) -> io::Result<()>;
-    /// Returns the frame marker of a new segment. Authors of posts must not be able to predict it.
+    /// Returns random bytes, such as the marker of a new store. Authors of posts must not be able to predict them.
     fn generate_marker(&self) -> [u8; 8];
 
     /// Like `read_at`, but fails with `WouldBlock` instead of waiting for the medium, where the system can tell.
     fn read_cached_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_at(name, offset, buffer)
+    }
+
+    /// Zeroes a range of a file, and frees its space where the system can.
+    fn erase_range(&self, name: FileName, offset: u64, length: u64) -> io::Result<()> {
+        self.write_at(name, offset, &vec![0; length as usize])
     }
 
     /// Reads from `offset` to the end of the file.

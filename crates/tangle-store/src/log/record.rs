@@ -1,44 +1,87 @@
-//! Records: the unit of checksumming and reading.
+//! Records: the unit of reading and of damage.
 
-use std::io;
+use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tangle_core::{TangleId, append_serialized};
 
-use crate::disk::{Disk, FileName, is_data_loss};
-use crate::serialization::compute_checksum;
+use crate::disk::FileName;
+use crate::serialization::{compute_checksum, take_value};
 
-/// Two records are read with one call when at most this many bytes lie between them.
-const MAX_READ_GAP_BYTES: u32 = 4 << 10;
-const MAX_READ_BYTES: u32 = 256 << 10;
+/// The store's secret random bytes that start each record, by which a scan finds the record after a damaged one.
+pub(crate) type Marker = [u8; 8];
+
+const CHECKSUM_OFFSET: usize = size_of::<Marker>();
+const FLAGS_OFFSET: usize = CHECKSUM_OFFSET + 4;
+/// An upper bound of the bytes before a record's slot table.
+pub(super) const MAX_HEADER_BYTES: usize = 96;
+
+pub(crate) const STARTS_FRAME: u8 = 1;
+pub(crate) const ENDS_FRAME: u8 = 2;
 
 /// The store's short name for a tangle. A tangle that is dropped and stored again gets a new one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct TangleNumber(pub u32);
 
-/// The order of variants and fields is part of the format.
+/// A file of records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum LogFile {
+    Segment(u32),
+    Pack(u32),
+    Catalog,
+}
+
+impl LogFile {
+    /// Returns the segment or pack that `name` stands for.
+    pub fn from_name(name: FileName) -> Option<Self> {
+        match name {
+            FileName::Segment(number) => Some(Self::Segment(number)),
+            FileName::Pack(number) => Some(Self::Pack(number)),
+            _ => None,
+        }
+    }
+
+    pub fn get_name(self) -> FileName {
+        match self {
+            Self::Segment(number) => FileName::Segment(number),
+            Self::Pack(number) => FileName::Pack(number),
+            Self::Catalog => FileName::Catalog,
+        }
+    }
+}
+
+impl fmt::Display for LogFile {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.get_name().fmt(formatter)
+    }
+}
+
+/// The order of variants and fields is part of the format. An `epoch` is the number of the tangle's truncations
+/// before the record was committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum RecordKind {
-    /// Consecutive log entries. The metadata rebuilds the graph; the payload has signatures and bodies.
+    /// The only record of a frame without changes.
+    Empty,
+    /// Consecutive log entries. The metadata has their arrival sequence numbers and what rebuilds the graph, and each
+    /// slot has the signature and body of one. `digest` is that of the checkpoint at the end of the record.
     Entries {
         tangle: TangleNumber,
+        epoch: u32,
         first_index: u32,
         count: u32,
+        digest: Option<[u8; 32]>,
     },
-    CreateTangle {
+    /// Creates or truncates a tangle. The metadata lists the entry count after each of its truncations.
+    Tangle {
         tangle: TangleNumber,
         id: TangleId,
     },
     DropTangle {
         tangle: TangleNumber,
     },
-    /// Removes the entries from index `count` on.
-    Truncate {
-        tangle: TangleNumber,
-        count: u32,
-    },
-    /// The metadata has rejections, and the payload has held posts.
+    /// The metadata has rejections, and the slot has held posts.
     Held {
         tangle: TangleNumber,
     },
@@ -52,145 +95,159 @@ pub(crate) enum RecordKind {
     },
     /// The metadata is the key.
     DeleteValue,
+    /// The metadata has a table and indexes in it, and each slot has the blob of one. Without slots, it deletes them.
+    Blobs {
+        tangle: TangleNumber,
+        epoch: u32,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
 struct RecordHeader {
+    flags: u8,
     kind: RecordKind,
+    slot_table_length: u32,
     metadata_length: u32,
-    payload_length: u32,
-    payload_checksum: [u8; 4],
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Location {
-    pub segment: u32,
+    pub file: LogFile,
     pub offset: u32,
-    /// The bytes before the payload: checksum, header and metadata.
+    /// The bytes before the slots.
     pub head_length: u32,
     pub length: u32,
 }
 
-/// A record whose header and metadata passed their checksum.
-pub(crate) struct Record {
-    pub kind: RecordKind,
-    pub metadata: Bytes,
-    pub head_length: u32,
+impl Location {
+    pub fn get_end(&self) -> u32 {
+        self.offset.saturating_add(self.length)
+    }
+}
+
+/// Bytes of a record that have their own checksum, so that they can be read or erased alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Slot {
+    /// In the file.
+    pub offset: u32,
     pub length: u32,
-    payload: Bytes,
-    payload_checksum: [u8; 4],
+    pub checksum: [u8; 4],
+}
+
+/// A record whose head passed its checksum.
+pub(crate) struct Record {
+    pub flags: u8,
+    pub kind: RecordKind,
+    pub location: Location,
+    pub metadata: Bytes,
+    pub slots: SmallVec<[Slot; 2]>,
+    bytes: Bytes,
 }
 
 impl Record {
-    /// Decodes the record at the start of `bytes`, which may end before the payload.
-    pub fn decode(bytes: &Bytes) -> Option<Self> {
-        let (checksum, checked) = bytes.split_first_chunk::<4>()?;
-        let (header, rest) = postcard::take_from_bytes::<RecordHeader>(checked).ok()?;
-        let metadata_start = bytes.len() - rest.len();
-        let head_length = metadata_start + header.metadata_length as usize;
-        let length = head_length + header.payload_length as usize;
-        if compute_checksum(bytes.get(4..head_length)?) != *checksum {
+    /// Returns the header at the start of `bytes`, the offset of the slot table and the length of the head, unchecked.
+    fn decode_header(bytes: &[u8]) -> Option<(RecordHeader, usize, usize)> {
+        let mut rest = bytes.get(FLAGS_OFFSET..)?;
+        let header: RecordHeader = take_value(&mut rest)?;
+        let table_offset = bytes.len() - rest.len();
+        let head_length =
+            header.slot_table_length.checked_add(header.metadata_length)?.checked_add(table_offset as u32)?;
+        Some((header, table_offset, head_length as usize))
+    }
+
+    /// Returns the length that the head at the start of `bytes` claims to have.
+    pub(super) fn peek_head_length(bytes: &[u8]) -> Option<usize> {
+        Self::decode_header(bytes).map(|(.., head_length)| head_length)
+    }
+
+    /// Decodes the record at the start of `bytes`, which were read at `offset` of `file` and may end before the slots.
+    pub fn decode(bytes: Bytes, file: LogFile, offset: u32) -> Option<Self> {
+        let (RecordHeader { flags, kind, slot_table_length, .. }, table_offset, head_length) =
+            Self::decode_header(&bytes)?;
+        let head = bytes.get(..head_length)?;
+        if compute_head_checksum(head, file, offset) != head[CHECKSUM_OFFSET..FLAGS_OFFSET] {
             return None;
         }
-        Some(Self {
-            kind: header.kind,
-            metadata: bytes.slice(metadata_start..head_length),
-            head_length: head_length as u32,
-            length: length.try_into().ok()?,
-            payload: bytes.slice(head_length..length.min(bytes.len())),
-            payload_checksum: header.payload_checksum,
-        })
+        let metadata_offset = table_offset + slot_table_length as usize;
+        let (mut table, mut slots) = (&head[table_offset..metadata_offset], SmallVec::new());
+        let mut end = offset.checked_add(head_length as u32)?;
+        while !table.is_empty() {
+            let (length, checksum) = take_value(&mut table)?;
+            slots.push(Slot { offset: end, length, checksum });
+            end = end.checked_add(length)?;
+        }
+        let location = Location { file, offset, head_length: head_length as u32, length: end - offset };
+        Some(Self { flags, kind, location, metadata: bytes.slice(metadata_offset..head_length), slots, bytes })
     }
 
-    /// Returns `None` if the payload is damaged or was not read.
-    pub fn get_payload(&self) -> Option<&Bytes> {
-        (compute_checksum(&self.payload) == self.payload_checksum).then_some(&self.payload)
+    /// Returns `None` if the slot is damaged or erased, or was not read.
+    pub fn get_slot(&self, index: usize) -> Option<Bytes> {
+        let slot = self.slots.get(index)?;
+        let bytes = self.bytes.get((slot.offset - self.location.offset) as usize..)?.get(..slot.length as usize)?;
+        (compute_checksum(bytes) == slot.checksum).then(|| self.bytes.slice_ref(bytes))
+    }
+
+    pub fn has_intact_slots(&self) -> bool {
+        (0..self.slots.len()).all(|index| self.get_slot(index).is_some())
+    }
+
+    pub fn get_marker(&self) -> Marker {
+        *self.bytes.first_chunk().expect("the head was read")
     }
 }
 
-/// Appends a record to `output`, and returns the length of its head.
-pub(crate) fn encode_record(kind: RecordKind, metadata: &[u8], payload: &[u8], output: &mut Vec<u8>) -> u32 {
-    let start = output.len();
-    output.extend_from_slice(&[0; 4]);
-    let header = RecordHeader {
-        kind,
-        metadata_length: metadata.len() as u32,
-        payload_length: payload.len() as u32,
-        payload_checksum: compute_checksum(payload),
+/// Covers the position, so that a stale record from elsewhere on the medium does not pass.
+fn compute_head_checksum(head: &[u8], file: LogFile, offset: u32) -> [u8; 4] {
+    let file_code = match file {
+        LogFile::Segment(number) => number << 1,
+        LogFile::Pack(number) => number << 1 | 1,
+        LogFile::Catalog => 0,
     };
-    append_serialized(&header, output);
-    output.extend_from_slice(metadata);
-    let checksum = compute_checksum(&output[start + 4..]);
-    output[start..start + 4].copy_from_slice(&checksum);
-    let head_length = output.len() - start;
-    output.extend_from_slice(payload);
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update([file_code, offset].map(u32::to_le_bytes).as_flattened());
+    hasher.update(&head[FLAGS_OFFSET..]);
+    hasher.finalize().to_le_bytes()
+}
+
+/// The slots of a record that is being built.
+#[derive(Default)]
+pub(crate) struct SlotBuilder {
+    table: Vec<u8>,
+    bytes: Vec<u8>,
+}
+
+impl SlotBuilder {
+    pub fn push_slot(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        write(&mut self.bytes);
+        append_serialized(&(self.bytes.len() - start, compute_checksum(&self.bytes[start..])), &mut self.table);
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.table.len() + self.bytes.len()
+    }
+
+    /// Moves the slots into a new record at the end of `output`, which `seal_record` completes.
+    pub fn encode_record(&mut self, kind: RecordKind, metadata: &[&[u8]], output: &mut Vec<u8>) {
+        let metadata_length = metadata.iter().map(|part| part.len() as u32).sum();
+        output.extend_from_slice(&[0; FLAGS_OFFSET]);
+        append_serialized(
+            &RecordHeader { flags: 0, kind, slot_table_length: self.table.len() as u32, metadata_length },
+            output,
+        );
+        output.append(&mut self.table);
+        metadata.iter().for_each(|part| output.extend_from_slice(part));
+        output.append(&mut self.bytes);
+    }
+}
+
+/// Completes the record at the start of `bytes`, which will be written at `offset` of `file`. Returns the length of
+/// its head.
+pub(crate) fn seal_record(bytes: &mut [u8], marker: Marker, flags: u8, file: LogFile, offset: u32) -> u32 {
+    let head_length = Record::peek_head_length(bytes).expect("`encode_record` wrote the header");
+    bytes[FLAGS_OFFSET] = flags;
+    let checksum = compute_head_checksum(&bytes[..head_length], file, offset);
+    bytes[..CHECKSUM_OFFSET].copy_from_slice(&marker);
+    bytes[CHECKSUM_OFFSET..FLAGS_OFFSET].copy_from_slice(&checksum);
     head_length as u32
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum ReadMode {
-    Metadata,
-    Whole,
-}
-
-/// Yields the record at each location, or `None` for a damaged one. Adjacent records share a read call.
-pub(crate) struct RecordReader<'a, I> {
-    disk: &'a dyn Disk,
-    locations: I,
-    mode: ReadMode,
-    buffer: Bytes,
-    buffer_start: Location,
-}
-
-impl<'a, I: Iterator<Item = Location> + Clone> RecordReader<'a, I> {
-    pub fn new(disk: &'a dyn Disk, locations: I, mode: ReadMode) -> Self {
-        Self { disk, locations, mode, buffer: Bytes::new(), buffer_start: Location::default() }
-    }
-
-    fn get_end(&self, location: Location) -> u32 {
-        location.offset + if self.mode == ReadMode::Whole { location.length } else { location.head_length }
-    }
-
-    fn get_buffered(&self, location: Location) -> Option<Bytes> {
-        let start = location.offset.checked_sub(self.buffer_start.offset)? as usize;
-        let end = (self.get_end(location) - self.buffer_start.offset) as usize;
-        (location.segment == self.buffer_start.segment && end <= self.buffer.len())
-            .then(|| self.buffer.slice(start..end))
-    }
-
-    fn fill_buffer(&mut self, first: Location, end: u32) -> io::Result<()> {
-        let mut buffer = vec![0; (end - first.offset) as usize];
-        self.disk.read_at(FileName::Segment(first.segment), first.offset.into(), &mut buffer)?;
-        (self.buffer, self.buffer_start) = (buffer.into(), first);
-        Ok(())
-    }
-
-    fn read_record(&mut self, location: Location) -> io::Result<Option<Record>> {
-        if let Some(bytes) = self.get_buffered(location) {
-            return Ok(Record::decode(&bytes));
-        }
-        let mut end = self.get_end(location);
-        for next in self.locations.clone() {
-            let is_near = next.segment == location.segment && (end..=end + MAX_READ_GAP_BYTES).contains(&next.offset);
-            if !is_near || self.get_end(next) - location.offset > MAX_READ_BYTES {
-                break;
-            }
-            end = self.get_end(next);
-        }
-        // A shared read that fails is repeated for this record alone, so that damage does not spread.
-        match self.fill_buffer(location, end).or_else(|_| self.fill_buffer(location, self.get_end(location))) {
-            Ok(()) => Ok(self.get_buffered(location).as_ref().and_then(Record::decode)),
-            Err(error) if is_data_loss(&error) => Ok(None),
-            Err(error) => Err(error),
-        }
-    }
-}
-
-impl<I: Iterator<Item = Location> + Clone> Iterator for RecordReader<'_, I> {
-    type Item = io::Result<Option<Record>>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        let location = self.locations.next()?;
-        Some(self.read_record(location))
-    }
 }

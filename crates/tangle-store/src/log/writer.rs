@@ -2,28 +2,41 @@
 
 use std::io;
 
-use super::frame::{FrameBuilder, LogPosition, MARKER_BYTES, Marker};
-use super::index::Change;
-use super::recovery::Recovery;
+use super::frame::{FrameBuilder, LogPosition};
+use super::record::{Marker, Record};
 use crate::StoreOptions;
 use crate::disk::{Disk, FileName};
 
+/// Is not zero, so that a zeroed block at the end of the log does not look like padding.
+pub(crate) const PADDING_BYTE: u8 = 0xa5;
 /// Padding writes its range twice, which pays only if several frames fit into it.
 const MIN_FRAMES_PER_PADDING: usize = 4;
 
 /// What stays of a discarded tail until a frame overwrites it, so that a crash before that frame cannot hide the loss.
 const TAIL_STUB: &[u8] = &[0xff];
 
+/// What follows the last complete frame of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LogTail {
+    /// The segment does not exist yet.
+    Absent,
+    /// This many bytes of padding, possibly none.
+    Padding(u32),
+    /// This many bytes that are no complete frame.
+    Torn(u32),
+}
+
 /// The end of the log. At most one frame past `position` is ever unsynced, and only in the last segment: recovery
 /// relies on this to tell a torn write from damage.
 #[derive(Debug)]
 pub(crate) struct LogWriter {
     position: LogPosition,
-    /// `None` if the next frame starts a new segment.
-    marker: Option<Marker>,
+    marker: Marker,
+    has_segment_file: bool,
+    is_sealed: bool,
     segment_bytes: u32,
     preallocated_bytes: u32,
-    /// The zeros that follow `position` in its segment. A sealed segment has none.
+    /// The padding that follows `position` in its segment. A sealed segment has none.
     padding_bytes: usize,
     /// The segment must be truncated, since a failed write may have left bytes past `position`.
     has_dirty_tail: bool,
@@ -32,14 +45,16 @@ pub(crate) struct LogWriter {
 }
 
 impl LogWriter {
-    pub fn new(recovery: &Recovery, options: &StoreOptions) -> Self {
-        let is_torn = recovery.report.torn_bytes > 0;
+    pub fn new(position: LogPosition, marker: Marker, tail: LogTail, options: &StoreOptions) -> Self {
+        let is_torn = matches!(tail, LogTail::Torn(_));
         Self {
-            position: recovery.index.end,
-            marker: recovery.marker,
+            position,
+            marker,
+            has_segment_file: tail != LogTail::Absent,
+            is_sealed: false,
             segment_bytes: options.segment_bytes,
             preallocated_bytes: options.preallocated_bytes,
-            padding_bytes: recovery.padding_bytes,
+            padding_bytes: if let LogTail::Padding(length) = tail { length as usize } else { 0 },
             has_dirty_tail: is_torn,
             keeps_tail_stub: is_torn,
         }
@@ -51,17 +66,25 @@ impl LogWriter {
 
     /// Makes the next frame start a new segment.
     pub fn seal_segment(&mut self) {
-        self.marker = None;
+        self.is_sealed = true;
+    }
+
+    pub fn remove_padding(self, disk: &dyn Disk) -> io::Result<()> {
+        disk.set_length(FileName::Segment(self.position.segment), self.position.offset.into())
     }
 
     /// Writes and syncs a frame. After an error nothing of it is durable, and it may be appended again.
-    pub fn append_frame(&mut self, disk: &dyn Disk, frame: FrameBuilder) -> io::Result<Vec<Change>> {
+    pub fn append_frame(&mut self, disk: &dyn Disk, frame: FrameBuilder) -> io::Result<Vec<Record>> {
         self.remove_dirty_tail(disk)?;
-        let marker = match self.marker {
-            Some(marker) if self.position.offset < self.segment_bytes || self.keeps_tail_stub => marker,
-            _ => self.start_segment(disk)?,
-        };
-        let (bytes, changes) = frame.finish(marker, self.position);
+        if !self.has_segment_file {
+            self.start_segment(disk, self.position.segment)?;
+        } else if (self.is_sealed || self.position.offset >= self.segment_bytes) && !self.keeps_tail_stub {
+            // Once the next file may exist, no frame may be appended to this one, and padding would count as damage.
+            (self.is_sealed, self.has_dirty_tail) = (true, self.padding_bytes > 0);
+            self.remove_dirty_tail(disk)?;
+            self.start_segment(disk, self.position.segment + 1)?;
+        }
+        let (bytes, records) = frame.finish(self.marker, self.position);
         let end =
             u32::try_from(self.position.offset as usize + bytes.len()).map_err(|_| io::ErrorKind::FileTooLarge)?;
         let name = FileName::Segment(self.position.segment);
@@ -73,10 +96,10 @@ impl LogWriter {
             return Err(error);
         }
         (self.position.offset, self.keeps_tail_stub) = (end, false);
-        Ok(changes)
+        Ok(records)
     }
 
-    /// Writes zeros after a small frame that extends the file. The next frames overwrite them, so their syncs change
+    /// Writes padding after a small frame that extends the file. The next frames overwrite it, so their syncs change
     /// neither the file's length nor its block map, and need no commit of the file system's journal.
     fn write_frame(&mut self, disk: &dyn Disk, name: FileName, frame: &[u8]) -> io::Result<()> {
         let (offset, preallocated_bytes) = (u64::from(self.position.offset), self.preallocated_bytes as usize);
@@ -85,7 +108,7 @@ impl LogWriter {
         self.padding_bytes = self.padding_bytes.saturating_sub(frame.len());
         if is_padded {
             let end = offset + frame.len() as u64;
-            match disk.write_at(name, end, &vec![0; preallocated_bytes]) {
+            match disk.write_at(name, end, &vec![PADDING_BYTE; preallocated_bytes]) {
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => disk.set_length(name, end)?,
                 result => self.padding_bytes = result.map(|()| preallocated_bytes)?,
             }
@@ -108,17 +131,11 @@ impl LogWriter {
         Ok(())
     }
 
-    fn start_segment(&mut self, disk: &dyn Disk) -> io::Result<Marker> {
-        // Once the next file may exist, no frame may be appended to this one.
-        self.marker = None;
-        // Recovery takes zeros in any segment but the last for damage.
-        self.has_dirty_tail = self.padding_bytes > 0 || std::mem::take(&mut self.keeps_tail_stub);
-        self.remove_dirty_tail(disk)?;
-        let (segment, marker) = (self.position.segment + 1, disk.generate_marker());
-        disk.replace_file(FileName::Segment(segment), &marker)?;
+    fn start_segment(&mut self, disk: &dyn Disk, segment: u32) -> io::Result<()> {
+        disk.create_file(FileName::Segment(segment))?;
         disk.sync_directory()?;
-        self.position = LogPosition { segment, offset: MARKER_BYTES as u32 };
-        self.marker = Some(marker);
-        Ok(marker)
+        self.position = LogPosition { segment, offset: 0 };
+        (self.has_segment_file, self.is_sealed) = (true, false);
+        Ok(())
     }
 }

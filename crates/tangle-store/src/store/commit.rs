@@ -1,17 +1,18 @@
 //! Group commit: one commit is in flight while the next one collects operations.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 
 use tangle_core::{Post, TangleId, VerifiedPost};
 
 use super::Store;
 use crate::entry::encode_metadata;
-use crate::job::{DiskOutcome, DiskTask, Task};
+use crate::index::change::Change;
+use crate::index::schema::{Table, Truncations};
+use crate::job::{CommitOutcome, CommitTask, Task};
 use crate::limits::TARGET_RECORD_BYTES;
-use crate::log::index::Change;
-use crate::log::record::{RecordKind, TangleNumber};
+use crate::log::record::TangleNumber;
+use crate::log::sequences::UNTRACKED;
 use crate::log::writer::LogWriter;
 use crate::operation::{Operation, PendingEntries, estimate_post_bytes};
 use crate::{BarrierId, Result, Source, StoreError, StoreEvent};
@@ -19,12 +20,15 @@ use crate::{BarrierId, Result, Source, StoreError, StoreEvent};
 /// A record's buffers are allocated for up to this many entries, each with this much metadata.
 const MAX_RESERVED_ENTRIES: u32 = 128;
 const TYPICAL_METADATA_BYTES: usize = 64;
+/// A commit stores the checkpoint digest of a graph with at most this many heads, which takes microseconds to compute.
+const MAX_DIGESTED_HEADS: usize = 64;
 
 #[derive(Default)]
 struct Commit {
     /// The events to emit once the commit is durable.
     events: Vec<StoreEvent>,
     bytes: usize,
+    blobs: BTreeSet<(TangleNumber, Table, u32)>,
 }
 
 /// Commits are numbered from 1. A failed commit merges into the next one.
@@ -41,6 +45,10 @@ pub(super) struct CommitQueue {
     /// The number of the last commit that has anything to write.
     last_needed_number: u64,
     last_sequence: u64,
+    /// The sequence numbers to skip before the next new one.
+    sequence_gap: u64,
+    /// A segment to which no further frame is appended.
+    sealed_segment: Option<u32>,
     /// `None` until `track_appends` is called.
     appends: Option<Vec<(TangleId, Range<u32>)>>,
     barrier_count: u64,
@@ -49,8 +57,8 @@ pub(super) struct CommitQueue {
 }
 
 impl CommitQueue {
-    pub fn new(last_sequence: u64) -> Self {
-        Self { last_sequence, ..Self::default() }
+    pub fn new(last_sequence: u64, sequence_gap: u64) -> Self {
+        Self { last_sequence, sequence_gap, ..Self::default() }
     }
 
     pub fn is_durable(&self, commit_number: u64) -> bool {
@@ -70,6 +78,21 @@ impl CommitQueue {
     pub fn request_commit(&mut self) -> u64 {
         self.last_needed_number = self.started_number + 1;
         self.last_needed_number
+    }
+
+    /// Makes a commit start the segment after `segment`.
+    pub fn request_sealing(&mut self, segment: u32) {
+        self.sealed_segment = Some(segment);
+        self.request_commit();
+    }
+
+    pub fn is_blob_pending(&self, tangle: TangleNumber, table: Table, index: u32) -> bool {
+        self.in_flight.iter().chain([&self.open]).any(|commit| commit.blobs.contains(&(tangle, table, index)))
+    }
+
+    /// Returns false if the blob was pending already.
+    pub fn mark_blob_pending(&mut self, tangle: TangleNumber, table: Table, index: u32) -> bool {
+        !self.is_blob_pending(tangle, table, index) && self.open.blobs.insert((tangle, table, index))
     }
 
     pub fn push_operation(&mut self, operation: Operation, bytes: usize) {
@@ -92,13 +115,24 @@ impl CommitQueue {
     }
 
     /// Returns the record that entry `index` of `tangle` goes into.
-    fn get_open_record(&mut self, tangle: TangleNumber, index: u32, expected_count: usize) -> &mut PendingEntries {
+    fn get_open_record(
+        &mut self,
+        id: TangleId,
+        tangle: TangleNumber,
+        epoch: u32,
+        index: u32,
+        expected_count: usize,
+    ) -> &mut PendingEntries {
         let has_room =
             |entries: &PendingEntries| entries.tangle == tangle && entries.get_length() < TARGET_RECORD_BYTES;
         if !matches!(self.operations.last(), Some(Operation::Entries(entries)) if has_room(entries)) {
             let entries = PendingEntries {
+                id,
                 tangle,
+                epoch,
                 first_index: index,
+                digest: None,
+                sequences: Default::default(),
                 metadata: Vec::with_capacity(expected_count * TYPICAL_METADATA_BYTES),
                 posts: Vec::with_capacity(expected_count),
                 payload_length: 0,
@@ -109,14 +143,19 @@ impl CommitQueue {
         entries
     }
 
-    fn start_commit(&mut self) -> Option<DiskTask> {
+    fn start_commit(&mut self) -> Option<CommitTask> {
         if self.is_durable(self.last_needed_number) || self.is_awaiting_retry {
             return None;
+        }
+        if self.write_error.is_some() && self.operations.iter().any(Operation::is_drop) {
+            // Drops go ahead of a failed commit, for which they make room. They have no number, and no events.
+            let operations = self.operations.extract_if(.., |operation| operation.is_drop()).collect();
+            return Some(CommitTask { operations, value_changes: Vec::new() });
         }
         self.started_number += 1;
         self.in_flight = Some(std::mem::take(&mut self.open));
         let value_changes = self.values.iter().map(|(key, (value, _))| (key.clone(), value.clone())).collect();
-        Some(DiskTask::Commit { operations: std::mem::take(&mut self.operations), value_changes })
+        Some(CommitTask { operations: std::mem::take(&mut self.operations), value_changes })
     }
 }
 
@@ -168,7 +207,10 @@ impl Store {
         *state.number.get_or_insert_with(|| {
             let number = self.next_tangle_number;
             self.next_tangle_number.0 += 1;
-            self.commits.push_operation(Operation::Bare(RecordKind::CreateTangle { tangle: number, id: *tangle }), 0);
+            self.commits.push_operation(
+                Operation::Tangle { tangle: number, id: *tangle, truncations: Truncations::default() },
+                0,
+            );
             number
         })
     }
@@ -184,6 +226,8 @@ impl Store {
             return;
         }
         let number = self.begin_write(tangle);
+        let mut former_sequences = self.recognize_lost_posts(*tangle, number, &posts).into_iter();
+        let epoch = self.index.get_epoch(number);
         let graph = &self.tangles[tangle].loaded.as_ref().expect("the graph is loaded").graph;
         let commits = &mut self.commits;
         let range = graph.len() - posts.len() as u32..graph.len();
@@ -192,60 +236,80 @@ impl Store {
         }
         for (index, post) in range.zip(posts) {
             let source = get_source(&post);
-            commits.last_sequence += 1;
+            let sequence = former_sequences.next().flatten().unwrap_or_else(|| {
+                commits.last_sequence += 1 + std::mem::take(&mut commits.sequence_gap);
+                commits.last_sequence
+            });
             commits.open.bytes += estimate_post_bytes(&post);
             match commits.open.events.last_mut() {
-                Some(StoreEvent::Committed { tangle: last_tangle, range, source: last_source, .. })
-                    if last_tangle == tangle && *last_source == source =>
+                Some(StoreEvent::Committed { tangle: last_tangle, range, source: last_source, first_sequence })
+                    if last_tangle == tangle
+                        && *last_source == source
+                        && *first_sequence + range.len() as u64 == sequence =>
                 {
                     range.end += 1;
                 }
                 _ => {
-                    let (range, first_sequence) = (index..index + 1, commits.last_sequence);
+                    let (range, first_sequence) = (index..index + 1, sequence);
                     commits.open.events.push(StoreEvent::Committed { tangle: *tangle, range, source, first_sequence });
                 }
             }
-            let record =
-                commits.get_open_record(number, index, (graph.len() - index).min(MAX_RESERVED_ENTRIES) as usize);
+            let record = commits.get_open_record(
+                *tangle,
+                number,
+                epoch,
+                index,
+                (graph.len() - index).min(MAX_RESERVED_ENTRIES) as usize,
+            );
             encode_metadata(graph, index, &post, &mut record.metadata);
-            record.push_post(post);
+            record.push_post(post, if self.options.tracks_arrivals { sequence } else { UNTRACKED });
         }
     }
 
     pub(super) fn start_disk_task(&mut self) -> Option<Task> {
         self.writer.as_ref()?;
-        let task = self
-            .start_overdue_maintenance()
-            .or_else(|| self.commits.start_commit())
-            .or_else(|| self.start_maintenance())?;
-        Some(Task::Disk { disk: self.disk.clone(), writer: self.writer.take()?, task })
+        let (mut task, mut writer) = (self.commits.start_commit()?, self.writer.take()?);
+        if self.commits.sealed_segment == Some(writer.get_position().segment) {
+            writer.seal_segment();
+        }
+        for operation in &mut task.operations {
+            if let Operation::Entries(entries) = operation {
+                entries.digest =
+                    self.compute_cheap_digest(&entries.id, entries.first_index + entries.posts.len() as u32);
+            }
+        }
+        Some(Task::Disk { disk: self.disk.clone(), writer, task })
     }
 
-    pub(super) fn finish_disk_task(&mut self, writer: LogWriter, outcome: DiskOutcome) {
-        let end = writer.get_position();
-        self.writer = Some(writer);
-        self.maintenance.is_running = false;
-        if end != self.index.end {
-            self.maintenance.record_growth(self.index.end, end);
-            Arc::make_mut(&mut self.index).set_end(end);
+    /// Returns the checkpoint digest of the tangle's graph, if that has `count` entries and few heads.
+    fn compute_cheap_digest(&self, tangle: &TangleId, count: u32) -> Option<[u8; 32]> {
+        let graph = self.get_loaded_graph(tangle).filter(|_| self.options.commits_digests)?;
+        (graph.len() == count && graph.get_head_count() <= MAX_DIGESTED_HEADS)
+            .then(|| graph.get_checkpoint(count).digest)
+    }
+
+    pub(super) fn finish_disk_task(&mut self, writer: LogWriter, outcome: CommitOutcome) {
+        if writer.get_position() != self.index.header.end {
+            self.index.set_end(writer.get_position());
         }
+        self.writer = Some(writer);
+        self.maintenance.record_commit();
         match outcome {
-            DiskOutcome::Committed { changes } => self.finish_commit(changes),
-            DiskOutcome::CommitFailed { operations, error } => self.requeue_commit(operations, error.to_string()),
-            DiskOutcome::Compacted { changes, damaged_tangles } => self.finish_compaction(changes, damaged_tangles),
-            DiskOutcome::SnapshotWritten { snapshot_bytes, removed_segments } => {
-                self.finish_snapshot(snapshot_bytes, removed_segments)
-            }
-            DiskOutcome::Scrubbed(step) => self.finish_scrub_step(step),
-            DiskOutcome::MaintenanceFailed { error } => self.postpone_maintenance(&error),
+            Ok(changes) => self.finish_commit(changes),
+            Err((operations, error)) => self.requeue_commit(operations, error.to_string()),
         }
     }
 
     fn finish_commit(&mut self, changes: Vec<Change>) {
-        let index = Arc::make_mut(&mut self.index);
-        let previous_sequence = index.last_sequence;
-        changes.into_iter().for_each(|change| index.apply_change(change));
-        self.counters.committed_post_count += index.last_sequence - previous_sequence;
+        changes.into_iter().for_each(|change| self.index.apply_change(change));
+        let Some(Commit { events, .. }) = self.commits.in_flight.take() else {
+            // Only drops were committed. The rest is retried when maintenance has freed their space.
+            (self.commits.is_awaiting_retry, self.maintenance.backoff_commit_count) = (true, 0);
+            return;
+        };
+        let count_entries =
+            |event: &_| if let StoreEvent::Committed { range, .. } = event { range.len() as u64 } else { 0 };
+        self.counters.committed_post_count += events.iter().map(count_entries).sum::<u64>();
         self.counters.commit_count += 1;
 
         let commits = &mut self.commits;
@@ -255,8 +319,7 @@ impl Store {
             tracing::info!("the store is writable again");
             self.events.push_back(StoreEvent::WriteRecovered);
         }
-        self.events.extend(commits.in_flight.take().unwrap_or_default().events);
-        self.maintenance.record_commit();
+        self.events.extend(events);
         self.evict_graphs();
     }
 
@@ -266,6 +329,7 @@ impl Store {
         commits.operations.splice(..0, operations);
         commits.open.events.splice(..0, failed.events);
         commits.open.bytes += failed.bytes;
+        commits.open.blobs.extend(failed.blobs);
         commits.request_commit();
         commits.is_awaiting_retry = true;
         if commits.write_error.replace(error.clone()).is_none() {

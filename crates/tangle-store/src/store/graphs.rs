@@ -152,7 +152,7 @@ impl Store {
     /// Returns the length of the durable prefix of the tangle's log.
     pub fn get_durable_count(&self, tangle: &TangleId) -> u32 {
         let cached_count = self.tangles.get(tangle).and_then(|state| state.durable_count);
-        cached_count.unwrap_or_else(|| self.get_reader(tangle).map_or(0, |reader| reader.indexed.get_count()))
+        cached_count.unwrap_or_else(|| self.get_indexed(tangle).map_or(0, |indexed| indexed.count))
     }
 
     /// Returns the checkpoint of the durable prefix. It loads the graph only for a tangle that was written shortly

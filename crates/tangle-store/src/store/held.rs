@@ -23,7 +23,7 @@ pub(super) struct StoredCounts {
 impl Store {
     /// Returns the number of held posts. It loads the graph only if the tangle has stored held posts or rejections.
     pub fn get_held_count(&mut self, tangle: &TangleId) -> Result<usize> {
-        if self.get_reader(tangle).is_some_and(|reader| !reader.indexed.held_records.is_empty()) {
+        if self.get_indexed(tangle).is_some_and(|indexed| !indexed.held_records.is_empty()) {
             self.load_graph(tangle)?;
         }
         Ok(self.get_loaded_graph(tangle).map_or(0, |graph| graph.get_held_count()))

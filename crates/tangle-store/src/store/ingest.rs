@@ -181,7 +181,7 @@ impl Store {
         self.submitted_bytes + self.commits.get_pending_bytes()
     }
 
-    fn check_capacity(&self, has_headroom: bool) -> Result<()> {
+    pub(super) fn check_capacity(&self, has_headroom: bool) -> Result<()> {
         let limit = self.options.max_pending_bytes.saturating_mul(if has_headroom { 2 } else { 1 });
         let pending_bytes = self.get_pending_bytes();
         if pending_bytes < limit {

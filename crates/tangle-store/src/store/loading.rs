@@ -1,23 +1,36 @@
 //! Loads large graphs in jobs, so that other tangles do not wait.
 
 use std::io;
-use std::sync::Arc;
 
-use tangle_core::{Graph, TangleId};
+use tangle_core::{Graph, StoredContent, TangleId, VerifiedPost};
 
 use super::Store;
 use crate::StoreEvent;
-use crate::disk::Disk;
+use crate::entry::{ContentEntry, ContentFields, Entry, decode_control_post};
 use crate::job::Task;
-use crate::log::index::IndexedTangle;
-use crate::log::record::TangleNumber;
 use crate::reader::{StoredHeld, TangleReader};
 
+impl TangleReader {
+    /// Rebuilds the graph from metadata alone. After damage it is shorter than the indexed log.
+    pub fn restore_graph(&self) -> io::Result<Graph> {
+        let mut graph = Graph::new(self.id);
+        self.visit_entries(0..self.indexed.count, |_, entry| match entry {
+            Entry::Control(encoded) => {
+                graph.restore_control(VerifiedPost::from_trusted_storage(decode_control_post(encoded)?)).ok()
+            }
+            Entry::Content(ContentEntry { fields, is_merge, parents, links, .. }) => {
+                let ContentFields { id, timestamp, key_proof, role_proof, .. } = fields;
+                graph
+                    .restore_content(StoredContent { id, is_merge, timestamp, parents, links, key_proof, role_proof })
+                    .ok()
+            }
+        })?;
+        Ok(graph)
+    }
+}
+
 pub(crate) struct LoadRequest {
-    disk: Arc<dyn Disk>,
-    tangle: TangleId,
-    number: TangleNumber,
-    indexed: IndexedTangle,
+    reader: TangleReader,
     load_number: u64,
 }
 
@@ -29,9 +42,9 @@ pub(crate) struct LoadResult {
 
 impl LoadRequest {
     pub fn run(self) -> LoadResult {
-        let reader = TangleReader { disk: &*self.disk, id: self.tangle, number: self.number, indexed: &self.indexed };
+        let reader = self.reader;
         let contents = reader.restore_graph().and_then(|graph| Ok((graph, reader.read_held()?)));
-        LoadResult { tangle: self.tangle, load_number: self.load_number, contents }
+        LoadResult { tangle: reader.id, load_number: self.load_number, contents }
     }
 }
 
@@ -47,8 +60,8 @@ impl Store {
         let Some(load_number) = self.graph_cache.large_tangles.get(tangle) else { return true };
         if load_number.is_none() {
             let Some(reader) = self.get_reader(tangle) else { return true };
-            let (number, indexed, load_number) = (reader.number, reader.indexed.clone(), self.graph_cache.load_count);
-            let request = LoadRequest { disk: self.disk.clone(), tangle: *tangle, number, indexed, load_number };
+            let load_number = self.graph_cache.load_count;
+            let request = LoadRequest { reader, load_number };
             self.graph_cache.load_count += 1;
             self.graph_cache.large_tangles.insert(*tangle, Some(load_number));
             self.ready_tasks.push_back(Task::Load(Box::new(request)));

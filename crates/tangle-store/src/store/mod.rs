@@ -1,19 +1,24 @@
 //! The store: graphs in memory that run ahead of a durable log.
 
+mod arrivals;
+mod bodies;
 mod commit;
 mod graphs;
 mod held;
 mod ingest;
 pub(crate) mod loading;
+mod lost_posts;
 pub(crate) mod maintenance;
+mod opening;
 mod read;
+mod reclamation;
 mod repair;
 mod revocations;
 mod rows;
 mod search;
 mod values;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -22,18 +27,17 @@ use tangle_core::{Checkpoint, ReaderSet, TangleId};
 use self::commit::CommitQueue;
 use self::graphs::{GraphCache, LoadedGraph};
 use self::ingest::IngestQueue;
+use self::lost_posts::LostPosts;
 use self::maintenance::Maintenance;
 use self::rows::{RowStore, TangleRows};
-use crate::disk::{Disk, TreeName};
+use crate::disk::Disk;
+use crate::index::Index;
+use crate::index::schema::IndexedTangle;
 use crate::job::{Outcome, Task};
-use crate::limits::ROW_VERSION;
-use crate::log::index::{Index, IndexedTangle};
 use crate::log::record::{RecordKind, TangleNumber};
-use crate::log::recovery::Recovery;
 use crate::log::writer::LogWriter;
 use crate::operation::Operation;
 use crate::reader::TangleReader;
-use crate::tree::Tree;
 use crate::unsynced::UnsyncedValues;
 use crate::verification::VerificationQueue;
 use crate::{Job, JobResult, OpenReport, Result, StoreError, StoreEvent, StoreOptions, StoreStatistics};
@@ -45,8 +49,8 @@ use crate::{Job, JobResult, OpenReport, Result, StoreError, StoreEvent, StoreOpt
 pub struct Store {
     disk: Arc<dyn Disk>,
     options: StoreOptions,
-    /// What is durable. A maintenance job shares it, and nothing changes it until that job completes.
-    index: Arc<Index>,
+    /// What is durable.
+    index: Index,
     /// `None` while a disk job is in flight.
     writer: Option<LogWriter>,
     /// Iteration order is random, and must not affect behaviour.
@@ -65,6 +69,7 @@ pub struct Store {
     maintenance: Maintenance,
     /// Tangles that await repair. Nothing is inserted into them.
     damaged_tangles: BTreeSet<TangleId>,
+    lost_posts: BTreeMap<TangleNumber, LostPosts>,
     events: VecDeque<StoreEvent>,
     open_report: OpenReport,
     counters: StoreStatistics,
@@ -91,69 +96,14 @@ struct TangleState {
 }
 
 impl Store {
-    /// Opens the store on `disk`, creating it if the disk is empty and recovering it after a crash.
-    pub fn open(disk: Arc<dyn Disk>, options: StoreOptions) -> Result<Self> {
-        let recovery = Recovery::read_disk(&*disk, options.tracks_arrivals)?;
-        recovery.finish_recovery(&*disk)?;
-        let writer = LogWriter::new(&recovery, &options);
-        let Recovery { index, report, snapshot_bytes, problems, suspect_entries, .. } = recovery;
-        for problem in &problems {
-            tracing::error!(problem, "found damage in the store");
-        }
-        let get_state = |(&number, indexed): (_, &IndexedTangle)| {
-            let checkpoint = indexed.digest.map(|digest| Checkpoint { count: indexed.get_count(), digest });
-            Some((indexed.id?, TangleState { number: Some(number), checkpoint, ..TangleState::default() }))
-        };
-        let mut store = Self {
-            unsynced: UnsyncedValues::load(&*disk)?,
-            rows: RowStore::new(Tree::open(
-                disk.clone(),
-                &disk.list_files()?,
-                options.get_tree_options(TreeName::Rows, ROW_VERSION),
-            )?),
-            disk,
-            writer: Some(writer),
-            tangles: index.tangles.iter().filter_map(get_state).collect(),
-            next_tangle_number: index.next_tangle_number,
-            graph_cache: GraphCache::default(),
-            ready_tasks: VecDeque::new(),
-            verification: VerificationQueue::new(options.verification_concurrency),
-            submitted_bytes: 0,
-            submission_count: 0,
-            commits: CommitQueue::new(index.last_sequence),
-            maintenance: Maintenance::new(snapshot_bytes, report.replayed_bytes, !problems.is_empty()),
-            damaged_tangles: BTreeSet::new(),
-            events: VecDeque::new(),
-            open_report: report,
-            counters: StoreStatistics { damage_count: problems.len() as u64, ..StoreStatistics::default() },
-            index: Arc::new(index),
-            options,
-        };
-        let is_large = |indexed: &&IndexedTangle| indexed.get_count() > store.options.max_inline_load_entries;
-        let large_tangles =
-            store.index.tangles.values().filter(is_large).filter_map(|indexed| Some((indexed.id?, None)));
-        store.graph_cache.large_tangles = large_tangles.collect();
-        store.load_row_spaces()?;
-        store.repair_gaps()?;
-        store.repair_suspect_entries(suspect_entries)?;
-        Ok(store)
-    }
-
-    /// Commits what is pending and records a clean shutdown. No job may be in flight.
-    pub fn close(mut self) -> Result<()> {
-        self.run_until_idle()?;
-        if self.writer.is_some() {
-            self.request_shutdown_writes();
-            self.run_until_idle()?;
-        }
-        self.sync_unsynced_values()
-    }
-
     /// Returns the next job that can start. Call it until it returns `None`, after any other call.
     pub fn poll_job(&mut self) -> Option<Job> {
+        self.submit_completed_posts();
         let verification = self.verification.start_batch().map(|(priority, chunks)| Task::Verify(priority, chunks));
         let task = verification.or_else(|| self.start_disk_task());
-        task.or_else(|| self.ready_tasks.pop_front()).or_else(|| self.start_maintenance_task()).map(Job)
+        let task = task.or_else(|| self.ready_tasks.pop_front()).or_else(|| self.start_maintenance_task());
+        // Maintenance may have requested a commit.
+        task.or_else(|| self.start_disk_task()).map(Job)
     }
 
     pub fn complete_job(&mut self, result: JobResult) {
@@ -163,7 +113,7 @@ impl Store {
                 chunks.into_iter().for_each(|chunk| self.receive_verified_chunk(chunk));
             }
             Outcome::Loaded(result) => self.finish_load(*result),
-            Outcome::Maintained(outcome) => self.finish_maintenance_task(*outcome),
+            Outcome::Maintained(outcome) => self.finish_maintenance_task(outcome),
             Outcome::Resumed(tangle) => self.resume_submissions(&tangle),
             Outcome::Output(_) => panic!("the output of `Job::from_function` belongs to the store's owner"),
             Outcome::Disk { writer, outcome } => self.finish_disk_task(writer, outcome),
@@ -214,6 +164,7 @@ impl Store {
         }
         if let Some(number) = state.number {
             self.commits.push_operation(Operation::Bare(RecordKind::DropTangle { tangle: number }), 0);
+            self.forget_lost_posts(number);
         }
         self.remove_tangle_state(tangle);
         Ok(())
@@ -228,14 +179,14 @@ impl Store {
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {
-        let log_bytes: u64 = self.index.segments.values().map(|usage| usage.length).sum();
+        let index_bytes = self.index.tree.get_disk_bytes() + self.rows.tree.get_disk_bytes();
         StoreStatistics {
             tangle_count: self.index.tangles.len(),
             loaded_graph_count: self.graph_cache.tangles.len(),
             graph_memory_bytes: self.graph_cache.memory_bytes,
             pending_bytes: self.get_pending_bytes(),
             held_bytes: self.index.held_bytes as usize,
-            disk_bytes: log_bytes + 2 * self.maintenance.snapshot_bytes,
+            disk_bytes: self.index.get_log_bytes() + self.maintenance.reclamation.catalog_bytes + index_bytes,
             ..self.counters.clone()
         }
     }
@@ -253,9 +204,24 @@ impl Store {
         self.tangles.remove(tangle);
     }
 
+    /// Returns `None` if the tangle with `number` has been dropped.
+    fn find_tangle_id(&self, number: TangleNumber) -> Option<TangleId> {
+        let is_current = |id: &TangleId| self.tangles.get(id).is_some_and(|state| state.number == Some(number));
+        self.index.tangles.get(&number)?.id.filter(is_current)
+    }
+
     /// Returns `None` if nothing of the tangle is durable.
-    fn get_reader(&self, tangle: &TangleId) -> Option<TangleReader<'_>> {
-        let number = self.tangles.get(tangle)?.number?;
-        Some(TangleReader { disk: &*self.disk, id: *tangle, number, indexed: self.index.tangles.get(&number)? })
+    fn get_indexed(&self, tangle: &TangleId) -> Option<&IndexedTangle> {
+        self.index.tangles.get(&self.tangles.get(tangle)?.number?)
+    }
+
+    /// Returns `None` if nothing of the tangle is durable.
+    fn get_reader(&self, tangle: &TangleId) -> Option<TangleReader> {
+        self.create_reader(self.tangles.get(tangle)?.number?)
+    }
+
+    fn create_reader(&self, number: TangleNumber) -> Option<TangleReader> {
+        let reader = TangleReader::new(self.index.tree.get_reader(), number, self.index.tangles.get(&number)?.clone())?;
+        Some(TangleReader { erased_indexes: self.list_erased_indexes(number), ..reader })
     }
 }

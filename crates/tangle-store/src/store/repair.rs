@@ -2,24 +2,79 @@
 //!
 //! Those that descend from a lost post are then held, so ordinary sync fetches the lost posts and releases them.
 
+use std::collections::VecDeque;
 use std::io;
-use std::ops::Range;
-use std::sync::Arc;
 
-use tangle_core::{TangleId, VerifiedPost};
+use tangle_core::{IdentityId, Post, PostId, TangleId, VerifiedPost};
 
 use super::Store;
-use crate::limits::MAX_SALVAGED_BYTES;
-use crate::log::index::{Extent, IndexedTangle};
-use crate::log::record::{RecordKind, TangleNumber};
+use crate::index::schema::{Extent, OWN_IDENTITY_KEY};
+use crate::log::record::TangleNumber;
 use crate::operation::{Operation, estimate_post_bytes};
 use crate::reader::TangleReader;
-use crate::{StoreError, StoreEvent};
+use crate::salvage::Salvaged;
+use crate::{IncompletePost, StoreError, StoreEvent};
+
+/// What a scan found from the first damaged record of a tangle on.
+#[derive(Default)]
+struct Suffix {
+    first_index: u32,
+    extents: Vec<Extent>,
+    own_posts: Vec<Post>,
+    /// The newest of the other intact posts.
+    other_posts: VecDeque<Post>,
+    other_bytes: usize,
+    incomplete_posts: Vec<IncompletePost>,
+    ids: Vec<(u32, PostId)>,
+}
+
+impl Suffix {
+    fn scan_tangle(reader: &TangleReader, own_identity: Option<IdentityId>, max_bytes: usize) -> io::Result<Self> {
+        let mut suffix = Self::default();
+        reader.scan_posts(|extent, entries| {
+            let intact_count = entries.iter().filter(|(_, entry)| matches!(entry, Salvaged::Post(_))).count();
+            if extent.first_index == suffix.first_index && intact_count == extent.count as usize {
+                suffix.first_index += extent.count;
+                return;
+            }
+            suffix.extents.push(*extent);
+            entries.into_iter().for_each(|(index, entry)| suffix.add_entry(index, entry, own_identity));
+            while let Some(oldest) = suffix.other_posts.pop_front_if(|_| suffix.other_bytes > max_bytes) {
+                suffix.other_bytes -= estimate_post_bytes(&oldest);
+            }
+        })?;
+        Ok(suffix)
+    }
+
+    fn add_entry(&mut self, index: u32, entry: Salvaged, own_identity: Option<IdentityId>) {
+        let id = match &entry {
+            Salvaged::Post(post) => post.id(),
+            Salvaged::Incomplete(post) => post.id(),
+            Salvaged::Id(id) => *id,
+        };
+        self.ids.push((index, id));
+        match entry {
+            Salvaged::Post(post) if Some(post.identity()) == own_identity => self.own_posts.push(post.detach()),
+            Salvaged::Post(post) => {
+                self.other_bytes += estimate_post_bytes(&post);
+                self.other_posts.push_back(post.detach());
+            }
+            Salvaged::Incomplete(post) => self.incomplete_posts.push(post),
+            Salvaged::Id(_) => {}
+        }
+    }
+}
 
 impl Store {
     /// Returns whether damage was found in `tangle` and awaits repair, so that its durable count may shrink.
     pub fn is_damaged(&self, tangle: &TangleId) -> bool {
         self.damaged_tangles.contains(tangle)
+    }
+
+    /// Names the author of whose posts this store may have the only copy. A repair keeps all of those, whatever their
+    /// size. The setting is stored like a value.
+    pub fn set_own_identity(&mut self, identity: &IdentityId) {
+        self.put_value(OWN_IDENTITY_KEY, identity.0.to_vec());
     }
 
     /// Schedules a repair, and returns the error for the call that found the damage.
@@ -31,78 +86,92 @@ impl Store {
         StoreError::Damaged { tangle: *tangle }
     }
 
-    /// Repairs the tangles of which recovery lost a record that later records follow.
-    pub(super) fn repair_gaps(&mut self) -> io::Result<()> {
-        let tangles: Vec<_> =
-            self.index.tangles.values().filter(|indexed| indexed.has_gap()).filter_map(|indexed| indexed.id).collect();
-        for tangle in tangles {
-            self.report_damage(&tangle);
-            self.repair_tangle(&tangle)?;
-        }
-        Ok(())
-    }
-
-    /// Reads the entries that recovery found in damaged frames, so that no durable count covers a lost post.
-    pub(super) fn repair_suspect_entries(&mut self, entries: Vec<(TangleNumber, Range<u32>)>) -> crate::Result<()> {
-        for (number, range) in entries {
-            let Some(tangle) = self.index.tangles.get(&number).and_then(|indexed| indexed.id) else { continue };
-            match self.read_posts(&tangle, range, usize::MAX) {
-                Err(StoreError::Damaged { .. }) => self.repair_tangle(&tangle)?,
-                result => drop(result?),
+    pub(super) fn report_damaged_numbers(&mut self, numbers: Vec<TangleNumber>) {
+        for number in numbers {
+            // A tangle that was dropped meanwhile needs no repair.
+            if let Some(tangle) = self.find_tangle_id(number) {
+                self.report_damage(&tangle);
             }
         }
-        Ok(())
+    }
+
+    /// Repairs what recovery found, so that no durable count covers a post that is known to be lost.
+    pub(super) fn repair_recovered_tangles(&mut self, suspect_extents: Vec<(TangleNumber, Extent)>) -> io::Result<()> {
+        let with_gaps = self.index.tangles.iter().filter(|(_, indexed)| indexed.has_gap);
+        let mut numbers: Vec<_> = with_gaps.map(|(number, _)| *number).collect();
+        for (number, extent) in suspect_extents {
+            let Some(reader) = self.create_reader(number) else { continue };
+            let indexes = extent.get_range().filter(|index| *index < reader.indexed.count);
+            let check_entry = |_, entry: &crate::entry::Entry, payload: Option<_>| {
+                (payload.is_some() || matches!(entry, crate::entry::Entry::Control(_))).then_some(true)
+            };
+            numbers.extend(reader.read_entries(indexes, usize::MAX, check_entry)?.is_none().then_some(number));
+        }
+        self.report_damaged_numbers(numbers);
+        self.open_report.is_damaged |= !self.damaged_tangles.is_empty();
+        self.damaged_tangles.clone().iter().try_for_each(|tangle| self.repair_tangle(tangle))
     }
 
     /// Repairs one damaged tangle whose earlier operations are all durable, if there is one.
     pub(super) fn repair_next_tangle(&mut self) {
         let is_ready = |tangle: &&TangleId| self.commits.is_durable(self.tangles[*tangle].last_commit);
-        if !self.maintenance.is_running
-            && let Some(&tangle) = self.damaged_tangles.iter().find(is_ready)
+        if let Some(&tangle) = self.damaged_tangles.iter().find(is_ready)
             && let Err(error) = self.repair_tangle(&tangle)
         {
             tracing::debug!(%tangle, %error, "cannot read a damaged tangle; the repair will be retried");
         }
     }
 
+    /// Changes nothing until it has read everything.
     fn repair_tangle(&mut self, tangle: &TangleId) -> io::Result<()> {
-        let reader = self.get_reader(tangle).expect("only a durable tangle can be damaged");
-        let restorable_count = reader.restore_graph()?.len();
+        let mut reader = self.get_reader(tangle).expect("only a durable tangle can be damaged");
+        let own_identity = self.get_value(OWN_IDENTITY_KEY).and_then(|bytes| bytes.try_into().ok()).map(PostId);
+        let mut suffix = Suffix::scan_tangle(&reader, own_identity, self.options.max_held_bytes_per_tangle / 2)?;
         let mut held = reader.read_held()?;
-        let (mut intact_extents, mut is_intact, mut salvaged_bytes) = (Vec::<Extent>::new(), true, 0);
-        reader.scan_posts(self.get_loaded_graph(tangle), |extent, posts| {
-            is_intact &= posts.len() == extent.count as usize && extent.get_end() <= restorable_count;
-            if is_intact {
-                intact_extents.push(*extent);
-            } else if salvaged_bytes < MAX_SALVAGED_BYTES {
-                salvaged_bytes += posts.iter().map(estimate_post_bytes).sum::<usize>();
-                held.posts.extend(posts.into_iter().map(VerifiedPost::from_trusted_storage));
-            }
-        })?;
-        let intact = IndexedTangle { extents: intact_extents, ..IndexedTangle::default() };
-        let (count, graph) = (intact.get_count(), TangleReader { indexed: &intact, ..reader }.restore_graph()?);
-        if graph.len() != count {
+        let is_truncated = suffix.first_index < reader.indexed.count || reader.indexed.has_gap;
+        let has_loss = is_truncated || held.is_damaged;
+        reader.indexed.count = suffix.first_index;
+        let graph = reader.restore_graph()?;
+        if graph.len() != suffix.first_index {
             return Err(io::Error::other("more records became unreadable during the repair"));
         }
         if let Some(loaded) = self.get_loaded_graph(tangle) {
             held.posts.extend(loaded.list_held_posts());
         }
-
-        // The index changes ahead of the disk. Maintenance waits for the commit, which has the salvaged posts.
-        let number = self.begin_write(tangle);
-        self.maintenance.wait_for_commit(self.commits.request_commit());
-        self.maintenance.is_snapshot_requested = true;
-        Arc::make_mut(&mut self.index).truncate_tangle(number, count);
-        self.commits.push_operation(Operation::Bare(RecordKind::Truncate { tangle: number, count }), 0);
+        if is_truncated {
+            self.await_lost_posts(&reader, &suffix.ids, std::mem::take(&mut suffix.incomplete_posts))?;
+            self.truncate_tangle(&reader, &suffix.extents);
+        }
+        held.posts
+            .extend(suffix.other_posts.into_iter().chain(suffix.own_posts).map(VerifiedPost::from_trusted_storage));
         self.unload_graph(tangle);
         self.clear_rows(tangle);
         self.tangles.entry(*tangle).or_default().checkpoint = None;
         self.install_graph(tangle, graph, held);
         self.rewrite_held(tangle);
 
+        self.maintenance.awaited_commit = self.commits.request_commit();
+        (self.maintenance.is_flush_requested, self.rows.is_flush_requested) = (true, true);
         self.damaged_tangles.remove(tangle);
-        self.events.push_back(StoreEvent::Damaged { tangle: *tangle });
+        if has_loss {
+            self.maintenance.backoff_commit_count = 0;
+            self.events.push_back(StoreEvent::Damaged { tangle: *tangle });
+        }
         self.advance_submissions(tangle);
         Ok(())
+    }
+
+    /// Truncates the log to the count of `reader`. The index changes at once, ahead of the disk.
+    fn truncate_tangle(&mut self, reader: &TangleReader, removed_extents: &[Extent]) {
+        let (tangle, id, mut truncations) =
+            (self.begin_write(&reader.id), reader.id, reader.indexed.truncations.clone());
+        truncations.0.push(reader.indexed.count);
+        self.cancel_compaction();
+        self.forget_truncated_erasures(reader);
+        self.index.describe_tangle(tangle, id, truncations.clone());
+        removed_extents
+            .iter()
+            .for_each(|extent| self.index.add_stale_posts(extent.location.file, extent.location.length));
+        self.commits.push_operation(Operation::Tangle { tangle, id, truncations }, 0);
     }
 }

@@ -33,6 +33,7 @@ pub(super) struct TangleRows {
 struct SpaceDescriptor {
     tangle: TangleId,
     number: TangleNumber,
+    epoch: u32,
     entry_count: u32,
 }
 
@@ -68,14 +69,15 @@ impl Store {
             store.next_space += 1;
             TangleRows { space: store.next_space - 1, entry_count: 0 }
         });
+        let (entry_count, epoch) = (entry_count.max(previous_count), self.index.get_epoch(number));
         state.rows = Some(TangleRows { space, entry_count });
         store.entry_count = store.entry_count + u64::from(entry_count) - u64::from(previous_count);
-        let descriptor = encode_value(&SpaceDescriptor { tangle: *tangle, number, entry_count });
+        let descriptor = encode_value(&SpaceDescriptor { tangle: *tangle, number, epoch, entry_count });
         store.tree.put_cell(GLOBAL_SPACE, &space.to_be_bytes(), Cell::new(Some(descriptor.into())));
         rows.into_iter().for_each(|(key, value)| store.tree.put_cell(space, &key, Cell::new(value)));
     }
 
-    /// Returns the `entry_count` of the last `put_rows` whose rows exist, or 0.
+    /// Returns the highest `entry_count` of the `put_rows` calls whose rows exist, or 0.
     pub fn get_row_entry_count(&self, tangle: &TangleId) -> u32 {
         self.tangles.get(tangle).and_then(|state| state.rows).map_or(0, |rows| rows.entry_count)
     }
@@ -117,13 +119,14 @@ impl Store {
 
     /// Returns `None` if the rows were derived from entries that the log has lost.
     fn load_row_space(&mut self, key: &[u8], value: &[u8]) -> Option<()> {
-        let SpaceDescriptor { tangle, number, entry_count } = postcard::from_bytes(value).ok()?;
+        let SpaceDescriptor { tangle, number, epoch, entry_count } = postcard::from_bytes(value).ok()?;
         let rows = TangleRows { space: Space::from_be_bytes(key.try_into().ok()?), entry_count };
         self.rows.tree.add_space(rows.space);
         self.rows.entry_count += u64::from(entry_count);
-        let has_entries = entry_count <= self.get_durable_count(&tangle);
+        let has_entries = entry_count <= self.get_durable_count(&tangle) && epoch == self.index.get_epoch(number);
         let state = self.tangles.get_mut(&tangle).filter(|state| state.number == Some(number));
-        let is_superseded = state.is_none() && number < self.next_tangle_number;
+        let is_superseded =
+            (state.is_none() && number < self.next_tangle_number) || epoch < self.index.get_epoch(number);
         let Some(state) = state.filter(|_| has_entries) else {
             self.rows.remove_space(rows);
             return is_superseded.then_some(());

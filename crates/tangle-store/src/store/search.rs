@@ -24,9 +24,12 @@ impl Store {
         if let Some(prefixes) = &state.id_prefixes {
             return Ok(has_match(prefixes));
         }
-        let mut prefixes = Vec::with_capacity(reader.indexed.get_count() as usize);
+        let mut prefixes = Vec::with_capacity(reader.indexed.count as usize);
         // Loading the graph reports the damage.
-        if !reader.scan_ids(|id| prefixes.push(get_id_prefix(&id)))? {
+        if reader.visit_entries(0..reader.indexed.count, |_, entry| {
+            entry.compute_id().map(|id| prefixes.push(get_id_prefix(&id)))
+        })? < reader.indexed.count
+        {
             return Ok(true);
         }
         Ok(has_match(self.tangles.entry(*tangle).or_default().id_prefixes.insert(prefixes.into())))

@@ -5,6 +5,7 @@ use std::ops::Bound;
 
 use super::Store;
 use crate::Result;
+use crate::index::schema::INTERNAL_VALUE_PREFIX;
 
 impl Store {
     /// Returns the latest value, which may not be durable yet.
@@ -15,7 +16,8 @@ impl Store {
         }
     }
 
-    /// Sets a value in the next commit. `request_barrier` tells when it is durable.
+    /// Sets a value in the next commit. `request_barrier` tells when it is durable. A key has at most 16 KiB, and
+    /// those that start with the byte 255 are the store's own.
     pub fn put_value(&mut self, key: &[u8], value: Vec<u8>) {
         self.change_value(key, Some(value));
     }
@@ -30,6 +32,9 @@ impl Store {
         let pending = list_with_prefix(&self.commits.values, prefix).map(|(key, (value, _))| (key, value.as_deref()));
         let mut latest: BTreeMap<_, _> = durable.collect();
         latest.extend(pending);
+        if prefix.is_empty() {
+            latest.split_off(INTERNAL_VALUE_PREFIX);
+        }
         latest.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
     }
 
@@ -56,7 +61,10 @@ impl Store {
     }
 }
 
-fn list_with_prefix<'a, V>(map: &'a BTreeMap<Vec<u8>, V>, prefix: &[u8]) -> impl Iterator<Item = (&'a [u8], &'a V)> {
+pub(super) fn list_with_prefix<'a, V>(
+    map: &'a BTreeMap<Vec<u8>, V>,
+    prefix: &[u8],
+) -> impl Iterator<Item = (&'a [u8], &'a V)> {
     let entries = map.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
     entries.map(|(key, value)| (key.as_slice(), value)).take_while(move |(key, _)| key.starts_with(prefix))
 }

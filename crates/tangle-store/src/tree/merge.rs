@@ -10,7 +10,6 @@ use super::run::{Run, RunReader};
 use super::space::{SpaceSet, split_key};
 use super::writer::RunWriter;
 use crate::disk::FileName;
-use crate::limits::MAX_MAINTENANCE_STEP_BYTES;
 
 pub(super) struct Merge {
     pub inputs: Version,
@@ -48,7 +47,7 @@ impl Merge {
             }
             let value = cell.value.map(|value| reader.load_value(value, space)).transpose()?;
             self.writer.push_cell(&full_key, &Cell { value, is_fresh: cell.is_fresh });
-            if self.writer.file.buffer.len() >= MAX_MAINTENANCE_STEP_BYTES {
+            if self.writer.file.is_buffer_full() {
                 self.writer.file.sync_buffer(&*reader.disk.disk)?;
                 if !self.is_flush() {
                     return Ok(None);

@@ -10,6 +10,7 @@ mod manifest;
 mod memtable;
 mod merge;
 mod reader;
+mod rebuild;
 mod run;
 mod space;
 #[cfg(test)]
@@ -18,18 +19,18 @@ mod writer;
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use smallvec::SmallVec;
 
 use self::cache::BlockCache;
 use self::manifest::Manifest;
-pub(crate) use self::memtable::Cell;
-use self::memtable::Memtable;
+pub(crate) use self::memtable::{Cell, Memtable};
 use self::merge::Merge;
 pub(crate) use self::merge::{MergeOutcome, MergeTask};
-pub(crate) use self::reader::TreeReader;
 use self::reader::Version;
+pub(crate) use self::reader::{PinnedTree, TreeReader};
 use self::run::{Run, RunReader};
 use self::space::SpaceSet;
 pub(crate) use self::space::{DamagedRows, Space, build_key};
@@ -80,8 +81,10 @@ pub(crate) struct Tree {
 impl Tree {
     /// Reads the manifest. Without a usable one, the tree and its header are empty. `files` lists the disk.
     pub fn open(disk: Arc<dyn Disk>, files: &[FileName], options: TreeOptions) -> io::Result<Self> {
-        let Manifest { header, runs } =
-            Manifest::read_file(&*disk, options.name, options.layout_version)?.unwrap_or_default();
+        let is_listed = files.contains(&FileName::Manifest(options.name));
+        let manifest =
+            if is_listed { Manifest::read_file(&*disk, options.name, options.layout_version)? } else { None };
+        let Manifest { header, runs } = manifest.unwrap_or_default();
         let numbers = files.iter().filter_map(|name| match *name {
             FileName::Run(tree, number) if tree == options.name => Some(number),
             _ => None,
@@ -89,14 +92,18 @@ impl Tree {
         let unlisted = numbers.clone().filter(|number| runs.iter().all(|run| run.number != *number));
         let orphans = unlisted.map(|number| FileName::Run(options.name, number)).collect();
         let next_run = numbers.chain(runs.iter().map(|run| run.number)).max().unwrap_or(0) + 1;
+        Ok(Self { header, orphans, ..Self::new(disk, options, runs, next_run) })
+    }
+
+    fn new(disk: Arc<dyn Disk>, options: TreeOptions, runs: Vec<Run>, next_run: u32) -> Self {
         let version = Arc::new(Version { memtables: vec![Arc::default()], runs });
         let cache = Some(Arc::new(BlockCache::new(options.cache_bytes)));
-        let runs = RunReader { disk: DiskReader::new(disk), tree: options.name, cache };
+        let runs = RunReader { disk: DiskReader::new(disk), tree: options.name, cache, damage_flag: Arc::default() };
         let mut tree = Self {
             options,
             reader: TreeReader { runs, current: Arc::new(Mutex::new(version.clone())) },
             version,
-            header,
+            header: Vec::new(),
             spaces: Arc::default(),
             frozen_spaces: Arc::default(),
             flushed_spaces: None,
@@ -105,11 +112,11 @@ impl Tree {
             max_merge_bytes: u64::MAX,
             garbage_bytes: 0,
             has_unfrozen_removal: false,
-            orphans,
+            orphans: Vec::new(),
             retired: VecDeque::new(),
         };
         tree.add_space(GLOBAL_SPACE);
-        Ok(tree)
+        tree
     }
 
     /// Returns the header of the last flush.
@@ -119,6 +126,18 @@ impl Tree {
 
     pub fn get_reader(&self) -> &TreeReader {
         &self.reader
+    }
+
+    /// Returns a reader of the present runs alone, which is valid until the next task has finished.
+    pub fn create_flushed_reader(&self) -> TreeReader {
+        let version = Arc::new(Version { memtables: Vec::new(), runs: self.version.runs.clone() });
+        TreeReader { runs: self.reader.runs.clone(), current: Arc::new(Mutex::new(version)) }
+    }
+
+    /// Returns whether any read found damage since the last call.
+    pub fn take_damage_flag(&self) -> bool {
+        let flag = &self.reader.runs.damage_flag;
+        flag.load(Ordering::Relaxed) && flag.swap(false, Ordering::Relaxed)
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
@@ -157,7 +176,7 @@ impl Tree {
 
     /// Forgets all rows. No task may be in flight.
     pub fn clear_rows(&mut self) {
-        self.abandon_merges();
+        self.abandon_merges(0);
         self.orphans.extend(self.version.runs.iter().map(|run| FileName::Run(self.options.name, run.number)));
         self.install_version(Version { memtables: vec![Arc::default()], runs: Vec::new() }, Vec::new());
     }
@@ -174,6 +193,13 @@ impl Tree {
         version.memtables.insert(0, Arc::default());
         self.install_version(version, Vec::new());
         (self.frozen_spaces, self.has_unfrozen_removal) = (self.spaces.clone(), false);
+    }
+
+    /// Adds rows that are newer than all runs and older than all other unflushed rows. No flush may be pending.
+    pub fn insert_frozen_rows(&mut self, rows: Memtable) {
+        let mut version = Version::clone(&self.version);
+        version.memtables.push(Arc::new(rows));
+        self.install_version(version, Vec::new());
     }
 
     pub fn has_frozen_rows(&self) -> bool {
@@ -229,10 +255,19 @@ impl Tree {
         Ok(())
     }
 
-    /// Cancels the unfinished merges. `take_obsolete_files` then returns their outputs.
-    pub fn abandon_merges(&mut self) {
-        let outputs = self.merges.drain(..).map(|merge| merge.get_output_name()).collect();
-        self.retired.push_front((Weak::new(), outputs));
+    /// Cancels the unfinished merges of more than `max_bytes`.
+    pub fn abandon_merges(&mut self, max_bytes: u64) {
+        let abandoned = self.merges.extract_if(.., |merge| merge.get_input_bytes() > max_bytes);
+        abandoned.for_each(|merge| self.retired.push_front((Weak::new(), vec![merge.get_output_name()])));
+    }
+
+    /// Makes `take_obsolete_files` return `names` once the present readers have ended.
+    pub fn retire_files(&mut self, names: Vec<FileName>) {
+        self.install_version(Version::clone(&self.version), names);
+    }
+
+    pub fn has_retired_files(&self) -> bool {
+        self.retired.iter().any(|(_, names)| !names.is_empty())
     }
 
     /// Returns the files that neither the manifest nor any reader needs.

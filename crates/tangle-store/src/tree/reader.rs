@@ -11,6 +11,7 @@ use super::filter::KeyHash;
 use super::memtable::{Cell, Memtable};
 use super::run::{LazyValue, Run, RunCursor, RunReader};
 use super::space::{Space, SpaceSet, build_key, split_key};
+use crate::disk::DiskReader;
 
 /// The parts of a tree, newest first. No file that a version needs is removed while the version is referenced.
 #[derive(Clone, Default)]
@@ -32,6 +33,10 @@ impl TreeReader {
         self
     }
 
+    pub fn get_disk(&self) -> &DiskReader {
+        &self.runs.disk
+    }
+
     pub fn pin_version(&self) -> PinnedTree<'_> {
         PinnedTree { runs: &self.runs, version: self.current.lock().unwrap_or_else(PoisonError::into_inner).clone() }
     }
@@ -45,6 +50,14 @@ pub(crate) struct PinnedTree<'a> {
 }
 
 impl<'a> PinnedTree<'a> {
+    /// Returns the part of the tree that is in memory.
+    pub fn without_runs(&self) -> Self {
+        Self {
+            runs: self.runs,
+            version: Arc::new(Version { memtables: self.version.memtables.clone(), runs: Vec::new() }),
+        }
+    }
+
     pub fn get_row(&self, space: Space, key: &[u8]) -> io::Result<Option<Bytes>> {
         let full_key = build_key(space, key);
         if let Some(cell) = self.version.memtables.iter().find_map(|memtable| memtable.get_cell(&full_key)) {

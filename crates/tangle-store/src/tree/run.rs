@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -55,10 +56,13 @@ pub(super) struct RunReader {
     pub tree: TreeName,
     /// `None` for a merge, which reads each block once.
     pub cache: Option<Arc<BlockCache>>,
+    /// Set when any reader of the tree finds damage.
+    pub damage_flag: Arc<AtomicBool>,
 }
 
 impl RunReader {
     fn create_error(&self, run: u32, spaces: RangeInclusive<Space>) -> io::Error {
+        self.damage_flag.store(true, Ordering::Relaxed);
         DamagedRows { file: FileName::Run(self.tree, run), spaces }.into()
     }
 

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::reader::PinnedTree;
 use super::*;
 use crate::MemoryDisk;
 

@@ -62,7 +62,12 @@ impl Workload {
         assert_eq!(read_all_posts(&mut store, self.feed.id), self.feed.get_posts(..post_count));
         assert_eq!(store.get_held_count(&self.held_feed.id).unwrap(), step);
         assert_eq!(store.contains_tangle(&self.dropped_feed.id), (2..5).contains(&(step % 8)));
-        assert_eq!(check_store(&**disk).unwrap().problems, Vec::<String>::new());
+        assert_eq!(check_store(disk.clone()).unwrap().problems, Vec::<String>::new());
+        let mut rebuilt = Store::open(copy_without_index(disk), get_small_options()).unwrap();
+        assert_eq!((rebuilt.get_open_report().is_damaged, get_step(&rebuilt)), (false, step));
+        assert_eq!(rebuilt.list_arrivals(0, 1000).unwrap(), store.list_arrivals(0, 1000).unwrap());
+        assert_eq!(rebuilt.get_held_count(&self.held_feed.id).unwrap(), step);
+        assert_eq!(read_all_posts(&mut rebuilt, self.feed.id), self.feed.get_posts(..post_count));
         step
     }
 

@@ -29,23 +29,31 @@ fn read_with_repair(store: &mut Store, feed: &Feed) -> (Vec<Post>, bool) {
 
 #[test]
 fn any_damaged_byte_is_harmless_or_reported_and_sync_refills_the_feed() {
-    for snapshot_interval_bytes in [u64::MAX, 1] {
-        let options = StoreOptions { snapshot_interval_bytes, preallocated_bytes: 2048, ..StoreOptions::for_device() };
+    for (segment_bytes, is_flushed) in [(1 << 20, false), (1 << 20, true), (1000, true)] {
+        let options = StoreOptions { segment_bytes, preallocated_bytes: 2048, ..StoreOptions::for_device() };
         let (intact_disk, feed) = (create_disk(), Feed::new(1, 5, 30));
         let mut store = Store::open(intact_disk.clone(), options.clone()).unwrap();
-        commit_one_by_one(&mut store, &feed);
-        store.close().unwrap();
+        if is_flushed {
+            commit_one_by_one(&mut store, &feed);
+            store.close().unwrap();
+        } else {
+            commit_without_flushes(store, &feed);
+        }
         for name in intact_disk.list_files().unwrap().into_iter().filter(|name| *name != FileName::Format) {
             for offset in 0..intact_disk.get_length(name).unwrap() {
                 let disk = Arc::new(intact_disk.copy_contents());
                 disk.corrupt_byte(name, offset).unwrap();
-                let is_found_offline = !check_store(&*disk).unwrap().problems.is_empty();
+                let check = check_store(disk.clone()).unwrap();
                 let mut store = Store::open(disk.clone(), options.clone()).unwrap();
                 let (posts, is_reported) = read_with_repair(&mut store, &feed);
                 assert_eq!(posts, feed.get_posts(..posts.len()), "{name} at {offset}");
                 if posts.len() < feed.posts.len() {
                     assert!(
-                        is_found_offline && (is_reported || store.get_open_report().is_damaged),
+                        (!check.problems.is_empty() && (is_reported || store.get_open_report().is_damaged))
+                            || (!is_flushed
+                                && posts.len() + 1 == feed.posts.len()
+                                && check.torn_bytes > 0
+                                && store.get_open_report().torn_bytes > 0),
                         "{name} at {offset}"
                     );
                 }
@@ -60,11 +68,11 @@ fn any_damaged_byte_is_harmless_or_reported_and_sync_refills_the_feed() {
 #[test]
 fn torn_tail_is_told_apart_from_damage_in_the_middle() {
     let (disk, feed) = (create_disk(), Feed::new(1, 3, 50));
-    commit_one_by_one(&mut open_store(&disk), &feed);
+    commit_without_flushes(open_store(&disk), &feed);
 
     let torn = Arc::new(disk.copy_contents());
-    let last_offset = disk.read_to_end(SEGMENT, 0).unwrap().iter().rposition(|byte| *byte != 0).unwrap();
-    torn.set_length(SEGMENT, last_offset as u64).unwrap();
+    let last_offset = find_offset(&disk, &feed.posts[5].signature().0) + 64 + 49;
+    torn.set_length(SEGMENT, last_offset).unwrap();
     let store = open_store(&torn);
     assert!(!store.get_open_report().is_damaged && store.get_open_report().torn_bytes > 0);
     assert_eq!(store.get_durable_count(&feed.id), 5);
@@ -84,7 +92,7 @@ fn damage_to_the_last_commit_is_reported_until_the_next_commit_is_durable() {
     for segment_bytes in [2000, 1 << 20] {
         let options = StoreOptions { segment_bytes, ..StoreOptions::for_device() };
         let (damaged_disk, feed) = (create_disk(), Feed::new(1, 1, 2000));
-        commit_one_by_one(&mut Store::open(damaged_disk.clone(), options.clone()).unwrap(), &feed);
+        commit_without_flushes(Store::open(damaged_disk.clone(), options.clone()).unwrap(), &feed);
         damaged_disk.corrupt_byte(SEGMENT, find_offset(&damaged_disk, &feed.posts[3].signature().0)).unwrap();
         for (failing_call, failing_count) in (0..8).flat_map(|call| [(call, 1), (call, 1000)]) {
             let disk = Arc::new(damaged_disk.copy_contents());
@@ -122,7 +130,7 @@ fn intact_posts_after_a_damaged_one_are_kept() {
     assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(4..5)).accepted_count, 3);
     let ids: BTreeSet<_> = read_all_posts(&mut store, feed.id).iter().map(Post::id).collect();
     assert_eq!(ids, feed.posts.iter().map(|post| post.id()).collect());
-    assert_eq!(check_store(&*disk).unwrap().problems, Vec::<String>::new());
+    assert_eq!(check_store(disk.clone()).unwrap().problems, Vec::<String>::new());
 }
 
 #[test]
@@ -140,19 +148,18 @@ fn repair_waits_for_the_commit_in_flight_and_resumes_submissions() {
 
     store.complete_job(commit.run());
     assert_eq!(list_reports(store.run_until_idle().unwrap()).len(), 2);
-    assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(4..5)).accepted_count, 5);
+    assert_eq!(store.get_durable_count(&feed.id), 4);
+    ingest_posts(&mut store, feed.id, feed.get_posts(4..5));
     assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
 }
 
 #[test]
-fn posts_survive_the_loss_of_both_snapshots_after_compaction() {
+fn posts_survive_the_loss_of_the_index_and_the_catalog_after_compaction() {
     let (disk, feed) = (create_disk(), Feed::new(1, 100, 100));
     commit_one_by_one(&mut Store::open(disk.clone(), get_small_options()).unwrap(), &feed);
     assert!(!disk.list_files().unwrap().contains(&SEGMENT));
-    for copy in [0, 1] {
-        disk.corrupt_byte(FileName::Snapshot(copy), 9).unwrap();
-    }
-    let mut store = open_store(&disk);
+    disk.remove_file(FileName::Catalog).unwrap();
+    let mut store = open_store(&copy_without_index(&disk));
     assert!(store.get_open_report().is_damaged);
     assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
 }
@@ -176,7 +183,7 @@ fn scrub_finds_damage_that_nobody_reads() {
 #[test]
 fn a_damaged_post_in_the_replayed_log_is_removed_when_the_store_opens() {
     let (disk, feed) = (create_disk(), Feed::new(1, 4, 50));
-    commit_one_by_one(&mut open_store(&disk), &feed);
+    commit_without_flushes(open_store(&disk), &feed);
     disk.corrupt_byte(SEGMENT, find_offset(&disk, &feed.posts[4].signature().0)).unwrap();
     let mut store = open_store(&disk);
     assert_eq!(store.get_durable_count(&feed.id), 4);
@@ -219,7 +226,93 @@ fn backup_of_a_store_with_a_zeroed_block_fails_and_the_copy_shows_the_damage() {
     let (disk, backup, feed) = (create_disk(), create_disk(), Feed::new(1, 100, 200));
     commit_one_by_one(&mut open_store(&disk), &feed);
     disk.write_at(SEGMENT, 8192, &[0; 4096]).unwrap();
-    let message = back_up_store(&*disk, &*backup).unwrap_err().to_string();
+    let message = back_up_store(&*disk, backup.clone()).unwrap_err().to_string();
     assert!(message.contains("damaged") && message.contains(&feed.id.to_string()), "{message}");
-    assert_eq!(check_store(&*backup).unwrap().damaged_tangles, [feed.id]);
+    assert_eq!(check_store(backup.clone()).unwrap().damaged_tangles, [feed.id]);
+}
+
+#[test]
+fn backup_of_a_store_whose_last_commits_are_zeroed_fails() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 30, 200));
+    commit_without_flushes(open_store(&disk), &feed);
+    let offset = find_offset(&disk, &feed.posts[25].signature().0) + 64 + 200;
+    disk.write_at(SEGMENT, offset, &[0; 4096]).unwrap();
+    assert!(matches!(back_up_store(&*disk, create_disk()), Err(StoreError::BackupDamaged { .. })));
+    assert!(open_store(&disk).get_open_report().may_have_lost_data());
+}
+
+/// Damage takes the ID of a parent, or the record with the key proof and the root, while no graph is loaded.
+#[test]
+fn descendants_of_a_lost_record_return_with_it_and_keep_their_arrival_numbers() {
+    let feed = Feed::new(1, 101, 20);
+    let add_key_signature = feed.posts[1].signature().0;
+    for (bytes, lost) in [(&feed.posts[3].id().0[..], 3..4), (&add_key_signature[..], 0..SETUP_COUNT)] {
+        for is_flushed in [false, true] {
+            let disk = create_disk();
+            match is_flushed {
+                true => commit_one_by_one(&mut open_store(&disk), &feed),
+                false => commit_without_flushes(open_store(&disk), &feed),
+            }
+            corrupt_bytes(&disk, bytes);
+            assert_eq!(read_with_repair(&mut open_store(&disk), &feed), (feed.get_posts(..lost.start), true));
+
+            disk.crash(0);
+            let mut store = open_store(&disk);
+            let waiting_count = store.get_held_count(&feed.id).unwrap() + store.list_incomplete_posts(&feed.id).len();
+            assert_eq!(waiting_count, feed.posts.len() - lost.end);
+            ingest_posts(&mut store, feed.id, feed.get_posts(lost.clone()));
+            for mut store in [store, open_store(&copy_without_index(&disk))] {
+                assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
+                assert!(store.list_incomplete_posts(&feed.id).is_empty());
+                // No content post names the identity root, so nothing tells that it arrived before.
+                let new_count = store.list_arrivals(feed.posts.len() as u64, 1000).unwrap().len();
+                assert_eq!(new_count, usize::from(lost.start == 0));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_consumer_that_passes_lost_posts_gets_them_under_new_numbers() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 10, 20));
+    commit_one_by_one(&mut open_store(&disk), &feed);
+    corrupt_bytes(&disk, &feed.posts[5].id().0);
+    let mut store = open_store(&disk);
+    read_with_repair(&mut store, &feed);
+    store.renumber_lost_posts(8);
+    ingest_posts(&mut store, feed.id, feed.get_posts(5..6));
+    assert_eq!(
+        store.list_arrivals(13, 100).unwrap().into_iter().flat_map(|run| run.range).collect::<Vec<_>>(),
+        [8, 9, 10, 11, 12]
+    );
+}
+
+#[test]
+fn damage_to_one_record_of_a_commit_spares_its_other_records() {
+    let (disk, feeds) = (create_disk(), [1, 2, 3].map(|seed| Feed::new(seed, 2, 20)));
+    let mut store = open_store(&disk);
+    feeds.iter().for_each(|feed| drop(store.insert_verified(feed.id, feed.posts.clone(), SOURCE)));
+    store.put_value(b"key", vec![1]);
+    store.close().unwrap();
+    disk.write_at(SEGMENT, 0, &[0; 512]).unwrap();
+    let store = open_store(&copy_without_index(&disk));
+    assert!(store.get_open_report().is_damaged);
+    assert_eq!(
+        (feeds.map(|feed| store.get_durable_count(&feed.id)), store.get_value(b"key")),
+        ([0, 5, 5], Some(&[1][..]))
+    );
+}
+
+#[test]
+fn a_repair_keeps_all_own_posts_past_the_held_limit() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 50, 1000));
+    let mut store =
+        Store::open(disk.clone(), StoreOptions { max_held_bytes_per_tangle: 10_000, ..StoreOptions::for_device() })
+            .unwrap();
+    store.set_own_identity(&feed.posts[0].id());
+    commit_one_by_one(&mut store, &feed);
+    corrupt_bytes(&disk, &feed.posts[3].id().0);
+    read_with_repair(&mut store, &feed);
+    ingest_posts(&mut store, feed.id, feed.get_posts(3..4));
+    assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
 }

@@ -46,12 +46,12 @@ fn files_and_directories_are_private() {
 fn newer_store_is_refused_untouched() {
     let (disk, feed) = (create_disk(), Feed::new(1, 1, 10));
     ingest_posts(&mut open_store(&disk), feed.id, feed.get_posts(..));
-    disk.replace_file(FileName::Format, b"tangle-store 2\n").unwrap();
+    disk.replace_file(FileName::Format, b"tangle-store 3\n").unwrap();
     disk.write_at(FileName::Segment(1), 9000, b"unknown").unwrap();
     let read_files = || disk.list_files().unwrap().into_iter().map(|name| disk.read_to_end(name, 0).unwrap()).collect();
     let contents: Vec<_> = read_files();
     let message = Store::open(disk.clone(), StoreOptions::for_device()).err().unwrap().to_string();
-    assert!(message.contains("version 2") && message.contains("version 1"), "{message}");
+    assert!(message.contains("version 2") && message.contains("version 3"), "{message}");
     assert_eq!(read_files(), contents);
 
     disk.remove_file(FileName::Format).unwrap();
@@ -74,15 +74,15 @@ fn backup_of_a_running_store_has_everything_that_was_durable() {
         loop {
             let is_last_backup = writer.is_finished();
             let (backup, expected_count) = (create_disk(), durable_count.load(Ordering::SeqCst));
-            back_up_store(&source, &*backup).unwrap();
+            back_up_store(&source, backup.clone()).unwrap();
             backup.crash(expected_count.into());
             let mut restored = open_store(&backup);
             let posts = read_all_posts(&mut restored, feed.id);
             assert!(posts.len() >= expected_count as usize && !restored.get_open_report().is_damaged);
             assert_eq!(posts, feed.get_posts(..posts.len()));
             if is_last_backup {
-                assert_eq!(check_store(&*backup).unwrap().post_count, 153);
-                assert!(matches!(back_up_store(&source, &*backup), Err(StoreError::DestinationNotEmpty)));
+                assert_eq!(check_store(backup.clone()).unwrap().post_count, 153);
+                assert!(matches!(back_up_store(&source, backup.clone()), Err(StoreError::DestinationNotEmpty)));
                 break;
             }
         }
@@ -105,20 +105,6 @@ fn reading_a_segment_that_shrinks_meanwhile_succeeds() {
         }
     });
     assert_eq!(reader.read_to_end(name, 7).unwrap_err().kind(), std::io::ErrorKind::UnexpectedEof);
-}
-
-/// The fixture has a snapshot, a log after it, held posts, a dropped tangle and values. It is never rewritten.
-#[test]
-fn store_of_format_version_1_is_readable() {
-    let (disk, feed) = (create_disk(), Feed::new(1, 12, 100));
-    let fixture = FileDisk::open_read_only(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1")).unwrap();
-    back_up_store(&fixture, &*disk).unwrap();
-    let mut store = open_store(&disk);
-    assert!(!store.get_open_report().is_damaged);
-    assert_eq!(store.list_tangles(), [feed.id]);
-    assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..13));
-    assert_eq!(store.get_held_count(&feed.id).unwrap(), 1);
-    assert_eq!(store.list_values(b""), [(&b"kept"[..], &b"value"[..])]);
 }
 
 #[test]

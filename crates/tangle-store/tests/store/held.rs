@@ -16,10 +16,11 @@ fn held_posts_survive_a_restart_and_are_released_without_their_new_source() {
     let mut store = open_store(&disk);
     assert_eq!((store.get_held_count(&feed.id).unwrap(), store.get_durable_count(&feed.id)), (2, 3));
     store.submit(feed.id, feed.get_posts(3..4), SOURCE).unwrap();
-    let expected = [(3..4, SOURCE, 4), (4..6, Source::NONE, 5)].map(|(range, source, first_sequence)| {
-        StoreEvent::Committed { tangle: feed.id, range, source, first_sequence }
-    });
-    assert_eq!(store.run_until_idle().unwrap()[..2], expected);
+    let (events, last_sequence) = (store.run_until_idle().unwrap(), store.get_last_sequence());
+    let expected = [(3..4, SOURCE, last_sequence - 2), (4..6, Source::NONE, last_sequence - 1)].map(
+        |(range, source, first_sequence)| StoreEvent::Committed { tangle: feed.id, range, source, first_sequence },
+    );
+    assert_eq!(events[..2], expected);
     assert_eq!(store.get_statistics().held_bytes, 0);
     assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
 }

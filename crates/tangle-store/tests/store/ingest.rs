@@ -145,7 +145,7 @@ fn live_posts_of_many_tangles_share_a_batch_and_overtake_a_backlog() {
 #[test]
 fn graphs_are_evicted_under_the_budget_and_loaded_on_demand() {
     let disk = create_disk();
-    let options = StoreOptions { max_graph_memory_bytes: 1, snapshot_interval_bytes: 1, ..StoreOptions::for_relay() };
+    let options = StoreOptions { max_graph_memory_bytes: 1, flush_interval_bytes: 1, ..StoreOptions::for_relay() };
     let mut store = Store::open(disk.clone(), options.clone()).unwrap();
     let feeds: Vec<_> = (0..12).map(|seed| Feed::new(seed, 10, 2000)).collect();
     for feed in &feeds {
@@ -194,8 +194,8 @@ fn arrival_sequence_survives_restarts_and_compaction() {
     let store = Store::open(disk, get_small_options()).unwrap();
     let expected = [(3, first.id, 2..4), (5, second.id, 0..5), (10, first.id, 4..7)]
         .map(|(first_sequence, tangle, range)| Arrival { first_sequence, tangle, range });
-    assert_eq!(store.list_arrivals(2, 10), expected);
-    assert_eq!((store.get_last_sequence(), store.list_arrivals(68, 10)), (68, vec![]));
+    assert_eq!(store.list_arrivals(2, 10).unwrap(), expected);
+    assert_eq!((store.get_last_sequence(), store.list_arrivals(68, 10).unwrap()), (68, vec![]));
 }
 
 #[test]

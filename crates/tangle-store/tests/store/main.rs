@@ -1,11 +1,14 @@
 //! Tests of the store through its public API.
 
+mod bodies;
 mod crash;
 mod damage;
 mod files;
 mod held;
+mod index;
 mod ingest;
 mod loading;
+mod migration;
 mod rows;
 mod space;
 mod support;

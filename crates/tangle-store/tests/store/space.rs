@@ -1,6 +1,6 @@
 //! Disk use and its reclamation.
 
-use tangle_store::{Store, StoreError, StoreOptions};
+use tangle_store::{Disk, FileName, Store, StoreError, StoreOptions, TreeName};
 
 use crate::support::*;
 
@@ -40,7 +40,7 @@ fn space_of_a_dropped_tangle_is_reclaimed() {
     let options = StoreOptions {
         segment_bytes: 50_000,
         preallocated_bytes: 0,
-        snapshot_interval_bytes: 10_000,
+        flush_interval_bytes: 10_000,
         ..StoreOptions::for_relay()
     };
     let mut store = Store::open(disk.clone(), options).unwrap();
@@ -53,7 +53,13 @@ fn space_of_a_dropped_tangle_is_reclaimed() {
     store.drop_tangle(&dropped.id).unwrap();
     store.run_until_idle().unwrap();
     assert!(disk.get_used_bytes() < 25_000, "{} bytes", disk.get_used_bytes());
-    assert_eq!(store.get_statistics().disk_bytes.abs_diff(disk.get_used_bytes()), "tangle-store 1\n".len() as u64);
+    assert_eq!(
+        store.get_statistics().disk_bytes.abs_diff(disk.get_used_bytes()),
+        [FileName::Format, FileName::Manifest(TreeName::Index)]
+            .map(|name| disk.get_length(name).unwrap())
+            .iter()
+            .sum::<u64>()
+    );
 
     let mut store = open_store(&disk);
     assert_eq!((store.list_tangles(), read_all_posts(&mut store, kept.id)), (vec![kept.id], kept.get_posts(..)));
@@ -63,12 +69,12 @@ fn space_of_a_dropped_tangle_is_reclaimed() {
 fn small_commits_overwrite_the_padding_also_after_a_restart() {
     let (disk, feed) = (create_disk(), Feed::new(1, 5, 10));
     ingest_posts(&mut open_store(&disk), feed.id, feed.get_posts(..SETUP_COUNT));
-    let used_bytes = disk.get_used_bytes();
+    let length = disk.get_length(FileName::Segment(1)).unwrap();
     for end in SETUP_COUNT + 1..=feed.posts.len() {
         let mut store = open_store(&disk);
         assert_eq!((store.get_open_report().torn_bytes, store.get_open_report().is_damaged), (0, false));
         assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(..end)).accepted_count, 1);
-        assert_eq!(disk.get_used_bytes(), used_bytes);
+        assert_eq!(disk.get_length(FileName::Segment(1)).unwrap(), length);
     }
     assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
 }
@@ -97,7 +103,7 @@ fn tangle_with_pending_posts_is_not_dropped() {
 #[test]
 fn space_of_overwritten_values_is_reclaimed() {
     let disk = create_disk();
-    let options = StoreOptions { snapshot_interval_bytes: 10_000, preallocated_bytes: 0, ..StoreOptions::for_device() };
+    let options = StoreOptions { flush_interval_bytes: 10_000, preallocated_bytes: 0, ..StoreOptions::for_device() };
     let mut store = Store::open(disk.clone(), options).unwrap();
     for number in 0..=255 {
         store.put_value(b"key", vec![number; 1000]);
@@ -105,4 +111,22 @@ fn space_of_overwritten_values_is_reclaimed() {
         assert!(disk.get_used_bytes() < 15_000, "{} bytes", disk.get_used_bytes());
     }
     assert_eq!(open_store(&disk).get_value(b"key"), Some(&[255; 1000][..]));
+}
+
+#[test]
+fn dropping_a_tangle_on_a_full_disk_makes_room_for_a_failed_commit() {
+    let (disk, kept, dropped) = (create_disk(), Feed::new(1, 1100, 200), Feed::new(2, 300, 200));
+    let mut store = Store::open(disk.clone(), StoreOptions::for_relay()).unwrap();
+    ingest_posts(&mut store, dropped.id, dropped.get_posts(..));
+    ingest_posts(&mut store, kept.id, kept.get_posts(..1000));
+    store.submit(kept.id, kept.get_posts(1000..), SOURCE).unwrap();
+    for _ in 0..2 {
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        assert!(matches!(store.run_until_idle(), Err(StoreError::WriteFailed { .. })));
+    }
+    store.drop_tangle(&dropped.id).unwrap();
+    store.run_until_idle().unwrap();
+    disk.crash(0);
+    let mut store = open_store(&disk);
+    assert_eq!((store.list_tangles(), read_all_posts(&mut store, kept.id)), (vec![kept.id], kept.get_posts(..)));
 }

@@ -7,7 +7,7 @@ use tangle_core::{
     Header, KeyLevel, Kind, Post, PostId, SecretKey, Signature, TangleId, VerifiedPost, create_identity_root,
     sign_consent, sign_post,
 };
-use tangle_store::{Disk, IngestReport, MemoryDisk, Source, Store, StoreEvent, StoreOptions};
+use tangle_store::{Disk, FileName, IngestReport, Lane, MemoryDisk, Source, Store, StoreEvent, StoreOptions};
 
 pub const SOURCE: Source = Source(1);
 /// The entries before a feed's first content post: identity root, `add_key` and feed root.
@@ -80,12 +80,12 @@ pub fn forge_post(post: &Post) -> Post {
     Post::new(post.header().clone(), post.body().clone(), Signature([7; 64])).unwrap()
 }
 
-/// Options under which a few kilobytes exercise segments, snapshots and compaction.
+/// Options under which a few kilobytes exercise segments, flushes and compaction.
 pub fn get_small_options() -> StoreOptions {
     StoreOptions {
         segment_bytes: 4096,
         preallocated_bytes: 2048,
-        snapshot_interval_bytes: 2048,
+        flush_interval_bytes: 2048,
         ..StoreOptions::for_device()
     }
 }
@@ -126,4 +126,38 @@ pub fn read_all_posts(store: &mut Store, tangle: TangleId) -> Vec<Post> {
 
 pub fn drain_events(store: &mut Store) -> Vec<StoreEvent> {
     std::iter::from_fn(|| store.poll_event()).collect()
+}
+
+/// Like `commit_one_by_one`, but the index never gets the content posts, so the next start replays them.
+pub fn commit_without_flushes(mut store: Store, feed: &Feed) {
+    ingest_posts(&mut store, feed.id, feed.get_posts(..SETUP_COUNT));
+    for post in &feed.posts[SETUP_COUNT..] {
+        store.insert_verified(feed.id, vec![post.clone()], SOURCE).unwrap();
+        while let Some(job) = store.poll_job() {
+            if job.lane() != Lane::Maintenance {
+                store.complete_job(job.run());
+            }
+        }
+    }
+}
+
+/// Returns the first file and offset at which the disk has `bytes`.
+pub fn find_bytes(disk: &MemoryDisk, bytes: &[u8]) -> Option<(FileName, u64)> {
+    disk.list_files().unwrap().into_iter().find_map(|name| {
+        let offset = disk.read_to_end(name, 0).unwrap().windows(bytes.len()).position(|window| window == bytes)?;
+        Some((name, offset as u64))
+    })
+}
+
+pub fn corrupt_bytes(disk: &MemoryDisk, bytes: &[u8]) {
+    let (name, offset) = find_bytes(disk, bytes).unwrap();
+    disk.corrupt_byte(name, offset).unwrap();
+}
+
+/// Returns a copy of `disk` without the files that can be derived again.
+pub fn copy_without_index(disk: &MemoryDisk) -> Arc<MemoryDisk> {
+    let copy = Arc::new(disk.copy_contents());
+    let is_derived = |name: &FileName| matches!(name, FileName::Manifest(_) | FileName::Run(..));
+    copy.list_files().unwrap().into_iter().filter(is_derived).for_each(|name| copy.remove_file(name).unwrap());
+    copy
 }

@@ -17,7 +17,7 @@ fn rewriting_bounds_the_file_and_keeps_the_latest_values() {
         store.put_unsynced_value(b"changing", vec![index; 1000]).unwrap();
         assert!(disk.get_length(FileName::Unsynced).unwrap() < 40 << 10);
     }
-    back_up_store(&*disk, &*backup).unwrap();
+    back_up_store(&*disk, backup.clone()).unwrap();
     for store in [open_store(&disk), open_store(&backup)] {
         assert_eq!(store.get_unsynced_value(b"constant"), Some(&[7][..]));
         assert_eq!(store.get_unsynced_value(b"changing"), Some(&[255; 1000][..]));

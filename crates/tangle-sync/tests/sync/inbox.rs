@@ -81,7 +81,7 @@ fn job_of_a_closed_channel_stores_nothing_and_blocks_no_other_channel() {
 fn diverged_ends_converge_without_loading_a_graph_outside_a_job() {
     let (mut owner, mut writer) = (Person::new(1), Person::new(2));
     let disks = [(); 2].map(|()| Arc::new(MemoryDisk::new()));
-    let options = StoreOptions { max_inline_load_entries: 0, snapshot_interval_bytes: 1, ..StoreOptions::for_device() };
+    let options = StoreOptions { max_inline_load_entries: 0, flush_interval_bytes: 1, ..StoreOptions::for_device() };
     let open_pair = || {
         let [opener, acceptor] = disks.clone().map(|disk| Store::open(disk, options.clone()).unwrap());
         Pair::new(opener, acceptor, [7; 32])

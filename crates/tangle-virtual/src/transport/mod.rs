@@ -39,6 +39,8 @@ pub(crate) struct Transport {
     pub schedule: Schedule,
     options: NetworkOptions,
     rng: ChaCha8Rng,
+    /// Is separate, so that a change to the number of maintenance jobs leaves the rest of a run as it was.
+    maintenance_rng: ChaCha8Rng,
     machines: Vec<Machine>,
     cut_links: BTreeSet<(HostId, HostId)>,
     /// The two ends of a connection have IDs that differ in the lowest bit.
@@ -52,6 +54,7 @@ impl Transport {
             schedule: Schedule::default(),
             options,
             rng: ChaCha8Rng::seed_from_u64(seed),
+            maintenance_rng: ChaCha8Rng::seed_from_u64(!seed),
             machines: Vec::new(),
             cut_links: BTreeSet::new(),
             endpoints: BTreeMap::new(),
@@ -132,7 +135,8 @@ impl Transport {
     pub fn draw_job_delay(&mut self, lane: Lane) -> Duration {
         self.rng.random_range(match lane {
             Lane::Compute => self.options.compute_job_time.clone(),
-            Lane::Disk | Lane::Maintenance => self.options.disk_job_time.clone(),
+            Lane::Disk => self.options.disk_job_time.clone(),
+            Lane::Maintenance => return self.maintenance_rng.random_range(self.options.disk_job_time.clone()),
         })
     }
 

@@ -195,7 +195,7 @@ fn export_file_of_version_1_imports_whole() -> Result<()> {
 fn newer_versions_are_refused_untouched() -> Result<()> {
     let fixture = Fixture::copy()?;
     let (versions, message) =
-        (["tangle-store 1", "tangle-store 2"], "version 2, but this program supports version 1; upgrade");
+        (["tangle-store 1", "tangle-store 3"], "version 3, but this program supports version 2; upgrade");
     for arguments in [
         &["status", "--offline"][..],
         &["daemon", "--offline", "--no-discovery", "--listen", "127.0.0.1:0"],
@@ -209,6 +209,7 @@ fn newer_versions_are_refused_untouched() -> Result<()> {
     let importer = fixture.harness.start_person("Reader", None)?;
     let feed_count = importer.api.list_feeds()?.len();
     let invocation = importer.create_invocation(&["import", &fixture.get_path("export.tangle")]);
+    let message = "version 2, but this program supports version 1; upgrade";
     fixture.assert_refused("export.tangle", ["export\n\x01", "export\n\x02"], invocation, message);
     assert_eq!(importer.api.list_feeds()?.len(), feed_count);
 

@@ -1,0 +1,79 @@
+//! Reads the store-wide arrival sequence.
+
+use tangle_core::TangleId;
+
+use super::Store;
+use crate::index::arrivals::ArrivalRun;
+use crate::{Arrival, Result};
+
+impl Store {
+    /// Returns the highest arrival sequence number of any durable entry, or 0.
+    pub fn get_last_sequence(&self) -> u64 {
+        self.index.header.last_sequence
+    }
+
+    /// Returns the highest arrival sequence number of the tangle's durable entries, or 0.
+    pub fn get_last_arrival(&self, tangle: &TangleId) -> u64 {
+        self.get_indexed(tangle).map_or(0, |indexed| indexed.last_sequence)
+    }
+
+    /// Returns false for a number that this store never issued, such as one from before it was restored from a backup.
+    /// Each process that tracks arrivals skips a random count of numbers before its first.
+    pub fn is_known_sequence(&self, sequence: u64) -> Result<bool> {
+        if sequence <= self.index.header.migrated_sequence || sequence == self.get_last_sequence() {
+            return Ok(true);
+        }
+        let (runs, _) = self.index.read_arrival_bucket(sequence)?.unwrap_or_default();
+        Ok(runs.iter().any(|run| run.get_sequences().contains(&sequence)))
+    }
+
+    /// Lists up to `max_entry_count` durable entries with sequence numbers above `after_sequence`, in arrival order.
+    /// Numbers survive restarts. The list is empty unless `StoreOptions::tracks_arrivals` is set.
+    pub fn list_arrivals(&self, after_sequence: u64, mut max_entry_count: usize) -> Result<Vec<Arrival>> {
+        let (mut arrivals, mut next_sequence) = (Vec::<Arrival>::new(), after_sequence.saturating_add(1));
+        while max_entry_count > 0
+            && next_sequence <= self.get_last_sequence()
+            && let Some((runs, end)) = self.index.read_arrival_bucket(next_sequence)?
+        {
+            for run in runs {
+                let Some(arrival) = self.clip_run(run, next_sequence, max_entry_count) else { continue };
+                let is_adjacent = |last: &&mut Arrival| {
+                    (last.tangle, last.range.end, last.first_sequence + last.range.len() as u64)
+                        == (arrival.tangle, arrival.range.start, arrival.first_sequence)
+                };
+                max_entry_count -= arrival.range.len();
+                next_sequence = arrival.first_sequence + arrival.range.len() as u64;
+                match arrivals.last_mut().filter(is_adjacent) {
+                    Some(last) => last.range.end = arrival.range.end,
+                    None => arrivals.push(arrival),
+                }
+            }
+            next_sequence = end;
+        }
+        Ok(arrivals)
+    }
+
+    /// Returns the first run of one tangle's entries above `after_sequence`, or a part of a long one.
+    pub fn find_next_arrival(&self, after_sequence: u64) -> Result<Option<Arrival>> {
+        let mut next_sequence = after_sequence.saturating_add(1);
+        while next_sequence <= self.get_last_sequence()
+            && let Some((runs, end)) = self.index.read_arrival_bucket(next_sequence)?
+        {
+            match runs.into_iter().find_map(|run| self.clip_run(run, next_sequence, usize::MAX)) {
+                None => next_sequence = end,
+                arrival => return Ok(arrival),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns up to `max_count` entries of `run` from `min_sequence` on that are still in their tangle's log.
+    fn clip_run(&self, run: ArrivalRun, min_sequence: u64, max_count: usize) -> Option<Arrival> {
+        let first_sequence =
+            Some(run.first_sequence.max(min_sequence)).filter(|first| *first < run.get_sequences().end)?;
+        let start = run.range.start + (first_sequence - run.first_sequence) as u32;
+        let end = run.range.end.min(self.index.tangles.get(&run.tangle)?.truncations.get_limit(run.epoch));
+        let range = start..start + (start..end).len().min(max_count) as u32;
+        Some(Arrival { first_sequence, tangle: self.find_tangle_id(run.tangle).filter(|_| !range.is_empty())?, range })
+    }
+}

@@ -1,0 +1,174 @@
+//! What a repaired tangle remembers until its posts are back: the incomplete posts, and arrival sequence numbers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{Post, PostId, TangleId, VerifiedPost};
+
+use super::Store;
+use crate::entry::{UNKNOWN_HINT, get_hint};
+use crate::index::schema::LOST_POSTS_PREFIX;
+use crate::log::record::TangleNumber;
+use crate::log::sequences::UNTRACKED;
+use crate::reader::TangleReader;
+use crate::serialization::encode_value;
+use crate::{IncompletePost, Source};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct LostPosts {
+    incomplete_posts: BTreeMap<PostId, IncompletePost>,
+    /// The former arrival sequence number of each removed post, by the start of its ID.
+    sequences: BTreeMap<[u8; 8], u64>,
+    /// Completed posts that are not submitted yet. They stay in `incomplete_posts` until they are in the log.
+    #[serde(skip)]
+    completed_posts: Vec<Post>,
+    /// The length of `sequences` in the stored value.
+    #[serde(skip)]
+    stored_sequence_count: usize,
+}
+
+fn get_id_prefix(id: &PostId) -> [u8; 8] {
+    id.0.as_chunks().0[0]
+}
+
+fn build_key(tangle: TangleNumber) -> Vec<u8> {
+    [LOST_POSTS_PREFIX, &tangle.0.to_be_bytes()].concat()
+}
+
+impl LostPosts {
+    /// Offers `posts` to the incomplete posts as their lost references. Returns whether any of those changed.
+    fn complete_posts(&mut self, tangle: TangleId, posts: &[VerifiedPost]) -> bool {
+        let mut has_changed =
+            posts.iter().filter(|post| self.incomplete_posts.remove(&post.id()).is_some()).count() > 0;
+        let hints: BTreeSet<_> = posts.iter().map(|post| get_hint(&post.id())).chain([UNKNOWN_HINT]).collect();
+        for incomplete in self.incomplete_posts.values_mut() {
+            if !incomplete.iterate_hints().any(|hint| hints.contains(&hint)) || incomplete.build_post(tangle).is_some()
+            {
+                continue;
+            }
+            has_changed = true;
+            for post in posts {
+                let Some(sequence) = incomplete.add_candidate(post) else { continue };
+                if let Some(completed) = incomplete.build_post(tangle) {
+                    self.sequences.extend((sequence != UNTRACKED).then(|| (get_id_prefix(&post.id()), sequence)));
+                    self.completed_posts.push(completed);
+                    break;
+                }
+            }
+        }
+        has_changed
+    }
+}
+
+impl Store {
+    /// Lists the stored posts that name a post that damage took. Each returns to the log after that post does.
+    pub fn list_incomplete_posts(&self, tangle: &TangleId) -> Vec<&IncompletePost> {
+        let lost = self.tangles.get(tangle).and_then(|state| self.lost_posts.get(&state.number?));
+        lost.into_iter().flat_map(|lost| lost.incomplete_posts.values()).collect()
+    }
+
+    /// Gives new arrival sequence numbers to the posts above `after_sequence` that a repair removed and that are not
+    /// back yet. A consumer of `list_arrivals` calls it first, or it would pass their numbers and never see them.
+    pub fn renumber_lost_posts(&mut self, after_sequence: u64) {
+        for number in self.lost_posts.keys().copied().collect::<Vec<_>>() {
+            let lost = self.lost_posts.entry(number).or_default();
+            let forget_sequences = |post: &mut IncompletePost| post.forget_sequences(after_sequence);
+            let forgotten_count = lost.sequences.extract_if(.., |_, sequence| *sequence > after_sequence).count()
+                + lost.incomplete_posts.values_mut().map(forget_sequences).sum::<usize>();
+            if forgotten_count > 0 {
+                self.save_lost_posts(number);
+            }
+        }
+    }
+
+    pub(super) fn load_lost_posts(&mut self) {
+        let decode_value = |(key, value): (&[u8], &[u8])| {
+            let number = TangleNumber(u32::from_be_bytes(*key.last_chunk()?));
+            let (mut lost, tangle): (LostPosts, _) = (postcard::from_bytes(value).ok()?, self.find_tangle_id(number)?);
+            lost.completed_posts = lost.incomplete_posts.values().filter_map(|post| post.build_post(tangle)).collect();
+            lost.stored_sequence_count = lost.sequences.len();
+            Some((number, lost))
+        };
+        self.lost_posts = self.list_values(LOST_POSTS_PREFIX).into_iter().filter_map(decode_value).collect();
+    }
+
+    /// Remembers the posts that are about to be truncated from the log of `reader`. `ids` has their log indexes.
+    pub(super) fn await_lost_posts(
+        &mut self,
+        reader: &TangleReader,
+        ids: &[(u32, PostId)],
+        mut incomplete_posts: Vec<IncompletePost>,
+    ) -> io::Result<()> {
+        let (mut runs, mut next_sequence) = (BTreeMap::new(), 0);
+        while let Some((bucket, end)) = self.index.read_arrival_bucket(next_sequence)? {
+            for run in bucket.into_iter().filter(|run| run.tangle == reader.number) {
+                let end = run.range.end.min(reader.indexed.truncations.get_limit(run.epoch));
+                runs.extend((end > run.range.start.max(reader.indexed.count)).then_some((end, run)));
+            }
+            next_sequence = end;
+        }
+        let find_sequence = |index: u32| {
+            let (_, run) = runs.range(index + 1..).next()?;
+            Some(run.first_sequence + u64::from(index.checked_sub(run.range.start)?))
+        };
+        // A record that was lost before the index had it leaves a hole in the sequence, usually just before its child.
+        let find_hole = |index: u32| {
+            let (_, run) = runs.range(index + 1..).next()?;
+            let sequence = run.first_sequence.checked_sub((run.range.start - index).into())?;
+            (!self.is_known_sequence(sequence).ok()?).then_some(sequence)
+        };
+        let get_sequence = |index| find_sequence(index).or_else(|| find_hole(index)).unwrap_or(UNTRACKED);
+        incomplete_posts.iter_mut().for_each(|post| post.assign_sequences(get_sequence));
+        let lost = self.lost_posts.entry(reader.number).or_default();
+        lost.sequences.extend(ids.iter().filter_map(|(index, id)| Some((get_id_prefix(id), find_sequence(*index)?))));
+        lost.incomplete_posts.extend(incomplete_posts.into_iter().map(|post| (post.id(), post)));
+        self.save_lost_posts(reader.number);
+        Ok(())
+    }
+
+    /// Takes note of `posts`, which are entering the log. Returns the former arrival sequence number of each, or
+    /// nothing if the tangle has lost no posts.
+    pub(super) fn recognize_lost_posts(
+        &mut self,
+        tangle: TangleId,
+        number: TangleNumber,
+        posts: &[VerifiedPost],
+    ) -> Vec<Option<u64>> {
+        let Some(lost) = self.lost_posts.get_mut(&number) else { return Vec::new() };
+        let has_changed = lost.complete_posts(tangle, posts);
+        let sequences = posts.iter().map(|post| lost.sequences.remove(&get_id_prefix(&post.id()))).collect();
+        // A stored number whose post is back is harmless, so the value is rewritten only when it halves.
+        if has_changed || lost.sequences.len() * 2 < lost.stored_sequence_count {
+            self.save_lost_posts(number);
+        }
+        sequences
+    }
+
+    /// Submits the completed posts. It is called outside the ingest path, which completes them.
+    pub(super) fn submit_completed_posts(&mut self) {
+        let with_posts = self.lost_posts.iter().filter(|(_, lost)| !lost.completed_posts.is_empty());
+        for (number, posts) in
+            with_posts.map(|(number, lost)| (*number, lost.completed_posts.clone())).collect::<Vec<_>>()
+        {
+            if self.find_tangle_id(number).is_some_and(|tangle| self.submit(tangle, posts, Source::NONE).is_ok()) {
+                self.lost_posts.entry(number).and_modify(|lost| lost.completed_posts.clear());
+            }
+        }
+    }
+
+    pub(super) fn forget_lost_posts(&mut self, tangle: TangleNumber) {
+        self.lost_posts.remove(&tangle);
+        self.delete_value(&build_key(tangle));
+    }
+
+    fn save_lost_posts(&mut self, tangle: TangleNumber) {
+        let lost = self.lost_posts.entry(tangle).or_default();
+        if lost.incomplete_posts.is_empty() && lost.sequences.is_empty() {
+            return self.forget_lost_posts(tangle);
+        }
+        lost.stored_sequence_count = lost.sequences.len();
+        let value = encode_value(lost);
+        self.put_value(&build_key(tangle), value);
+    }
+}

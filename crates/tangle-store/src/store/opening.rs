@@ -1,0 +1,107 @@
+//! Opens and closes a store.
+
+use std::sync::Arc;
+
+use tangle_core::Checkpoint;
+
+use super::commit::CommitQueue;
+use super::reclamation::{Reclamation, create_reserve};
+use super::rows::RowStore;
+use super::{Store, TangleState};
+use crate::disk::{Disk, FileName, TreeName};
+use crate::format::prepare_store;
+use crate::index::recovery::Recovery;
+use crate::index::schema::IndexedTangle;
+use crate::limits::ROW_VERSION;
+use crate::log::writer::{LogTail, LogWriter};
+use crate::migration::is_migrated_file;
+use crate::tree::Tree;
+use crate::unsynced::UnsyncedValues;
+use crate::verification::VerificationQueue;
+use crate::{OpenReport, Result, StoreOptions, StoreStatistics};
+
+/// Keeps sequence numbers below 2^53, which JSON readers represent exactly, for 8 million restarts.
+const MAX_SEQUENCE_GAP: u64 = 1 << 30;
+
+impl Store {
+    /// Opens the store on `disk`: creates it if the disk is empty, migrates an older format, and recovers after a crash.
+    pub fn open(disk: Arc<dyn Disk>, options: StoreOptions) -> Result<Self> {
+        let (was_empty, files) = (prepare_store(&disk)?, disk.list_files()?);
+        let recovery = Recovery::read_disk(&disk, &files, &options)?;
+        let mut unused_files = recovery.list_unused_files();
+        let Recovery { index, report, tail, is_rebuilt, problems, suspect_extents, .. } = recovery;
+        problems.iter().for_each(|problem| tracing::error!(problem, "found damage in the store"));
+        let header = &index.header;
+        if tail != LogTail::Absent {
+            // An interrupted process may have left its last frame in the page cache.
+            disk.sync_file(FileName::Segment(header.end.segment))?;
+        }
+        let is_migrated = |name: &FileName| is_migrated_file(*name, header.first_segment);
+        files.iter().copied().filter(is_migrated).try_for_each(|name| disk.remove_file(name))?;
+        unused_files.retain(|file| !is_migrated(&file.get_name()));
+        create_reserve(&*disk, &options);
+
+        let get_state = |(&number, indexed): (_, &IndexedTangle)| {
+            let checkpoint = indexed.digest.map(|digest| Checkpoint { count: indexed.count, digest });
+            Some((indexed.id?, TangleState { number: Some(number), checkpoint, ..TangleState::default() }))
+        };
+        let has_cursors = options.tracks_arrivals && header.last_sequence > 0;
+        let sequence_gap = if has_cursors { u64::from_le_bytes(disk.generate_marker()) % MAX_SEQUENCE_GAP } else { 0 };
+        let mut store = Self {
+            unsynced: UnsyncedValues::load(&*disk)?,
+            rows: RowStore::new(Tree::open(
+                disk.clone(),
+                &files,
+                options.get_tree_options(TreeName::Rows, ROW_VERSION),
+            )?),
+            writer: Some(LogWriter::new(header.end, header.marker, tail, &options)),
+            tangles: index.tangles.iter().filter_map(get_state).collect(),
+            next_tangle_number: header.next_tangle_number,
+            graph_cache: Default::default(),
+            ready_tasks: Default::default(),
+            verification: VerificationQueue::new(options.verification_concurrency),
+            submitted_bytes: 0,
+            submission_count: 0,
+            commits: CommitQueue::new(header.last_sequence, sequence_gap),
+            maintenance: Default::default(),
+            damaged_tangles: Default::default(),
+            lost_posts: Default::default(),
+            events: Default::default(),
+            open_report: OpenReport { was_empty, ..report },
+            counters: StoreStatistics { damage_count: problems.len() as u64, ..StoreStatistics::default() },
+            disk,
+            index,
+            options,
+        };
+        let catalog_bytes = store.disk.get_length(FileName::Catalog).unwrap_or(0);
+        store.maintenance.reclamation = Reclamation::new(&files, unused_files, catalog_bytes);
+        store.maintenance.is_flush_requested = is_rebuilt && !was_empty;
+        store.maintenance.reclamation.is_selection_due |=
+            is_rebuilt || store.index.header.files.values().any(|usage| usage.is_compaction_forced);
+        if catalog_bytes == 0 || !problems.is_empty() {
+            store.maintenance.reclamation.request_catalog();
+        }
+        let is_large = |indexed: &&IndexedTangle| indexed.count > store.options.max_inline_load_entries;
+        let large_tangles =
+            store.index.tangles.values().filter(is_large).filter_map(|indexed| Some((indexed.id?, None)));
+        store.graph_cache.large_tangles = large_tangles.collect();
+        store.load_row_spaces()?;
+        store.load_lost_posts();
+        store.repair_recovered_tangles(suspect_extents)?;
+        Ok(store)
+    }
+
+    /// Commits what is pending and records a clean shutdown. No job may be in flight.
+    pub fn close(mut self) -> Result<()> {
+        self.start_shutdown();
+        self.run_until_idle()?;
+        if self.writer.is_some() {
+            self.request_shutdown_writes();
+            self.run_until_idle()?;
+        }
+        if let Some(writer) = self.writer.take().filter(|_| self.counters.commit_count > 0) {
+            writer.remove_padding(&*self.disk)?;
+        }
+        self.sync_unsynced_values()
+    }
+}

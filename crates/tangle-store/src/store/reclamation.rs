@@ -1,0 +1,211 @@
+//! Frees space: releases the records of dropped tangles, and drives compactions.
+
+use std::io;
+
+use super::Store;
+use super::maintenance::{MaintenanceTask, create_task};
+use crate::StoreOptions;
+use crate::disk::{Disk, FileName};
+use crate::index::schema::{FileUsage, get_space};
+use crate::log::record::LogFile;
+use crate::maintenance::compaction::{Compaction, CompactionError};
+use crate::maintenance::erasure::release_tangle;
+use crate::maintenance::selection::{is_sealing_due, select_sources};
+
+const MIN_EAGER_GARBAGE_BYTES: u64 = 32 << 10;
+
+#[derive(Default)]
+pub(super) struct Reclamation {
+    state: CompactionState,
+    /// The files changed since no compaction was found due. It starts false, so that reading changes no store.
+    pub is_selection_due: bool,
+    is_catalog_requested: bool,
+    pub catalog_bytes: u64,
+    last_pack_number: u32,
+    /// Files that the index does not need, and that the catalog may.
+    unused_files: Vec<LogFile>,
+    /// Files that the catalog does not need, and that the index needs until its next flush.
+    compacted_files: Vec<LogFile>,
+}
+
+#[derive(Default)]
+enum CompactionState {
+    #[default]
+    Idle,
+    BetweenSteps(Box<Compaction>),
+    InStep,
+    /// The result of the step in flight must be discarded.
+    Cancelled,
+}
+
+impl Reclamation {
+    pub fn new(files: &[FileName], unused_files: Vec<LogFile>, catalog_bytes: u64) -> Self {
+        let pack_numbers =
+            files.iter().filter_map(|name| if let FileName::Pack(number) = name { Some(*number) } else { None });
+        let (last_pack_number, is_catalog_requested) = (pack_numbers.max().unwrap_or(0), !unused_files.is_empty());
+        Self {
+            is_selection_due: is_catalog_requested,
+            last_pack_number,
+            is_catalog_requested,
+            unused_files,
+            catalog_bytes,
+            ..Self::default()
+        }
+    }
+
+    pub fn request_catalog(&mut self) {
+        (self.is_catalog_requested, self.is_selection_due) = (true, true);
+    }
+
+    pub fn is_compacting(&self) -> bool {
+        !matches!(self.state, CompactionState::Idle)
+    }
+}
+
+/// Creates the file whose removal lets a drop be committed on a full disk. Without room, the store works without it.
+pub(super) fn create_reserve(disk: &dyn Disk, options: &StoreOptions) {
+    if disk.get_length(FileName::Reserve).is_err() {
+        let contents = vec![1; options.preallocated_bytes as usize / 4];
+        let _ = disk.replace_file_through(FileName::MaintenanceTemporary, FileName::Reserve, &contents);
+    }
+}
+
+impl Store {
+    /// Returns whether the disk may have a copy of a body or part that the index does not refer to.
+    pub(super) fn may_have_second_copies(&self) -> bool {
+        let reclamation = &self.maintenance.reclamation;
+        reclamation.is_compacting()
+            || !reclamation.compacted_files.is_empty()
+            || !reclamation.unused_files.is_empty()
+            || self.index.tree.has_retired_files()
+            || self.index.header.files.values().any(|usage| usage.is_compaction_forced)
+    }
+
+    /// Counts the records of one dropped tangle as garbage.
+    pub(super) fn start_release(&mut self) -> Option<MaintenanceTask> {
+        let tangle =
+            *self.index.header.dropped_tangles.last().filter(|_| !self.maintenance.reclamation.is_compacting())?;
+        let (index, options) = (self.index.tree.get_reader().clone(), self.options.clone());
+        let work =
+            move || release_tangle(&index, tangle).inspect(|_| create_reserve(&*index.get_disk().disk, &options));
+        Some(create_task(work, move |store, garbage| {
+            let (index, garbage) = (&mut store.index, garbage?);
+            let garbage_bytes: u128 = garbage.values().copied().map(u128::from).sum();
+            let row_bytes =
+                u128::from(index.tree.get_disk_bytes()) * garbage_bytes / u128::from(index.get_log_bytes().max(1));
+            garbage.into_iter().for_each(|(file, byte_count)| index.add_stale_posts(file, byte_count));
+            index.tree.remove_space(get_space(tangle), row_bytes as u64);
+            index.header.dropped_tangles.retain(|dropped| *dropped != tangle);
+            store.maintenance.reclamation.is_selection_due = true;
+            store.retry_writes();
+            Ok(())
+        }))
+    }
+
+    /// Chooses the next compaction, and requests the flush that must precede it.
+    pub(super) fn plan_compaction(&mut self) {
+        let max_bytes = self.maintenance.get_max_task_bytes();
+        let is_writable = self.get_write_error().is_none();
+        let (reclamation, header, options) = (&mut self.maintenance.reclamation, &self.index.header, &self.options);
+        if reclamation.is_compacting()
+            || !reclamation.compacted_files.is_empty()
+            || !std::mem::take(&mut reclamation.is_selection_due)
+        {
+            return;
+        }
+        // Each compaction also writes the catalog.
+        let min_garbage_bytes = if options.compacts_eagerly { MIN_EAGER_GARBAGE_BYTES } else { u64::MAX };
+        let min_garbage_bytes = min_garbage_bytes.min(options.flush_interval_bytes).max(2 * reclamation.catalog_bytes);
+        if is_writable && is_sealing_due(header, min_garbage_bytes, options) {
+            self.commits.request_sealing(header.end.segment);
+        }
+        let sources = select_sources(header, max_bytes, options);
+        let Some(sources) = sources.or(reclamation.is_catalog_requested.then(Vec::new)) else { return };
+        let sources: Vec<_> = sources.into_iter().map(|file| (file, header.files[&file].length)).collect();
+        reclamation.last_pack_number += 1;
+        let compaction = Compaction::new(&sources, reclamation.last_pack_number, header.marker);
+        reclamation.state = CompactionState::BetweenSteps(Box::new(compaction));
+        self.maintenance.is_flush_requested = true;
+    }
+
+    pub(super) fn start_compaction_step(&mut self) -> Option<MaintenanceTask> {
+        let state = &mut self.maintenance.reclamation.state;
+        let CompactionState::BetweenSteps(mut compaction) = std::mem::take(state) else { return None };
+        *state = CompactionState::InStep;
+        let (index, header) = (self.index.tree.create_flushed_reader(), self.index.tree.get_header().to_vec());
+        let work = move || (compaction.run_step(&index, &header), compaction);
+        Some(create_task(work, |store, (result, compaction)| store.finish_compaction_step(compaction, result)))
+    }
+
+    /// Must follow any change that voids flushed extents, since a compaction may have merged them with live ones.
+    pub(super) fn cancel_compaction(&mut self) {
+        let reclamation = &mut self.maintenance.reclamation;
+        match std::mem::take(&mut reclamation.state) {
+            CompactionState::Idle => {}
+            CompactionState::BetweenSteps(compaction) => self.discard_compaction(&compaction),
+            CompactionState::InStep | CompactionState::Cancelled => reclamation.state = CompactionState::Cancelled,
+        }
+    }
+
+    fn discard_compaction(&mut self, compaction: &Compaction) {
+        let (reclamation, pack) = (&mut self.maintenance.reclamation, compaction.pack.get_file());
+        reclamation.is_selection_due = true;
+        if compaction.may_be_in_catalog() {
+            reclamation.unused_files.push(pack);
+            reclamation.request_catalog();
+        } else {
+            self.index.tree.retire_files(vec![pack.get_name()]);
+        }
+    }
+
+    fn finish_compaction_step(
+        &mut self,
+        compaction: Box<Compaction>,
+        result: Result<bool, CompactionError>,
+    ) -> io::Result<()> {
+        let state = &mut self.maintenance.reclamation.state;
+        let is_cancelled = matches!(std::mem::take(state), CompactionState::Cancelled);
+        match result {
+            Ok(false) if !is_cancelled => *state = CompactionState::BetweenSteps(compaction),
+            Ok(true) if !is_cancelled => self.apply_compaction(*compaction),
+            _ => self.discard_compaction(&compaction),
+        }
+        match result {
+            Err(CompactionError::Io(error)) => Err(error),
+            Err(CompactionError::DamagedTangle(tangle)) if !is_cancelled => {
+                self.report_damaged_numbers(vec![tangle]);
+                Err(io::Error::other("a compaction found a damaged record"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn apply_compaction(&mut self, compaction: Compaction) {
+        let Compaction { mut sources, pack, rows, moved_held_records, catalog_bytes, .. } = compaction;
+        let (index, reclamation) = (&mut self.index, &mut self.maintenance.reclamation);
+        if let length @ 1.. = pack.file.get_length() as u32 {
+            index.header.files.insert(pack.get_file(), FileUsage { length, ..FileUsage::default() });
+        }
+        for (former, (tangle, moved)) in moved_held_records {
+            let held_records = index.tangles.get(&tangle).map_or(&[][..], |indexed| &indexed.held_records);
+            match held_records.iter().position(|location| *location == former) {
+                Some(position) => index.change_tangle(tangle).held_records[position] = moved,
+                None => index.add_stale_posts(moved.file, moved.length),
+            }
+        }
+        index.header.files.retain(|file, _| !sources.contains(file));
+        index.tree.insert_frozen_rows(rows);
+        reclamation.compacted_files.append(&mut sources);
+        reclamation.compacted_files.append(&mut reclamation.unused_files);
+        (reclamation.catalog_bytes, reclamation.is_catalog_requested) = (catalog_bytes, false);
+        (reclamation.is_selection_due, self.maintenance.is_flush_requested) = (true, true);
+    }
+
+    /// Schedules the removal of the files that the flushed index no longer needs.
+    pub(super) fn retire_compacted_files(&mut self) {
+        let files = &mut self.maintenance.reclamation.compacted_files;
+        if !files.is_empty() && !self.index.tree.has_frozen_rows() {
+            self.index.tree.retire_files(files.drain(..).map(LogFile::get_name).collect());
+        }
+    }
+}

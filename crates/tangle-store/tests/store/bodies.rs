@@ -1,0 +1,176 @@
+//! Posts without bodies, parts, and erasure.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tangle_core::Post;
+use tangle_store::{Store, StoreError, StoreEvent, check_store};
+
+use crate::support::*;
+
+fn create_text(kind: &str, index: usize) -> Bytes {
+    format!("<{kind} of entry {index}>").repeat(10).into()
+}
+
+fn create_feed(content_count: usize) -> Feed {
+    let mut feed = Feed::new(1, 0, 0);
+    for index in SETUP_COUNT..SETUP_COUNT + content_count {
+        feed.posts.push(feed.sign_content(vec![feed.posts[index - 1].id()], create_text("body", index).into()));
+    }
+    feed
+}
+
+fn list_missing_indexes(store: &mut Store, feed: &Feed) -> Vec<u32> {
+    store.list_missing_bodies(&feed.id, u32::MAX, usize::MAX).unwrap().iter().map(|missing| missing.index).collect()
+}
+
+#[test]
+fn bodies_follow_their_headers_and_a_wrong_one_is_skipped() {
+    let (disk, feed) = (create_disk(), create_feed(4));
+    let mut store = open_store(&disk);
+    ingest_posts(&mut store, feed.id, feed.get_posts(..).iter().map(Post::without_body).collect());
+    let missing = store.list_missing_bodies(&feed.id, 6, 1).unwrap()[0];
+    assert_eq!(
+        (missing.index, missing.id, missing.digest),
+        (5, feed.posts[5].id(), feed.posts[5].body().compute_digest())
+    );
+
+    let bodies = [(6, 6), (4, 4), (5, 4), (4, 4), (9, 9)].map(|(index, text)| (index, create_text("body", text)));
+    assert_eq!(store.put_bodies(&feed.id, bodies.to_vec()).unwrap(), [4, 6]);
+    assert_eq!(store.run_until_idle().unwrap(), [StoreEvent::BodiesCommitted { tangle: feed.id, indexes: vec![4, 6] }]);
+    assert_eq!(
+        (list_missing_indexes(&mut store, &feed), store.count_missing_bodies(&feed.id).unwrap()),
+        (vec![5, 3], 2)
+    );
+    assert_eq!(store.read_posts(&feed.id, 6..7, 1).unwrap(), feed.get_posts(6..));
+}
+
+#[test]
+fn erasure_also_removes_the_copy_from_when_the_post_was_held() {
+    let (disk, feed) = (create_disk(), create_feed(2));
+    let mut store = open_store(&disk);
+    ingest_posts(&mut store, feed.id, feed.get_posts(4..));
+    ingest_posts(&mut store, feed.id, feed.get_posts(..4));
+    store.erase_bodies(&feed.id, &[4]).unwrap();
+    assert!(read_all_posts(&mut store, feed.id)[4].body().is_detached());
+    store.run_until_idle().unwrap();
+    assert_eq!(find_bytes(&disk, b"<body of entry 4>"), None);
+}
+
+#[test]
+fn a_damaged_part_is_absent_until_it_is_stored_again() {
+    let (disk, feed) = (create_disk(), create_feed(1));
+    let (mut store, id, part) = (open_store(&disk), feed.posts[3].id(), create_text("part", 3));
+    ingest_posts(&mut store, feed.id, feed.get_posts(..));
+    store.put_parts(&feed.id, &id, vec![(7, part.clone()), (2, Bytes::from_static(b"other"))]).unwrap();
+    store.run_until_idle().unwrap();
+    corrupt_bytes(&disk, &part);
+    assert_eq!(store.read_part(&feed.id, &id, 7).unwrap(), None);
+    store.run_until_idle().unwrap();
+    assert_eq!(store.list_parts(&feed.id, &id).unwrap(), [(2, 5)]);
+    store.put_parts(&feed.id, &id, vec![(7, part.clone())]).unwrap();
+    store.run_until_idle().unwrap();
+    assert_eq!(store.read_part(&feed.id, &id, 7).unwrap(), Some(part));
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum BodyState {
+    Present,
+    Missing,
+    Erased,
+}
+
+/// By log index: the state of the body, and whether the post has a part.
+type Model = Vec<(BodyState, bool)>;
+
+fn check_model(store: &mut Store, feed: &Feed, model: &Model) {
+    let posts = read_all_posts(store, feed.id);
+    assert_eq!(posts.len(), model.len());
+    for (index, (post, &(state, has_part))) in posts.iter().zip(model).enumerate() {
+        let original = Post::from(feed.posts[index].clone());
+        assert_eq!(*post, if state == BodyState::Present { original } else { original.without_body() });
+        assert_eq!(store.read_part(&feed.id, &post.id(), 0).unwrap(), has_part.then(|| create_text("part", index)));
+    }
+    let missing = (0..model.len() as u32).rev().filter(|index| model[*index as usize].0 == BodyState::Missing);
+    assert_eq!(list_missing_indexes(store, feed), missing.collect::<Vec<_>>());
+    assert_eq!(store.get_statistics().damage_count, 0);
+}
+
+fn change_randomly(store: &mut Store, feed: &Feed, model: &mut Model, rng: &mut ChaCha8Rng) -> Result<(), StoreError> {
+    let index = rng.random_range(SETUP_COUNT..model.len());
+    let (id, is_durable) = (feed.posts[index].id(), index < store.get_durable_count(&feed.id) as usize);
+    match rng.random_range(0..6) {
+        0 if is_durable => {
+            store.put_bodies(&feed.id, vec![(index as u32, create_text("body", index))])?;
+            model[index].0 = BodyState::Present;
+        }
+        1 if is_durable => {
+            store.erase_bodies(&feed.id, &[index as u32])?;
+            store.erase_parts(&feed.id, &id);
+            model[index] = (BodyState::Erased, false);
+        }
+        2 | 3 => {
+            store.put_parts(&feed.id, &id, vec![(0, create_text("part", index))])?;
+            model[index].1 = true;
+        }
+        _ => {
+            let (post, is_present) = (Post::from(feed.posts[model.len()].clone()), rng.random());
+            let post =
+                tangle_core::VerifiedPost::from_trusted_storage(if is_present { post } else { post.without_body() });
+            store.insert_verified(feed.id, vec![post], SOURCE)?;
+            model.push((if is_present { BodyState::Present } else { BodyState::Missing }, false));
+        }
+    }
+    Ok(())
+}
+
+/// Changes happen while commits, flushes and compactions are in flight, which run and complete in random order.
+#[test]
+fn random_changes_match_a_model_and_leave_no_erased_bytes() {
+    let feed = create_feed(301);
+    for seed in 0..30 {
+        let (disk, mut rng) = (create_disk(), ChaCha8Rng::seed_from_u64(seed));
+        let (mut store, mut model) =
+            (Store::open(disk.clone(), get_small_options()).unwrap(), vec![(BodyState::Present, false); 4]);
+        ingest_posts(&mut store, feed.id, feed.get_posts(..4));
+        for _ in 0..5 {
+            let (mut jobs, mut results, mut change_count) = (Vec::new(), Vec::new(), 0);
+            while change_count < 60 || store.has_uncommitted_writes() {
+                match rng.random_range(0..3) {
+                    0 if change_count < 60 => {
+                        let result = change_randomly(&mut store, &feed, &mut model, &mut rng);
+                        assert!(
+                            matches!(result, Ok(()) | Err(StoreError::TangleInUse { .. })),
+                            "seed {seed}: {result:?}"
+                        );
+                        change_count += 1;
+                    }
+                    1 if !jobs.is_empty() => {
+                        results.push(tangle_store::Job::run(jobs.swap_remove(rng.random_range(0..jobs.len()))))
+                    }
+                    2 if !results.is_empty() => {
+                        store.complete_job(results.swap_remove(rng.random_range(0..results.len())))
+                    }
+                    _ => {}
+                }
+                jobs.extend(std::iter::from_fn(|| store.poll_job()));
+            }
+            check_model(&mut store, &feed, &model);
+            disk.crash(rng.random());
+            for disk in [copy_without_index(&disk), Arc::clone(&disk)] {
+                store = Store::open(disk.clone(), get_small_options()).unwrap();
+                store.run_until_idle().unwrap();
+                check_model(&mut store, &feed, &model);
+                assert_eq!(check_store(disk.clone()).unwrap().problems, [""; 0]);
+                for (index, &(_, has_part)) in
+                    model.iter().enumerate().filter(|(_, entry)| entry.0 == BodyState::Erased)
+                {
+                    assert_eq!(find_bytes(&disk, &create_text("body", index)[..20]), None, "seed {seed}");
+                    assert_eq!(find_bytes(&disk, &create_text("part", index)[..20]).is_some(), has_part, "seed {seed}");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The log's index is paged, and is rebuilt when it is lost or damaged.
+
+use std::sync::Arc;
+
+use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreOptions, TreeName};
+
+use crate::support::*;
+
+/// Commits the feeds' posts one at a time and in turns, as live posts arrive.
+fn create_interleaved_store(feeds: &[Feed], options: &StoreOptions) -> Arc<MemoryDisk> {
+    let disk = create_disk();
+    let mut store = Store::open(disk.clone(), options.clone()).unwrap();
+    for index in 0..feeds[0].posts.len() {
+        for feed in feeds {
+            store.insert_verified(feed.id, vec![feed.posts[index].clone()], SOURCE).unwrap();
+            store.put_value(b"count", index.to_le_bytes().to_vec());
+            store.run_until_idle().unwrap();
+        }
+    }
+    disk
+}
+
+#[test]
+fn any_damaged_or_missing_index_file_costs_nothing() {
+    let (feeds, options) = (
+        [1, 2].map(|seed| Feed::new(seed, 600, 10)),
+        StoreOptions { compacts_eagerly: false, ..StoreOptions::for_device() },
+    );
+    let intact_disk = create_interleaved_store(&feeds, &options);
+    let arrivals = open_store(&intact_disk).list_arrivals(0, usize::MAX).unwrap();
+    let is_index = |name: &_| {
+        matches!(name, FileName::Catalog | FileName::Manifest(TreeName::Index) | FileName::Run(TreeName::Index, _))
+    };
+    let mut failed_read_count = 0;
+    for name in intact_disk.list_files().unwrap().into_iter().filter(is_index) {
+        for offset in (0..intact_disk.get_length(name).unwrap()).step_by(1500).map(Some).chain([None]) {
+            let disk = Arc::new(intact_disk.copy_contents());
+            offset.map_or_else(|| disk.remove_file(name), |offset| disk.corrupt_byte(name, offset)).unwrap();
+            let mut store = Store::open(disk.clone(), options.clone()).unwrap();
+            failed_read_count +=
+                feeds.iter().filter(|feed| store.read_posts(&feed.id, 0..u32::MAX, usize::MAX).is_err()).count();
+            failed_read_count += usize::from(store.list_arrivals(0, usize::MAX).is_err());
+            assert_eq!(store.run_until_idle().unwrap(), []);
+            for mut store in [store, open_store(&disk)] {
+                assert!(!store.get_open_report().may_have_lost_data());
+                assert!(feeds.iter().all(|feed| read_all_posts(&mut store, feed.id) == feed.get_posts(..)));
+                assert_eq!(store.list_arrivals(0, usize::MAX).unwrap(), arrivals);
+                assert_eq!(store.get_value(b"count"), Some(&602usize.to_le_bytes()[..]));
+            }
+        }
+    }
+    assert!(failed_read_count > 0, "no rebuild ran in an open store");
+}
+
+#[test]
+fn an_old_feed_takes_few_reads_and_a_crash_leaves_a_short_replay_and_all_checkpoints() {
+    let feeds = [1, 2, 3, 4].map(|seed| Feed::new(seed, 3000, 20));
+    let options = StoreOptions { segment_bytes: 64 << 10, flush_interval_bytes: 16 << 10, ..StoreOptions::for_relay() };
+    let disk = create_interleaved_store(&feeds, &options);
+    disk.crash(0);
+    let mut store = Store::open(disk.clone(), options).unwrap();
+    assert!(store.get_open_report().replayed_bytes <= 16 << 10);
+    let checkpoints = feeds.each_ref().map(|feed| store.refresh_checkpoint(&feed.id).unwrap());
+    assert_eq!(
+        checkpoints,
+        feeds.each_ref().map(|feed| store.read_graph(&feed.id, |graph| graph.get_checkpoint(u32::MAX)).unwrap())
+    );
+
+    store.read_payloads(&feeds[0].id, 0..1, usize::MAX).unwrap();
+    let first_read = disk.get_read_count();
+    assert_eq!(store.read_payloads(&feeds[0].id, 0..2500, usize::MAX).unwrap().len(), 2500);
+    assert!(disk.get_read_count() - first_read <= 16, "{} reads", disk.get_read_count() - first_read);
+}
+
+#[test]
+fn a_restored_store_does_not_know_the_sequence_numbers_that_followed_its_backup() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 40, 10));
+    ingest_posts(&mut open_store(&disk), feed.id, feed.get_posts(..10));
+    let (mut restored, mut store) = (open_store(&Arc::new(disk.copy_contents())), open_store(&disk));
+    ingest_posts(&mut store, feed.id, feed.get_posts(..20));
+    let sequence = store.get_last_sequence();
+    for (store, is_known) in [(&mut store, true), (&mut restored, false)] {
+        ingest_posts(store, feed.id, feed.get_posts(..));
+        assert_eq!(
+            [0, 10, sequence].map(|sequence| store.is_known_sequence(sequence).unwrap()),
+            [true, true, is_known]
+        );
+    }
+}

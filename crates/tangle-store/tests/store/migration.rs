@@ -1,0 +1,90 @@
+//! Stores of format 1.
+
+use std::sync::Arc;
+
+use tangle_store::{Arrival, Disk, FileDisk, FileName, MemoryDisk, Store, StoreError, StoreOptions, back_up_store};
+
+use crate::support::*;
+
+/// The fixture has a snapshot, a log after it, held posts, a dropped tangle and values. It is never rewritten.
+fn load_fixture() -> Arc<MemoryDisk> {
+    let fixture = FileDisk::open_read_only(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1")).unwrap();
+    let disk = create_disk();
+    read_files(&fixture).into_iter().for_each(|(name, contents)| disk.replace_file(name, &contents).unwrap());
+    disk.sync_directory().unwrap();
+    disk
+}
+
+fn read_files(disk: &dyn Disk) -> Vec<(FileName, Vec<u8>)> {
+    disk.list_files().unwrap().into_iter().map(|name| (name, disk.read_to_end(name, 0).unwrap())).collect()
+}
+
+fn check_contents(disk: &Arc<MemoryDisk>) {
+    let (mut store, feed) = (open_store(disk), Feed::new(1, 12, 100));
+    assert!(!store.get_open_report().may_have_lost_data() && !store.get_open_report().was_empty);
+    assert_eq!(store.list_tangles(), [feed.id]);
+    assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..13));
+    assert_eq!(store.get_held_count(&feed.id).unwrap(), 1);
+    assert_eq!(store.list_values(b""), [(&b"kept"[..], &b"value"[..])]);
+    let arrivals = store.list_arrivals(0, 100).unwrap();
+    assert!(arrivals.into_iter().flat_map(|Arrival { range, .. }| range).eq(0..13));
+    assert!(
+        !disk.list_files().unwrap().iter().any(|name| matches!(name, FileName::Snapshot(_) | FileName::Segment(1)))
+    );
+}
+
+#[test]
+fn store_of_format_version_1_and_its_backup_are_readable() {
+    let (disk, backup) = (load_fixture(), create_disk());
+    back_up_store(&*disk, backup.clone()).unwrap();
+    [&disk, &backup].into_iter().for_each(check_contents);
+}
+
+#[test]
+fn migration_survives_a_crash_at_any_call() {
+    for failing_call in 0.. {
+        let disk = load_fixture();
+        let failing_call = disk.get_call_count() + failing_call;
+        disk.set_failing_calls(failing_call..u64::MAX);
+        let _ = Store::open(disk.clone(), StoreOptions::for_device()).and_then(Store::close);
+        check_contents(&Arc::new(disk.copy_contents()));
+        for seed in 0..5 {
+            let disk = Arc::new(disk.copy_contents());
+            disk.crash(failing_call * 5 + seed);
+            check_contents(&disk);
+        }
+        if disk.get_call_count() <= failing_call {
+            break;
+        }
+    }
+}
+
+#[test]
+fn migration_on_a_full_disk_changes_nothing() {
+    let files = read_files(&*load_fixture());
+    for free_bytes in (0..5000).step_by(7) {
+        let disk = load_fixture();
+        disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
+        match Store::open(disk.clone(), StoreOptions::for_device()) {
+            Ok(_) => assert!(free_bytes > 3000),
+            Err(StoreError::MigrationFailed { needed_bytes: 3828, .. }) => assert!(read_files(&*disk) == files),
+            Err(error) => panic!("with {free_bytes} free bytes: {error}"),
+        }
+        disk.set_capacity(None);
+        check_contents(&disk);
+    }
+}
+
+#[test]
+fn damage_in_a_store_of_format_version_1_is_reported_and_costs_one_record() {
+    let (disk, feed) = (load_fixture(), Feed::new(1, 12, 100));
+    corrupt_bytes(&disk, &feed.posts[1].signature().0);
+    for _ in 0..2 {
+        assert!(open_store(&disk).get_open_report().is_damaged);
+    }
+    let mut store = open_store(&disk);
+    let lost_count = 13 - store.list_incomplete_posts(&feed.id).len();
+    assert!(lost_count < 13);
+    ingest_posts(&mut store, feed.id, feed.get_posts(..lost_count));
+    assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..13));
+}
