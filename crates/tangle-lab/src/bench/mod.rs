@@ -13,10 +13,7 @@ pub mod ingest;
 pub mod large;
 pub mod outage;
 pub mod reconnect;
-pub mod reopen;
 pub mod share;
-pub mod store;
-pub mod timeline;
 pub mod transport;
 mod verification;
 
@@ -54,16 +51,10 @@ pub enum Benchmark {
     Operations(large::operations::Args),
     /// Disk bytes a post on devices and relays, for single posts and for batches.
     DiskUse(large::disk_use::Args),
-    /// Opens a feed with a million posts after a crash, and reads its pages.
-    Reopen(reopen::Args),
     /// Signing, encoding, decoding and verifying posts, with and without forgeries.
     Format(format::Args),
     /// Sync of a large feed with many open branches, beside negentropy.
     Frontier(frontier::Args),
-    /// The store alone: ingest cost, disk use and the time to open.
-    Store(store::Args),
-    /// Pages of a feed with a million posts, after a restart.
-    Timeline(timeline::Args),
     /// The transport alone: handshakes, idle connections and small frames.
     Transport(transport::Args),
 }
@@ -85,11 +76,8 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
         Benchmark::NewDevice(args) => large::new_device::run(args, output),
         Benchmark::Operations(args) => large::operations::run(args, output),
         Benchmark::DiskUse(args) => large::disk_use::run(args, output),
-        Benchmark::Reopen(args) => reopen::run(args, output),
         Benchmark::Format(args) => format::run(args, output),
         Benchmark::Frontier(args) => frontier::run(args, output),
-        Benchmark::Store(args) => store::run(args, output),
-        Benchmark::Timeline(args) => timeline::run(args, output),
         Benchmark::Transport(args) => transport::run(args, output),
     }
 }

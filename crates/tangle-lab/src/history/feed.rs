@@ -8,7 +8,7 @@ use tangle_core::limits::MAX_SUBJECTS;
 use tangle_core::{IdentityId, Kind, PostId, Role, TangleId};
 use tangle_device::body::Body;
 
-use super::{Author, Draft, Person, START_TIME_MS};
+use super::{Author, Draft, FeedBuilder, Person, START_TIME_MS};
 
 /// One writer in this many is an admin. Admins sign the grants and revocations and are never revoked.
 const WRITERS_PER_ADMIN: usize = 100;
@@ -80,7 +80,7 @@ impl FeedGenerator {
         let owner = Person::generate(1, &mut rng);
         let writers: Vec<Person> =
             (0..shape.writer_count).map(|_| Person::generate(shape.devices_per_writer, &mut rng)).collect();
-        let root = owner.draft_feed_root(shape.is_public, Bytes::new());
+        let (mut builder, root) = FeedBuilder::new(&owner, shape.is_public, [0; 16], START_TIME_MS, Bytes::new());
         let (feed, mut trunk) = (root.id(), root.id());
         let mut drafts = [owner.log.clone(), vec![root]].concat();
 
@@ -89,15 +89,7 @@ impl FeedGenerator {
         let groups = admins.chunks(MAX_SUBJECTS).map(|group| (Role::Admin, group));
         let mut live_writers = Vec::new();
         for (role, group) in groups.chain(others.chunks(MAX_SUBJECTS).map(|group| (Role::Writer, group))) {
-            let kind = Kind::Grant { identities: group.iter().map(|person| person.identity).collect(), role };
-            let links = group.iter().map(Person::get_head).collect();
-            let grant = owner.devices[0].with_role(feed, feed).draft_post(
-                kind,
-                START_TIME_MS,
-                vec![trunk],
-                links,
-                Bytes::new(),
-            );
+            let grant = builder.grant_role(group.iter().map(|person| &person.log[..]), role);
             trunk = grant.id();
             drafts.extend(group.iter().flat_map(|person| person.log.iter().cloned()).chain([grant]));
             let list_authors =

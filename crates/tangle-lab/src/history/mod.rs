@@ -4,12 +4,14 @@
 //! signed on all cores, or left unsigned where no signature is verified.
 
 mod adversarial;
+mod builder;
 mod community;
 mod draft;
 mod feed;
 mod person;
 
 pub use adversarial::{ADVERSARIAL_CASES, AdversarialHistory};
+pub use builder::FeedBuilder;
 pub use community::{CommunityFeed, DAY_MS, generate_people};
 pub use draft::{Author, Draft, sign_drafts, trust_drafts};
 pub use feed::{BacklogKind, FeedGenerator, FeedShape};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{IdentityId, KeyLevel, Kind, PostId, SecretKey, TangleId, create_identity_root, sign_consent};
 
-use super::{Author, Draft};
+use super::{Author, Draft, FeedBuilder};
 
 /// The timestamp at which generated histories start: 2026-01-01.
 pub const START_TIME_MS: u64 = 1_767_225_600_000;
@@ -70,8 +70,7 @@ impl Person {
 
     /// Drafts the root of a new feed with the first device. It links the head of the log.
     pub fn draft_feed_root(&self, is_public: bool, body: Bytes) -> Draft {
-        let kind = Kind::FeedRoot { is_public, nonce: [0; 16] };
-        self.devices[0].draft_post(kind, START_TIME_MS, Vec::new(), vec![self.get_head()], body)
+        FeedBuilder::new(self, is_public, [0; 16], START_TIME_MS, body).1
     }
 }
 

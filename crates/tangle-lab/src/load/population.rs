@@ -11,12 +11,12 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 use rayon::prelude::*;
 use tangle_core::{
-    Checkpoint, Composer, Dictionary, Graph, IdentityId, KeyProof, Post, PostDecoder, PostEncoder, PostId, Role,
-    SecretKey, TangleId, VerifiedPost, encode_posts,
+    Checkpoint, Dictionary, Graph, IdentityId, KeyProof, Post, PostDecoder, PostEncoder, PostId, Role, SecretKey,
+    TangleId, VerifiedPost, encode_posts,
 };
 use tangle_device::body::Body;
 
-use crate::history::{self, Draft, START_TIME_MS};
+use crate::history::{self, Draft, FeedBuilder, START_TIME_MS};
 
 pub const BODY_BYTES: usize = 200;
 /// The length of the decimal microsecond offset that ends each body.
@@ -153,15 +153,15 @@ impl Population {
             rng.set_stream(stream as u64);
             rng
         };
-        let create_person = |index| Person::from(&history::Person::generate(1, &mut create_rng(index)));
-        let people: Vec<_> = (0..person_count).into_par_iter().map(create_person).collect();
+        let create_person = |index| history::Person::generate(1, &mut create_rng(index));
+        let authors: Vec<_> = (0..person_count).into_par_iter().map(create_person).collect();
+        let people: Vec<_> = authors.par_iter().map(Person::from).collect();
         let mut offsets = vec![Vec::new(); specs.len()];
         schedule.iter().for_each(|post| offsets[post.feed].push(post.offset));
-        let create_feed = |(index, spec)| {
-            let rng = create_rng(person_count + index);
-            FeedBuilder { people: &people, index, spec, rng, timestamp: START_TIME_MS }.build(&offsets[index])
+        let create_feed = |(index, spec): (usize, _)| {
+            create_feed((&authors, &people), index, spec, &offsets[index], &mut create_rng(person_count + index))
         };
-        let feeds = specs.par_iter().enumerate().with_max_len(8).map(create_feed).collect::<Result<_>>()?;
+        let feeds = specs.par_iter().enumerate().with_max_len(8).map(create_feed).collect();
         Ok(Self { people, feeds })
     }
 }
@@ -174,12 +174,6 @@ impl From<&history::Person> for Person {
 }
 
 impl Person {
-    fn create_graph(&self) -> Graph {
-        let mut graph = Graph::new(self.identity);
-        graph.insert(self.log.clone());
-        graph
-    }
-
     pub fn create_key_proof(&self) -> Option<KeyProof> {
         KeyProof::from_posts(&Vec::from_iter(self.log.iter().cloned().map(Post::from)), &self.key.public_key())
     }
@@ -189,80 +183,61 @@ fn encode_chunk(posts: &[VerifiedPost]) -> Bytes {
     encode_posts(&posts.iter().map(|post| Post::clone(post)).collect::<Vec<_>>()).into()
 }
 
-struct FeedBuilder<'a> {
-    people: &'a [Person],
+/// `people` are each person's authors and signed identity log.
+fn create_feed(
+    people: (&[history::Person], &[Person]),
     index: usize,
-    spec: &'a FeedSpec,
-    rng: ChaCha8Rng,
-    timestamp: u64,
+    spec: &FeedSpec,
+    offsets: &[Duration],
+    rng: &mut ChaCha8Rng,
+) -> Feed {
+    let (people, signed_people) = people;
+    let (mut builder, root) =
+        FeedBuilder::new(&people[spec.owner], spec.is_public, rng.random(), START_TIME_MS, Bytes::new());
+    let sign_with_logs = |members: &[usize], draft: &Draft| -> Vec<VerifiedPost> {
+        members.iter().flat_map(|&member| signed_people[member].log.clone()).chain([draft.sign()]).collect()
+    };
+    let (mut setup_chunks, mut writers) = (vec![sign_with_logs(&[spec.owner], &root)], Vec::new());
+    for (members, role) in [(&spec.readers, Role::Reader), (&spec.writers, Role::Writer)] {
+        for batch in members.chunks(SETUP_BATCH_COUNT) {
+            let grant = builder.grant_role(batch.iter().map(|&member| &people[member].log[..]), role);
+            setup_chunks.push(sign_with_logs(batch, &grant));
+            let authors = batch.iter().map(|&member| people[member].devices[0].with_role(builder.id, grant.id()));
+            writers.extend(authors.filter(|_| role == Role::Writer));
+        }
+    }
+    let mut feed = Feed::new(builder.id, spec.owner, builder.get_checkpoint());
+    feed.setup_uploads = setup_chunks.iter().map(|posts| Upload::new(index, Duration::ZERO, posts)).collect();
+    if !offsets.is_empty() {
+        let mut graph = Graph::new(feed.id);
+        graph.insert(setup_chunks.concat());
+        feed.setup_graph = Some(Mutex::new(graph));
+    }
+
+    let (owner, mut encoder) = (builder.owner.clone(), PostEncoder::new());
+    let mut chunks = offsets.chunks(if spec.is_chunked { CHUNK_POST_COUNT } else { 1 });
+    while let Some(offsets) = chunks.next() {
+        let create_post = |&offset| {
+            builder.timestamp += 1000;
+            builder.append_content(writers.choose(rng).unwrap_or(&owner), create_body(offset, rng), false).sign()
+        };
+        let posts: Vec<_> = offsets.iter().map(create_post).collect();
+        posts.iter().for_each(|post| feed.expected.add_post(&post.id()));
+        let mut upload = Upload::new(index, offsets[offsets.len() - 1], &posts);
+        if spec.is_chunked {
+            let mut chunk = Vec::new();
+            posts.iter().for_each(|post| encoder.encode(post, &mut chunk));
+            (upload.chunk, upload.is_last) = (chunk.into(), chunks.len() == 0);
+        }
+        feed.uploads.push(upload);
+    }
+    feed
 }
 
-impl<'a> FeedBuilder<'a> {
-    fn build(mut self, offsets: &[Duration]) -> Result<Feed> {
-        let (people, spec) = (self.people, self.spec);
-        let owner = (&people[spec.owner], people[spec.owner].create_graph());
-        let root = self.create_composer(&owner).compose_feed_root(spec.is_public, Bytes::new())?;
-        let mut graph = Graph::new(root.tangle);
-        let mut setup_uploads = vec![self.append_posts(&mut graph, root.posts, Duration::ZERO)];
-        for (members, role) in [(&spec.readers, Role::Reader), (&spec.writers, Role::Writer)] {
-            for batch in members.chunks(SETUP_BATCH_COUNT) {
-                let identities = batch.iter().map(|&index| people[index].identity).collect();
-                let logs: Vec<_> = batch.iter().flat_map(|&index| people[index].log.clone()).collect();
-                let grant =
-                    self.create_composer(&owner).compose_grant(&graph, identities, role, &logs, Bytes::new())?;
-                setup_uploads.push(self.append_posts(&mut graph, grant.posts, Duration::ZERO));
-            }
-        }
-        let setup_checkpoint = graph.get_checkpoint(graph.len());
-        let setup_graph = (!offsets.is_empty()).then(|| Mutex::new(graph.clone()));
-
-        let writers = spec.writers.iter().filter(|_| !offsets.is_empty());
-        let writers: Vec<_> = writers.map(|&index| (&people[index], people[index].create_graph())).collect();
-        let (mut uploads, mut expected) = (Vec::new(), Tally::default());
-        let (mut encoder, mut chunks) =
-            (PostEncoder::new(), offsets.chunks(if spec.is_chunked { CHUNK_POST_COUNT } else { 1 }));
-        while let Some(offsets) = chunks.next() {
-            let mut appended = Vec::new();
-            for &offset in offsets {
-                let (author, body) = (writers.choose(&mut self.rng).unwrap_or(&owner), self.create_body(offset));
-                let content = self.create_composer(author).compose_content(&graph, vec![body])?;
-                content.posts.iter().for_each(|post| expected.add_post(&post.id()));
-                appended.extend(graph.insert(content.posts).appended);
-            }
-            let mut upload = Upload::new(self.index, offsets[offsets.len() - 1], &appended);
-            if spec.is_chunked {
-                let mut chunk = Vec::new();
-                appended.iter().for_each(|post| encoder.encode(post, &mut chunk));
-                (upload.chunk, upload.is_last) = (chunk.into(), chunks.len() == 0);
-            }
-            uploads.push(upload);
-        }
-        Ok(Feed {
-            id: root.tangle,
-            owner: spec.owner,
-            setup_uploads,
-            setup_checkpoint,
-            setup_graph,
-            uploads,
-            expected,
-            expected_bodies: None,
-        })
-    }
-
-    fn create_composer<'b>(&'b mut self, (person, identity_log): &'b (&Person, Graph)) -> Composer<'b> {
-        self.timestamp += 1000;
-        Composer { secret_key: &person.key, identity_log, timestamp: self.timestamp, rng: &mut self.rng }
-    }
-
-    fn append_posts(&self, graph: &mut Graph, posts: Vec<VerifiedPost>, offset: Duration) -> Upload {
-        Upload::new(self.index, offset, &graph.insert(posts).appended)
-    }
-
-    /// Returns a text body of [`BODY_BYTES`] that ends with `offset`.
-    fn create_body(&mut self, offset: Duration) -> Bytes {
-        let encode_text = |text: String| Body::from_text(text).encode();
-        let filler_length = BODY_BYTES - OFFSET_DIGIT_COUNT - encode_text(String::new()).len();
-        let filler: String = (0..filler_length).map(|_| char::from(b'!' + (self.rng.next_u32() % 94) as u8)).collect();
-        encode_text(format!("{filler}{:0OFFSET_DIGIT_COUNT$}", offset.as_micros()))
-    }
+/// Returns a text body of [`BODY_BYTES`] that ends with `offset`.
+fn create_body(offset: Duration, rng: &mut ChaCha8Rng) -> Bytes {
+    let encode_text = |text: String| Body::from_text(text).encode();
+    let filler_length = BODY_BYTES - OFFSET_DIGIT_COUNT - encode_text(String::new()).len();
+    let filler: String = (0..filler_length).map(|_| char::from(b'!' + (rng.next_u32() % 94) as u8)).collect();
+    encode_text(format!("{filler}{:0OFFSET_DIGIT_COUNT$}", offset.as_micros()))
 }

@@ -170,7 +170,7 @@ impl Fixture {
             person_count += members.len();
             groups.extend(members.iter().map(|person| feed.add_member(person)));
             for device in [&device, &newcomer] {
-                groups.push(vec![feed.grant_writer(device.account.identity.parse()?, Vec::new())]);
+                groups.push(vec![feed.grant_writer(device.account.identity.parse()?)]);
             }
             let arrivals = groups.iter().map(|drafts| (feed.id, drafts.iter().map(Draft::sign).collect())).collect();
             writers.iter().for_each(|writer| writer.write_arrivals(&arrivals));

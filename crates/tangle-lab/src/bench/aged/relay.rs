@@ -176,7 +176,7 @@ impl DataSet {
             let mut feed =
                 CommunityFeed::new(args.seed, index, &people[index % OWNER_COUNT], rates[index], &mut groups[0]);
             groups.extend(members.iter().map(|&person| match args.single_writer {
-                true => vec![feed.grant_writer(people[person].identity, Vec::new())],
+                true => vec![feed.grant_writer(people[person].identity)],
                 false => feed.add_member(&people[person]),
             }));
             (feed, groups)

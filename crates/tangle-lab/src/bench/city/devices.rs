@@ -69,7 +69,7 @@ pub fn start_devices(
         }
     }
     let (queue, devices) = (Mutex::new(indexes.zip(followed_feeds)), Mutex::new(HostDevices::default()));
-    let (take_next, founder) = (|| queue.lock().expect("no holder panics").next(), Founder::new(plan)?);
+    let (take_next, founder) = (|| queue.lock().expect("no holder panics").next(), Founder::new(plan));
     let lock_devices = || devices.lock().expect("no holder panics");
     let run_worker = || -> anyhow::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -134,7 +134,7 @@ async fn create_data_directory(
     let (device, _) = tangle_device::Device::create_from_seed(directory, seed, &daemon.name, network, options).await?;
     let mut ids = BTreeMap::new();
     for &feed in feeds {
-        let (id, posts) = founder.create_setup_posts(feed)?;
+        let (id, posts) = founder.create_setup_posts(feed);
         ids.insert(feed, id.to_string());
         // This process has just signed the posts, and the daemon reads them from the disk.
         let insertion = device.call_and_commit(move |node, now| {

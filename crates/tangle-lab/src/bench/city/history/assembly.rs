@@ -99,10 +99,10 @@ impl HistoryBuilder<'_> {
     }
 
     fn add_setup(&mut self, feeds: &BTreeSet<u32>, strings: &HashMap<String, String>) -> Result<()> {
-        let (plan, founder) = (self.plan, Founder::new(self.plan)?);
+        let (plan, founder) = (self.plan, Founder::new(self.plan));
         let mut add_operation = |operation| self.add_record(-SETUP_LEAD_S..-SETUP_LEAD_S, operation);
         for &index in feeds {
-            let (id, posts) = founder.create_setup_posts(index)?;
+            let (id, posts) = founder.create_setup_posts(index);
             let posts = Vec::from_iter(posts.into_iter().map(VerifiedPost::into_post));
             add_operation(Operation::Feed { feed: id.to_string(), is_public: false });
             add_operation(Operation::SignedPosts {

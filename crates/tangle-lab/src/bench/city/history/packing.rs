@@ -20,9 +20,9 @@ const COMPRESSION_LEVEL: i32 = 17;
 
 /// Returns the name and the value of each string that the plan determines for `feeds`.
 pub fn list_planned_strings(plan: &Plan, feeds: impl Iterator<Item = u32>) -> Result<Vec<(String, String)>> {
-    let (founder, mut strings, mut members) = (Founder::new(plan)?, Vec::new(), BTreeSet::<u32>::new());
+    let (founder, mut strings, mut members) = (Founder::new(plan), Vec::new(), BTreeSet::<u32>::new());
     for feed in feeds {
-        strings.push((format!("f{feed}"), founder.derive_feed_id(feed)?.to_string()));
+        strings.push((format!("f{feed}"), founder.derive_feed_id(feed).to_string()));
         let posts = plan.feeds[feed as usize].posts.iter();
         strings.extend(posts.map(|&post| (format!("t{post}"), plan.create_post_text(post))));
         members.extend(plan.get_members(feed));

@@ -33,9 +33,9 @@ pub struct HistoryRecorder<'a> {
 
 impl<'a> HistoryRecorder<'a> {
     pub fn create(harness: &Harness, plan: &'a Plan, sample: &'a Sample) -> Result<Self> {
-        let (path, founder) = (harness.allocate_path("history"), Founder::new(plan)?);
-        let feed_ids = sample.feeds.iter().map(|&feed| Ok(founder.derive_feed_id(feed)?.to_string()));
-        let (feed_ids, recorder) = (feed_ids.collect::<Result<_>>()?, Arc::new(Recorder::open(&path)?));
+        let (path, founder) = (harness.allocate_path("history"), Founder::new(plan));
+        let feed_ids = sample.feeds.iter().map(|&feed| founder.derive_feed_id(feed).to_string());
+        let (feed_ids, recorder) = (feed_ids.collect(), Arc::new(Recorder::open(&path)?));
         Ok(Self { plan, sample, feed_ids, path, recorder, pending_events: Mutex::default() })
     }
 
