@@ -18,6 +18,11 @@ pub const SEND_QUEUE_BYTES: usize = 128 << 10;
 /// The size from which a sender ends a chunk of posts.
 pub const STREAM_CHUNK_BYTES: usize = 64 << 10;
 
+/// A channel's first chunks have this size, and later ones up to this fraction of the bytes before them. An interrupted
+/// connection then loses little in its incomplete chunk, and the receiver sees progress at any rate.
+pub const FIRST_CHUNK_BYTES: u64 = 4 << 10;
+pub const CHUNK_GROWTH_DIVISOR: u64 = 8;
+
 /// A chunk also ends with the post at which its parents, links and subjects reach this count. Its size estimate omits
 /// them, because most are back-references, but each may take 33 bytes.
 pub const MAX_CHUNK_ID_COUNT: usize = 8192;
@@ -49,16 +54,17 @@ pub const MAX_DEVICE_UNCOMMITTED_BYTES: u64 = 8 << 20;
 pub const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(4);
 
 /// A network window starts at the product of the round trip and the first rate, in bytes a second, and never falls
-/// below that of the second, at which 25 MB take 5 s. Both products are bounded by [`NETWORK_WINDOW_FLOOR_BYTES`].
+/// below that of the second, at which 25 MB take 5 s, or of the highest measured rate if that is lower. The products are
+/// bounded by [`NETWORK_WINDOW_FLOOR_BYTES`].
 pub const INITIAL_WINDOW_RATE: u64 = 12_500_000;
 pub const MIN_WINDOW_RATE: u64 = 5_000_000;
-pub const NETWORK_WINDOW_FLOOR_BYTES: RangeInclusive<u64> = 64 << 10..=512 << 10;
+pub const NETWORK_WINDOW_FLOOR_BYTES: RangeInclusive<u64> = MIN_WINDOW_BYTES..=512 << 10;
 
 /// The smallest window of one channel.
 pub const MIN_WINDOW_BYTES: u64 = 8 << 10;
 
-/// A chunk up to this size counts as live posts, which are decoded ahead of backlogs.
-pub const MAX_LIVE_CHUNK_BYTES: usize = 8 << 10;
+/// Posts are live only while their channel has at most this many bytes between the socket and the commit.
+pub const MAX_LIVE_BYTES: u64 = 32 << 10;
 
 /// The live chunks that the event loop decodes itself between two flushes. Jobs decode all other chunks.
 pub const MAX_INLINE_CHUNKS: usize = 64;
@@ -69,9 +75,6 @@ pub const MAX_DECODING_JOBS: usize = 2;
 /// The size of a decoding job, which bounds how long the event loop takes to admit its posts.
 pub const MAX_DECODING_JOB_BYTES: usize = 1 << 20;
 pub const MAX_DECODING_JOB_CHANNELS: usize = 128;
-
-/// The waiting live chunks of a channel count as a backlog beyond this size.
-pub const MAX_LIVE_INBOX_BYTES: usize = 32 << 10;
 
 /// While this many bytes await decoding, a channel that adds to a backlog is closed. Live chunks get twice as much.
 pub const MAX_INBOX_BYTES: usize = 64 << 20;
@@ -87,8 +90,12 @@ pub const MAX_FETCH_IDS: usize = 1024;
 /// The most post IDs in one `ReceiptRequest`.
 pub const MAX_RECEIPT_REQUEST_IDS: usize = 4096;
 
-/// A connection's unfinished channels are closed after none of them has made progress for this long.
-pub const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A connection's unfinished channels are closed after none of them has made progress for this long. The largest body
+/// takes 33 s at 32 kbit/s.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// After unresolved references in this many tangles, a connection uses none in any tangle.
+pub const MAX_TANGLES_WITHOUT_REFERENCES: usize = 1024;
 
 /// The retry time of a channel that was closed because the store was busy or failed.
 pub const STORE_RETRY_DELAY: Duration = Duration::from_millis(500);

@@ -1,8 +1,8 @@
 //! Fills a stream's windows from posts that both ends already have.
 //!
 //! A chunk may start with references to such **shared** posts: the first 8 bytes of their IDs. Both ends must mean the
-//! same set by `is_shared`. The sender names only a post whose prefix is unique in it, so a collision costs bytes and
-//! never gives a wrong value.
+//! same set by `is_shared`. The receiver accepts only a prefix that is unique in it, so a collision never gives a wrong
+//! value, and the sender needs no lookup.
 
 use bytes::Bytes;
 
@@ -63,6 +63,26 @@ impl PostDecoder {
 }
 
 impl PostEncoder {
+    /// Reads the pages of `graph` that a chunk of the ascending entries `indexes` needs, without any change to the stream.
+    pub fn load_entries(&self, graph: &Graph, indexes: &[u32]) {
+        let mut previous_proofs = None;
+        for &index in indexes {
+            let ancestors = graph.get_parents(index).iter().chain(graph.get_links(index));
+            ancestors
+                .filter(|&&ancestor| !self.has_written_entry(ancestor))
+                .for_each(|&ancestor| _ = graph.get_id(ancestor));
+            let proofs = (!graph.is_control(index)).then(|| graph.get_proof_indexes(index));
+            if proofs.is_none_or(|proofs| {
+                previous_proofs.replace(proofs) != Some(proofs) && !self.has_written_author(proofs)
+            }) {
+                let author = Author::from_entry(graph, index);
+                if graph.get_chain_predecessor(index).is_none_or(|other| Author::from_entry(graph, other) != author) {
+                    iterate_proofs(graph, index).for_each(|proof| drop(list_values(graph, proof)));
+                }
+            }
+        }
+    }
+
     /// Starts a chunk that will hold the entries `indexes` of `graph`. Appends references to `output` for the shared
     /// authors and ancestors that the windows lack, or nothing if there is none.
     pub fn encode_references(
@@ -72,34 +92,27 @@ impl PostEncoder {
         is_shared: impl Fn(u32) -> bool,
         output: &mut Vec<u8>,
     ) {
-        let find_prefix = |index: u32| {
-            let prefix = graph.get_id(index).get_prefix();
-            (graph.find_by_prefix(&prefix, &is_shared) == Some(index)).then_some(prefix)
-        };
         let (mut authors, mut values) = (Vec::new(), Vec::new());
         for index in indexes {
-            let mut proofs = [None; 2];
+            let mut proofs = None;
             // After an unshared predecessor, the author is in the window already.
             let predecessor = graph.get_chain_predecessor(index);
             if predecessor.is_none_or(&is_shared) {
                 let author = Author::from_entry(graph, index);
                 if self.authors.find_distance(&author).is_none() {
-                    match predecessor.filter(|&other| Author::from_entry(graph, other) == author).and_then(find_prefix)
-                    {
-                        Some(prefix) => {
-                            authors.push(prefix);
+                    match predecessor.filter(|&other| Author::from_entry(graph, other) == author) {
+                        Some(predecessor) => {
+                            authors.push(graph.get_id(predecessor).get_prefix());
                             self.authors.push(author);
                         }
-                        None => proofs = [author.ids[2], author.ids[3]].map(|id| graph.get_index(&id?)),
+                        None => proofs = Some(iterate_proofs(graph, index)),
                     }
                 }
             }
             let ancestors = graph.get_parents(index).iter().chain(graph.get_links(index)).copied();
             for ancestor in ancestors.chain(proofs.into_iter().flatten()).filter(|&ancestor| is_shared(ancestor)) {
-                if self.values.find_distance(&graph.get_id(ancestor).0).is_none()
-                    && let Some(prefix) = find_prefix(ancestor)
-                {
-                    values.push(prefix);
+                if self.values.find_distance(&graph.get_id(ancestor).0).is_none() {
+                    values.push(graph.get_id(ancestor).get_prefix());
                     list_values(graph, ancestor).for_each(|value| self.values.push(value));
                 }
             }
@@ -108,6 +121,15 @@ impl PostEncoder {
             postcard::to_io(&(REFERENCES_MARKER, authors, values), output).expect("writing to a Vec cannot fail");
         }
     }
+}
+
+/// Yields the log indexes of the entry's `key_proof` and `role_proof`.
+fn iterate_proofs(graph: &Graph, index: u32) -> impl Iterator<Item = u32> + use<> {
+    let proofs = match graph.get_control_post(index).map(|post| post.header()) {
+        Some(header) => [header.key_proof, header.role_proof].map(|id| graph.get_index(&id?)),
+        None => <[u32; 2]>::from(graph.get_proof_indexes(index)).map(Some),
+    };
+    proofs.into_iter().flatten()
 }
 
 /// Lists the entry's ID and, for an `add_key`, its identity and the key that it adds.

@@ -66,6 +66,16 @@ impl PostEncoder {
         self.entry_positions.push_back((index, self.values.get_position(1)));
     }
 
+    pub(super) fn has_written_entry(&self, index: u32) -> bool {
+        let positions = &self.entry_positions;
+        positions.back().is_some_and(|last| last.0 >= index)
+            && positions.binary_search_by_key(&index, |entry| entry.0).is_ok()
+    }
+
+    pub(super) fn has_written_author(&self, proofs: (u32, u32)) -> bool {
+        self.author_positions.contains_key(&proofs)
+    }
+
     /// Returns the distance of the ID of entry `index` in `values`.
     fn find_entry(&self, graph: &Graph, index: u32) -> Option<usize> {
         let positions = &self.entry_positions;

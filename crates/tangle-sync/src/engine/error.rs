@@ -21,10 +21,26 @@ pub(super) enum ChannelError {
     Violation(#[from] Violation),
     #[error("the log no longer has a queued entry")]
     LogChanged,
+    #[error("a reference names no post or several, so the posts must be sent with whole IDs")]
+    UnresolvedReference,
+    /// Only a `Close` makes a gateway stop copying broadcasts to a channel.
+    #[error("a member of a broadcast group may no longer read everything")]
+    AccessLost,
+    #[error(transparent)]
+    Closed(CloseReason),
+    #[error("the peer closed the channel: {0}")]
+    ClosedByPeer(CloseReason),
     #[error("{0} posts lack ancestors and exceed the limit on held posts")]
     HeldLimit(u32),
     #[error("{0} bytes of posts already await decoding")]
     InboxLimit(usize),
+}
+
+impl ChannelError {
+    /// Tells whether the step is only to be repeated after `StoreEvent::Loaded`.
+    pub fn is_loading(&self) -> bool {
+        matches!(self, Self::Store(StoreError::Loading { .. }))
+    }
 }
 
 impl From<ChannelError> for CloseReason {
@@ -37,7 +53,8 @@ impl From<ChannelError> for CloseReason {
             ChannelError::Reconcile(ReconcileError::Overloaded { retry_after }) => {
                 refuse(RefusalCode::Overloaded, retry_after)
             }
-            ChannelError::LogChanged => Self::Resync,
+            ChannelError::LogChanged | ChannelError::UnresolvedReference | ChannelError::AccessLost => Self::Resync,
+            ChannelError::Closed(reason) | ChannelError::ClosedByPeer(reason) => reason,
             ChannelError::Reconcile(_) => Self::ProtocolViolation(Violation::InvalidReconciliation),
             ChannelError::MalformedMessage(_) => Self::ProtocolViolation(Violation::MalformedMessage),
             ChannelError::MalformedPosts(_) => Self::ProtocolViolation(Violation::MalformedPosts),

@@ -1,45 +1,40 @@
 //! The sync state machine: channels that keep one tangle equal on two peers.
 //!
-//! A channel finds its difference (`open`), streams it (`send`, `receive`, `credit`, `inbox`) and then forwards each
-//! commit (`commit`, `broadcast`), as far as the peer may read (`access`).
+//! A `channel` holds the protocol. The other modules hold what channels share: `connections`, `subscribers`, `decoding`
+//! and `refill`. `dispatch` connects them to each other and to the store.
 
-mod access;
-mod broadcast;
-mod commit;
-mod credit;
+mod channel;
+mod connections;
+mod decoding;
+mod dispatch;
 mod error;
-mod idle;
-mod inbox;
-mod loading;
-mod open;
-mod ranges;
-mod receive;
 mod refill;
-mod send;
-mod shared;
-mod state;
+mod subscribers;
+mod table;
 mod types;
 mod window;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use foldhash::HashMap;
+use bytes::Bytes;
 use tangle_core::TangleId;
-use tangle_store::{JobResult, Store};
+use tangle_store::{JobResult, Priority, Store};
 
+use self::channel::{Channel, ChannelKey, Delivery, Scope};
+use self::connections::Connections;
+use self::decoding::DecodingQueue;
 use self::error::ChannelError;
-use self::inbox::DecodingQueue;
-use self::loading::ParkedMessages;
 use self::refill::Refills;
-use self::state::{Channel, ChannelKey, Connection, Delivery, Subscribers};
+use self::subscribers::Subscribers;
+use self::table::ChannelTable;
 pub use self::types::{
     AcceptOptions, Admission, ConnectionStatistics, EngineEvent, OpenOptions, Readiness, StreamOffsets, Upload,
     admit_all,
 };
-use crate::limits::STALL_TIMEOUT;
-use crate::message::{ChannelId, ChannelMessage, CloseReason, send_channel_message};
-use crate::node::{ConnectionId, Io, Time};
+use crate::limits::TARGET_QUEUE_DELAY;
+use crate::message::{ChannelId, ChannelMessage, CloseReason, Features, Open, Reader, send_channel_message};
+use crate::node::{ConnectionId, Io, Salt, Time};
 use crate::reconcile::ScanBudget;
 
 /// Runs the channels of one device or relay over its store.
@@ -57,22 +52,17 @@ use crate::reconcile::ScanBudget;
 /// all channels of their tangle once they are durable.
 pub struct Engine {
     store: Store,
-    channels: HashMap<ChannelKey, Box<Channel>>,
-    idle_channels: HashMap<ChannelKey, Box<idle::IdleChannel>>,
-    connections: HashMap<ConnectionId, Connection>,
-    subscribers: HashMap<TangleId, Subscribers>,
-    next_channel_key: ChannelKey,
-    /// Connections with ready channels or groups.
-    ready_connections: BTreeSet<ConnectionId>,
+    channels: ChannelTable,
+    connections: Connections,
+    subscribers: Subscribers,
+    decoding: DecodingQueue,
+    refills: Refills,
+    scan_budget: ScanBudget,
     /// Channels that may owe an `Ack`.
     unacknowledged_channels: BTreeSet<ChannelKey>,
-    /// Connections that may have unfinished channels.
-    unfinished_connections: BTreeSet<ConnectionId>,
-    stall_check_time: Option<Duration>,
-    scan_budget: ScanBudget,
-    refills: Refills,
-    decoding: DecodingQueue,
-    parked: ParkedMessages,
+    /// Channels that wait for the store to load a part of their tangle, and the tangles whose loads have ended.
+    parked_channels: BTreeSet<(TangleId, ChannelKey)>,
+    loaded_tangles: Vec<TangleId>,
     events: VecDeque<EngineEvent>,
 }
 
@@ -80,19 +70,15 @@ impl Engine {
     pub fn new(store: Store) -> Self {
         Self {
             store,
-            channels: HashMap::default(),
-            idle_channels: HashMap::default(),
-            connections: HashMap::default(),
-            subscribers: HashMap::default(),
-            next_channel_key: ChannelKey::FIRST,
-            ready_connections: BTreeSet::new(),
-            unacknowledged_channels: BTreeSet::new(),
-            unfinished_connections: BTreeSet::new(),
-            stall_check_time: None,
-            scan_budget: ScanBudget::default(),
-            refills: Refills::default(),
+            channels: ChannelTable::default(),
+            connections: Connections::default(),
+            subscribers: Subscribers::default(),
             decoding: DecodingQueue::default(),
-            parked: ParkedMessages::default(),
+            refills: Refills::default(),
+            scan_budget: ScanBudget::default(),
+            unacknowledged_channels: BTreeSet::new(),
+            parked_channels: BTreeSet::new(),
+            loaded_tangles: Vec::new(),
             events: VecDeque::new(),
         }
     }
@@ -110,9 +96,91 @@ impl Engine {
         self.store
     }
 
+    /// Sends an `Open`. If the store cannot read the tangle, the channel ends with an event.
+    pub fn open_channel(&mut self, io: &mut dyn Io, connection: ConnectionId, options: OpenOptions) -> ChannelId {
+        self.open_with_scope(io, connection, options, Scope::Readable)
+    }
+
+    /// Opens a channel to a relay that sends only the committed revocation `index` and its causal past. Its uploads have
+    /// quotas of their own, so it succeeds where the tangle's usual channel is refused.
+    pub fn open_revocation_upload(
+        &mut self,
+        io: &mut dyn Io,
+        connection: ConnectionId,
+        salt: Salt,
+        tangle: TangleId,
+        index: u32,
+    ) -> ChannelId {
+        let options = OpenOptions {
+            tangle,
+            reader: Reader::Relay,
+            salt,
+            is_blinded: false,
+            first_unconfirmed_index: None,
+            batch_size: usize::MAX,
+            has_hint: true,
+            always_sends_synced: false,
+            readiness: Readiness::Current,
+        };
+        self.open_with_scope(io, connection, options, Scope::Revocation(index))
+    }
+
+    fn open_with_scope(
+        &mut self,
+        io: &mut dyn Io,
+        connection: ConnectionId,
+        options: OpenOptions,
+        scope: Scope,
+    ) -> ChannelId {
+        let (id, key) = (self.allocate_channel(connection), self.channels.allocate_key());
+        let features = self.connections.get_or_insert(connection).get_features(&options.tangle);
+        self.add_channel(Channel::create_opener(key, id, options, scope, features));
+        self.run_channel(io, key, Channel::advance);
+        id
+    }
+
+    /// Answers the peer's `Open` or `ProxiedOpen`. Returns false, and does nothing, if the channel number is in use.
+    /// After true, the end of the channel is reported like that of any other.
+    pub fn accept_channel(&mut self, io: &mut dyn Io, id: ChannelId, open: &Open, options: AcceptOptions) -> bool {
+        if id.is_opener || self.connections.find_channel(id).is_some() {
+            return false;
+        }
+        let own_features = self.connections.get_or_insert(id.connection).get_features(&options.tangle);
+        let features =
+            options.gateway_features.into_iter().fold(open.features.intersection(own_features), Features::intersection);
+        if features != open.features {
+            send_channel_message(io, id, &ChannelMessage::Features(features));
+        }
+        let key = self.channels.allocate_key();
+        self.add_channel(Channel::create_acceptor(key, id, open, options, features));
+        self.run_channel(io, key, |channel, context| {
+            channel.advance(context)?;
+            // Most tangles of a reconnect are unchanged. A later turn would miss the CPU cache for each again.
+            let is_unchanged = channel.delivery == Delivery::Proxied && !channel.has_queued_entries();
+            if is_unchanged { channel.take_turn(context) } else { Ok(()) }
+        });
+        true
+    }
+
+    /// Handles the `body` of a [`Frame::Channel`](crate::Frame::Channel) that is not an `Open`. A message for an
+    /// unknown channel is ignored, since it may have crossed a `Close`.
+    pub fn handle_message(&mut self, io: &mut dyn Io, channel: ChannelId, body: &Bytes, admission: &mut Admission) {
+        if let Some(key) = self.connections.find_channel(channel) {
+            self.run_channel(io, key, |channel, context| channel.handle_message(context, body, admission));
+        }
+    }
+
     pub fn complete_job(&mut self, io: &mut dyn Io, result: JobResult, admission: &mut Admission) {
         match result.into_output() {
-            Ok(decoded) => self.finish_decoding(io, decoded, admission),
+            Ok(decoded) => {
+                for turn in self.decoding.finish_job(decoded) {
+                    self.run_channel(io, turn.key, |channel, context| {
+                        channel.finish_decoding(context, turn, admission)
+                    });
+                }
+                // The jobs of one stream run in sequence, so the next one should not wait for the flush.
+                self.start_decoding_jobs(io, Priority::Backlog);
+            }
             Err(result) => self.store.complete_job(result),
         }
         self.handle_store_events(io);
@@ -126,7 +194,9 @@ impl Engine {
             self.handle_store_events(io);
             self.advance_refills(now, io);
             self.send_ready(io);
-            self.send_acknowledgements(now, io);
+            for key in std::mem::take(&mut self.unacknowledged_channels) {
+                self.update_channel(io, key, |channel, context| channel.send_ack(context, now.monotonic));
+            }
             while let Some(job) = self.store.poll_job() {
                 io.spawn_job(job);
             }
@@ -134,8 +204,13 @@ impl Engine {
                 break;
             }
         }
-        self.start_decoding(io);
-        self.close_stalled_channels(now, io);
+        // Jobs start once for each flush, so that an overloaded node reads faster than it decodes, and its inboxes fill.
+        self.decoding.reset_inline_count();
+        self.start_decoding_jobs(io, Priority::Live);
+        self.start_decoding_jobs(io, Priority::Backlog);
+        for key in self.connections.take_stalled_channels(now.monotonic) {
+            self.fail_channel(io, key, ChannelError::Closed(CloseReason::TimedOut));
+        }
     }
 
     pub fn poll_event(&mut self) -> Option<EngineEvent> {
@@ -143,19 +218,47 @@ impl Engine {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.stall_check_time.into_iter().chain(self.refills.get_next_timeout()).min()
+        self.connections.get_next_timeout().into_iter().chain(self.refills.get_next_timeout()).min()
+    }
+
+    /// Raises the readiness of a channel. It never lowers it: a peer that was told `is_current` stays live, and gets
+    /// what this end learns later.
+    pub fn raise_readiness(&mut self, io: &mut dyn Io, id: ChannelId, readiness: Readiness) {
+        if let Some(channel) = self.find_active_channel(id) {
+            self.update_channel(io, channel.key, |channel, _| channel.raise_readiness(readiness));
+        }
+    }
+
+    /// Makes a channel that was opened or accepted since the last flush send no posts. Its `Synced` has `Access::None`.
+    pub fn set_receive_only(&mut self, io: &mut dyn Io, id: ChannelId) {
+        if let Some(key) = self.connections.find_channel(id) {
+            self.update_channel(io, key, |channel, _| channel.set_scope(Scope::Nothing));
+        }
+    }
+
+    /// Replaces the reader of every channel of `connection`, as after a revocation of the peer's key.
+    pub fn set_reader(&mut self, io: &mut dyn Io, connection: ConnectionId, reader: &Reader) {
+        for key in self.connections.list_channels(connection) {
+            self.update_channel(io, key, |channel, _| channel.set_reader(reader.clone()));
+        }
+    }
+
+    /// Raises the budget of `connection` to about [`MAX_WINDOW_BUDGET_BYTES`](crate::limits::MAX_WINDOW_BUDGET_BYTES), and
+    /// gives its network window one measurement of the idle `round_trip`.
+    pub fn enable_large_window(&mut self, connection: ConnectionId, round_trip: Duration) {
+        let state = self.connections.get_or_insert(connection);
+        state.has_large_window = true;
+        // A chunk takes longer than a short message, and too low an estimate would cost throughput for some rounds.
+        state.window.apply_sample(Duration::ZERO, round_trip + 2 * TARGET_QUEUE_DELAY);
     }
 
     /// Reserves a channel that the engine does not run. A gateway uses it for the channels that it proxies.
     pub fn allocate_channel(&mut self, connection: ConnectionId) -> ChannelId {
-        let state = self.connections.entry(connection).or_default();
-        let number = state.next_channel_number;
-        state.next_channel_number += 1;
-        ChannelId { connection, is_opener: true, number }
+        self.connections.allocate_channel(connection)
     }
 
     pub fn close_channel(&mut self, io: &mut dyn Io, channel: ChannelId, reason: CloseReason) {
-        if let Some(key) = self.find_channel(channel) {
+        if let Some(key) = self.connections.find_channel(channel) {
             self.remove_channel(key);
             send_channel_message(io, channel, &ChannelMessage::Close(reason));
         }
@@ -163,159 +266,50 @@ impl Engine {
 
     /// Closes all channels of `tangle`, each with an [`EngineEvent::Closed`], as before the tangle is dropped.
     pub fn close_tangle(&mut self, io: &mut dyn Io, tangle: &TangleId, reason: CloseReason) {
-        for key in self.list_channel_keys(tangle) {
-            self.abort_channel(io, key, reason.clone());
+        for key in self.subscribers.list_all(tangle) {
+            self.fail_channel(io, key, ChannelError::Closed(reason.clone()));
         }
     }
 
     /// Forgets a lost connection, and returns its channels.
     pub fn remove_connection(&mut self, connection: ConnectionId) -> Vec<(ChannelId, TangleId)> {
-        self.ready_connections.remove(&connection);
-        let keys = self.connections.remove(&connection).map(|state| state.channels).unwrap_or_default();
-        keys.into_values()
-            .filter_map(|key| self.remove_channel(key))
-            .map(|channel| (channel.id, channel.tangle))
-            .collect()
+        let channels = self.connections.remove(connection).into_iter().filter_map(|key| self.remove_channel(key));
+        channels.map(|channel| (channel.id, channel.tangle)).collect()
     }
 
     /// Returns the tangle of an open channel.
     pub fn get_tangle(&self, channel: ChannelId) -> Option<TangleId> {
-        self.find_channel(channel).map(|key| self.identify_channel(key).1)
+        self.connections.find_channel(channel).map(|key| self.channels.identify(key).1)
     }
 
     /// Tells whether the peer has committed all that this end, the channel's opener, has for it.
     pub fn is_delivered(&self, channel: ChannelId) -> bool {
-        self.find_channel(channel).and_then(|key| self.channels.get(&key)).is_some_and(|found| found.is_delivered())
+        self.find_active_channel(channel).is_some_and(Channel::is_delivered)
     }
 
     /// Returns `None` for a channel that is closed, or only takes broadcasts.
     pub fn get_stream_offsets(&self, channel: ChannelId) -> Option<StreamOffsets> {
-        let channel = self.channels.get(&self.find_channel(channel)?)?;
-        let outbound = &channel.outbound;
-        let has_sent_log = channel.is_streaming()
-            && channel.tentative_reconciliation.is_none()
-            && !outbound.is_refused
-            && outbound.queue.is_empty()
-            && outbound.withheld.is_empty()
-            && outbound.cursor == self.store.get_durable_count(&channel.tangle);
-        Some(StreamOffsets {
-            sent_bytes: outbound.sent_bytes,
-            acknowledged_bytes: outbound.acknowledged_bytes,
-            committed_bytes: channel.inbound.committed_bytes,
-            has_sent_log,
-        })
+        let channel = self.find_active_channel(channel)?;
+        Some(channel.get_stream_offsets(self.store.get_durable_count(&channel.tangle)))
     }
 
     pub fn has_channels(&self, tangle: &TangleId) -> bool {
-        self.subscribers.contains_key(tangle)
+        self.subscribers.contains(tangle)
     }
 
     pub fn list_channels(&self, tangle: &TangleId) -> Vec<ChannelId> {
-        self.list_channel_keys(tangle).iter().map(|key| self.identify_channel(*key).0).collect()
+        self.subscribers.list_all(tangle).into_iter().map(|key| self.channels.identify(key).0).collect()
     }
 
     pub fn get_channel_count(&self) -> usize {
-        self.channels.len() + self.idle_channels.len()
+        self.channels.len()
     }
 
     pub fn get_statistics(&self, connection: ConnectionId) -> ConnectionStatistics {
-        self.connections.get(&connection).map(|state| state.statistics).unwrap_or_default()
+        self.connections.get(connection).map(|state| state.statistics).unwrap_or_default()
     }
 
-    fn list_channel_keys(&self, tangle: &TangleId) -> Vec<ChannelKey> {
-        self.subscribers.get(tangle).map(Subscribers::list_all_channels).unwrap_or_default()
-    }
-
-    fn find_channel(&self, channel: ChannelId) -> Option<ChannelKey> {
-        self.connections.get(&channel.connection)?.channels.get(&(channel.is_opener, channel.number)).copied()
-    }
-
-    fn insert_channel(&mut self, channel: Channel) -> ChannelKey {
-        let key = self.next_channel_key;
-        self.next_channel_key.0 += 1;
-        let connection = self.connections.entry(channel.id.connection).or_default();
-        connection.channels.insert((channel.id.is_opener, channel.id.number), key);
-        connection.has_progressed |= connection.unfinished_channels.is_empty();
-        connection.unfinished_channels.insert(key);
-        self.unfinished_connections.insert(channel.id.connection);
-        self.subscribers.entry(channel.tangle).or_default().channels.insert(key);
-        self.channels.insert(key, Box::new(channel));
-        key
-    }
-
-    fn remove_channel(&mut self, key: ChannelKey) -> Option<Box<Channel>> {
-        self.expand_channel(key);
-        let mut channel = self.channels.remove(&key)?;
-        self.decoding.discard_inbox(channel.inbound.inbox.take());
-        if let Some(connection) = self.connections.get_mut(&channel.id.connection) {
-            connection.channels.remove(&(channel.id.is_opener, channel.id.number));
-            connection.unfinished_channels.remove(&key);
-            credit::end_stream(&mut channel, connection);
-        }
-        let subscribers = self.subscribers.get_mut(&channel.tangle)?;
-        if channel.delivery == Delivery::Broadcast {
-            subscribers.leave_group(channel.id.connection, key);
-        } else {
-            subscribers.channels.remove(&key);
-        }
-        if subscribers.channels.is_empty() && subscribers.groups.is_empty() {
-            self.subscribers.remove(&channel.tangle);
-        }
-        Some(channel)
-    }
-
-    /// Ends a channel on the engine's own decision, and tells both the peer and the owner.
-    fn abort_channel(&mut self, io: &mut dyn Io, key: ChannelKey, reason: CloseReason) {
-        if let Some(channel) = self.remove_channel(key) {
-            tracing::debug!(tangle = %channel.tangle, %reason, "closing channel");
-            send_channel_message(io, channel.id, &ChannelMessage::Close(reason.clone()));
-            self.events.push_back(EngineEvent::Closed { channel: channel.id, tangle: channel.tangle, reason });
-        }
-    }
-
-    fn run_or_abort(
-        &mut self,
-        io: &mut dyn Io,
-        key: ChannelKey,
-        action: impl FnOnce(&mut Self, &mut dyn Io) -> Result<(), ChannelError>,
-    ) {
-        self.expand_channel(key);
-        match action(self, io) {
-            Ok(()) => self.compact_channel(key),
-            Err(error) => {
-                tracing::debug!(%error, "a channel failed");
-                self.abort_channel(io, key, error.into());
-            }
-        }
-    }
-
-    /// Records that a channel advanced, and whether that finished its first transfer.
-    fn record_progress(&mut self, key: ChannelKey) {
-        let Some(channel) = self.channels.get(&key) else { return };
-        let Some(connection) = self.connections.get_mut(&channel.id.connection) else { return };
-        connection.has_progressed |= if channel.is_finished() {
-            connection.unfinished_channels.remove(&key)
-        } else {
-            connection.unfinished_channels.contains(&key)
-        };
-    }
-
-    fn close_stalled_channels(&mut self, now: Time, io: &mut dyn Io) {
-        if self.stall_check_time.is_some_and(|time| time <= now.monotonic) {
-            self.stall_check_time = None;
-            for id in std::mem::take(&mut self.unfinished_connections) {
-                let Some(connection) = self.connections.get_mut(&id) else { continue };
-                if !std::mem::take(&mut connection.has_progressed) {
-                    for key in std::mem::take(&mut connection.unfinished_channels) {
-                        self.abort_channel(io, key, CloseReason::TimedOut);
-                    }
-                } else if !connection.unfinished_channels.is_empty() {
-                    self.unfinished_connections.insert(id);
-                }
-            }
-        }
-        if !self.unfinished_connections.is_empty() {
-            self.stall_check_time.get_or_insert(now.monotonic + STALL_TIMEOUT);
-        }
+    fn find_active_channel(&self, channel: ChannelId) -> Option<&Channel> {
+        self.channels.get_active(self.connections.find_channel(channel)?)
     }
 }

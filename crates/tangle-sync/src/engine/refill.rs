@@ -8,10 +8,8 @@ use std::time::Duration;
 
 use tangle_core::TangleId;
 
-use super::Engine;
-use super::state::{ChannelKey, Phase};
+use super::channel::ChannelKey;
 use crate::limits::{MAX_CONCURRENT_REFILLS, REFILL_RATE, REFILL_TURN_TIMEOUT};
-use crate::node::{Io, Time};
 use crate::token_bucket::TokenBucket;
 
 #[derive(Default)]
@@ -28,8 +26,8 @@ pub(super) struct Refills {
 impl Refills {
     /// Tells whether the channel may upload now. A tangle with a new post needs no free slot.
     pub fn try_start(&mut self, tangle: TangleId, key: ChannelKey, has_new_post: bool) -> bool {
-        if self.running.contains_key(&tangle) {
-            return false;
+        if let Some((running_key, _)) = self.running.get(&tangle) {
+            return *running_key == key;
         }
         let has_slot =
             has_new_post || (self.has_free_slot() && self.bucket.take_tokens(1, REFILL_RATE, self.now).is_ok());
@@ -53,33 +51,24 @@ impl Refills {
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.running.values().filter_map(|(_, end_time)| *end_time).chain(self.get_start_time()).min()
     }
-}
 
-impl Engine {
-    /// Ends the turns that have finished or timed out, and starts the next ones.
-    pub(super) fn advance_refills(&mut self, now: Time, io: &mut dyn Io) {
-        self.refills.now = now.monotonic;
+    /// Ends the turns that have finished or timed out, and returns their tangles.
+    pub fn end_turns(&mut self, now: Duration, has_finished: impl Fn(ChannelKey) -> bool) -> Vec<TangleId> {
+        self.now = now;
         let has_ended = |_: &TangleId, (key, end_time): &mut (ChannelKey, Option<Duration>)| {
-            end_time.is_some_and(|time| time <= now.monotonic)
-                || self.channels.get(key).is_none_or(|channel| channel.has_finished_receiving())
+            end_time.is_some_and(|time| time <= now) || has_finished(*key)
         };
-        let ended: Vec<_> = self.refills.running.extract_if(.., has_ended).map(|(tangle, _)| tangle).collect();
-        ended.iter().for_each(|tangle| self.answer_deferred_opens(io, tangle));
-        while self.refills.get_start_time().is_some_and(|time| time <= now.monotonic)
-            && let Some(tangle) = self.refills.waiting.pop_first()
-        {
-            self.answer_deferred_opens(io, &tangle);
-        }
-        for (_, end_time) in self.refills.running.values_mut() {
-            end_time.get_or_insert(now.monotonic + REFILL_TURN_TIMEOUT);
-        }
+        self.running.extract_if(.., has_ended).map(|(tangle, _)| tangle).collect()
     }
 
-    fn answer_deferred_opens(&mut self, io: &mut dyn Io, tangle: &TangleId) {
-        for key in self.list_channel_keys(tangle) {
-            if self.channels.get(&key).is_some_and(|channel| matches!(channel.phase, Phase::Deferred(_))) {
-                self.run_or_abort(io, key, |engine, io| engine.answer_open(io, key));
-            }
+    pub fn take_startable_tangle(&mut self) -> Option<TangleId> {
+        self.get_start_time().filter(|time| *time <= self.now).and_then(|_| self.waiting.pop_first())
+    }
+
+    /// Sets the end of the turns that have started since the last flush.
+    pub fn start_timeouts(&mut self) {
+        for (_, end_time) in self.running.values_mut() {
+            end_time.get_or_insert(self.now + REFILL_TURN_TIMEOUT);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What the owner of an [`Engine`](super::Engine) passes in and gets back.
 
-use tangle_core::{Post, TangleId};
+use tangle_core::{Post, TangleId, UnsupportedPost};
 use tangle_store::{Store, StoreEvent};
 
 use crate::message::{ChannelId, CloseReason, Features, Reader, Refusal, SyncStatus};
@@ -110,4 +110,6 @@ pub struct ConnectionStatistics {
     pub posts_received: u64,
     /// The most round trips that one channel opened by this end needed to find its difference.
     pub round_trips: u32,
+    /// The last post of a later release that the peer sent. Its descendants stay held.
+    pub unsupported_post: Option<UnsupportedPost>,
 }

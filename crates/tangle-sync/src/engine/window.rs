@@ -9,20 +9,24 @@ use crate::limits::{
     INITIAL_WINDOW_RATE, MAX_WINDOW_BUDGET_BYTES, MIN_WINDOW_RATE, NETWORK_WINDOW_FLOOR_BYTES, TARGET_QUEUE_DELAY,
 };
 
+const UNMEASURED_WINDOW_BYTES: u64 = 64 << 10;
+/// A shorter round trip would leave no slack for scheduling delays.
+const MIN_PRODUCT_TIME: Duration = Duration::from_millis(13);
+
 /// A queue delays every sample, and jitter only some.
 const MIN_DELAYED_SAMPLES: u32 = 3;
 
 /// One growth queues at most this many times the target delay.
 const MAX_ALLOWANCE_TARGETS: u32 = 4;
-/// One in this many rounds with a queue is followed by a drain, which costs about 3% of the link's rate.
-const DRAIN_INTERVAL_ROUNDS: u32 = 6;
-const DRAIN_FACTOR: f64 = 0.75;
+/// One in this many rounds with a queue is followed by a probe, which costs about 3% of the link's rate.
+const PROBE_INTERVAL_ROUNDS: u32 = 6;
+const PROBE_FACTOR: f64 = 0.75;
 /// While the store limits the rate, the window shrinks until it does so instead. Otherwise each commit releases a burst.
 const STORE_LIMITED_FACTOR: f64 = 0.875;
 
 /// A round with a smaller window. It shows whether the delay is this window's own queue, and the round trip without it.
 #[derive(Clone, Copy)]
-struct Drain {
+struct BaseProbe {
     previous_size_bytes: u64,
     previous_round_trip: Duration,
     previous_base_round_trip: Duration,
@@ -43,6 +47,8 @@ pub(super) struct NetworkWindow {
     pub stream_count: u64,
     /// Whether the store has held back a grant in this round, so that a low delay does not justify growth.
     pub is_store_limited: bool,
+    /// The highest measured rate, in bytes a second.
+    max_rate: u64,
     /// The shortest round trip ever.
     min_round_trip: Duration,
     /// The round trip without this window's own queue. It exceeds `min_round_trip` while other traffic adds delay.
@@ -53,13 +59,14 @@ pub(super) struct NetworkWindow {
     settling_time: Duration,
     round: Option<Round>,
     queued_round_count: u32,
-    drain: Option<Drain>,
+    probe: Option<BaseProbe>,
 }
 
 impl Default for NetworkWindow {
     fn default() -> Self {
         Self {
-            size_bytes: *NETWORK_WINDOW_FLOOR_BYTES.start(),
+            size_bytes: UNMEASURED_WINDOW_BYTES,
+            max_rate: 0,
             stream_count: 0,
             is_store_limited: false,
             min_round_trip: Duration::MAX,
@@ -68,7 +75,7 @@ impl Default for NetworkWindow {
             settling_time: Duration::ZERO,
             round: None,
             queued_round_count: 0,
-            drain: None,
+            probe: None,
         }
     }
 }
@@ -86,6 +93,7 @@ impl NetworkWindow {
         if ack_time <= self.settling_time {
             return;
         }
+        self.max_rate = self.max_rate.max((self.size_bytes as f64 / round_trip.as_secs_f64()) as u64);
         let round =
             self.round.get_or_insert(Round { first_sample_time: now, min_round_trip: round_trip, sample_count: 0 });
         round.min_round_trip = round.min_round_trip.min(round_trip);
@@ -93,7 +101,7 @@ impl NetworkWindow {
         let Round { first_sample_time, min_round_trip: round_trip, sample_count } = *round;
 
         let target = TARGET_QUEUE_DELAY.max(self.base_round_trip / 8);
-        if self.drain.is_none() && round_trip - self.base_round_trip < target / 2 {
+        if self.probe.is_none() && round_trip - self.base_round_trip < target / 2 {
             let allowance = self.allowance.min(self.base_round_trip).clamp(target, MAX_ALLOWANCE_TARGETS * target);
             self.allowance = 2 * allowance;
             self.set_size(now, self.scale_size(self.size_bytes, round_trip, allowance));
@@ -103,33 +111,33 @@ impl NetworkWindow {
         }
     }
 
-    /// Ends a round that had a queue or was a drain.
+    /// Ends a round that had a queue or was a probe.
     fn finish_round(&mut self, now: Duration, round_trip: Duration, target: Duration) {
-        let needs_drain = match self.drain.take() {
+        let needs_probe = match self.probe.take() {
             None => {
                 self.queued_round_count += 1;
-                self.queued_round_count % DRAIN_INTERVAL_ROUNDS == 1
+                self.queued_round_count % PROBE_INTERVAL_ROUNDS == 1
             }
             // The base included a queue, and may still do so.
-            Some(drain) if round_trip + target < drain.previous_base_round_trip => true,
-            Some(drain) => {
-                if round_trip + target / 2 > drain.previous_round_trip {
+            Some(probe) if round_trip + target < probe.previous_base_round_trip => true,
+            Some(probe) => {
+                if round_trip + target / 2 > probe.previous_round_trip {
                     // The delay is the path's or other traffic's, so a smaller window would only lose its share.
                     self.base_round_trip = round_trip;
                 }
                 return self
-                    .set_size(now, self.scale_size(drain.previous_size_bytes, drain.previous_round_trip, target));
+                    .set_size(now, self.scale_size(probe.previous_size_bytes, probe.previous_round_trip, target));
             }
         };
-        if needs_drain {
-            self.drain = Some(Drain {
+        if needs_probe {
+            self.probe = Some(BaseProbe {
                 previous_size_bytes: self.size_bytes,
                 previous_round_trip: round_trip,
                 previous_base_round_trip: self.base_round_trip,
             });
             self.set_size(
                 now,
-                (self.scale_size(self.size_bytes, round_trip, Duration::ZERO) as f64 * DRAIN_FACTOR) as u64,
+                (self.scale_size(self.size_bytes, round_trip, Duration::ZERO) as f64 * PROBE_FACTOR) as u64,
             );
         } else {
             self.set_size(now, self.scale_size(self.size_bytes, round_trip, target));
@@ -144,14 +152,15 @@ impl NetworkWindow {
     }
 
     fn set_size(&mut self, now: Duration, size_bytes: u64) {
-        self.size_bytes = size_bytes.clamp(self.compute_bounded_product(MIN_WINDOW_RATE), MAX_WINDOW_BUDGET_BYTES);
+        let floor_bytes = self.compute_bounded_product(self.max_rate.min(MIN_WINDOW_RATE));
+        self.size_bytes = size_bytes.clamp(floor_bytes, MAX_WINDOW_BUDGET_BYTES);
         // The chunks of one among several streams may come in one burst for each round trip.
         self.settling_time = now + self.base_round_trip / if self.stream_count > 1 { 1 } else { 4 };
         (self.round, self.is_store_limited) = (None, false);
     }
 
     fn compute_bounded_product(&self, bytes_per_second: u64) -> u64 {
-        let product = (self.min_round_trip.as_secs_f64() * bytes_per_second as f64) as u64;
+        let product = (self.min_round_trip.max(MIN_PRODUCT_TIME).as_secs_f64() * bytes_per_second as f64) as u64;
         product.clamp(*NETWORK_WINDOW_FLOOR_BYTES.start(), *NETWORK_WINDOW_FLOOR_BYTES.end())
     }
 }
@@ -206,11 +215,11 @@ mod tests {
     }
 
     #[test]
-    fn window_stays_near_its_floor_on_a_slow_link() {
+    fn window_fills_a_slow_link_with_a_short_queue() {
         let mut link = Link::default();
         link.window.apply_sample(Duration::ZERO, ROUND_TRIP);
-        link.run(1e6, &[0; 10]);
-        assert!(link.window.size_bytes < 300_000, "{}", link.window.size_bytes);
+        let (queue_delay, share) = link.run(625e3, &[0]);
+        assert!(queue_delay <= 2 * TARGET_QUEUE_DELAY && share > 0.95, "{queue_delay:?}, {share}");
     }
 
     #[test]

@@ -8,7 +8,7 @@ use crate::token_bucket::{Rate, TokenBucket};
 
 /// A token bucket of posts, shared by all of a node's channels. A peer can cause a restart with one short message, and
 /// can open any number of channels.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ScanBudget {
     now: Duration,
     bucket: TokenBucket,

@@ -88,7 +88,10 @@ fn channel_that_opens_before_the_grant_is_durable_gets_nothing_until_then() {
     pair.opener.open_channel(pair.opener.create_open_options(feed));
     std::mem::take(&mut pair.opener.io.frames).into_iter().for_each(|frame| pair.acceptor.receive_frame(frame));
     pair.acceptor.engine.flush(pair.acceptor.now, &mut pair.acceptor.io);
-    assert!(pair.acceptor.io.frames.is_empty());
+    std::mem::take(&mut pair.acceptor.io.frames).into_iter().for_each(|frame| pair.opener.receive_frame(frame));
+    pair.opener.run_until_idle();
+    assert_eq!(get_received_post_count(&pair.opener), 0);
+    assert_eq!(find_last_status(&pair.opener).unwrap().access, Access::None);
     pair.acceptor.run_until_idle();
     pair.run_until_idle();
     assert_converged(&mut pair, feed);

@@ -2,6 +2,7 @@
 
 mod access;
 mod broadcast;
+mod compatibility;
 mod faults;
 mod frame_size;
 mod inbox;

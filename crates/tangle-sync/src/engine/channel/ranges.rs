@@ -50,20 +50,24 @@ impl RangeQueue {
         }
     }
 
-    /// Splits an ascending queue into the indexes that are in `allowed`, which is ascending too, and the others.
-    pub fn partition(self, allowed: &[u32]) -> (Self, Self) {
-        let (mut inside, mut outside) = (Self::default(), Self::default());
-        for range in self.0 {
-            let mut start = range.start;
-            let first = allowed.partition_point(|&index| index < range.start);
-            for &index in allowed[first..].iter().take_while(|&&index| index < range.end) {
-                outside.push(start..index);
-                inside.push(index..index + 1);
-                start = index + 1;
+    /// Moves the indexes from `first_index` on to the end of `other`.
+    pub fn move_from_index(&mut self, first_index: u32, other: &mut Self) {
+        self.0.retain_mut(|range| {
+            other.push(range.start.max(first_index)..range.end);
+            range.end = range.end.min(first_index);
+            range.start < range.end
+        });
+    }
+
+    /// Replaces the first `count` indexes by the ascending `indexes`.
+    pub fn replace_front(&mut self, count: u32, indexes: &[u32]) {
+        self.advance(count);
+        for &index in indexes.iter().rev() {
+            match self.0.front_mut() {
+                Some(front) if front.start == index + 1 => front.start = index,
+                _ => self.0.push_front(index..index + 1),
             }
-            outside.push(start..range.end);
         }
-        (inside, outside)
     }
 
     /// Returns the indexes of both queues in ascending order, each once.
@@ -98,11 +102,12 @@ mod tests {
     }
 
     #[test]
-    fn partition_and_union_are_inverse() {
-        let (inside, outside) = RangeQueue::from_iter([1..6, 8..10]).partition(&[0, 1, 2, 4, 7, 9, 12]);
-        assert_eq!(inside.0, [1..3, 4..5, 9..10]);
-        assert_eq!(outside.0, [3..4, 5..6, 8..9]);
-        assert_eq!(inside.union(outside).0, [1..6, 8..10]);
+    fn filtering_keeps_the_remaining_indexes_in_order() {
+        let (mut queue, mut withheld) = (RangeQueue::from_iter([1..6, 8..12, 20..21]), RangeQueue::default());
+        queue.move_from_index(10, &mut withheld);
+        queue.replace_front(4, &[1, 2, 4]);
+        assert_eq!(queue.0, [1..3, 4..6, 8..10]);
+        assert_eq!(withheld.0, [10..12, 20..21]);
     }
 
     #[test]

@@ -1,0 +1,149 @@
+//! The receiver's half of flow control: when to send an `Ack`, and what it grants.
+//!
+//! Two bounds apply to a long stream. The network window bounds the bytes in flight, so that they do not queue ahead of
+//! live posts. The connection's budget bounds those and the uncommitted bytes together, and so the memory.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Delivery;
+use crate::engine::connections::Connection;
+use crate::engine::window::NetworkWindow;
+use crate::limits::{
+    INITIAL_UPLOAD_WINDOW_BYTES, MAX_DEVICE_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_BYTES, MAX_WINDOW_BUDGET_BYTES,
+    MIN_WINDOW_BYTES, STREAM_CHUNK_BYTES, TRANSFER_WINDOW_BUDGET_BYTES, UNCOMMITTED_BYTES_PER_WORKER,
+};
+use crate::message::{ChannelMessage, Violation};
+
+/// The `Ack`s of a stream that are timed at once: the largest budget in chunks.
+const MAX_PROBES: usize = MAX_WINDOW_BUDGET_BYTES as usize / STREAM_CHUNK_BYTES;
+
+/// An `Ack` whose effect has not arrived: the peer cannot start a chunk at `previous_limit_bytes` or later without it.
+struct Probe {
+    send_time: Duration,
+    previous_limit_bytes: u64,
+}
+
+/// The flow control of a stream from its first chunk until its last.
+#[derive(Default)]
+pub(super) struct StreamCredit {
+    probes: VecDeque<Probe>,
+    last_chunk_offset: u64,
+    /// Only for a proxied channel, whose path is not that of the other channels on its link.
+    window: Option<NetworkWindow>,
+}
+
+#[derive(Default)]
+pub(super) struct ReceiveCredit {
+    pub received_bytes: u64,
+    pub committed_bytes: u64,
+    acknowledged_bytes: u64,
+    pub limit_bytes: u64,
+    /// Whether anything has changed that may call for an `Ack`.
+    pub is_update_due: bool,
+    stream: Option<Box<StreamCredit>>,
+}
+
+impl ReceiveCredit {
+    pub fn check_chunk(&self, byte_count: u32) -> Result<(), Violation> {
+        if byte_count == 0 || self.received_bytes >= self.limit_bytes { Err(Violation::WindowExceeded) } else { Ok(()) }
+    }
+
+    pub fn discard_chunk(&mut self, byte_count: u32) {
+        self.received_bytes += u64::from(byte_count);
+        self.record_commit(byte_count.into());
+    }
+
+    pub fn record_chunk(&mut self, connection: &mut Connection, byte_count: u32, is_last: bool, delivery: Delivery) {
+        let offset = self.received_bytes;
+        self.received_bytes += u64::from(byte_count);
+        if is_last {
+            return self.end_stream(connection);
+        }
+        let stream = self.stream.get_or_insert_with(|| {
+            let window = (delivery != Delivery::Direct).then(NetworkWindow::default);
+            connection.window.stream_count += 1;
+            Box::new(StreamCredit { window, ..StreamCredit::default() })
+        });
+        (stream.last_chunk_offset, self.is_update_due) = (offset, true);
+    }
+
+    pub fn record_commit(&mut self, byte_count: u64) {
+        self.committed_bytes += byte_count;
+        self.is_update_due |= byte_count > 0;
+    }
+
+    /// Releases the stream's share of its connection's windows.
+    pub fn end_stream(&mut self, connection: &mut Connection) {
+        if self.stream.take().is_some() {
+            connection.window.stream_count -= 1;
+        }
+    }
+
+    /// An acceptor acknowledges its commits, since the opener waits for that; within a stream, along with its grants. An
+    /// opener only keeps the window open, so an ordinary reconnect sends no acknowledgement at all.
+    pub fn create_ack(
+        &mut self,
+        now: Duration,
+        connection: &mut Connection,
+        is_opener: bool,
+        worker_count: u64,
+    ) -> Option<ChannelMessage<'static>> {
+        self.is_update_due = false;
+        let pipeline_bytes = (worker_count * UNCOMMITTED_BYTES_PER_WORKER).min(MAX_UNCOMMITTED_BYTES);
+        let is_commit_due = !is_opener
+            && self.committed_bytes > self.acknowledged_bytes
+            && (self.stream.is_none() || self.committed_bytes == self.received_bytes);
+        let raised_limit = match self.stream {
+            Some(_) => self.raise_stream_limit(now, connection, pipeline_bytes),
+            None => self.raise_idle_limit(connection, is_commit_due),
+        };
+        self.limit_bytes = self.limit_bytes.max(raised_limit.or(is_commit_due.then_some(0))?);
+        self.acknowledged_bytes = self.committed_bytes;
+        let window_bytes = self.limit_bytes.saturating_sub(self.committed_bytes);
+        Some(ChannelMessage::Ack { committed_bytes: self.committed_bytes, window_bytes })
+    }
+
+    /// Returns the limit with which the peer starts its next stream, once half of the present window is used.
+    fn raise_idle_limit(&self, connection: &Connection, is_commit_due: bool) -> Option<u64> {
+        let half_window_bytes = self.limit_bytes.saturating_sub(self.acknowledged_bytes) / 2;
+        let is_due = is_commit_due || self.committed_bytes - self.acknowledged_bytes > half_window_bytes;
+        let share_bytes = TRANSFER_WINDOW_BUDGET_BYTES / connection.count_unfinished_channels().max(1) as u64;
+        is_due.then(|| self.committed_bytes + share_bytes.clamp(MIN_WINDOW_BYTES, INITIAL_UPLOAD_WINDOW_BYTES))
+    }
+
+    /// Passes the stream's timing to its window, and returns a new limit if the increase is worth an `Ack`.
+    /// `pipeline_bytes` of uncommitted input keep the store's workers busy.
+    fn raise_stream_limit(&mut self, now: Duration, connection: &mut Connection, pipeline_bytes: u64) -> Option<u64> {
+        let credit = self.stream.as_mut()?;
+        let stream_count = connection.window.stream_count;
+        let (window, window_stream_count) = match &mut credit.window {
+            Some(window) => (window, 1),
+            None => (&mut connection.window, stream_count),
+        };
+        let answered_count =
+            credit.probes.partition_point(|probe| probe.previous_limit_bytes <= credit.last_chunk_offset);
+        if let Some(probe) = credit.probes.drain(..answered_count).next_back() {
+            window.apply_sample(probe.send_time, now);
+        }
+        let (budget_bytes, pipeline_bytes) = match connection.has_large_window {
+            true => (MAX_WINDOW_BUDGET_BYTES + pipeline_bytes / 4, pipeline_bytes.min(MAX_DEVICE_UNCOMMITTED_BYTES)),
+            false => (TRANSFER_WINDOW_BUDGET_BYTES.max(pipeline_bytes), pipeline_bytes),
+        };
+        let network_bytes = (window.size_bytes / window_stream_count).max(MIN_WINDOW_BYTES);
+        let memory_bytes =
+            (budget_bytes / stream_count).clamp(MIN_WINDOW_BYTES, network_bytes + pipeline_bytes / stream_count);
+        let (network_limit, memory_limit) = (self.received_bytes + network_bytes, self.committed_bytes + memory_bytes);
+        window.is_store_limited |= memory_limit < network_limit;
+        let limit = network_limit.min(memory_limit);
+        let window_bytes = network_bytes.min(memory_bytes);
+        let min_increase = (window_bytes / 4).min((STREAM_CHUNK_BYTES as u64).max(window_bytes / 8));
+        if limit < self.limit_bytes + min_increase {
+            return None;
+        }
+        if credit.probes.len() < MAX_PROBES {
+            credit.probes.push_back(Probe { send_time: now, previous_limit_bytes: self.limit_bytes });
+        }
+        Some(limit)
+    }
+}

@@ -1,0 +1,167 @@
+//! One channel: it finds its difference (`opening`), and then runs one stream in each direction (`sender`, `receiver`).
+//!
+//! Any read of the store may fail with `StoreError::Loading`. Each step therefore reads before it changes anything, and
+//! the engine repeats it after the load.
+
+mod chunk;
+mod credit;
+mod idle;
+mod input;
+mod opening;
+mod output;
+mod ranges;
+mod receiver;
+mod sender;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tangle_core::TangleId;
+use tangle_store::{Source, Store};
+
+pub(super) use self::chunk::count_fitting_entries;
+pub(super) use self::idle::IdleChannel;
+use self::opening::{Phase, SharedEntries};
+pub(super) use self::output::get_read_access;
+use self::receiver::Receiver;
+use self::sender::Sender;
+use super::ChannelError;
+use super::connections::Connection;
+use super::decoding::DecodingQueue;
+use super::refill::Refills;
+use super::types::{EngineEvent, Readiness, StreamOffsets};
+use crate::message::{ChannelId, ChannelMessage, Features, Reader, send_channel_message};
+use crate::node::Io;
+use crate::reconcile::ScanBudget;
+
+pub(super) type Result<T = ()> = std::result::Result<T, ChannelError>;
+
+/// The engine's own name for a channel, never reused. It is also the channel's [`Source`] in the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct ChannelKey(pub u64);
+
+impl ChannelKey {
+    /// Smaller sources belong to the engine's owner.
+    pub const FIRST: Self = Self(1 << 63);
+
+    pub fn to_source(self) -> Source {
+        Source(self.0)
+    }
+
+    pub fn from_source(source: Source) -> Self {
+        Self(source.0)
+    }
+}
+
+/// What a channel shares with the others.
+pub(super) struct Context<'a> {
+    pub io: &'a mut dyn Io,
+    pub store: &'a mut Store,
+    pub connection: &'a mut Connection,
+    pub decoding: &'a mut DecodingQueue,
+    pub refills: &'a mut Refills,
+    pub scan_budget: &'a mut ScanBudget,
+    pub events: &'a mut VecDeque<EngineEvent>,
+}
+
+/// Which posts a channel sends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Scope {
+    /// All that the peer may read.
+    Readable,
+    Nothing,
+    /// The revocation with this log index, and its causal past.
+    Revocation(u32),
+}
+
+/// How live posts reach the peer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Delivery {
+    Direct,
+    /// Through this channel until it has caught up, then by [`Delivery::Broadcast`].
+    Proxied,
+    /// As a member of its connection's broadcast group.
+    Broadcast,
+}
+
+pub(super) struct Channel {
+    pub key: ChannelKey,
+    pub id: ChannelId,
+    pub tangle: TangleId,
+    pub reader: Reader,
+    pub delivery: Delivery,
+    /// Whether the channel awaits a turn to send on its connection.
+    pub is_scheduled: bool,
+    features: Features,
+    scope: Scope,
+    readiness: Readiness,
+    phase: Phase,
+    shared: SharedEntries,
+    sender: Sender,
+    receiver: Receiver,
+    /// The messages that wait for the store to load something, oldest first.
+    parked_messages: VecDeque<Bytes>,
+}
+
+impl Channel {
+    fn new(key: ChannelKey, id: ChannelId, tangle: TangleId, reader: Reader, readiness: Readiness) -> Self {
+        Self {
+            key,
+            id,
+            tangle,
+            reader,
+            delivery: Delivery::Direct,
+            is_scheduled: false,
+            features: Features::SUPPORTED,
+            scope: Scope::Readable,
+            readiness,
+            phase: Phase::Streaming,
+            shared: SharedEntries::default(),
+            sender: Sender::default(),
+            receiver: Receiver::default(),
+            parked_messages: VecDeque::new(),
+        }
+    }
+
+    /// Takes the steps that follow from the channel's state rather than from a message.
+    pub fn advance(&mut self, context: &mut Context) -> Result {
+        self.advance_opening(context)?;
+        self.fetch_missing_ancestors(context)
+    }
+
+    /// Tells whether both directions have completed their first transfer.
+    pub fn is_finished(&self) -> bool {
+        self.sender.has_finished() && self.has_finished_receiving()
+    }
+
+    pub fn has_finished_receiving(&self) -> bool {
+        self.receiver.has_finished()
+    }
+
+    pub fn is_delivered(&self) -> bool {
+        self.phase.is_streaming() && self.sender.is_delivered()
+    }
+
+    pub fn get_stream_offsets(&self, log_length: u32) -> StreamOffsets {
+        StreamOffsets {
+            sent_bytes: self.sender.credit.sent_bytes,
+            acknowledged_bytes: self.sender.credit.acknowledged_bytes,
+            committed_bytes: self.receiver.credit.committed_bytes,
+            has_sent_log: matches!(self.phase, Phase::Streaming) && self.sender.has_sent_log(log_length),
+        }
+    }
+
+    /// Returns the channel's share of the windows and of the memory for input.
+    pub fn release_resources(&mut self, connection: Option<&mut Connection>, decoding: &mut DecodingQueue) {
+        self.parked_messages.drain(..).for_each(|body| decoding.release_message(&body));
+        self.receiver.discard_input(connection, decoding);
+    }
+
+    fn send_message(&self, context: &mut Context, message: &ChannelMessage) {
+        send_channel_message(context.io, self.id, message);
+    }
+
+    fn record_progress(&self, context: &mut Context) {
+        context.connection.record_progress(self.key, self.is_finished());
+    }
+}

@@ -1,0 +1,180 @@
+//! A channel's turn on its connection: the read check, one chunk, and `Synced`.
+
+use std::ops::Range;
+
+use tangle_core::{Graph, PostId, ReadAccess};
+use tangle_store::Priority;
+
+use super::sender::{AccessCheck, Announcement};
+use super::{Channel, Context, Delivery, Result, Scope};
+use crate::engine::{ChannelError, EngineEvent, Readiness};
+use crate::limits::{MAX_FETCH_IDS, MAX_FETCH_QUEUE_RANGES};
+use crate::message::{Access, ChannelMessage, Reader, Refusal, SyncStatus};
+
+/// The entries that one turn tests for being in the past of a revocation.
+const MAX_FILTERED_ENTRIES: usize = 256;
+
+pub(super) const CURRENT_STATUS: SyncStatus = SyncStatus { access: Access::Full, is_current: true };
+
+impl Channel {
+    /// Queues the committed entries `range`, unless this channel brought them.
+    pub fn handle_commit(&mut self, range: &Range<u32>, is_source: bool, has_control_post: bool) {
+        if has_control_post {
+            self.sender.invalidate_access();
+        }
+        if self.phase.has_snapshot() && range.end > self.sender.cursor {
+            let start = if is_source { range.end } else { range.start.max(self.sender.cursor) };
+            self.sender.queue_suffix(start..range.end);
+        }
+    }
+
+    pub fn raise_readiness(&mut self, readiness: Readiness) {
+        if self.readiness < readiness {
+            self.readiness = readiness;
+            self.sender.postpone_announcement();
+        }
+    }
+
+    pub fn set_reader(&mut self, reader: Reader) {
+        self.reader = reader;
+        self.sender.invalidate_access();
+    }
+
+    pub fn set_scope(&mut self, scope: Scope) {
+        self.scope = scope;
+        self.sender.invalidate_access();
+    }
+
+    pub fn has_queued_entries(&self) -> bool {
+        !self.sender.queue.is_empty()
+    }
+
+    /// Returns the priority of the channel's next turn, or `None` if it has nothing to do.
+    pub fn get_turn_priority(&self) -> Option<Priority> {
+        let sender = &self.sender;
+        let has_work = self.can_send_posts()
+            || match &sender.access {
+                AccessCheck::Fresh(_) => self.get_due_status().is_some(),
+                AccessCheck::Stale(_) => self.phase.is_streaming(),
+            };
+        let is_live = sender.has_finished() && sender.encoder.is_none();
+        has_work.then_some(if is_live { Priority::Live } else { Priority::Backlog })
+    }
+
+    pub fn take_turn(&mut self, context: &mut Context) -> Result {
+        if self.get_turn_priority().is_none() {
+            return Ok(());
+        }
+        self.check_access(context)?;
+        if self.can_send_posts() {
+            match self.count_readable_entries(context)? {
+                0 => {}
+                entry_count => self.send_chunk(context, entry_count)?,
+            }
+        }
+        if let Some(status) = self.get_due_status() {
+            if std::mem::replace(&mut self.sender.announcement, Announcement::Sent(status)) != Announcement::Implied {
+                self.send_message(context, &ChannelMessage::Synced(status));
+            }
+            self.record_progress(context);
+        }
+        Ok(())
+    }
+
+    /// Tells whether the channel of a gateway has sent the whole log, so that broadcasts leave no gap and no overlap.
+    pub fn can_join_group(&self, get_log_length: impl FnOnce() -> u32) -> bool {
+        self.delivery == Delivery::Proxied
+            && self.sender.announcement == Announcement::Sent(CURRENT_STATUS)
+            && self.sender.access == AccessCheck::Fresh(ReadAccess::Full)
+            && self.sender.has_sent_log(get_log_length())
+    }
+
+    pub(super) fn handle_fetch(&mut self, context: &mut Context, ids: &[PostId]) -> Result {
+        // The members of a broadcast group are not told of commits.
+        self.sender.invalidate_access();
+        self.check_access(context)?;
+        let sender = &mut self.sender;
+        if sender.access == AccessCheck::Fresh(ReadAccess::Full)
+            && sender.queue.get_range_count() < MAX_FETCH_QUEUE_RANGES
+        {
+            let ranges = context.store.read_graph(&self.tangle, |graph| {
+                let indexes = ids.iter().take(MAX_FETCH_IDS).filter_map(|id| graph.get_index(id));
+                Vec::from_iter(indexes.map(|index| index..index + 1))
+            })?;
+            sender.queue_ranges(ranges);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_refusal(&mut self, context: &mut Context, refusal: Refusal) {
+        (self.sender.announcement, self.sender.encoder) = (Announcement::Refused, None);
+        context.events.push_back(EngineEvent::Refused { channel: self.id, tangle: self.tangle, refusal });
+        self.record_progress(context);
+    }
+
+    fn can_send_posts(&self) -> bool {
+        self.has_queued_entries()
+            && self.phase.permits_sending()
+            && self.sender.announcement != Announcement::Refused
+            && self.sender.credit.get_chunk_bytes().is_some()
+    }
+
+    fn get_due_status(&self) -> Option<SyncStatus> {
+        let access = match self.sender.access {
+            AccessCheck::Fresh(ReadAccess::Full) => Access::Full,
+            AccessCheck::Fresh(ReadAccess::Past(_)) => Access::Removed,
+            AccessCheck::Fresh(ReadAccess::None) => Access::None,
+            AccessCheck::Stale(_) => return None,
+        };
+        let status = SyncStatus { access, is_current: self.readiness == Readiness::Current };
+        let may_announce = self.phase.is_streaming() && self.readiness != Readiness::Unconfirmed;
+        (may_announce && self.sender.is_announcement_due(status)).then_some(status)
+    }
+
+    pub(super) fn check_access(&mut self, context: &mut Context) -> Result {
+        let access = match self.scope {
+            _ if matches!(self.sender.access, AccessCheck::Fresh(_)) => return Ok(()),
+            Scope::Nothing => ReadAccess::None,
+            Scope::Revocation(index) => ReadAccess::Past(vec![index]),
+            Scope::Readable if self.reader == Reader::Relay => ReadAccess::Full,
+            Scope::Readable => context.store.read_graph(&self.tangle, |graph| get_read_access(graph, &self.reader))?,
+        };
+        if self.delivery == Delivery::Broadcast && access != ReadAccess::Full {
+            return Err(ChannelError::AccessLost);
+        }
+        self.sender.set_access(access);
+        Ok(())
+    }
+
+    /// Withholds the unreadable entries at the front of the queue, and returns how many readable ones follow them.
+    fn count_readable_entries(&mut self, context: &mut Context) -> Result<usize> {
+        let sender = &mut self.sender;
+        let revocations = match &sender.access {
+            AccessCheck::Fresh(ReadAccess::Full) => return Ok(usize::MAX),
+            AccessCheck::Fresh(ReadAccess::Past(revocations)) => &revocations[..],
+            AccessCheck::Fresh(ReadAccess::None) | AccessCheck::Stale(_) => &[],
+        };
+        // A post follows its past in the log.
+        let end_index = revocations.iter().max().map_or(0, |index| index + 1);
+        sender.queue.move_from_index(end_index, &mut sender.withheld);
+        let candidates = Vec::from_iter(sender.queue.iterate_ascending().take(MAX_FILTERED_ENTRIES));
+        if candidates.is_empty() {
+            return Ok(0);
+        }
+        let (readable, unreadable): (Vec<u32>, Vec<u32>) = context.store.read_graph(&self.tangle, |graph| {
+            candidates.iter().partition(|&&index| graph.is_in_past_of_any(index, revocations))
+        })?;
+        sender.queue.replace_front(candidates.len() as u32, &readable);
+        unreadable.into_iter().for_each(|index| sender.withheld.push(index..index + 1));
+        Ok(readable.len())
+    }
+}
+
+pub(in crate::engine) fn get_read_access(graph: &Graph, reader: &Reader) -> ReadAccess {
+    match reader {
+        Reader::Relay => ReadAccess::Full,
+        Reader::Key(principal) => graph.get_read_access(principal),
+        Reader::RevokedKey { identity, .. } if *identity == graph.tangle() => ReadAccess::Full,
+        Reader::RevokedKey { .. } => ReadAccess::None,
+    }
+}

@@ -1,0 +1,156 @@
+//! What a channel has yet to send, and how much of it the peer permits.
+
+use std::ops::Range;
+
+use tangle_core::{PostEncoder, ReadAccess};
+
+use super::ranges::RangeQueue;
+use crate::limits::{CHUNK_GROWTH_DIVISOR, FIRST_CHUNK_BYTES, STREAM_CHUNK_BYTES};
+use crate::message::SyncStatus;
+
+/// What the peer knows of this end's status.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Announcement {
+    #[default]
+    Due,
+    /// The `Open` said that no first `Synced` follows.
+    Implied,
+    Sent(SyncStatus),
+    /// The peer takes neither posts nor `Synced` on this channel.
+    Refused,
+}
+
+/// The result of the read check. Nothing is sent unless it is fresh.
+#[derive(PartialEq, Eq)]
+pub(super) enum AccessCheck {
+    Fresh(ReadAccess),
+    /// It precedes the last control post, or a change of the reader.
+    Stale(ReadAccess),
+}
+
+impl Default for AccessCheck {
+    fn default() -> Self {
+        Self::Stale(ReadAccess::None)
+    }
+}
+
+/// The sender's half of flow control.
+#[derive(Clone, Copy, Default)]
+pub(super) struct SendCredit {
+    pub sent_bytes: u64,
+    pub acknowledged_bytes: u64,
+    pub limit_bytes: u64,
+}
+
+impl SendCredit {
+    /// Returns whether the `Ack` reports a further commit.
+    pub fn apply_ack(&mut self, committed_bytes: u64, window_bytes: u64) -> bool {
+        if committed_bytes < self.acknowledged_bytes || committed_bytes > self.sent_bytes {
+            return false;
+        }
+        self.limit_bytes = self.limit_bytes.max(committed_bytes.saturating_add(window_bytes));
+        std::mem::replace(&mut self.acknowledged_bytes, committed_bytes) < committed_bytes
+    }
+
+    /// Returns the size of the next chunk, or `None` at the limit.
+    pub fn get_chunk_bytes(&self) -> Option<usize> {
+        let credit_bytes = self.limit_bytes.checked_sub(self.sent_bytes).filter(|&bytes| bytes > 0)?;
+        let full_bytes = (self.sent_bytes / CHUNK_GROWTH_DIVISOR).clamp(FIRST_CHUNK_BYTES, STREAM_CHUNK_BYTES as u64);
+        // Sizes are overestimated, and a chunk that falls short of the limit would be followed by a tiny one.
+        Some(if credit_bytes < full_bytes * 3 / 2 { credit_bytes + credit_bytes / 8 } else { full_bytes } as usize)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Sender {
+    /// Entries that the peer lacks, ascending. Each passes the read check when its turn comes.
+    pub queue: RangeQueue,
+    /// Entries that have failed the read check.
+    pub withheld: RangeQueue,
+    /// Every entry below this index is queued, withheld, known to the peer or left to the reconciliation.
+    pub cursor: u32,
+    /// `Synced` is due once no queued entry is below this index.
+    synced_index: u32,
+    pub access: AccessCheck,
+    pub announcement: Announcement,
+    /// `None` between streams.
+    pub encoder: Option<Box<PostEncoder>>,
+    pub credit: SendCredit,
+}
+
+impl Sender {
+    /// Queues `range`, which ends the log.
+    pub fn queue_suffix(&mut self, range: Range<u32>) {
+        self.cursor = range.end;
+        self.queue.push(range);
+    }
+
+    pub fn queue_ranges(&mut self, ranges: impl IntoIterator<Item = Range<u32>>) {
+        self.queue = std::mem::take(&mut self.queue).union(ranges.into_iter().collect());
+    }
+
+    /// Makes the next `Synced` follow everything that is queued now.
+    pub fn postpone_announcement(&mut self) {
+        self.synced_index = self.cursor;
+    }
+
+    pub fn require_announcement(&mut self) {
+        if self.announcement != Announcement::Refused {
+            self.announcement = Announcement::Due;
+        }
+    }
+
+    pub fn is_announcement_due(&self, status: SyncStatus) -> bool {
+        let is_behind = self.queue.get_front().is_some_and(|range| range.start < self.synced_index);
+        !is_behind && ![Announcement::Refused, Announcement::Sent(status)].contains(&self.announcement)
+    }
+
+    pub fn invalidate_access(&mut self) {
+        let (AccessCheck::Fresh(access) | AccessCheck::Stale(access)) = std::mem::take(&mut self.access);
+        self.access = AccessCheck::Stale(access);
+    }
+
+    /// Records the result of a read check. If it has changed, the withheld entries are checked again.
+    pub fn set_access(&mut self, access: ReadAccess) {
+        let (AccessCheck::Fresh(previous) | AccessCheck::Stale(previous)) = &self.access;
+        if *previous != access {
+            if !self.withheld.is_empty() {
+                self.queue = std::mem::take(&mut self.queue).union(std::mem::take(&mut self.withheld));
+            }
+            self.postpone_announcement();
+        }
+        self.access = AccessCheck::Fresh(access);
+    }
+
+    pub fn has_finished(&self) -> bool {
+        matches!(self.announcement, Announcement::Sent(_) | Announcement::Refused)
+    }
+
+    pub fn is_delivered(&self) -> bool {
+        self.has_sent_queue() && self.credit.acknowledged_bytes == self.credit.sent_bytes
+    }
+
+    pub fn has_sent_log(&self, log_length: u32) -> bool {
+        self.has_sent_queue() && self.withheld.is_empty() && self.cursor == log_length
+    }
+
+    fn has_sent_queue(&self) -> bool {
+        self.announcement != Announcement::Refused && self.queue.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chunks_grow_with_the_sent_bytes_and_end_at_the_limit() {
+        let get_size =
+            |sent_bytes, limit_bytes| SendCredit { sent_bytes, acknowledged_bytes: 0, limit_bytes }.get_chunk_bytes();
+        assert_eq!(get_size(0, 1 << 30), Some(4096));
+        assert_eq!(get_size(80_000, 1 << 30), Some(10_000));
+        assert_eq!(get_size(1 << 29, 1 << 30), Some(STREAM_CHUNK_BYTES));
+        assert_eq!(get_size(80_000, 80_800), Some(900));
+        assert_eq!(get_size(80_900, 80_800), None);
+    }
+}

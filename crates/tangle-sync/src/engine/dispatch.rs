@@ -1,0 +1,223 @@
+//! Running one channel or group at a time, and passing the store's events to those that they concern.
+
+use std::ops::Range;
+
+use tangle_core::TangleId;
+use tangle_store::{Priority, StoreEvent};
+
+use super::channel::{Channel, ChannelKey, Context, Delivery, IdleChannel, Result};
+use super::subscribers::BroadcastCache;
+use super::{Admission, ChannelError, Engine, EngineEvent};
+use crate::limits::SEND_QUEUE_BYTES;
+use crate::message::{ChannelMessage, CloseReason, send_channel_message};
+use crate::node::{ConnectionId, Io, Time};
+
+impl Engine {
+    /// Runs `action` on a channel, and then schedules, parks, compacts or closes the channel as its new state requires.
+    pub(super) fn run_channel(
+        &mut self,
+        io: &mut dyn Io,
+        key: ChannelKey,
+        action: impl FnOnce(&mut Channel, &mut Context) -> Result,
+    ) {
+        let Self { store, channels, connections, decoding, refills, scan_budget, events, .. } = self;
+        let Some(channel) = channels.expand(key) else { return };
+        let (id, tangle, was_delivered) = (channel.id, channel.tangle, channel.is_delivered());
+        let (connection, was_parking) = (connections.get_or_insert(id.connection), store.set_parking(true));
+        let context = &mut Context { io, store, connection, decoding, refills, scan_budget, events };
+        let result = action(channel, context).and_then(|()| channel.advance(context));
+        store.set_parking(was_parking);
+        match result {
+            Err(error) if error.is_loading() => drop(self.parked_channels.insert((tangle, key))),
+            Err(error) => return self.fail_channel(io, key, error),
+            Ok(()) if channel.is_scheduled => {}
+            Ok(()) => {
+                if let Some(priority) = channel.get_turn_priority() {
+                    channel.is_scheduled = true;
+                    connections.schedule_channel(id.connection, key, priority);
+                }
+            }
+        }
+        if id.is_opener && !was_delivered && channel.is_delivered() {
+            events.push_back(EngineEvent::Delivered { channel: id, tangle });
+        }
+        if channel.is_ack_due() {
+            self.unacknowledged_channels.insert(key);
+        }
+        if channel.can_join_group(|| store.get_durable_count(&tangle))
+            && self.subscribers.try_join_group(&tangle, id.connection, key)
+        {
+            channel.delivery = Delivery::Broadcast;
+            send_channel_message(io, id, &ChannelMessage::Live);
+        }
+        if let Some(idle) = IdleChannel::take_from(channel) {
+            channels.replace_with_idle(key, idle);
+        }
+    }
+
+    /// Like [`run_channel`](Self::run_channel), for a change that cannot fail.
+    pub(super) fn update_channel(
+        &mut self,
+        io: &mut dyn Io,
+        key: ChannelKey,
+        update: impl FnOnce(&mut Channel, &mut Context),
+    ) {
+        self.run_channel(io, key, |channel, context| {
+            update(channel, context);
+            Ok(())
+        });
+    }
+
+    pub(super) fn add_channel(&mut self, channel: Channel) {
+        self.connections.add_channel(channel.id, channel.key);
+        self.subscribers.add_channel(channel.tangle, channel.key);
+        self.channels.insert(channel);
+    }
+
+    pub(super) fn remove_channel(&mut self, key: ChannelKey) -> Option<Box<Channel>> {
+        let mut channel = self.channels.remove(key)?;
+        channel.release_resources(self.connections.get_mut(channel.id.connection), &mut self.decoding);
+        self.connections.remove_channel(channel.id, key);
+        self.subscribers.remove_channel(&channel.tangle, channel.id.connection, key);
+        self.parked_channels.remove(&(channel.tangle, key));
+        Some(channel)
+    }
+
+    /// Ends a channel, and tells the owner and, unless it has closed the channel itself, the peer.
+    pub(super) fn fail_channel(&mut self, io: &mut dyn Io, key: ChannelKey, error: ChannelError) {
+        let Some(channel) = self.remove_channel(key) else { return };
+        tracing::debug!(tangle = %channel.tangle, %error, "a channel ended");
+        let (is_closed_by_peer, reason) = (matches!(error, ChannelError::ClosedByPeer(_)), CloseReason::from(error));
+        if !is_closed_by_peer {
+            send_channel_message(io, channel.id, &ChannelMessage::Close(reason.clone()));
+        }
+        self.events.push_back(EngineEvent::Closed { channel: channel.id, tangle: channel.tangle, reason });
+    }
+
+    /// Returns whether there was an event. A post is forwarded only once it is durable.
+    pub(super) fn handle_store_events(&mut self, io: &mut dyn Io) -> bool {
+        let mut has_events = false;
+        while let Some(event) = self.store.poll_event() {
+            has_events = true;
+            match &event {
+                StoreEvent::Committed { tangle, range, source, .. } if self.has_channels(tangle) => {
+                    self.forward_commit(io, tangle, range, ChannelKey::from_source(*source));
+                }
+                StoreEvent::Ingested { source, report, .. } => {
+                    let key = ChannelKey::from_source(*source);
+                    self.run_channel(io, key, |channel, context| channel.handle_ingested(context, report));
+                }
+                StoreEvent::Damaged { tangle, .. } => self.close_tangle(io, tangle, CloseReason::Resync),
+                StoreEvent::Loaded { tangle } => self.loaded_tangles.push(*tangle),
+                _ => {}
+            }
+            self.events.push_back(EngineEvent::Store(event));
+        }
+        has_events
+    }
+
+    fn forward_commit(&mut self, io: &mut dyn Io, tangle: &TangleId, range: &Range<u32>, source: ChannelKey) {
+        let was_parking = self.store.set_parking(true);
+        let has_control_post = self
+            .store
+            .read_graph(tangle, |graph| graph.iterate_control_posts(range.clone()).next().is_some())
+            .unwrap_or(true);
+        self.store.set_parking(was_parking);
+        let uploader = self.channels.get_active(source).filter(|channel| channel.delivery == Delivery::Broadcast);
+        for group in self.subscribers.iterate_groups(tangle) {
+            let had_work = group.has_work();
+            group.handle_commit(range, uploader.map(|channel| channel.id), has_control_post);
+            if !had_work && group.has_work() {
+                self.connections.schedule_group(group.connection, *tangle);
+            }
+        }
+        for key in self.subscribers.list_ungrouped(tangle) {
+            self.update_channel(io, key, |channel, _| channel.handle_commit(range, key == source, has_control_post));
+        }
+    }
+
+    /// Repeats the steps that have waited for a load.
+    pub(super) fn resume_loaded_tangles(&mut self, io: &mut dyn Io, admission: &mut Admission) {
+        for tangle in std::mem::take(&mut self.loaded_tangles) {
+            let range = (tangle, ChannelKey::FIRST)..=(tangle, ChannelKey(u64::MAX));
+            for (_, key) in Vec::from_iter(self.parked_channels.extract_if(range, |_| true)) {
+                self.run_channel(io, key, |channel, context| channel.resume_input(context, admission));
+            }
+            for group in self.subscribers.iterate_groups(&tangle).filter(|group| group.has_work()) {
+                self.connections.schedule_group(group.connection, tangle);
+            }
+        }
+    }
+
+    /// On each connection, alternates between groups and channels, one chunk each, until its send queue is full.
+    pub(super) fn send_ready(&mut self, io: &mut dyn Io) {
+        let mut cache = BroadcastCache::default();
+        for connection in self.connections.list_ready() {
+            while io.get_queued_bytes(connection) < SEND_QUEUE_BYTES
+                && let Some((group, key)) = self.connections.take_turn(connection)
+            {
+                if let Some(tangle) = group
+                    && let Err(error) = self.run_group(io, connection, &tangle, &mut cache)
+                    && !error.is_loading()
+                {
+                    self.close_tangle(io, &tangle, error.into());
+                }
+                if let Some(key) = key {
+                    self.run_channel(io, key, |channel, context| {
+                        channel.is_scheduled = false;
+                        channel.take_turn(context)
+                    });
+                }
+            }
+        }
+    }
+
+    /// Closes one member that may no longer read, or else sends one chunk.
+    fn run_group(
+        &mut self,
+        io: &mut dyn Io,
+        connection: ConnectionId,
+        tangle: &TangleId,
+        cache: &mut BroadcastCache,
+    ) -> Result {
+        let Some(group) = self.subscribers.get_group(tangle, connection) else { return Ok(()) };
+        let was_parking = self.store.set_parking(true);
+        let result =
+            group.find_denied_member(&mut self.store, tangle, &self.channels).and_then(|denied| match denied {
+                Some(_) => Ok((denied, 0)),
+                None => Ok((None, group.send_chunk(io, &mut self.store, tangle, cache)?)),
+            });
+        self.store.set_parking(was_parking);
+        let (denied, post_count) = result?;
+        self.connections.get_or_insert(connection).statistics.posts_sent += u64::from(post_count);
+        if group.has_work() {
+            self.connections.schedule_group(connection, *tangle);
+        }
+        if let Some(key) = denied {
+            self.fail_channel(io, key, ChannelError::AccessLost);
+        }
+        Ok(())
+    }
+
+    /// Ends the refills that have finished or timed out, and starts the next ones.
+    pub(super) fn advance_refills(&mut self, now: Time, io: &mut dyn Io) {
+        let has_finished = |key| self.channels.get_active(key).is_none_or(Channel::has_finished_receiving);
+        let mut ended = self.refills.end_turns(now.monotonic, has_finished).into_iter();
+        while let Some(tangle) = ended.next().or_else(|| self.refills.take_startable_tangle()) {
+            for key in self.subscribers.list_ungrouped(&tangle) {
+                if self.channels.get_active(key).is_some_and(Channel::is_deferred) {
+                    self.update_channel(io, key, |_, _| {});
+                }
+            }
+        }
+        self.refills.start_timeouts();
+    }
+
+    pub(super) fn start_decoding_jobs(&mut self, io: &mut dyn Io, priority: Priority) {
+        while self.store.needs_posts(priority)
+            && let Some(job) = self.decoding.create_job(priority, &mut self.channels)
+        {
+            io.spawn_job(job);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The channels of each tangle. The caught-up ones behind one gateway form a group, which shares one frame for each post.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+use tangle_core::{ReadAccess, TangleId, encode_posts};
+use tangle_store::Store;
+
+use super::ChannelError;
+use super::channel::{ChannelKey, Result, count_fitting_entries, get_read_access};
+use super::table::ChannelTable;
+use crate::limits::{MAX_BROADCAST_QUEUE_RANGES, STREAM_CHUNK_BYTES};
+use crate::message::{ChannelId, ChannelMessage, encode_value, send_broadcast};
+use crate::node::{ConnectionId, Io};
+
+/// The post count and message of the first chunk of each log range, so that all gateways share one encoding.
+pub(super) type BroadcastCache = HashMap<(TangleId, Range<u32>), (u32, Vec<u8>)>;
+
+#[derive(Default)]
+pub(super) struct Subscribers(HashMap<TangleId, TangleSubscribers>);
+
+#[derive(Default)]
+struct TangleSubscribers {
+    ungrouped: BTreeSet<ChannelKey>,
+    /// Ascending by connection. Most tangles have one or two, for which a tree node would take ten times the memory.
+    groups: Vec<BroadcastGroup>,
+}
+
+impl TangleSubscribers {
+    fn find_group(&self, connection: ConnectionId) -> std::result::Result<usize, usize> {
+        self.groups.binary_search_by_key(&connection, |group| group.connection)
+    }
+}
+
+pub(super) struct BroadcastGroup {
+    pub connection: ConnectionId,
+    /// Ascending.
+    members: SmallVec<[ChannelKey; 4]>,
+    /// After a control post, the members from this key on have yet to pass the read check again.
+    first_unchecked: Option<ChannelKey>,
+    /// Consecutive log ranges to send, each with the number of the member that uploaded it.
+    queue: VecDeque<(Range<u32>, Option<u64>)>,
+}
+
+impl Subscribers {
+    pub fn contains(&self, tangle: &TangleId) -> bool {
+        self.0.contains_key(tangle)
+    }
+
+    pub fn add_channel(&mut self, tangle: TangleId, key: ChannelKey) {
+        self.0.entry(tangle).or_default().ungrouped.insert(key);
+    }
+
+    pub fn remove_channel(&mut self, tangle: &TangleId, connection: ConnectionId, key: ChannelKey) {
+        let Some(subscribers) = self.0.get_mut(tangle) else { return };
+        if !subscribers.ungrouped.remove(&key)
+            && let Ok(index) = subscribers.find_group(connection)
+        {
+            let members = &mut subscribers.groups[index].members;
+            if let Ok(member_index) = members.binary_search(&key) {
+                members.remove(member_index);
+            }
+            if members.is_empty() {
+                subscribers.groups.remove(index);
+            }
+        }
+        if subscribers.ungrouped.is_empty() && subscribers.groups.is_empty() {
+            self.0.remove(tangle);
+        }
+    }
+
+    pub fn list_ungrouped(&self, tangle: &TangleId) -> Vec<ChannelKey> {
+        self.0.get(tangle).into_iter().flat_map(|subscribers| &subscribers.ungrouped).copied().collect()
+    }
+
+    pub fn list_all(&self, tangle: &TangleId) -> Vec<ChannelKey> {
+        let groups = self.0.get(tangle).into_iter().flat_map(|subscribers| &subscribers.groups);
+        self.list_ungrouped(tangle).into_iter().chain(groups.flat_map(|group| &group.members).copied()).collect()
+    }
+
+    pub fn iterate_groups(&mut self, tangle: &TangleId) -> impl Iterator<Item = &mut BroadcastGroup> {
+        self.0.get_mut(tangle).into_iter().flat_map(|subscribers| &mut subscribers.groups)
+    }
+
+    pub fn get_group(&mut self, tangle: &TangleId, connection: ConnectionId) -> Option<&mut BroadcastGroup> {
+        let subscribers = self.0.get_mut(tangle)?;
+        subscribers.find_group(connection).ok().map(|index| &mut subscribers.groups[index])
+    }
+
+    /// Moves a channel into the group of `connection`, unless that has posts to send. Returns whether it did.
+    pub fn try_join_group(&mut self, tangle: &TangleId, connection: ConnectionId, key: ChannelKey) -> bool {
+        let Some(subscribers) = self.0.get_mut(tangle) else { return false };
+        let index = subscribers.find_group(connection).unwrap_or_else(|index| {
+            let group =
+                BroadcastGroup { connection, members: SmallVec::new(), first_unchecked: None, queue: VecDeque::new() };
+            subscribers.groups.reserve_exact(1);
+            subscribers.groups.insert(index, group);
+            index
+        });
+        let BroadcastGroup { members, queue, .. } = &mut subscribers.groups[index];
+        if !queue.is_empty() {
+            return false;
+        }
+        members.insert(members.partition_point(|member| *member < key), key);
+        subscribers.ungrouped.remove(&key);
+        if subscribers.ungrouped.is_empty() {
+            // An emptied tree keeps its root node.
+            subscribers.ungrouped.clear();
+        }
+        true
+    }
+}
+
+impl BroadcastGroup {
+    pub fn has_work(&self) -> bool {
+        self.first_unchecked.is_some() || !self.queue.is_empty()
+    }
+
+    /// Queues the committed entries `range`. `uploader` is the channel that brought them, if it is in a group.
+    pub fn handle_commit(&mut self, range: &Range<u32>, uploader: Option<ChannelId>, has_control_post: bool) {
+        if has_control_post {
+            self.first_unchecked = Some(ChannelKey::FIRST);
+        }
+        let origin = uploader.filter(|channel| channel.connection == self.connection).map(|channel| channel.number);
+        let is_full = self.queue.len() >= MAX_BROADCAST_QUEUE_RANGES;
+        match self.queue.back_mut() {
+            _ if origin.is_some() && self.members.len() == 1 => {}
+            Some((last, last_origin)) if *last_origin == origin && last.end == range.start => last.end = range.end,
+            Some(last) if is_full => *last = (last.0.start..range.end, None),
+            _ => self.queue.push_back((range.clone(), origin)),
+        }
+    }
+
+    /// Repeats the due read checks, up to the first member that fails its check. Returns that member.
+    pub fn find_denied_member(
+        &mut self,
+        store: &mut Store,
+        tangle: &TangleId,
+        channels: &ChannelTable,
+    ) -> Result<Option<ChannelKey>> {
+        let Some(first_unchecked) = self.first_unchecked else { return Ok(None) };
+        for &key in &self.members[self.members.partition_point(|key| *key < first_unchecked)..] {
+            self.first_unchecked = Some(key);
+            let reader = channels.get_reader(key);
+            if store.read_graph(tangle, |graph| get_read_access(graph, &reader))? != ReadAccess::Full {
+                return Ok(Some(key));
+            }
+        }
+        self.first_unchecked = None;
+        Ok(None)
+    }
+
+    /// Sends one chunk of the queue, and returns its post count.
+    pub fn send_chunk(
+        &mut self,
+        io: &mut dyn Io,
+        store: &mut Store,
+        tangle: &TangleId,
+        cache: &mut BroadcastCache,
+    ) -> Result<u32> {
+        let Some((range, origin)) = self.queue.front_mut() else { return Ok(0) };
+        let (post_count, body) = match cache.entry((*tangle, range.clone())) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(encode_broadcast(store, tangle, range.clone())?),
+        };
+        send_broadcast(io, self.connection, tangle, *origin, body);
+        range.start += *post_count;
+        self.queue.pop_front_if(|(range, _)| range.start >= range.end);
+        Ok(*post_count)
+    }
+}
+
+fn encode_broadcast(store: &mut Store, tangle: &TangleId, range: Range<u32>) -> Result<(u32, Vec<u8>)> {
+    let mut posts = store.read_posts(tangle, range.clone(), STREAM_CHUNK_BYTES)?;
+    posts.truncate(store.read_graph(tangle, |graph| count_fitting_entries(graph, range.take(posts.len())))?);
+    if posts.is_empty() {
+        return Err(ChannelError::LogChanged);
+    }
+    Ok((posts.len() as u32, encode_value(&ChannelMessage::BroadcastPosts(&encode_posts(&posts)))))
+}
