@@ -8,6 +8,7 @@ pub mod check;
 pub mod histogram;
 pub mod history;
 pub mod load;
+pub mod mobile_link;
 pub mod output;
 pub mod power_loss;
 pub mod process_usage;

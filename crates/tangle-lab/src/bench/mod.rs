@@ -28,7 +28,9 @@ pub enum Benchmark {
     /// One relay from the socket to the receipt, against signature verification alone.
     Ingest(ingest::Args),
     /// Reconnect to current, against a bare download of the same bytes.
-    Reconnect(reconnect::Args),
+    Reconnect(reconnect::proxied::Args),
+    /// Reconnect to current on mobile links that are emulated packet by packet, against the physical limit.
+    Mobile(reconnect::mobile::Args),
     /// Relays with their full share of the city's connections and tangles.
     Share(share::Args),
     /// A relay's share of the city with full memberships and days of history.
@@ -69,7 +71,8 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
         Benchmark::Fleet(args) => fleet::run(args, output),
         Benchmark::Fanout(args) => fanout::run(args, output),
         Benchmark::Ingest(args) => ingest::run(args, output),
-        Benchmark::Reconnect(args) => reconnect::run(args, output),
+        Benchmark::Reconnect(args) => reconnect::proxied::run(args, output),
+        Benchmark::Mobile(args) => reconnect::mobile::run(args, output),
         Benchmark::Share(args) => share::run(args, output),
         Benchmark::Adversarial(args) => adversarial::run(args, output),
         Benchmark::Backlog(args) => backlog::run(args, output),

@@ -40,8 +40,9 @@ pub fn find_unshare_options() -> Result<&'static [&'static str]> {
             Err(error) => last_error = Some(error),
         }
     }
-    Err(last_error.context("no options were tried")?)
-        .context("chaos needs the privilege to create network namespaces, and unshare, nsenter, ip, tc, nft and strace")
+    Err(last_error.context("no options were tried")?).context(
+        "this command needs the privilege to create network namespaces, and unshare, nsenter, ip, tc, nft and strace",
+    )
 }
 
 /// Replaces this process with the same command line in a new network namespace. It returns only an error.
@@ -93,6 +94,11 @@ impl Router {
             run_program(Command::new(&prefix[0]).args(&prefix[1..]).args(["ip", "-batch", "-"]), &host_commands)?;
         }
         Ok(router)
+    }
+
+    /// Returns the ID of a process in the namespace of `host`.
+    pub fn get_host_process_id(&self, host: usize) -> u32 {
+        self.holders[host].id()
     }
 
     /// Returns the command prefix that runs a program on `host`.

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 use rayon::prelude::*;
 use tangle_core::{
-    Checkpoint, Dictionary, Graph, IdentityId, KeyProof, Post, PostDecoder, PostEncoder, PostId, Role, SecretKey,
+    Checkpoint, Dictionary, Graph, IdentityId, KeyProof, Kind, Post, PostDecoder, PostEncoder, PostId, Role, SecretKey,
     TangleId, VerifiedPost, encode_posts,
 };
 use tangle_device::body::Body;
@@ -42,6 +42,8 @@ pub struct FeedSpec {
     /// The authors. The owner writes if this is empty.
     pub writers: Vec<usize>,
     pub readers: Vec<usize>,
+    /// Further writers, from outside the population.
+    pub guests: Vec<IdentityId>,
     pub is_public: bool,
     /// Whether the posts form one stream of chunks, as an engine's backlog does. Such an upload cannot resume on
     /// another channel. Otherwise each post has a self-contained frame.
@@ -205,6 +207,10 @@ fn create_feed(
             let authors = batch.iter().map(|&member| people[member].devices[0].with_role(builder.id, grant.id()));
             writers.extend(authors.filter(|_| role == Role::Writer));
         }
+    }
+    for identities in spec.guests.chunks(SETUP_BATCH_COUNT) {
+        let kind = Kind::Grant { identities: identities.to_vec(), role: Role::Writer };
+        setup_chunks.push(vec![builder.append_control_post(kind, Vec::new()).sign()]);
     }
     let mut feed = Feed::new(builder.id, spec.owner, builder.get_checkpoint());
     feed.setup_uploads = setup_chunks.iter().map(|posts| Upload::new(index, Duration::ZERO, posts)).collect();

@@ -1,0 +1,182 @@
+//! A mobile network's delay, bandwidth, queue and loss, applied to each IP packet between two TUN devices.
+
+use std::process::Command;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+use tun_rs::{DeviceBuilder, SyncDevice};
+
+use crate::chaos::namespaces::Router;
+use crate::processes::run_program;
+
+/// The router's address that hosts reach through their mobile links. They reach its others directly.
+pub const SERVER_IP: &str = "10.98.0.1";
+const MTU: usize = 1500;
+const MIN_QUEUE_BYTES: f64 = 32_000.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkProfile {
+    Good,
+    Busy,
+    Poor,
+    Worst,
+}
+
+/// The conditions of each direction.
+#[derive(Clone, Debug)]
+pub struct LinkConditions {
+    /// Each packet takes half of a random value in this range, and overtakes no other.
+    pub round_trip_ms: std::ops::RangeInclusive<f64>,
+    pub bits_per_s: f64,
+    pub loss_share: f64,
+}
+
+impl LinkConditions {
+    pub const UNLIMITED: Self = Self { round_trip_ms: 0.0..=0.0, bits_per_s: f64::INFINITY, loss_share: 0.0 };
+
+    pub fn compute_transfer_time(&self, byte_count: f64) -> Duration {
+        Duration::from_secs_f64(8.0 * byte_count / self.bits_per_s)
+    }
+
+    pub fn get_min_round_trip(&self) -> Duration {
+        Duration::from_secs_f64(self.round_trip_ms.start() / 1e3)
+    }
+}
+
+impl From<LinkProfile> for LinkConditions {
+    fn from(profile: LinkProfile) -> Self {
+        let (round_trip_ms, bits_per_s, loss_share) = match profile {
+            LinkProfile::Good => (40.0..=40.0, 50e6, 0.0),
+            LinkProfile::Busy => (100.0..=100.0, 5e6, 0.01),
+            LinkProfile::Poor => (400.0..=400.0, 400e3, 0.05),
+            LinkProfile::Worst => (800.0..=2500.0, 32e3, 0.02),
+        };
+        Self { round_trip_ms, bits_per_s, loss_share }
+    }
+}
+
+/// What one end has sent into a link, lost packets included.
+#[derive(Default)]
+pub struct Traffic {
+    pub packet_count: AtomicU64,
+    pub byte_count: AtomicU64,
+}
+
+/// The route from one host of a [`Router`] to [`SERVER_IP`]. Its threads last as long as the process.
+pub struct MobileLink {
+    pub upload: Arc<Traffic>,
+    pub download: Arc<Traffic>,
+    conditions: Arc<Mutex<LinkConditions>>,
+    host: usize,
+    host_prefix: Vec<String>,
+    address_count: usize,
+}
+
+impl MobileLink {
+    /// The link starts unlimited.
+    pub fn create(router: &Router, host: usize, seed: u64) -> Result<Self> {
+        let create_device = |name| DeviceBuilder::new().name(format!("{name}{host}")).build_sync().map(Arc::new);
+        let (router_end, host_end) = (create_device("tower")?, create_device("radio")?);
+        let commands = format!(
+            "address replace {SERVER_IP}/32 dev lo\nlink set radio{host} netns {}\nlink set tower{host} up txqueuelen 10000\n\
+             route add 10.97.{host}.0/24 dev tower{host}\n",
+            router.get_host_process_id(host)
+        );
+        run_program(Command::new("ip").args(["-batch", "-"]), &commands)?;
+        let mut link = Self {
+            upload: Arc::default(),
+            download: Arc::default(),
+            conditions: Arc::new(Mutex::new(LinkConditions::UNLIMITED)),
+            host,
+            host_prefix: router.create_prefix(host),
+            address_count: 0,
+        };
+        link.change_address()?;
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(host as u64);
+        link.forward_packets(host_end.clone(), router_end.clone(), link.upload.clone(), rng.random());
+        link.forward_packets(router_end, host_end, link.download.clone(), rng.random());
+        Ok(link)
+    }
+
+    pub fn set_conditions(&self, conditions: LinkConditions) {
+        *self.conditions.lock().expect("no holder panics") = conditions;
+    }
+
+    /// Gives the host another IP address, as a phone gets in another network.
+    pub fn change_address(&mut self) -> Result<()> {
+        let (host, number) = (self.host, 1 + self.address_count % 250);
+        self.address_count += 1;
+        let commands = format!(
+            "link set radio{host} up txqueuelen 10000\naddress flush dev radio{host}\n\
+             address add 10.97.{host}.{number}/32 dev radio{host}\nroute replace {SERVER_IP}/32 dev radio{host}\n"
+        );
+        run_program(
+            Command::new(&self.host_prefix[0]).args(&self.host_prefix[1..]).args(["ip", "-batch", "-"]),
+            &commands,
+        )
+    }
+
+    fn forward_packets(&self, source: Arc<SyncDevice>, destination: Arc<SyncDevice>, traffic: Arc<Traffic>, seed: u64) {
+        let ((sender, receiver), conditions) = (mpsc::channel::<(Instant, Vec<u8>)>(), self.conditions.clone());
+        std::thread::spawn(move || {
+            let (mut queue, mut buffer) =
+                (Queue { idle_time: Instant::now(), rng: ChaCha8Rng::seed_from_u64(seed) }, [0; MTU]);
+            while let Ok(length) = source.recv(&mut buffer) {
+                traffic.packet_count.fetch_add(1, Ordering::Relaxed);
+                traffic.byte_count.fetch_add(length as u64, Ordering::Relaxed);
+                let conditions = conditions.lock().expect("no holder panics").clone();
+                if let Some(time) = queue.schedule_packet(Instant::now(), length, &conditions) {
+                    let _ = sender.send((time, buffer[..length].to_vec()));
+                }
+            }
+        });
+        std::thread::spawn(move || {
+            for (time, packet) in receiver {
+                std::thread::sleep(time.saturating_duration_since(Instant::now()));
+                let _ = destination.send(&packet);
+            }
+        });
+    }
+}
+
+/// One direction's drop-tail queue, which holds two round trips.
+struct Queue {
+    /// When the last accepted packet leaves.
+    idle_time: Instant,
+    rng: ChaCha8Rng,
+}
+
+impl Queue {
+    /// Returns the packet's arrival time, or `None` if it is dropped or lost.
+    fn schedule_packet(&mut self, now: Instant, length: usize, conditions: &LinkConditions) -> Option<Instant> {
+        let capacity = conditions.compute_transfer_time(MIN_QUEUE_BYTES).max(2 * conditions.get_min_round_trip());
+        if self.idle_time > now + capacity {
+            return None;
+        }
+        self.idle_time = self.idle_time.max(now) + conditions.compute_transfer_time(length as f64);
+        let delay = Duration::from_secs_f64(self.rng.random_range(conditions.round_trip_ms.clone()) / 2e3);
+        (!self.rng.random_bool(conditions.loss_share)).then_some(self.idle_time + delay)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_leaves_at_the_bandwidth_and_overflows_the_queue() {
+        let (now, conditions) = (Instant::now(), LinkProfile::Good.into());
+        let mut queue = Queue { idle_time: now, rng: ChaCha8Rng::seed_from_u64(1) };
+        let times: Vec<_> = (0..1000).filter_map(|_| queue.schedule_packet(now, 1250, &conditions)).collect();
+        // A packet takes 0.2 ms at 50 Mbit/s, and the queue holds 80 ms.
+        assert_eq!(times.len(), 401);
+        assert_eq!([times[0] - now, times[400] - now], [20_200, 100_200].map(Duration::from_micros));
+    }
+}
