@@ -66,7 +66,7 @@ fn members_are_managed_by_name() -> Result<()> {
     run_text(phone, &["feed", "revoke", feed, "赵敏"])?;
     assert_eq!(phone.api.list_members(feed)?.len(), 1);
     fixture.harness.wait_until("the removed member is told", CONVERGENCE_TIMEOUT, || {
-        Ok(member_phone.run_command(&["log", "Garden"])?.stderr.contains("no role"))
+        Ok(member_phone.run_command(&["log", "Garden"])?.stderr.contains("You were removed"))
     })?;
 
     let contact = run_text(member_phone, &["contact"])?;
