@@ -47,7 +47,8 @@ impl IdempotentRequest {
     }
 }
 
-/// The age order of the stored results, for evicting the oldest.
+/// The age order of the stored results, for evicting the oldest. The first new result reads it, so a start does not.
+#[derive(Default)]
 pub(super) struct IdempotencyKeys {
     /// The key hash and post count of each result, by sequence number.
     results: BTreeMap<u64, ([u8; 32], usize)>,
@@ -55,7 +56,7 @@ pub(super) struct IdempotencyKeys {
 }
 
 impl IdempotencyKeys {
-    pub fn load(store: &Store) -> Self {
+    fn load(store: &Store) -> Self {
         let records = RESULTS.list(store).into_iter();
         let results: BTreeMap<_, _> =
             records.map(|(hash, record)| (record.sequence, (hash, record.ids.len()))).collect();
@@ -63,6 +64,9 @@ impl IdempotencyKeys {
     }
 
     pub fn record_result(&mut self, store: &mut Store, request: IdempotentRequest, ids: &[PostId]) {
+        if self.results.is_empty() {
+            *self = Self::load(store);
+        }
         let sequence = self.results.last_key_value().map_or(0, |(last, _)| last + 1);
         let record = ResultRecord { sequence, content_hash: request.content_hash, ids: ids.to_vec() };
         RESULTS.put(store, &request.key_hash, &record);

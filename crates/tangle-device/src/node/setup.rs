@@ -11,9 +11,7 @@ use tangle_sync::Time;
 
 use super::publish::check_name;
 use super::values::Setting;
-use super::{
-    Context, DeviceNode, IMPORT_SOURCE, LinkGrant, NodeOptions, apps, damage, gateway, idempotency, invite, peer,
-};
+use super::{Context, DeviceNode, IMPORT_SOURCE, LinkGrant, NodeOptions, apps, damage, gateway, invite, peer};
 use crate::error::DiskError;
 use crate::profile::ProfileRecord;
 use crate::view::find_key;
@@ -182,6 +180,7 @@ impl DeviceNode {
     pub fn open(mut store: Store, secret_key: SecretKey, options: NodeOptions) -> Result<Self> {
         store.track_appends();
         let record = load_device_record(&mut store, secret_key.public_key())?;
+        store.set_own_identity(&record.identity);
         if let Err(StoreError::Damaged { .. }) =
             store.read_graph(&record.identity, |log| log.list_identity_posts(&record.identity))
         {
@@ -200,7 +199,7 @@ impl DeviceNode {
             outbox: super::outbox::Outbox::load(&mut context),
             audit: Default::default(),
             damage_log: damage::DamageLog::new(context.get_store()),
-            idempotency: idempotency::IdempotencyKeys::load(context.get_store()),
+            idempotency: Default::default(),
             notices: Default::default(),
             rename: super::rename::Rename::load(context.get_store()),
             gateway: gateway::Gateway::load(&mut context, options.is_online),

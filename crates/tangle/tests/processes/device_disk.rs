@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use tangle_harness::Result;
 
-use crate::support::{assert_contains, create_harness};
+use crate::support::{assert_contains, copy_directory, create_harness};
 
 /// Runs the commands on a full copy of the data directory `$1` at `$2`, and then with free space again.
 const FULL_DISK_SCRIPT: &str = r#"
@@ -62,6 +62,34 @@ fn log_export_and_unfollow_work_on_a_full_disk() -> Result<()> {
     }
     other.run_json(&["import", export.to_str().unwrap()])?;
     other.api.get_feed(&other_feed).map(drop)
+}
+
+#[test]
+fn damage_to_the_start_of_the_log_is_reported_and_repaired() -> Result<()> {
+    let harness = create_harness()?;
+    let network = harness.start_network(3)?;
+    let mut phone = harness.create_device("phone");
+    phone.init_identity("Wu Lin", Some(&network))?;
+    phone.run_json(&["feed", "create", "Garden"])?;
+    phone.run_json(&["post", "Garden", "text"])?;
+    phone.run_json(&["sync"])?;
+    let (backup, export) = (harness.allocate_path("backup"), harness.allocate_path("export"));
+    copy_directory(&phone.data_directory, &backup);
+    for offset in (20..2048).step_by(230) {
+        phone.wipe()?;
+        copy_directory(&backup, &phone.data_directory);
+        let segment = phone.data_directory.join("store/00000001.log");
+        let mut bytes = std::fs::read(&segment)?;
+        bytes[offset] ^= 4;
+        std::fs::write(&segment, bytes)?;
+        eprintln!("offset {offset}");
+        assert_contains(&phone.run_command(&["doctor"])?.stdout, "damaged");
+        phone.run_json(&["sync"])?;
+        phone.run_json(&["export", "--force", export.to_str().unwrap()])?;
+        assert_eq!(phone.run_json(&["log", "Garden"])?["posts"][0]["text"], "text");
+        assert_contains(&phone.run_command(&["doctor"])?.stdout, "damaged");
+    }
+    Ok(())
 }
 
 fn list_file_names(directory: &Path) -> Vec<std::ffi::OsString> {

@@ -37,7 +37,6 @@ struct UnreadTangle {
 pub(super) struct Outbox {
     /// None is empty.
     tangles: BTreeMap<TangleId, TangleOutbox>,
-    /// Never iterated, so its order affects nothing.
     locations: HashMap<PostId, (TangleId, u32)>,
     /// The stored bounds of every tangle with own posts.
     bounds: BTreeMap<TangleId, Option<Bounds>>,
@@ -146,6 +145,7 @@ impl Outbox {
             Ok(posts) => {
                 let needs_bounds = !has_bounds && !posts.is_empty();
                 self.add_posts(tangle, posts);
+                self.remove_released_posts(context, tangle);
                 if needs_bounds || self.are_bounds_lagging(&tangle, range.end) {
                     self.tighten_bounds(context, tangle, range.end);
                 }
@@ -248,16 +248,20 @@ impl Outbox {
 
     fn try_read_tangle(&mut self, context: &mut Context, tangle: TangleId) -> Result<()> {
         let bounds = self.bounds.get(&tangle).cloned().flatten().unwrap_or_default();
-        let (posts, held_posts) = context.read_own_posts(&tangle, |graph, is_local| {
+        let (posts, mut held_posts) = context.read_own_posts(&tangle, |graph, is_local| {
             let held = graph.list_held_posts().into_iter();
             let held = held.filter(|post| post.tangle() == tangle && is_local(&post.header().key));
             (
                 bounds.list_ranges(graph).map(|range| list_own_posts(graph, range, is_local)),
-                BTreeMap::from_iter(held.map(|post| (post.id(), post.header().timestamp))),
+                BTreeMap::from_iter(held.map(|post| (post.id(), Some(post.header().timestamp)))),
             )
         })?;
-        for post in self.tangles.remove(&tangle).unwrap_or_default().posts.values() {
-            self.locations.remove(&post.id);
+        // A post whose key proof is lost has no known author, and may be an own one.
+        let incomplete = context.get_store().list_incomplete_posts(&tangle).into_iter();
+        let incomplete = incomplete.filter(|post| post.get_author().is_none_or(|(_, key)| context.is_local_key(&key)));
+        held_posts.extend(incomplete.map(|post| (post.id(), None)));
+        if self.tangles.remove(&tangle).is_some() {
+            self.locations.retain(|_, location| location.0 != tangle);
         }
         if !held_posts.is_empty() {
             self.tangles.entry(tangle).or_default().held_posts = held_posts;
@@ -281,6 +285,22 @@ impl Outbox {
         }
     }
 
+    /// Forgets the held posts that are back in the log.
+    fn remove_released_posts(&mut self, context: &mut Context, tangle: TangleId) {
+        let Some(outbox) = self.tangles.get_mut(&tangle).filter(|outbox| !outbox.held_posts.is_empty()) else { return };
+        let released = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
+            Vec::from_iter(outbox.held_posts.keys().filter(|id| graph.get_index(id).is_some()).copied())
+        });
+        match released {
+            Ok(ids) if ids.len() == outbox.get_count() => {
+                self.tangles.remove(&tangle);
+                self.changed_tangles.insert(tangle);
+            }
+            Ok(ids) => ids.iter().for_each(|id| _ = outbox.held_posts.remove(id)),
+            Err(error) => self.mark_unread(tangle, context.get_store().get_durable_count(&tangle), error.into()),
+        }
+    }
+
     /// `posts` ascend by log index.
     fn add_posts(&mut self, tangle: TangleId, posts: Vec<(u32, UnsavedPost)>) {
         if posts.is_empty() {
@@ -290,7 +310,6 @@ impl Outbox {
         self.locations.reserve(posts.len());
         for (index, post) in &posts {
             self.locations.insert(post.id, (tangle, *index));
-            outbox.held_posts.remove(&post.id);
         }
         if outbox.posts.is_empty() {
             // Building from sorted entries is several times faster than inserting them.

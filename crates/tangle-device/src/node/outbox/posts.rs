@@ -19,8 +19,8 @@ pub(super) struct UnsavedPost {
 pub(super) struct TangleOutbox {
     /// By log index.
     pub posts: BTreeMap<u32, UnsavedPost>,
-    /// The timestamps of the own posts that are outside the log, because damage has taken an ancestor.
-    pub held_posts: BTreeMap<PostId, u64>,
+    /// The own posts that are outside the log, because damage has taken an ancestor, with their timestamps if known.
+    pub held_posts: BTreeMap<PostId, Option<u64>>,
     /// Asked for again until it is saved, so that a long upload under constant publishing still yields receipts.
     oldest_requested_index: Option<u32>,
 }
@@ -32,7 +32,7 @@ impl TangleOutbox {
 
     pub fn get_oldest_timestamp(&self) -> Option<u64> {
         let first = self.posts.values().next().map(|post| post.timestamp);
-        first.or_else(|| self.held_posts.values().min().copied())
+        first.or_else(|| self.held_posts.values().flatten().min().copied())
     }
 
     /// Returns the smallest range of log entries that has all of `posts`.
