@@ -135,7 +135,8 @@ impl Sender {
     }
 
     fn has_sent_queue(&self) -> bool {
-        self.announcement != Announcement::Refused && self.queue.is_empty()
+        let may_release_withheld = matches!(self.access, AccessCheck::Stale(_)) && !self.withheld.is_empty();
+        self.announcement != Announcement::Refused && self.queue.is_empty() && !may_release_withheld
     }
 }
 
