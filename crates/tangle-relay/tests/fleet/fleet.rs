@@ -53,14 +53,14 @@ pub fn get_tangle(index: usize) -> TangleId {
 impl Fleet {
     /// Creates a network of `relay_count` relays, none of which runs.
     pub fn create(relay_count: usize) -> Self {
-        Self::create_in_zones(relay_count, 1)
+        Self::create_with(relay_count, 1, NetworkOptions::default())
     }
 
     /// Like [`Self::create`], with each relay in the zone of its index modulo `zone_count`.
-    pub fn create_in_zones(relay_count: usize, zone_count: usize) -> Self {
+    pub fn create_with(relay_count: usize, zone_count: usize, options: NetworkOptions) -> Self {
         let create_info = |index| RelayInfo { zone: "z".repeat(index % zone_count), ..create_relay_info(index) };
         let roster = Roster { version: 1, relays: (0..relay_count).map(create_info).collect() };
-        let mut network = Network::new(1, NetworkOptions::default());
+        let mut network = Network::new(1, options);
         let hosts = roster.relays.iter().map(|relay| network.add_host(&relay.address)).collect();
         let roster = SignedRoster::sign(roster, &create_key(2, 0)).unwrap();
         let disks = (0..relay_count).map(|_| Arc::default()).collect();
@@ -77,15 +77,17 @@ impl Fleet {
 
     /// Starts `relay_count` relays, and runs until all are ready.
     pub fn start(relay_count: usize) -> Self {
-        Self::start_in_zones(relay_count, 1)
+        let mut fleet = Self::create(relay_count);
+        fleet.start_relays();
+        fleet
     }
 
-    pub fn start_in_zones(relay_count: usize, zone_count: usize) -> Self {
-        let mut fleet = Self::create_in_zones(relay_count, zone_count);
-        (0..relay_count).for_each(|index| fleet.start_relay(index));
-        fleet.wait_until(|fleet| (0..relay_count).all(|index| fleet.get_node(index).find_problem().is_none()));
-        fleet.network.run_for(Duration::from_secs(1));
-        fleet
+    pub fn start_relays(&mut self) {
+        (0..self.hosts.len()).for_each(|index| self.start_relay(index));
+        for index in 0..self.hosts.len() {
+            self.wait_until(|fleet| fleet.get_node(index).find_problem().is_none());
+        }
+        self.network.run_for(Duration::from_secs(1));
     }
 
     /// Signs the next roster, and gives it to the running relays.

@@ -9,3 +9,4 @@ mod reads;
 mod repair;
 mod repair_cost;
 mod rosters;
+mod slow_relays;

@@ -72,7 +72,8 @@ fn a_feed_is_not_current_while_two_homes_are_behind_a_partition() {
 
 #[test]
 fn replaced_disks_count_as_complete_while_two_other_relays_stay_absent() {
-    let mut fleet = Fleet::start_in_zones(12, 3);
+    let mut fleet = Fleet::create_with(12, 3, Default::default());
+    fleet.start_relays();
     let (author, feeds) = fleet.start_author(60);
     feeds.iter().for_each(|&feed| _ = fleet.publish_post(author, feed, 200));
     fleet.wait_until_saved(author);
