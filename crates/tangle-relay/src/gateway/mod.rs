@@ -40,6 +40,7 @@ pub(crate) struct Gateway {
     closed_connections: Vec<ConnectionId>,
     routes: RouteTable,
     fan_out: FanOut,
+    hedge_timers: std::collections::VecDeque<(Duration, routes::RouteId)>,
     vote_requests: VoteRequests,
     /// While set, sessions wait for the first links, so that they are not routed to substitutes.
     start_timeout: Option<Duration>,
@@ -76,7 +77,11 @@ impl Gateway {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.start_timeout.into_iter().chain(self.fan_out.get_next_timeout()).min()
+        self.start_timeout
+            .into_iter()
+            .chain(self.fan_out.get_next_timeout())
+            .chain(self.hedge_timers.front().map(|timer| timer.0))
+            .min()
     }
 
     /// Makes sessions wait until the links are up, as after a start.
@@ -141,6 +146,11 @@ impl Gateway {
     /// Moves channels, authentications and mailbox watches away from relays that no longer serve them.
     pub fn flush(&mut self, context: &mut Context) {
         self.vote_requests.send_requests(context);
+        while let Some((_, id)) = self.hedge_timers.pop_front_if(|timer| timer.0 <= context.now.monotonic) {
+            for route in self.routes.hedge_route(id) {
+                self.close_route(context, route, Some(CloseReason::Resync), true);
+            }
+        }
         if let Some(timeout) = self.start_timeout {
             let mesh = &context.mesh;
             if context.now.monotonic < timeout && !mesh.list_other_relays().all(|relay| mesh.is_resolved(relay)) {

@@ -36,6 +36,8 @@ pub(super) struct Route {
     pub uploaded_bytes: u32,
     /// Whether the device's authentication is outstanding, so that it may be sent nothing from the home.
     pub is_speculative: bool,
+    /// Whether the home has sent `Synced`.
+    pub is_answered: bool,
     /// The index in the subscription's `followers`.
     follower_index: u32,
 }
@@ -99,6 +101,8 @@ impl Subscription {
 pub(super) struct RouteTable {
     routes: HashMap<RouteId, Route>,
     subscriptions: HashMap<TangleId, Subscription>,
+    /// The home that last missed the hedging delay, for each tangle.
+    late_servers: HashMap<TangleId, RelayId>,
 }
 
 impl RouteTable {
@@ -120,7 +124,10 @@ impl RouteTable {
     ) -> RouteId {
         let subscription = self.subscriptions.entry(tangle).or_insert_with(|| {
             let mut homes = CachedHomes::default();
-            let server = mesh.choose_server(&tangle.0, &mut homes);
+            let late_server = self.late_servers.get(&tangle);
+            let other =
+                late_server.and_then(|late| mesh.list_active(&tangle.0, &mut homes).into_iter().find(|id| id != late));
+            let server = other.unwrap_or_else(|| mesh.choose_server(&tangle.0, &mut homes));
             let link = mesh.get_link(server).expect("only linked relays are chosen").connection;
             Subscription { server, link, homes, followers: Vec::with_capacity(1), full_time: Duration::ZERO }
         });
@@ -142,6 +149,7 @@ impl RouteTable {
                 traffic: Traffic::Upload,
                 uploaded_bytes: 0,
                 is_speculative: false,
+                is_answered: false,
                 follower_index,
             },
         );
@@ -164,6 +172,14 @@ impl RouteTable {
             self.subscriptions.remove(&route.tangle);
         }
         Some(route)
+    }
+
+    /// Returns all routes of the tangle if the route `id` has no answer, and makes their successors use another home.
+    pub fn hedge_route(&mut self, id: RouteId) -> Vec<RouteId> {
+        let Some(route) = self.routes.get(&id).filter(|route| !route.is_answered) else { return Vec::new() };
+        let subscription = &self.subscriptions[&route.tangle];
+        self.late_servers.insert(route.tangle, subscription.server);
+        subscription.list_routes().collect()
     }
 
     pub fn set_delivery(&mut self, id: RouteId, delivery: Delivery) {
