@@ -19,6 +19,7 @@ mod options;
 mod placement;
 mod replication;
 mod server;
+mod slowness;
 mod status;
 mod values;
 
@@ -28,5 +29,6 @@ pub use node::RelayNode;
 pub use options::RelayOptions;
 pub use placement::list_homes;
 pub use server::{RelayServer, ServerError, back_up_relay, check_relay};
-pub use status::{Counters, RelayStatus};
+pub use slowness::SlowResource;
+pub use status::{Counters, DuplicateRelay, RelayStatus};
 pub use tangle_sync::is_clock_wrong;

@@ -66,6 +66,32 @@ pub const MIN_CONCURRENT_DIALS: usize = 32;
 /// The send queue size of a link from which a gateway refuses new channels and uploads.
 pub const MAX_LINK_QUEUE_BYTES: usize = 16 << 20;
 
+/// A relay probes this many others in each tick, until it has had no device traffic for the timeout.
+pub const PROBES_PER_TICK: usize = 12;
+pub const PROBE_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+pub const MAX_UNANSWERED_PROBES: usize = 16;
+/// The bounds of the number of devices that a gateway pings in each tick, and for how long it keeps to one.
+pub const MIN_PANEL_SIZE: usize = 4;
+pub const MAX_PANEL_SIZE: usize = 8;
+pub const PANEL_MEMBERSHIP_TIME: Duration = Duration::from_secs(16);
+/// A round trip is late if it exceeds the typical one by this much, and twofold.
+pub const LATE_ROUND_TRIP_MARGIN: Duration = Duration::from_millis(50);
+/// A commit is late if it takes this long, and a tick if it runs this long after its time.
+pub const LATE_COMMIT_TIME: Duration = Duration::from_millis(150);
+pub const LATE_TICK_TIME: Duration = Duration::from_millis(250);
+/// A relay is slow once delays have recurred for this long, each within the gap of the one before.
+pub const SLOW_DETECTION_TIME: Duration = Duration::from_millis(600);
+pub const MAX_DELAY_GAP: Duration = Duration::from_millis(1200);
+/// The bounds of the time for which a relay counts as slow after its last delay.
+pub const MIN_SLOW_HOLD_TIME: Duration = Duration::from_secs(30);
+pub const MAX_SLOW_HOLD_TIME: Duration = Duration::from_secs(1800);
+/// A second process with a relay's key is forgotten once it has not dialled in for this long.
+pub const DUPLICATE_EXPIRY: Duration = Duration::from_secs(10);
+/// The time for which an operator's command holds the next roster version.
+pub const ROSTER_RESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
+/// The bytes of a new roster that a gateway sends to idle devices in each tick.
+pub const ROSTER_BYTES_PER_TICK: usize = 128 << 10;
+
 /// The largest frame of a device, which leaves room for the gateway's own headers.
 pub const MAX_DEVICE_FRAME_BYTES: usize = MAX_FRAME_BYTES - (32 << 10);
 /// A starting gateway waits at most this long for its links before it routes devices.

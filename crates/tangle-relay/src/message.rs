@@ -8,6 +8,7 @@ use tangle_core::{IdentityId, PostId, PublicKey, Receipt, SignedRoster, TangleId
 use tangle_sync::{Features, MailboxId, MailboxRemoval, Reader, Refusal};
 
 use crate::replication::RepairMessage;
+use crate::slowness::SlowResource;
 use crate::status::RelayStatus;
 
 /// A gateway's name for one device connection.
@@ -41,6 +42,16 @@ pub(crate) enum RelayMessage {
     /// From the operator: the network is new, so the relays that are unreachable have no posts.
     Bootstrap,
     Mailbox(MailboxRepair),
+    Probe,
+    ProbeAnswer {
+        /// The median of the sender's round trips to the other relays.
+        typical_round_trip: Option<Duration>,
+    },
+    /// From the operator, before it signs the roster `version`. The status names the reservation that the relay holds.
+    ReserveRoster {
+        version: u64,
+        reservation_id: u64,
+    },
     /// The sender's uncorrected wall clock.
     Clock {
         unix_ms: u64,
@@ -59,6 +70,14 @@ pub(crate) struct Health {
     pub is_caught_up: bool,
     /// Whether a damaged record has cost posts that are not fetched again yet.
     pub has_damage: bool,
+    pub slow_resource: Option<SlowResource>,
+}
+
+impl Health {
+    /// A gateway needs no disk.
+    pub fn is_slow_gateway(&self) -> bool {
+        self.slow_resource.is_some_and(|resource| resource != SlowResource::Disk)
+    }
 }
 
 /// From a gateway to a home, on behalf of a device.

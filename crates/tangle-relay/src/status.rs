@@ -1,7 +1,12 @@
 //! What a relay reports about itself, to `tangle network status` and as metrics.
 
+use std::net::IpAddr;
+
 use serde::{Deserialize, Serialize};
+use tangle_core::PublicKey;
 use tangle_sync::Refusal;
+
+use crate::slowness::SlowResource;
 
 /// A relay's state at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -9,6 +14,14 @@ pub struct RelayStatus {
     pub roster_version: u64,
     /// Why the relay is not ready, or `None` if it is.
     pub problem: Option<String>,
+    /// Whether the relay's commits succeed.
+    pub is_writable: bool,
+    pub slow_resource: Option<SlowResource>,
+    /// The names of the configured limits at which the relay refuses all devices' requests.
+    pub reached_limits: Vec<String>,
+    pub duplicates: Vec<DuplicateRelay>,
+    /// The operator's command that may sign the next roster.
+    pub roster_reservation_id: Option<u64>,
     /// False for a new, restored, rolled-back or damaged disk, until the relay has fetched all that it may have lost.
     #[serde(rename = "has_kept_disk")]
     pub is_store_complete: bool,
@@ -48,6 +61,13 @@ pub struct RelayStatus {
     pub counters: Counters,
 }
 
+/// A second process that runs with the key of a relay.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DuplicateRelay {
+    pub key: PublicKey,
+    pub remote_ip: IpAddr,
+}
+
 /// Totals since the relay started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
@@ -57,6 +77,8 @@ pub struct Counters {
     pub receipt_count: u64,
     pub refusal_count: u64,
     pub slow_consumer_count: u64,
+    /// Devices that were sent to other relays because this one was slow.
+    pub shed_session_count: u64,
     pub lost_link_count: u64,
     pub repair_count: u64,
     pub handoff_count: u64,

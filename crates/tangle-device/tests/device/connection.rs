@@ -52,6 +52,12 @@ fn a_frozen_relay_costs_a_reconnect_one_stagger_and_its_own_devices_under_5_s() 
     let detection = world.wait_until(phone, |node| !node.is_current());
     let failover = detection + world.wait_until(phone, |node| node.is_current());
     assert!(failover < Duration::from_secs(3), "{failover:?}");
+    world.network.set_paused(gateway, false);
+    world.network.run_for(Duration::from_secs(10));
+    let gateway = world.find_gateway(phone);
+    world.set_online(phone, false);
+    world.network.set_paused(gateway, true);
+    world.network.run_for(Duration::from_secs(10));
     let reconnect = |_| {
         world.set_online(phone, false);
         world.set_online(phone, true);
@@ -102,6 +108,7 @@ fn a_gateway_that_never_answers_costs_a_reconnect_about_1_s() {
     let mut world = World::start();
     let phone = world.add_person();
     let gateway = world.find_gateway(phone);
+    world.set_online(phone, false);
     drop(world.network.stop_node(gateway, Stop::Kill));
     world.network.start_node(gateway, SecretKey::from_bytes([99; 32]).public_key(), MuteRelay);
     world.network.run_for(Duration::from_secs(10));

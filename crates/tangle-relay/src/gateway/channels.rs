@@ -98,7 +98,6 @@ impl Gateway {
             return Err(refusal);
         }
         session.routes.insert(device.number, route);
-        self.hedge_timers.push_back((context.now.monotonic + Duration::from_millis(120), route));
         if let Some((server, homes)) = self.routes.find_relays(context.mesh, &open.tangle) {
             self.vote_requests.add_read(context.mesh, (&open.tangle, homes), (server, route.number));
         }
@@ -148,10 +147,6 @@ impl Gateway {
     pub fn forward_to_device(&mut self, context: &mut Context, channel: ChannelId, body: &Bytes) -> bool {
         let id = RouteId { link: channel.connection, number: channel.number };
         let Some(&mut Route { device, is_speculative, .. }) = self.routes.get_route(id) else { return false };
-        if let (Ok(ChannelMessage::Synced(_)), Some(route)) = (ChannelMessage::decode(body), self.routes.get_route(id))
-        {
-            route.is_answered = true;
-        }
         if is_speculative {
             self.hold_message(context, id, body);
             return true;

@@ -7,28 +7,32 @@
 mod channels;
 mod delivery;
 mod fan_out;
+mod panel;
 mod rate_limit;
 mod requests;
+mod rerouting;
+mod roster;
 mod routes;
 mod session;
 mod speculation;
 mod votes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use tangle_sync::{CloseReason, ConnectionId, ControlMessage, Frame, RefusalCode, send_control_message};
+use tangle_sync::{ConnectionId, ControlMessage, Frame, RefusalCode};
 
 use self::fan_out::FanOut;
+use self::panel::DevicePanel;
 use self::rate_limit::RateLimiter;
 pub(crate) use self::rate_limit::get_limited_address;
+use self::rerouting::FleetChanges;
 use self::routes::RouteTable;
 use self::session::Session;
 use self::votes::VoteRequests;
 use crate::context::Context;
 use crate::limits::{GATEWAY_START_TIMEOUT, MAX_DEVICE_FRAME_BYTES, POLICY_RETRY_DELAY};
-use crate::placement::RelayId;
 
 #[derive(Default)]
 pub(crate) struct Gateway {
@@ -40,13 +44,14 @@ pub(crate) struct Gateway {
     closed_connections: Vec<ConnectionId>,
     routes: RouteTable,
     fan_out: FanOut,
-    hedge_timers: std::collections::VecDeque<(Duration, routes::RouteId)>,
     vote_requests: VoteRequests,
     /// While set, sessions wait for the first links, so that they are not routed to substitutes.
     start_timeout: Option<Duration>,
-    /// The relays whose link was lost since the last rerouting. A new link has none of the old one's state.
-    lost_relays: BTreeSet<RelayId>,
-    is_rerouting_due: bool,
+    changes: FleetChanges,
+    pub panel: DevicePanel,
+    is_shedding: bool,
+    /// The sessions that may lack the newest roster.
+    roster_recipients: Vec<ConnectionId>,
     /// The size of all devices' send queues at the last check, and the bytes fanned out since.
     send_queue_bytes: usize,
     unchecked_bytes: usize,
@@ -77,11 +82,7 @@ impl Gateway {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.start_timeout
-            .into_iter()
-            .chain(self.fan_out.get_next_timeout())
-            .chain(self.hedge_timers.front().map(|timer| timer.0))
-            .min()
+        self.start_timeout.into_iter().chain(self.fan_out.get_next_timeout()).min()
     }
 
     /// Makes sessions wait until the links are up, as after a start.
@@ -105,6 +106,7 @@ impl Gateway {
         let Some(frame) = self.defer_frame(context, connection, frame, length) else { return };
         match frame {
             Frame::Channel { channel, body } if !channel.is_opener => self.forward_to_home(context, channel, &body),
+            Frame::Control(ControlMessage::Pong) => self.panel.handle_pong(context.now.monotonic, connection),
             Frame::Control(message) => self.handle_request(context, connection, message, length),
             Frame::Unknown => {}
             _ => self.refuse_session(
@@ -117,62 +119,32 @@ impl Gateway {
         }
     }
 
-    /// Ends the channels that ran over a lost link. Their devices open them again, and reach another home.
-    pub fn handle_link_down(&mut self, context: &mut Context, relay: RelayId) {
-        self.lost_relays.insert(relay);
-        self.is_rerouting_due = true;
-        for route in self.routes.list_routes_through(relay) {
-            self.close_route(context, route, Some(CloseReason::Resync), false);
-        }
-    }
-
-    pub fn handle_view_change(&mut self) {
-        self.is_rerouting_due = true;
-    }
-
-    /// Sends a new roster to all devices, and applies changed options to them.
-    pub fn review_sessions(&mut self, context: &mut Context, has_new_roster: bool) {
-        let roster = ControlMessage::Roster(context.mesh.get_roster().clone());
+    /// Ends the sessions that the options or the roster no longer permit.
+    pub fn apply_policy(&mut self, context: &mut Context) {
         for connection in self.list_sessions() {
-            if has_new_roster {
-                send_control_message(context.io, connection, &roster);
-            }
             if let Err(refusal) = session::check_policy(context, self.sessions[&connection].identity) {
                 self.close_with_refusal(context, connection, refusal);
             }
         }
     }
 
-    /// Moves channels, authentications and mailbox watches away from relays that no longer serve them.
     pub fn flush(&mut self, context: &mut Context) {
-        self.vote_requests.send_requests(context);
-        while let Some((_, id)) = self.hedge_timers.pop_front_if(|timer| timer.0 <= context.now.monotonic) {
-            for route in self.routes.hedge_route(id) {
-                self.close_route(context, route, Some(CloseReason::Resync), true);
-            }
-        }
         if let Some(timeout) = self.start_timeout {
             let mesh = &context.mesh;
             if context.now.monotonic < timeout && !mesh.list_other_relays().all(|relay| mesh.is_resolved(relay)) {
                 return;
             }
-            (self.start_timeout, self.is_rerouting_due) = (None, true);
+            (self.start_timeout, self.changes.affects_all) = (None, true);
         }
-        if !std::mem::take(&mut self.is_rerouting_due) {
-            return;
-        }
-        for route in self.routes.list_obsolete_routes(context.mesh) {
-            self.close_route(context, route, Some(CloseReason::Resync), true);
-        }
-        let lost_relays = std::mem::take(&mut self.lost_relays);
-        for connection in self.list_sessions() {
-            self.reroute_session(context, connection, &lost_relays);
-        }
+        self.reroute_sessions(context);
+        self.vote_requests.send_requests(context);
     }
 
     /// Enforces the timeouts of sessions and the bounds of their send queues.
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.expire_pending_sessions(context);
+        self.update_shedding(context);
+        self.send_paced_rosters(context);
         self.check_send_queues(context, 1);
     }
 

@@ -1,8 +1,9 @@
 //! The table of proxied channels, laid out for the fan-out loop.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tangle_core::TangleId;
 use tangle_sync::{ChannelId, ConnectionId};
 
@@ -36,8 +37,6 @@ pub(super) struct Route {
     pub uploaded_bytes: u32,
     /// Whether the device's authentication is outstanding, so that it may be sent nothing from the home.
     pub is_speculative: bool,
-    /// Whether the home has sent `Synced`.
-    pub is_answered: bool,
     /// The index in the subscription's `followers`.
     follower_index: u32,
 }
@@ -92,6 +91,11 @@ impl Subscription {
         routes.filter(|(follower, _)| follower.delivery == Delivery::Held).map(|(_, route)| route).collect()
     }
 
+    fn is_provisional(&mut self, mesh: &Mesh, tangle: &TangleId) -> bool {
+        let is_home = mesh.get_homes(&tangle.0, &mut self.homes).contains(&self.server);
+        !is_home || !mesh.is_available(self.server) || mesh.is_avoided(self.server)
+    }
+
     fn list_routes(&self) -> impl Iterator<Item = RouteId> {
         self.followers.iter().map(|follower| RouteId { link: self.link, number: follower.route_number })
     }
@@ -99,19 +103,21 @@ impl Subscription {
 
 #[derive(Default)]
 pub(super) struct RouteTable {
-    routes: HashMap<RouteId, Route>,
+    /// By the two parts of their IDs.
+    routes: HashMap<ConnectionId, HashMap<u64, Route>>,
+    route_count: usize,
+    /// The subscribed tangles that the return of any relay may give a better server.
+    provisional_tangles: HashSet<TangleId>,
     subscriptions: HashMap<TangleId, Subscription>,
-    /// The home that last missed the hedging delay, for each tangle.
-    late_servers: HashMap<TangleId, RelayId>,
 }
 
 impl RouteTable {
     pub fn get_route_count(&self) -> usize {
-        self.routes.len()
+        self.route_count
     }
 
     pub fn get_route(&mut self, id: RouteId) -> Option<&mut Route> {
-        self.routes.get_mut(&id)
+        self.routes.get_mut(&id.link)?.get_mut(&id.number)
     }
 
     /// Adds a route for `device`. `allocate_number` names its channel on the chosen link.
@@ -124,10 +130,7 @@ impl RouteTable {
     ) -> RouteId {
         let subscription = self.subscriptions.entry(tangle).or_insert_with(|| {
             let mut homes = CachedHomes::default();
-            let late_server = self.late_servers.get(&tangle);
-            let other =
-                late_server.and_then(|late| mesh.list_active(&tangle.0, &mut homes).into_iter().find(|id| id != late));
-            let server = other.unwrap_or_else(|| mesh.choose_server(&tangle.0, &mut homes));
+            let server = mesh.choose_server(&tangle.0, &mut homes);
             let link = mesh.get_link(server).expect("only linked relays are chosen").connection;
             Subscription { server, link, homes, followers: Vec::with_capacity(1), full_time: Duration::ZERO }
         });
@@ -140,8 +143,12 @@ impl RouteTable {
             route_number: id.number,
             delivery: Delivery::Skipped,
         });
-        self.routes.insert(
-            id,
+        if follower_index == 0 && subscription.is_provisional(mesh, &tangle) {
+            self.provisional_tangles.insert(tangle);
+        }
+        self.route_count += 1;
+        self.routes.entry(id.link).or_default().insert(
+            id.number,
             Route {
                 device,
                 tangle,
@@ -149,7 +156,6 @@ impl RouteTable {
                 traffic: Traffic::Upload,
                 uploaded_bytes: 0,
                 is_speculative: false,
-                is_answered: false,
                 follower_index,
             },
         );
@@ -163,27 +169,25 @@ impl RouteTable {
     }
 
     pub fn remove_route(&mut self, id: RouteId) -> Option<Route> {
-        let route = self.routes.remove(&id)?;
+        let routes = self.routes.get_mut(&id.link)?;
+        let route = routes.remove(&id.number)?;
+        self.route_count -= 1;
         let followers = &mut self.subscriptions.get_mut(&route.tangle)?.followers;
         followers.swap_remove(route.follower_index as usize);
         if let Some(moved) = followers.get(route.follower_index as usize) {
-            self.routes.get_mut(&RouteId { number: moved.route_number, ..id })?.follower_index = route.follower_index;
+            routes.get_mut(&moved.route_number)?.follower_index = route.follower_index;
         } else if followers.is_empty() {
             self.subscriptions.remove(&route.tangle);
+            self.provisional_tangles.remove(&route.tangle);
+        }
+        if routes.is_empty() {
+            self.routes.remove(&id.link);
         }
         Some(route)
     }
 
-    /// Returns all routes of the tangle if the route `id` has no answer, and makes their successors use another home.
-    pub fn hedge_route(&mut self, id: RouteId) -> Vec<RouteId> {
-        let Some(route) = self.routes.get(&id).filter(|route| !route.is_answered) else { return Vec::new() };
-        let subscription = &self.subscriptions[&route.tangle];
-        self.late_servers.insert(route.tangle, subscription.server);
-        subscription.list_routes().collect()
-    }
-
     pub fn set_delivery(&mut self, id: RouteId, delivery: Delivery) {
-        if let Some(route) = self.routes.get(&id)
+        if let Some(route) = self.routes.get(&id.link).and_then(|routes| routes.get(&id.number))
             && let Some(subscription) = self.subscriptions.get_mut(&route.tangle)
         {
             subscription.followers[route.follower_index as usize].delivery = delivery;
@@ -195,20 +199,31 @@ impl RouteTable {
         self.subscriptions.get_mut(tangle).filter(|found| found.link == link)
     }
 
-    pub fn list_routes_through(&mut self, relay: RelayId) -> Vec<RouteId> {
-        self.list_routes_where(|_, subscription| subscription.server == relay)
+    /// Lists the routes over `link` in a deterministic order.
+    pub fn list_routes_on(&self, link: ConnectionId) -> Vec<RouteId> {
+        let numbers = self.routes.get(&link).into_iter().flat_map(HashMap::keys);
+        let mut routes: Vec<_> = numbers.map(|&number| RouteId { link, number }).collect();
+        routes.sort_unstable();
+        routes
     }
 
-    pub fn list_obsolete_routes(&mut self, mesh: &Mesh) -> Vec<RouteId> {
-        self.list_routes_where(|tangle, found| mesh.is_server_obsolete(found.server, &tangle.0, &mut found.homes))
-    }
-
-    /// Lists the routes of the matching subscriptions in a deterministic order.
-    fn list_routes_where(&mut self, mut is_match: impl FnMut(&TangleId, &mut Subscription) -> bool) -> Vec<RouteId> {
+    /// Lists the routes that must move after a change of `changed_relays`, or with `None` of all relays.
+    pub fn list_obsolete_routes(&mut self, mesh: &Mesh, changed_relays: Option<&BTreeSet<RelayId>>) -> Vec<RouteId> {
+        let mut tangles = std::mem::take(&mut self.provisional_tangles);
+        match changed_relays {
+            Some(relays) => {
+                let routes = relays.iter().filter_map(|&relay| self.routes.get(&mesh.get_link(relay)?.connection));
+                tangles.extend(routes.flat_map(HashMap::values).map(|route| route.tangle));
+            }
+            None => tangles.extend(self.subscriptions.keys()),
+        }
         let mut routes = Vec::new();
-        for (tangle, subscription) in &mut self.subscriptions {
-            if is_match(tangle, subscription) {
+        for tangle in tangles {
+            let Some(subscription) = self.subscriptions.get_mut(&tangle) else { continue };
+            if mesh.is_server_obsolete(subscription.server, &tangle.0, &mut subscription.homes) {
                 routes.extend(subscription.list_routes());
+            } else if subscription.is_provisional(mesh, &tangle) {
+                self.provisional_tangles.insert(tangle);
             }
         }
         routes.sort_unstable();

@@ -20,7 +20,7 @@ use crate::limits::{
     AUTHENTICATION_TIMEOUT, MAX_DEVICE_FRAME_BYTES, MAX_PENDING_BYTES, MAX_PENDING_SESSION_BYTES, MAX_PENDING_SESSIONS,
     MAX_RETAINED_PROOF_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY,
 };
-use crate::mesh::CachedHomes;
+use crate::mesh::{CachedHomes, Mesh};
 use crate::message::{RelayMessage, SessionRequest, SessionResponse};
 use crate::placement::{RelayId, RelaySet};
 
@@ -31,6 +31,8 @@ pub(super) struct Session {
     pub key: PublicKey,
     pub reserve: SessionReserve,
     pub salt: Salt,
+    /// The newest roster that the device has, or was sent.
+    pub roster_version: u64,
     pub identity: Option<IdentityId>,
     key_proof: Bytes,
     identity_homes: CachedHomes,
@@ -52,6 +54,19 @@ pub(super) struct Session {
     pub forwarded_receipt_counts: BTreeMap<ConnectionId, usize>,
 }
 
+impl Session {
+    /// Tells whether [`Gateway::reroute_session`] may have anything to do.
+    pub fn may_move(&mut self, mesh: &Mesh, lost: &BTreeSet<RelayId>) -> bool {
+        !self.mailboxes.is_empty() || self.needs_authenticator(mesh, lost)
+    }
+
+    fn needs_authenticator(&mut self, mesh: &Mesh, lost: &BTreeSet<RelayId>) -> bool {
+        self.authenticator.zip(self.identity).is_none_or(|(relay, identity)| {
+            lost.contains(&relay) || mesh.is_server_obsolete(relay, &identity.0, &mut self.identity_homes)
+        })
+    }
+}
+
 impl Gateway {
     pub fn open_session(
         &mut self,
@@ -66,6 +81,7 @@ impl Gateway {
             key: info.peer_key,
             reserve: SessionReserve::new(info.remote_ip, context.now.monotonic),
             salt,
+            roster_version,
             identity,
             key_proof,
             identity_homes: CachedHomes::default(),
@@ -83,10 +99,7 @@ impl Gateway {
         self.pending_bytes += proof_bytes;
         context.counters.session_count += 1;
         context.io.set_keepalive(connection, GATEWAY_KEEPALIVE);
-        // Even a relay that refuses the device tells it where the others are.
-        if roster_version < context.mesh.get_roster_version() {
-            send_control_message(context.io, connection, &ControlMessage::Roster(context.mesh.get_roster().clone()));
-        }
+        self.send_roster(context, connection);
         if let Err(refusal) = self.admit_session(context, connection, identity, proof_bytes) {
             return self.close_with_refusal(context, connection, refusal);
         }
@@ -114,6 +127,7 @@ impl Gateway {
         proof_bytes: usize,
     ) -> Result<(), Refusal> {
         check_policy(context, identity)?;
+        self.shed_session(context, connection);
         if proof_bytes > MAX_DEVICE_FRAME_BYTES {
             let reason = format!("a key proof of {proof_bytes} bytes exceeds the limit of {MAX_DEVICE_FRAME_BYTES}");
             return Err(context.create_refusal(RefusalCode::SizeLimit, reason, POLICY_RETRY_DELAY));
@@ -144,14 +158,10 @@ impl Gateway {
             }
             return;
         };
-        let homes = &mut session.identity_homes;
-        if session
-            .authenticator
-            .is_some_and(|relay| !lost.contains(&relay) && !context.mesh.is_server_obsolete(relay, &identity.0, homes))
-        {
+        if !session.needs_authenticator(context.mesh, lost) {
             return;
         }
-        let relay = context.mesh.choose_server(&identity.0, homes);
+        let relay = context.mesh.choose_server(&identity.0, &mut session.identity_homes);
         if let Some(previous) = session.authenticator.replace(relay) {
             send_request(context, previous, connection, SessionRequest::End);
             session.mailboxes.values_mut().for_each(|relays| relays.retain(|relay| *relay != previous));
@@ -214,6 +224,7 @@ impl Gateway {
             SessionResponse::MailboxMessage { mailbox, message } => ControlMessage::MailboxMessage { mailbox, message },
             SessionResponse::Refused(refusal) => ControlMessage::Refused(refusal),
         };
+        self.send_roster(context, connection);
         send_control_message(context.io, connection, &message);
         self.unchecked_connections.insert(connection);
     }
@@ -304,6 +315,7 @@ impl Gateway {
     }
 
     pub(super) fn close_with_refusal(&mut self, context: &mut Context, connection: ConnectionId, refusal: Refusal) {
+        self.send_roster(context, connection);
         send_control_message(context.io, connection, &ControlMessage::Refused(refusal));
         self.close_session(context, connection);
     }
@@ -313,6 +325,7 @@ impl Gateway {
         context.io.close(connection);
         self.closed_connections.push(connection);
         self.fan_out.drop_outboxes(connection);
+        self.panel.remove_member(connection);
         self.pending_sessions.remove(&connection);
         self.pending_bytes -= session.deferred_bytes;
         for &route in session.routes.values() {

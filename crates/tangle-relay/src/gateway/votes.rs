@@ -25,7 +25,10 @@ impl VoteRequests {
     ) {
         let Some(link) = mesh.get_link(server) else { return };
         let request = (mesh.get_key(server), *tangle, Ballot::Read(link.get_read_id(channel_number)));
-        for &home in homes.iter().filter(|&&home| home != server) {
+        let voters = || homes.iter().copied().filter(|&home| home != server);
+        let is_fast = |home| mesh.is_available(home) && mesh.get_health(home).is_caught_up && !mesh.is_avoided(home);
+        let has_fast_voter = voters().any(is_fast);
+        for home in voters().filter(|&home| !has_fast_voter || !mesh.is_avoided(home)) {
             self.requests.entry(home).or_default().push(request);
         }
     }

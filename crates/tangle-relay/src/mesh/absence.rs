@@ -28,9 +28,9 @@ pub(super) struct Absence {
 }
 
 impl Absence {
-    /// Gives the relay more time, since the local one has just started. A long absence continues.
+    /// Gives the relay more time, since the local one has just started. An earlier absence continues.
     pub fn restart(&mut self, now: Duration) {
-        if self.stage == AbsenceStage::Long {
+        if self.stage != AbsenceStage::None {
             return;
         }
         self.end(now);

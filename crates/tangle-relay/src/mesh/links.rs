@@ -6,11 +6,13 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Features, Io, Keepalive, send_relay_message};
 
+use super::duplicates::Verdict;
 use super::{Link, Mesh, MeshEvent, Peer};
 use crate::limits::{MAX_DIAL_DELAY, MIN_CONCURRENT_DIALS, MIN_DIAL_DELAY, SECONDARY_DIAL_DELAY};
 use crate::message::{Health, RelayMessage};
 use crate::options::RelayOptions;
 use crate::placement::RelayId;
+use crate::status::DuplicateRelay;
 
 impl Mesh {
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -127,6 +129,19 @@ impl Mesh {
         if peer.attempt.take_if(|attempt| *attempt == connection).is_none() && info.is_outbound {
             return false;
         }
+        if info.is_outbound {
+            peer.duplicates.record_outbound(incarnation);
+        } else {
+            let (times, connected) = ((now, options.link_timeout), peer.link.map(|link| link.incarnation));
+            let verdict = peer.duplicates.check_inbound(times, (incarnation, info.remote_ip), connected);
+            if verdict != Verdict::Accept {
+                io.close(connection);
+                if verdict == Verdict::RefuseBoth {
+                    self.disconnect_relay(now, io, relay);
+                }
+                return false;
+            }
+        }
         // When both ends have dialled, both keep the connection of the lower key, and the higher key closes its own.
         let is_own_in_use = (peer.attempt.is_some() && peer.has_sent_hello)
             || peer.link.is_some_and(|link| link.is_outbound && link.incarnation == incarnation);
@@ -141,7 +156,7 @@ impl Mesh {
             tracing::info!(relay = %peer.key, address = peer.address, "link established");
         }
         peer.link = Some(Link::new(connection, info.salt, incarnation, info.is_outbound));
-        (peer.health, peer.failure_count, peer.silence_time) = (health, 0, None);
+        (peer.health, peer.failure_count) = (health, 0);
         if peer.is_silent {
             peer.rejoin_time = Some(now + get_attempt_timeout(options));
         }
@@ -159,8 +174,15 @@ impl Mesh {
             self.send_hello(io, connection);
         }
         self.next_timeout = Some(Duration::ZERO);
+        self.restart_probes(now, io, relay);
         self.events.push_back(MeshEvent::LinkUp(relay));
         true
+    }
+
+    pub fn list_duplicates(&self, now: Duration) -> Vec<DuplicateRelay> {
+        let find_duplicate =
+            |peer: &Peer| Some(DuplicateRelay { key: peer.key, remote_ip: peer.duplicates.find_duplicate(now)? });
+        self.peers.iter().filter_map(find_duplicate).collect()
     }
 
     /// Handles the end of a link or an attempt. Other connections are ignored.
@@ -176,13 +198,17 @@ impl Mesh {
             if peer.failure_count == 0 {
                 tracing::info!(relay = %peer.key, address = peer.address, %reason, "relay is unreachable");
             }
+            // A relay that has closed its connection and refuses the next one has stopped.
+            peer.silence_time.take_if(|_| !is_timeout && !peer.is_silent);
             peer.failure_count += 1;
             if !std::mem::replace(&mut peer.is_resolved, true) || (is_timeout && !peer.is_silent) {
                 self.events.push_back(MeshEvent::Changed(relay));
             }
         } else {
             tracing::info!(relay = %peer.key, address = peer.address, %reason, "link lost");
-            (peer.link, peer.silence_time) = (None, is_timeout.then_some(now));
+            // After a close, the next attempt tells whether the relay has stopped.
+            let silence_time = if is_timeout { now } else { now + 3 * MIN_DIAL_DELAY };
+            (peer.link, peer.silence_time) = (None, Some(silence_time));
             self.events.push_back(MeshEvent::LinkDown(relay, connection));
         }
         peer.is_silent |= is_timeout;

@@ -1,6 +1,8 @@
 //! The roster, and the links to the relays in it: one relay's view of the fleet.
 
 mod absence;
+mod duplicates;
+mod latency;
 mod links;
 mod selection;
 
@@ -14,6 +16,8 @@ use tangle_core::{PublicKey, SignedRoster};
 use tangle_sync::{ConnectionId, Io, Salt, send_relay_message};
 
 use self::absence::{Absence, AbsenceStage};
+use self::duplicates::DuplicateDetector;
+use self::latency::{LocalLatency, PeerLatency};
 pub(crate) use self::selection::{CachedHomes, CopyReason, Targets};
 use crate::limits::{HOME_COUNT, JOINT_SILENCE_WINDOW};
 use crate::message::{Health, RelayMessage};
@@ -48,6 +52,8 @@ pub(crate) enum MeshEvent {
     LinkDown(RelayId, ConnectionId),
     /// The relay's availability or the stage of its absence changed in another way.
     Changed(RelayId),
+    /// The relay is slow, so the gateway should move its work to other homes.
+    Avoided(RelayId),
 }
 
 struct Peer {
@@ -67,9 +73,11 @@ struct Peer {
     is_resolved: bool,
     /// Whether the relay was lost by a timeout, so that it may be running behind a partition.
     is_silent: bool,
-    /// When an established connection last timed out.
+    /// Since when the relay has been silent after its last connection, unless it is known to have stopped.
     silence_time: Option<Duration>,
     absence: Absence,
+    latency: PeerLatency,
+    duplicates: DuplicateDetector,
     /// The time until which the relay, which was silent, replaces no other substitute.
     rejoin_time: Option<Duration>,
 }
@@ -87,6 +95,7 @@ pub(crate) struct Mesh {
     /// Links and outbound attempts.
     connections: HashMap<ConnectionId, RelayId>,
     incarnation: u64,
+    latency: LocalLatency,
     rng: ChaCha8Rng,
     next_timeout: Option<Duration>,
     events: VecDeque<MeshEvent>,
@@ -110,6 +119,8 @@ impl Peer {
             is_silent: false,
             silence_time: None,
             absence,
+            latency: PeerLatency::default(),
+            duplicates: DuplicateDetector::default(),
             rejoin_time: None,
         }
     }
@@ -129,6 +140,7 @@ impl Mesh {
             previous_roster_version: None,
             roster_relays: Vec::new(),
             incarnation: rng.random(),
+            latency: LocalLatency::default(),
             rng,
             next_timeout: None,
             events: VecDeque::new(),
@@ -268,23 +280,27 @@ impl Mesh {
         if self.is_available(relay) { AbsenceStage::None } else { self.get_peer(relay).absence.stage }
     }
 
-    /// Lists the relays whose whole shares have substitutes.
-    pub fn list_long_absent_relays(&self) -> Vec<PublicKey> {
-        let relays = self.list_peers().filter(|&relay| self.get_absence(relay) == AbsenceStage::Long);
-        relays.map(|relay| self.get_key(relay)).collect()
+    /// Lists the absent relays, each with whether its absence is long.
+    pub fn list_absences(&self) -> Vec<(PublicKey, bool)> {
+        let relays = self.list_peers().filter(|&relay| self.get_absence(relay) != AbsenceStage::None);
+        relays.map(|relay| (self.get_key(relay), self.get_absence(relay) == AbsenceStage::Long)).collect()
     }
 
-    /// Continues the long absences of the relays with `keys` after a start.
-    pub fn restore_long_absences(&mut self, keys: &[PublicKey]) {
-        for relay in keys.iter().filter_map(|key| self.ids.get(key)) {
-            self.peers[relay.to_index()].absence.stage = AbsenceStage::Long;
+    /// Continues the absences that an earlier run has listed.
+    pub fn restore_absences(&mut self, absences: &[(PublicKey, bool)]) {
+        for (relay, is_long) in absences.iter().filter_map(|(key, is_long)| Some((self.ids.get(key)?, *is_long))) {
+            self.peers[relay.to_index()].absence.stage = if is_long { AbsenceStage::Long } else { AbsenceStage::Brief };
         }
     }
 
-    /// Tells whether the connections to two relays timed out at about the same time, as when a partition has both.
-    pub fn are_silent_together(&self, first: RelayId, second: RelayId) -> bool {
+    /// Tells whether `second` is still unreachable after it fell silent at about the same time as `first`.
+    pub fn are_silent_together(&self, now: Duration, first: RelayId, second: RelayId) -> bool {
         let times = self.get_peer(first).silence_time.zip(self.get_peer(second).silence_time);
-        first != second && times.is_some_and(|(first, second)| first.abs_diff(second) <= JOINT_SILENCE_WINDOW)
+        first != second
+            && self.get_link(second).is_none()
+            && times.is_some_and(|(first, second)| {
+                first.max(second) <= now && first.abs_diff(second) <= JOINT_SILENCE_WINDOW
+            })
     }
 
     pub fn is_resolved(&self, relay: RelayId) -> bool {

@@ -86,16 +86,19 @@ impl Mesh {
         Targets { relays, reason }
     }
 
-    /// Chooses the relay that serves `name` to this gateway: an active one, by preference a home that has caught up,
-    /// then the local relay, then by rank. If no relay can store posts, any connected one can still be read.
+    /// Chooses the relay that serves `name` to this gateway: an active one, by preference a home that has caught up and is
+    /// not slow, then the local relay, then by rank.
+    /// If no relay can store posts, any connected one can still be read.
     pub fn choose_server(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelayId {
         let mut candidates = self.list_active(name, cache);
         if candidates.is_empty() {
             candidates = self.placement.select_relays(name, |relay| self.get_link(relay).is_some());
         }
         let homes = self.get_homes(name, cache);
-        let get_penalty =
-            |relay: &RelayId| (!homes.contains(relay), !self.get_health(*relay).is_caught_up, *relay != RelayId::LOCAL);
+        let get_penalty = |&relay: &RelayId| {
+            let is_behind = !self.get_health(relay).is_caught_up;
+            (!homes.contains(&relay), is_behind, self.is_avoided(relay), relay != RelayId::LOCAL)
+        };
         candidates.into_iter().min_by_key(get_penalty).unwrap_or(RelayId::LOCAL)
     }
 
@@ -104,7 +107,9 @@ impl Mesh {
     pub fn is_server_obsolete(&self, server: RelayId, name: &[u8; 32], cache: &mut CachedHomes) -> bool {
         let homes = self.get_homes(name, cache);
         if self.is_available(server) && self.is_in_service(server) {
-            return !homes.contains(&server) && homes.iter().any(|&home| self.is_available(home));
+            let is_faster =
+                |home| self.is_avoided(server) && !self.is_avoided(home) && self.get_health(home).is_caught_up;
+            return homes.iter().any(|&home| self.is_available(home) && (!homes.contains(&server) || is_faster(home)));
         }
         self.choose_server(name, cache) != server
     }

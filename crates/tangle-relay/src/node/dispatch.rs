@@ -14,6 +14,7 @@ use tangle_sync::{
 use super::Roles;
 use crate::clock::FleetClock;
 use crate::context::Context;
+use crate::limits::ROSTER_RESERVATION_TIMEOUT;
 use crate::mesh::MeshEvent;
 use crate::message::RelayMessage;
 use crate::placement::RelayId;
@@ -84,6 +85,7 @@ impl Roles {
             Frame::Unknown => return Ok(()),
             _ => return Err(Violation::Unexpected),
         };
+        let is_operator = info.peer_key == context.mesh.get_roster().operator_key;
         match message {
             RelayMessage::LinkHello { features: _, incarnation, roster_version, health } => {
                 // An unlisted key stays unassigned: it may be a new relay, which is about to send a newer roster.
@@ -108,11 +110,18 @@ impl Roles {
                     self.connections.remove_connection(connection);
                 }
             }
-            RelayMessage::StatusRequest if info.peer_key == context.mesh.get_roster().operator_key => {
-                let status = self.get_status(context.mesh, context.engine, *context.counters);
+            RelayMessage::StatusRequest if is_operator => {
+                let status =
+                    self.get_status((context.mesh, context.engine), &context.options.limits, *context.counters);
                 send_relay_message(context.io, connection, &RelayMessage::Status(Box::new(status)));
             }
-            RelayMessage::Bootstrap if info.peer_key == context.mesh.get_roster().operator_key => {
+            RelayMessage::ReserveRoster { version, reservation_id } if is_operator => {
+                if version == context.mesh.get_roster_version() + 1 {
+                    let timeout = context.now.monotonic + ROSTER_RESERVATION_TIMEOUT;
+                    self.roster_reservation.get_or_insert((reservation_id, timeout));
+                }
+            }
+            RelayMessage::Bootstrap if is_operator => {
                 self.replication.bootstrap_disk(context);
             }
             _ => return Err(Violation::Unexpected),
@@ -152,6 +161,10 @@ impl Roles {
             RelayMessage::Repair(message) => self.replication.handle_message(context, relay, message),
             RelayMessage::Clock { unix_ms } => self.clock.record_reading(context, relay, unix_ms),
             RelayMessage::Mailbox(message) => self.home.handle_mailbox_repair(context, relay, message),
+            RelayMessage::Probe => context.send_to_relay(relay, &context.mesh.create_probe_answer()),
+            RelayMessage::ProbeAnswer { typical_round_trip } => {
+                context.mesh.handle_probe_answer(context.now.monotonic, relay, typical_round_trip);
+            }
             RelayMessage::Health(health) => {
                 context.mesh.set_health(context.io, relay, health);
                 self.replication.apply_health(context.mesh, relay);
@@ -162,6 +175,7 @@ impl Roles {
             RelayMessage::LinkHello { .. }
             | RelayMessage::StatusRequest
             | RelayMessage::Status(_)
+            | RelayMessage::ReserveRoster { .. }
             | RelayMessage::Bootstrap => {
                 return Err(Violation::Unexpected);
             }
@@ -220,8 +234,6 @@ impl Roles {
     #[inline]
     pub(super) fn handle_mesh_events(&mut self, context: &mut Context) {
         while let Some(event) = context.mesh.poll_event() {
-            self.gateway.handle_view_change();
-            self.home.handle_view_change();
             let relay = match event {
                 MeshEvent::LinkUp(relay) => {
                     FleetClock::send_report(context, relay);
@@ -230,13 +242,19 @@ impl Roles {
                 }
                 MeshEvent::LinkDown(relay, link) => {
                     context.counters.lost_link_count += 1;
-                    self.gateway.handle_link_down(context, relay);
+                    self.gateway.handle_link_down(context, relay, link);
                     self.home.handle_link_down(&mut self.replication, link);
                     self.replication.handle_link_down(context, relay, link);
                     relay
                 }
                 MeshEvent::Changed(relay) => relay,
+                MeshEvent::Avoided(relay) => {
+                    self.gateway.handle_relay_change(relay);
+                    continue;
+                }
             };
+            self.gateway.handle_relay_change(relay);
+            self.home.handle_view_change();
             self.replication.handle_relay_change(context, relay);
         }
     }
@@ -248,7 +266,7 @@ impl Roles {
             has_events = true;
             match event {
                 EngineEvent::Store(event) => {
-                    self.disk.handle_store_event(&event);
+                    self.monitor.handle_store_event(context.now.monotonic, &event);
                     self.update_disk_state(context);
                     self.replication.handle_store_event(context, &event);
                     self.home.handle_store_event(context, &self.replication, &event);

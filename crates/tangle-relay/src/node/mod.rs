@@ -1,8 +1,8 @@
 //! The relay as a [`Node`]: it owns the roles, and runs them until none has more to do.
 
 mod connections;
-mod disk_monitor;
 mod dispatch;
+mod monitor;
 mod status;
 
 use std::time::Duration;
@@ -15,7 +15,7 @@ use tangle_sync::limits::STORE_RETRY_DELAY;
 use tangle_sync::{ConnectionId, Engine, Event, Io, Node, Reader, Time};
 
 use self::connections::ConnectionTable;
-use self::disk_monitor::DiskMonitor;
+use self::monitor::ResourceMonitor;
 use crate::clock::FleetClock;
 use crate::context::Context;
 use crate::gateway::Gateway;
@@ -30,7 +30,7 @@ use crate::values::{read_value, write_value};
 
 /// The newest roster that the relay has adopted, in postcard.
 const ROSTER_KEY: &[u8] = b"relay/roster";
-/// The keys of the relays whose whole shares have substitutes, so that a restart does not begin their delay again.
+/// The absent relays, so that a restart does not begin the delay of their substitutes again.
 const ABSENT_RELAYS_KEY: &[u8] = b"relay/absent_relays";
 
 /// A relay without sockets, threads or a clock. The same inputs give the same outputs.
@@ -47,7 +47,7 @@ pub struct RelayNode {
 struct Roles {
     key: SecretKey,
     connections: ConnectionTable,
-    disk: DiskMonitor,
+    monitor: ResourceMonitor,
     gateway: Gateway,
     home: Home,
     clock: FleetClock,
@@ -55,7 +55,9 @@ struct Roles {
     /// The reader of the last `ProxiedOpen`.
     last_reader: Reader,
     /// The value of [`ABSENT_RELAYS_KEY`].
-    absent_keys: Vec<PublicKey>,
+    absences: Vec<(PublicKey, bool)>,
+    /// The ID and the timeout of the reservation of the next roster version.
+    roster_reservation: Option<(u64, Duration)>,
     /// The time of the last call; `None` before the first.
     call_time: Option<Duration>,
     tick_time: Duration,
@@ -89,18 +91,20 @@ impl RelayNode {
             }
         };
         let mut mesh = Mesh::new(key.public_key(), roster, ChaCha8Rng::seed_from_u64(seed));
-        let absent_keys: Vec<PublicKey> = read_value(&store, ABSENT_RELAYS_KEY).unwrap_or_default();
-        mesh.restore_long_absences(&absent_keys);
+        let absences: Vec<(PublicKey, bool)> = read_value(&store, ABSENT_RELAYS_KEY).unwrap_or_default();
+        mesh.restore_absences(&absences);
+        let absent_keys: Vec<_> = absences.iter().map(|(key, _)| *key).collect();
         let roles = Roles {
-            replication: Replication::new(&mut store, &mesh, is_founder, seed),
+            replication: Replication::new(&mut store, &mesh, (is_founder, &absent_keys), seed),
             key,
             connections: ConnectionTable::default(),
-            disk: DiskMonitor::default(),
+            monitor: ResourceMonitor::default(),
             gateway: Gateway::default(),
             home: Home::default(),
             clock: FleetClock::default(),
             last_reader: Reader::Relay,
-            absent_keys,
+            absences,
+            roster_reservation: None,
             call_time: None,
             tick_time: Duration::ZERO,
             expiry_time: Duration::ZERO,
@@ -126,7 +130,7 @@ impl RelayNode {
             self.roles.gateway.reset_rates();
         }
         self.options = options;
-        self.run_roles(now, io, |roles, context| roles.gateway.review_sessions(context, false));
+        self.run_roles(now, io, |roles, context| roles.gateway.apply_policy(context));
     }
 
     /// Returns why the relay should get no traffic, or `None` if it is ready.
@@ -146,7 +150,7 @@ impl RelayNode {
 
     /// Returns the relay's gauges and counters. It visits every stored tangle.
     pub fn get_status(&mut self) -> RelayStatus {
-        self.roles.get_status(&self.mesh, &self.engine, self.counters)
+        self.roles.get_status((&self.mesh, &self.engine), &self.options.limits, self.counters)
     }
 
     pub fn get_store(&self) -> &Store {
@@ -257,7 +261,8 @@ impl Roles {
             tracing::warn!(duration = ?(now - time), "the relay was paused; catching up before it calls anything current");
         }
         context.mesh.restart_links(now, context.io);
-        self.disk.restart();
+        self.monitor.restart();
+        self.tick_time = now;
         self.gateway.await_links(now);
         self.replication.forget_currentness(context);
         self.handle_mesh_events(context);
@@ -269,12 +274,14 @@ impl Roles {
         if now < self.tick_time {
             return;
         }
-        self.tick_time = now + TICK_INTERVAL;
+        let lateness = now - std::mem::replace(&mut self.tick_time, now + TICK_INTERVAL);
+        self.update_slowness(context, lateness);
+        self.roster_reservation.take_if(|(_, timeout)| *timeout <= now);
         self.update_disk_state(context);
-        let absent_keys = context.mesh.list_long_absent_relays();
-        if absent_keys != self.absent_keys {
-            write_value(context.engine.get_store_mut(), ABSENT_RELAYS_KEY, &absent_keys);
-            self.absent_keys = absent_keys;
+        let absences = context.mesh.list_absences();
+        if absences != self.absences {
+            write_value(context.engine.get_store_mut(), ABSENT_RELAYS_KEY, &absences);
+            self.absences = absences;
         }
         self.connections.close_expired(context);
         if let Some(bounds) = self.clock.update_median(context) {
@@ -306,7 +313,7 @@ impl Roles {
         for connection in self.gateway.take_closed_connections() {
             self.connections.remove_connection(connection);
         }
-        self.disk.watch_writes(context.engine.get_store_mut(), context.now.monotonic);
+        self.monitor.watch_writes(context.engine.get_store_mut(), context.now.monotonic);
         context.engine.flush(context.now, context.io);
         self.handle_engine_events(context)
     }
@@ -320,9 +327,9 @@ impl Roles {
         write_value(context.engine.get_store_mut(), ROSTER_KEY, &roster);
         self.replication.adopt_roster(context, roster);
         self.handle_mesh_events(context);
-        self.gateway.handle_view_change();
+        self.roster_reservation = None;
         self.home.handle_view_change();
-        self.gateway.review_sessions(context, true);
+        self.gateway.handle_roster_change(context);
         Ok(true)
     }
 }

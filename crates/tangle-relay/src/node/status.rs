@@ -1,12 +1,14 @@
 //! The relay's health, as it tells it to the other relays, to its operator and to monitoring.
 
+use std::time::Duration;
+
 use tangle_store::Store;
 use tangle_sync::Engine;
 
 use super::Roles;
-use super::disk_monitor::DiskState;
+use super::monitor::DiskState;
 use crate::context::Context;
-use crate::limits::STALLED_COMMIT_TIMEOUT;
+use crate::limits::{RelayLimits, STALLED_COMMIT_TIMEOUT};
 use crate::mesh::Mesh;
 use crate::message::Health;
 use crate::placement::{RelayId, can_hold_all_copies};
@@ -16,8 +18,8 @@ impl Roles {
     /// Makes the other relays route around this one while its commits fail or hang.
     pub(super) fn update_disk_state(&mut self, context: &mut Context) {
         let store = context.engine.get_store();
-        let Some(previous_state) = self.disk.update_state(store, context.now.monotonic) else { return };
-        match self.disk.state {
+        let Some(previous_state) = self.monitor.update_state(store, context.now.monotonic) else { return };
+        match self.monitor.disk_state {
             DiskState::Writable => tracing::info!("writing to the store works again"),
             DiskState::Stalled => tracing::error!("a commit hangs; other relays take over until it ends"),
             DiskState::Failed => {
@@ -25,10 +27,10 @@ impl Roles {
                 tracing::error!(error, "cannot write to the store; other relays take over until a write succeeds");
             }
         }
-        let is_writable = self.disk.state == DiskState::Writable;
+        let is_writable = self.monitor.disk_state == DiskState::Writable;
         let health = Health { is_writable, ..context.mesh.get_health(RelayId::LOCAL) };
         context.mesh.set_health(context.io, RelayId::LOCAL, health);
-        if [previous_state, self.disk.state].contains(&DiskState::Failed) {
+        if [previous_state, self.monitor.disk_state].contains(&DiskState::Failed) {
             self.replication.forget_currentness(context);
         } else if is_writable {
             // The channels stay open, so that a fleet whose disks are all overloaded gets no further work.
@@ -36,11 +38,47 @@ impl Roles {
         }
     }
 
+    /// Runs once a tick, which is `lateness` behind its time.
+    pub(super) fn update_slowness(&mut self, context: &mut Context, lateness: Duration) {
+        let (now, counters, mesh) = (context.now.monotonic, &*context.counters, &mut *context.mesh);
+        self.monitor.handle_tick(
+            now,
+            lateness,
+            counters.session_count + counters.delivery_count + counters.receipt_count,
+        );
+        if self.monitor.has_traffic(now) {
+            mesh.probe_relays(now, context.io);
+            self.gateway.panel.ping_members(now, context.io);
+        }
+        let slow_resource =
+            self.monitor.find_slow_resource(now, mesh.is_network_slow(now) || self.gateway.panel.is_slow(now));
+        let health = mesh.get_health(RelayId::LOCAL);
+        match slow_resource {
+            _ if slow_resource == health.slow_resource => {}
+            Some(resource) => tracing::warn!(?resource, "this relay is slow; others take over its work if they can"),
+            None => tracing::info!("this relay is no longer slow"),
+        }
+        mesh.set_health(context.io, RelayId::LOCAL, Health { slow_resource, ..health });
+        mesh.update_avoided_relays(now);
+    }
+
+    fn list_reached_limits(&self, limits: &RelayLimits) -> Vec<String> {
+        let usages = [
+            ("max_connections", self.gateway.get_session_count(), limits.max_connections),
+            ("max_subscriptions", self.gateway.get_subscription_count(), limits.max_subscriptions),
+            ("max_send_queue_bytes", self.gateway.get_send_queue_bytes(), limits.max_send_queue_bytes),
+            ("max_mailbox_storage_bytes", self.home.get_mailbox_bytes(), limits.max_mailbox_storage_bytes),
+        ];
+        // A refused request would have exceeded the limit, so the usage stays just below it.
+        let reached = usages.into_iter().filter(|(_, usage, limit)| *usage >= limit - limit / 64);
+        reached.map(|(name, ..)| name.to_owned()).collect()
+    }
+
     /// Returns why the relay should get no traffic, or `None` if it is ready.
     pub(super) fn find_problem(&self, mesh: &Mesh, store: &Store) -> Option<String> {
         if let Some(error) = store.get_write_error() {
             Some(format!("the store cannot be written: {error}; free disk space or replace the disk"))
-        } else if self.disk.state == DiskState::Stalled {
+        } else if self.monitor.disk_state == DiskState::Stalled {
             Some(format!("a commit has hung for over {STALLED_COMMIT_TIMEOUT:?}; check the disk"))
         } else if !mesh.is_in_service(RelayId::LOCAL) {
             Some("the roster lists this relay as draining, or not at all".to_owned())
@@ -49,12 +87,22 @@ impl Roles {
         }
     }
 
-    pub(super) fn get_status(&mut self, mesh: &Mesh, engine: &Engine, counters: Counters) -> RelayStatus {
+    pub(super) fn get_status(
+        &mut self,
+        (mesh, engine): (&Mesh, &Engine),
+        limits: &RelayLimits,
+        counters: Counters,
+    ) -> RelayStatus {
         let (statistics, now) = (engine.get_store().get_statistics(), self.call_time.unwrap_or_default());
         let mut status = RelayStatus {
             roster_version: mesh.get_roster_version(),
             problem: self.find_problem(mesh, engine.get_store()),
-            commit_delay_ms: self.disk.get_commit_delay(now).as_millis() as u64,
+            is_writable: mesh.is_available(RelayId::LOCAL),
+            slow_resource: mesh.get_health(RelayId::LOCAL).slow_resource,
+            reached_limits: self.list_reached_limits(limits),
+            duplicates: mesh.list_duplicates(now),
+            roster_reservation_id: self.roster_reservation.map(|(id, _)| id),
+            commit_delay_ms: self.monitor.get_commit_delay(now).as_millis() as u64,
             may_have_unreachable_tangles: can_hold_all_copies(&mesh.get_roster().roster, |relay| {
                 mesh.find_listed_relay(&relay.key).is_none_or(|id| mesh.get_link(id).is_none())
             }),

@@ -98,7 +98,10 @@ impl Replication {
             state.is_synced_with(home) || (uses_inventories && self.peers[home.to_index()].has_inventory())
         };
         let other_homes = || homes.iter().copied().filter(|&home| home != RelayId::LOCAL);
-        if other_homes().any(|home| mesh.is_available(home) && !is_reconciled(home)) {
+        // An incomplete store relies on one home only after it has tried to reach the other.
+        let is_complete = uses_inventories && self.local.claim.complete.covers_homes(&homes);
+        let is_awaited = |home| mesh.is_available(home) || !(is_complete || mesh.is_resolved(home));
+        if other_homes().any(|home| is_awaited(home) && !is_reconciled(home)) {
             return Readiness::Syncing;
         }
         if state.current_epoch == self.epoch.number {
@@ -108,7 +111,7 @@ impl Replication {
             return Readiness::Syncing;
         }
         let mut reconciled_count = usize::from(is_home);
-        let mut complete_count = usize::from(uses_inventories && self.local.claim.complete.covers_homes(&homes));
+        let mut complete_count = usize::from(is_complete);
         for home in other_homes() {
             let evidence = self.peers[home.to_index()].evidence.as_ref();
             if state.is_synced_with(home) || (uses_inventories && evidence.is_some()) {

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use tangle_core::TangleId;
+use tangle_core::{PublicKey, TangleId};
 use tangle_store::Store;
 
 use super::coverage::{Coverage, EncodedCoverage};
-use super::message::StoreClaim;
+use super::message::{RepairMessage, StoreClaim};
 use super::peers::Evidence;
+use crate::context::Context;
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, can_hold_all_copies};
 use crate::values::{read_value, write_value};
@@ -30,11 +31,14 @@ pub(super) struct LocalClaim {
     pub claim: StoreClaim<Coverage>,
     /// The tangles that lost posts to a damaged record, until they are current again. Nothing is claimed meanwhile.
     damaged_tangles: BTreeSet<TangleId>,
+    /// Whether the claim has grown since the last tick.
+    has_grown: bool,
 }
 
 impl LocalClaim {
-    pub fn load(store: &mut Store, mesh: &Mesh, is_founder: bool) -> Self {
-        if store.get_open_report().may_have_lost_data() {
+    /// `absent_keys` are the relays that were absent when this one stopped.
+    pub fn load(store: &mut Store, mesh: &Mesh, is_founder: bool, absent_keys: &[PublicKey]) -> Self {
+        if store.get_open_report().is_damaged {
             mark_disk_as_replaced(store);
         }
         let key = mesh.get_key(RelayId::LOCAL);
@@ -44,7 +48,16 @@ impl LocalClaim {
             _ => Coverage::without_relays(mesh.list_peers()),
         };
         let current = Coverage::without_relays(mesh.list_peers());
-        Self { claim: StoreClaim { complete, current, is_founder }, damaged_tangles: BTreeSet::new() }
+        let claim = StoreClaim { complete, current, is_founder };
+        let mut local = Self { claim, damaged_tangles: BTreeSet::new(), has_grown: false };
+        // An unreadable last commit may have been durable, but its posts were not saved together with an absent relay.
+        if store.get_open_report().may_have_lost_data() {
+            for relay in mesh.list_peers().filter(|&relay| !absent_keys.contains(&mesh.get_key(relay))) {
+                local.claim.complete.set_unknown(relay, true);
+            }
+            local.save_claim(store, mesh);
+        }
+        local
     }
 
     fn save_claim(&self, store: &mut Store, mesh: &Mesh) {
@@ -62,6 +75,15 @@ impl LocalClaim {
         let StoreClaim { complete, current, is_founder } = &self.claim;
         let encode = |coverage| empty.as_ref().unwrap_or(coverage).encode(mesh);
         StoreClaim { complete: encode(complete), current: encode(current), is_founder: *is_founder }
+    }
+
+    pub fn announce_claim(&mut self, context: &mut Context) {
+        let mesh = &*context.mesh;
+        if std::mem::take(&mut self.has_grown) && mesh.list_peers().any(|relay| mesh.get_link(relay).is_none()) {
+            let message =
+                RepairMessage::Claim { roster_version: mesh.get_roster_version(), claim: self.encode_claim(mesh) };
+            mesh.list_other_relays().for_each(|relay| context.send_repair_message(relay, message.clone()));
+        }
     }
 
     /// Tells whether the store is complete for every tangle that the roster can place here.
@@ -89,17 +111,18 @@ impl LocalClaim {
         let mut has_changed = false;
         for &(relay, _) in fetched {
             has_changed |= complete.record_fetch(relay);
-            current.record_fetch(relay);
+            self.has_grown |= current.record_fetch(relay);
         }
         for &(relay, evidence) in fetched {
             let is_current = |third| !is_isolated && !evidence.claim.current.has_gap(RelayId::LOCAL, third);
             has_changed |= complete.record_voucher(relay, is_current);
-            current.record_voucher(relay, |third| {
+            self.has_grown |= current.record_voucher(relay, |third| {
                 let homes = [RelayId::LOCAL, relay, third];
                 is_current(third) || (complete.covers_homes(&homes) && evidence.is_complete(&homes))
             });
         }
         if has_changed {
+            self.has_grown = true;
             self.save_claim(store, mesh);
         }
     }

@@ -7,9 +7,9 @@ use tangle_core::SignedRoster;
 use tangle_sync::CloseReason;
 
 use super::Replication;
-use super::coverage::Coverage;
+use super::coverage::{Coverage, EncodedCoverage};
 use super::former_homes::{FormerHomes, record_removal_coverage, record_removed_relays};
-use super::message::{DiskProgress, RepairMessage};
+use super::message::{DiskProgress, RepairMessage, StoreClaim};
 use super::peers::{InventoryPhase, PeerState};
 use super::scan::Scope;
 use crate::context::Context;
@@ -71,6 +71,9 @@ impl Replication {
 
     /// Switches the mesh to a verified, newer roster.
     pub fn adopt_roster(&mut self, context: &mut Context, roster: SignedRoster) {
+        let leavers =
+            context.mesh.list_peers().filter(|&relay| roster.roster.find_relay(&context.mesh.get_key(relay)).is_none());
+        leavers.collect::<Vec<_>>().into_iter().for_each(|relay| self.handle_joint_silence(context, relay));
         let (mesh, store) = (&*context.mesh, context.engine.get_store_mut());
         let removed_keys = record_removed_relays(store, (&mesh.get_roster().roster, &roster.roster), |relay| {
             relay.is_draining && mesh.find_listed_relay(&relay.key).is_some_and(|id| self.has_taken_over(mesh, id))
@@ -132,6 +135,14 @@ impl Replication {
         context.mesh.set_health(context.io, RelayId::LOCAL, health);
     }
 
+    pub(super) fn record_claim(&mut self, mesh: &Mesh, relay: RelayId, claim: &StoreClaim<EncodedCoverage>) {
+        let [complete, current] = [&claim.complete, &claim.current].map(|coverage| Coverage::decode(coverage, mesh));
+        let claim = StoreClaim { complete, current, is_founder: claim.is_founder };
+        self.peers[relay.to_index()].record_claim(claim, mesh.get_health(relay));
+        self.scan.request_scan(Scope::Awaited);
+        self.epoch.is_progress_stale = true;
+    }
+
     pub fn apply_health(&mut self, mesh: &Mesh, relay: RelayId) {
         if self.peers[relay.to_index()].verify_claim(mesh.get_health(relay)) {
             self.epoch.is_progress_stale = true;
@@ -170,15 +181,17 @@ impl Replication {
     }
 
     /// Two relays that fall silent together may save posts behind a partition, and one may then lose its disk.
+    /// So this relay stops vouching for both before `relay` returns or is removed.
     pub(super) fn handle_joint_silence(&mut self, context: &mut Context, relay: RelayId) {
-        if context.mesh.list_peers().any(|other| context.mesh.are_silent_together(relay, other)) {
+        let now = context.now.monotonic;
+        if context.mesh.list_peers().any(|other| context.mesh.are_silent_together(now, relay, other)) {
             for other in context.mesh.list_other_relays() {
-                if other == relay || context.mesh.are_silent_together(relay, other) {
+                if other == relay || context.mesh.are_silent_together(now, relay, other) {
                     self.peers[other.to_index()].evidence = None;
                     self.local.claim.current.set_unknown(other, true);
                 }
             }
-            self.doubt_tangles(context, relay, |other, mesh| mesh.are_silent_together(relay, other));
+            self.doubt_tangles(context, relay, |other, mesh| mesh.are_silent_together(now, relay, other));
         }
     }
 

@@ -23,6 +23,11 @@ pub(crate) enum RepairMessage {
         /// The relays that left the roster without a handoff, as far as that still matters to the sender.
         removed_relays: Vec<RelayInfo>,
     },
+    /// Replaces the claim of the last `InventoryEnd`. It is sent only while relays are absent, when claims decide.
+    Claim {
+        roster_version: u64,
+        claim: StoreClaim<EncodedCoverage>,
+    },
     Confirm(Vec<TangleId>),
     Progress(DiskProgress),
     /// The sender's store was rolled back, so its earlier claims on this connection were wrong.

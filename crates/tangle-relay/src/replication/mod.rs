@@ -31,19 +31,18 @@ mod transfers;
 
 use std::time::Duration;
 
-use tangle_core::IdentityId;
+use tangle_core::{IdentityId, PublicKey};
 use tangle_store::{Store, StoreEvent};
 use tangle_sync::{ConnectionId, Readiness};
 
-use self::coverage::Coverage;
 use self::disk::LocalClaim;
 pub(crate) use self::disk::mark_disk_as_replaced;
 use self::epoch::Epoch;
 use self::former_homes::FormerHomes;
 pub(crate) use self::former_homes::record_removed_relays;
 use self::history::DiskHistory;
+use self::message::Vote;
 pub(crate) use self::message::{Ballot, RepairMessage};
-use self::message::{StoreClaim, Vote};
 use self::outbox::Outbox;
 use self::peers::PeerState;
 use self::reads::ReadTable;
@@ -77,7 +76,7 @@ pub(crate) struct Replication {
 
 impl Replication {
     /// `is_founder` tells whether the relay was in the first roster. `seed` must differ between starts.
-    pub fn new(store: &mut Store, mesh: &Mesh, is_founder: bool, seed: u64) -> Self {
+    pub fn new(store: &mut Store, mesh: &Mesh, (is_founder, absent_keys): (bool, &[PublicKey]), seed: u64) -> Self {
         let mut tangles = TangleTable::default();
         for tangle in store.list_tangles() {
             let has_posts = store.get_durable_count(&tangle) > 0;
@@ -87,7 +86,7 @@ impl Replication {
             tangles,
             peers: Vec::new(),
             epoch: Epoch::default(),
-            local: LocalClaim::load(store, mesh, is_founder),
+            local: LocalClaim::load(store, mesh, is_founder, absent_keys),
             history: DiskHistory::start_run(store, seed),
             former_homes: FormerHomes::default(),
             reads: ReadTable::default(),
@@ -101,6 +100,7 @@ impl Replication {
     }
 
     pub fn handle_link_up(&mut self, context: &mut Context, relay: RelayId) {
+        self.handle_joint_silence(context, relay);
         self.request_inventory(context, relay, None);
     }
 
@@ -146,20 +146,19 @@ impl Replication {
                 }
             }
             RepairMessage::InventoryEnd { number, roster_version, claim, removed_relays } => {
-                let (mesh, peer) = (&*context.mesh, &mut self.peers[relay.to_index()]);
+                let (mesh, peer) = (&*context.mesh, &self.peers[relay.to_index()]);
                 if (number, roster_version) != (peer.request_number, local_version) {
                     return;
                 }
                 if !self.local.claim.complete.is_fetched(relay) {
                     self.former_homes.merge_removed_relays(context.engine.get_store_mut(), mesh, removed_relays);
                 }
-                let [complete, current] = [&claim.complete, &claim.current].map(|set| Coverage::decode(set, mesh));
-                peer.record_claim(
-                    StoreClaim { complete, current, is_founder: claim.is_founder },
-                    mesh.get_health(relay),
-                );
-                self.scan.request_scan(Scope::Awaited);
-                self.epoch.is_progress_stale = true;
+                self.record_claim(mesh, relay, &claim);
+            }
+            RepairMessage::Claim { roster_version, claim } => {
+                if roster_version == local_version && self.peers[relay.to_index()].has_inventory() {
+                    self.record_claim(context.mesh, relay, &claim);
+                }
             }
             RepairMessage::Confirm(tangles) => {
                 for tangle in tangles {
@@ -229,6 +228,7 @@ impl Replication {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.history.exchange_progress(context);
         self.reads.expire_early_votes();
+        self.local.announce_claim(context);
     }
 
     pub fn save_progress_reports(&mut self, store: &mut Store) {

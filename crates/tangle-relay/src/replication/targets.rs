@@ -56,8 +56,7 @@ impl Replication {
         let (state, now) = (self.tangles.get_or_add_state(tangle), context.now.monotonic);
         state.activity_time = now;
         for replica in &mut state.peers {
-            // Only an acceptor acknowledges at once.
-            let channel = replica.channel.filter(|&id| id.is_opener && !context.engine.is_delivered(id));
+            let channel = replica.channel.filter(|&id| !context.engine.is_delivered(id));
             if let Some(offsets) = channel.and_then(|channel| context.engine.get_stream_offsets(channel)) {
                 replica.unacknowledged.take_if(|(_, sent_bytes)| offsets.acknowledged_bytes > *sent_bytes);
                 replica.unacknowledged.get_or_insert((now, offsets.sent_bytes));

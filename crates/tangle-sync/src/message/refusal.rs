@@ -51,6 +51,8 @@ pub enum RefusalCode {
     ProtocolViolation,
     /// A daily quota for posts by readers, identity posts or the ancestors of revocations is used up.
     DailyQuota,
+    /// The gateway goes on serving, but the device should move to another relay.
+    SlowRelay,
     /// A code of a later release.
     #[serde(other)]
     Other,

@@ -43,6 +43,8 @@ pub(in crate::node) struct Dialer {
     avoided: BTreeMap<String, Duration>,
     /// The refusals since the last success.
     refusal_count: usize,
+    /// The address that is dialled first, and until when.
+    preference: Option<(String, Duration)>,
 }
 
 impl Dialer {
@@ -69,14 +71,28 @@ impl Dialer {
         self.refusal_count >= self.candidates.len().clamp(1, ROUND_LENGTH)
     }
 
-    /// For `retry_after`, tries `address` only after others have failed.
     pub fn record_refusal(&mut self, now: Time, address: &str, retry_after: Duration) {
         self.refusal_count += 1;
+        self.avoid_address(now, address, retry_after);
+    }
+
+    /// For `retry_after`, tries `address` only after others have failed.
+    pub fn avoid_address(&mut self, now: Time, address: &str, retry_after: Duration) {
         self.avoided.insert(address.to_owned(), now.monotonic + retry_after.min(MAX_AVOIDANCE));
     }
 
     pub fn record_success(&mut self) {
         (self.last_error, self.refusal_count) = (None, 0);
+    }
+
+    /// Makes the next round start at `address`, which has just worked, unless it has been preferred for `max_duration`.
+    /// A device that chose anew each time would meet every slow relay in turn.
+    pub fn prefer_address(&mut self, now: Time, address: &str, max_duration: Duration) {
+        self.preference.take_if(|(preferred, _)| preferred != address);
+        let (_, expiry_time) =
+            self.preference.get_or_insert_with(|| (address.to_owned(), now.monotonic + max_duration));
+        let index = self.candidates.iter().position(|candidate| candidate.address == address);
+        self.next_index = index.filter(|_| now.monotonic < *expiry_time).unwrap_or(self.next_index);
     }
 
     /// Lets every address be tried at once.

@@ -10,7 +10,7 @@ use rand::Rng;
 use tangle_core::{NetworkTicket, PublicKey, SignedRoster};
 use tangle_sync::limits::{DEVICE_KEEPALIVE, GATEWAY_SILENCE};
 use tangle_sync::{
-    ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason, Io, KeyStatus, Refusal, Salt, Time,
+    ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason, Io, KeyStatus, Refusal, RefusalCode, Salt, Time,
     send_control_message,
 };
 
@@ -29,6 +29,8 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
 /// A gateway is replaced after one to two times this long, if another relay answers. One that was removed from the
 /// roster would otherwise keep its devices for good, by not telling them.
 const SESSION_LIFETIME: Duration = Duration::from_secs(6 * 3600);
+/// The least time between two moves away from slow relays.
+const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What the other components must know of the connection.
 pub(super) enum GatewayEvent {
@@ -55,6 +57,7 @@ pub(super) struct Gateway {
     /// The gateways in a row that were replaced after their `Welcome`, and before it.
     replacement_count: u32,
     unanswered_count: u32,
+    next_move_time: Duration,
     events: VecDeque<GatewayEvent>,
 }
 
@@ -71,7 +74,8 @@ struct Session {
     /// The last control message, if it was a refusal.
     refusal: Option<Refusal>,
     wait: Wait,
-    /// `None` once the session's lifetime is over.
+    is_pong_due: bool,
+    /// `None` once the session's lifetime is over, or its relay is slow.
     expiry_time: Option<Duration>,
 }
 
@@ -171,6 +175,9 @@ impl Gateway {
             self.replacement_count = 0;
             return self.dialer.stop(io);
         };
+        if std::mem::take(&mut session.is_pong_due) {
+            send_control_message(io, session.connection, &ControlMessage::Pong);
+        }
         take_due_timer(&mut session.expiry_time, now);
         if session.expiry_time.is_none() && self.dialer.has_failed() {
             session.expiry_time = Some(now.monotonic + SESSION_LIFETIME);
@@ -230,6 +237,7 @@ impl Gateway {
             key_status: None,
             refusal: None,
             wait: Wait::None,
+            is_pong_due: false,
             expiry_time: Some(now.monotonic + SESSION_LIFETIME + jitter),
         });
         self.trust_session_if_listed();
@@ -272,17 +280,26 @@ impl Gateway {
                 }
                 self.refusal = None;
                 self.dialer.record_success();
+                self.dialer.prefer_address(now, &session.address, SESSION_LIFETIME);
                 context.record_change();
             }
             ControlMessage::Clock(bounds) if session.is_trusted => {
                 context.clock.record_relay_time(context.engine.get_store_mut(), now, bounds);
             }
             ControlMessage::Clock(_) => {}
+            ControlMessage::Ping => session.is_pong_due = true,
             ControlMessage::Roster(roster) => match self.adopt_roster(context, roster) {
                 Ok(()) if self.trust_session_if_listed() => {}
                 Ok(()) => self.close_session(context, now, "the relay is not in the roster"),
                 Err(error) => self.close_session(context, now, &error.to_string()),
             },
+            ControlMessage::Refused(refusal) if refusal.code == RefusalCode::SlowRelay => {
+                self.dialer.avoid_address(now, &session.address, refusal.retry_after);
+                // One that has just fled a slow relay waits before it moves again.
+                let move_time = now.monotonic.max(self.next_move_time);
+                self.next_move_time = move_time + MIN_MOVE_INTERVAL;
+                session.expiry_time = session.expiry_time.min(Some(move_time));
+            }
             ControlMessage::Refused(refusal) => {
                 tracing::debug!(%refusal, "the relay refused a request");
                 session.refusal = Some(refusal);

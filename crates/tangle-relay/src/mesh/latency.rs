@@ -1,0 +1,133 @@
+//! Round trips to the other relays, and the slow relays that the gateway avoids because of them.
+//!
+//! One connection gives too few samples to find a lossy relay quickly. But that relay sees delays on many of its
+//! connections at once, so it diagnoses itself, and tells all others.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tangle_sync::{Io, send_relay_message};
+
+use super::{Mesh, MeshEvent};
+use crate::limits::{MAX_DELAY_GAP, MAX_UNANSWERED_PROBES, PROBES_PER_TICK};
+use crate::message::RelayMessage;
+use crate::placement::RelayId;
+use crate::slowness::{SlownessDetector, is_late};
+
+#[derive(Default)]
+pub(super) struct PeerLatency {
+    /// The send times of the unanswered probes. Answers come in order.
+    probe_times: VecDeque<Duration>,
+    round_trip: Option<Duration>,
+    /// Until when the last answer counts as recent, and the last one that was late by the peer's own standard.
+    answer_expiry_time: Duration,
+    delay_expiry_time: Duration,
+    detector: SlownessDetector,
+    pub is_avoided: bool,
+}
+
+#[derive(Default)]
+pub(super) struct LocalLatency {
+    /// The lower median of the round trips to the other relays.
+    typical_round_trip: Option<Duration>,
+    detector: SlownessDetector,
+    slow_relay_count: usize,
+}
+
+impl Mesh {
+    /// Runs once a tick. It probes the same few relays for a second, and those whose answers are overdue.
+    pub fn probe_relays(&mut self, now: Duration, io: &mut dyn Io) {
+        let relays: Vec<_> = self.list_peers().filter(|&relay| self.get_link(relay).is_some()).collect();
+        let offset = self.incarnation.wrapping_add(now.as_secs() * PROBES_PER_TICK as u64) % relays.len().max(1) as u64;
+        for (index, &relay) in relays.iter().enumerate() {
+            let latency = &mut self.peers[relay.to_index()].latency;
+            if latency.probe_times.front().is_some_and(|time| is_late(now - *time, self.latency.typical_round_trip)) {
+                latency.detector.record_delay(now);
+            }
+            if (index + offset as usize) % relays.len() < PROBES_PER_TICK {
+                self.send_probe(now, io, relay);
+            }
+        }
+    }
+
+    /// Gives a new connection its first sample.
+    pub(super) fn restart_probes(&mut self, now: Duration, io: &mut dyn Io, relay: RelayId) {
+        self.peers[relay.to_index()].latency.probe_times.clear();
+        self.send_probe(now, io, relay);
+    }
+
+    fn send_probe(&mut self, now: Duration, io: &mut dyn Io, relay: RelayId) {
+        let peer = &mut self.peers[relay.to_index()];
+        if let Some(link) = peer.link.filter(|_| peer.latency.probe_times.len() < MAX_UNANSWERED_PROBES) {
+            peer.latency.probe_times.push_back(now);
+            send_relay_message(io, link.connection, &RelayMessage::Probe);
+        }
+    }
+
+    pub fn create_probe_answer(&self) -> RelayMessage {
+        RelayMessage::ProbeAnswer { typical_round_trip: self.latency.typical_round_trip }
+    }
+
+    /// `typical_round_trip` is that of `relay`.
+    pub fn handle_probe_answer(&mut self, now: Duration, relay: RelayId, typical_round_trip: Option<Duration>) {
+        let latency = &mut self.peers[relay.to_index()].latency;
+        let Some(round_trip) = latency.probe_times.pop_front().map(|time| now - time) else { return };
+        (latency.round_trip, latency.answer_expiry_time) = (Some(round_trip), now + MAX_DELAY_GAP);
+        if is_late(round_trip, self.latency.typical_round_trip) {
+            latency.detector.record_delay(now);
+        }
+        if !is_late(round_trip, typical_round_trip) {
+            return;
+        }
+        latency.delay_expiry_time = now + MAX_DELAY_GAP;
+        // The delay of a relay that calls itself slow says nothing about this one.
+        let peers = || self.peers.iter().filter(|peer| !peer.health.is_slow_gateway()).map(|peer| &peer.latency);
+        let late_count = peers().filter(|latency| now < latency.delay_expiry_time).count();
+        if late_count >= 2 && 3 * late_count > peers().filter(|latency| now < latency.answer_expiry_time).count() {
+            self.latency.detector.record_delay(now);
+        }
+    }
+
+    pub fn is_network_slow(&self, now: Duration) -> bool {
+        self.latency.detector.is_slow(now)
+    }
+
+    /// Avoids the slow relays. No further one is avoided while over a third are slow, since the rest would follow.
+    pub fn update_avoided_relays(&mut self, now: Duration) {
+        let connected = self.peers.iter().filter(|peer| peer.link.is_some());
+        let mut round_trips: Vec<_> = connected.filter_map(|peer| peer.latency.round_trip).collect();
+        let median_index = round_trips.len().checked_sub(1).map(|last_index| last_index / 2);
+        self.latency.typical_round_trip = median_index.map(|index| *round_trips.select_nth_unstable(index).1);
+        // The measurements of a relay that is slow itself say nothing about the others.
+        if self.get_health(RelayId::LOCAL).is_slow_gateway() {
+            self.peers.iter_mut().for_each(|peer| peer.latency.detector = SlownessDetector::default());
+        }
+        let is_slow = |peer: &super::Peer| {
+            peer.link.is_some() && (peer.health.slow_resource.is_some() || peer.latency.detector.is_slow(now))
+        };
+        self.latency.slow_relay_count = self.peers.iter().filter(|peer| is_slow(peer)).count();
+        let has_spare_capacity = self.has_spare_capacity();
+        for (peer, relay) in self.peers.iter_mut().zip((0..).map(RelayId)) {
+            let is_avoided = is_slow(peer) && (has_spare_capacity || peer.latency.is_avoided);
+            if !std::mem::replace(&mut peer.latency.is_avoided, is_avoided) && is_avoided {
+                tracing::debug!(relay = %peer.key, "avoiding a slow relay");
+                self.events.push_back(MeshEvent::Avoided(relay));
+            }
+        }
+    }
+
+    fn has_spare_capacity(&self) -> bool {
+        3 * self.latency.slow_relay_count <= self.get_link_count()
+    }
+
+    pub fn is_avoided(&self, relay: RelayId) -> bool {
+        self.get_peer(relay).latency.is_avoided
+    }
+
+    /// Tells whether this relay's devices would be served faster by other relays.
+    pub fn should_shed_devices(&self) -> bool {
+        self.is_avoided(RelayId::LOCAL)
+            && self.get_health(RelayId::LOCAL).is_slow_gateway()
+            && self.has_spare_capacity()
+    }
+}

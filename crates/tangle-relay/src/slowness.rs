@@ -1,0 +1,72 @@
+//! Turning single delays into a stable verdict.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{
+    LATE_ROUND_TRIP_MARGIN, MAX_DELAY_GAP, MAX_SLOW_HOLD_TIME, MIN_SLOW_HOLD_TIME, SLOW_DETECTION_TIME,
+};
+
+/// What makes a relay slow, by its own measurement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SlowResource {
+    Network,
+    Cpu,
+    Disk,
+}
+
+pub(crate) fn is_late(round_trip: Duration, typical: Option<Duration>) -> bool {
+    typical.is_some_and(|typical| round_trip > (2 * typical).max(typical + LATE_ROUND_TRIP_MARGIN))
+}
+
+/// Is set by delays that persist, and stays set for a while after them. A relay looks healthy once it has shed its work,
+/// so that time doubles with each relapse.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SlownessDetector {
+    /// The times of the first and the last delay of the present series.
+    series: Option<(Duration, Duration)>,
+    hold_time: Duration,
+    end_time: Duration,
+}
+
+impl SlownessDetector {
+    pub fn record_delay(&mut self, now: Duration) {
+        let series = self.series.filter(|(_, last_time)| now <= *last_time + MAX_DELAY_GAP);
+        let (first_time, _) = *self.series.insert((series.map_or(now, |(first_time, _)| first_time), now));
+        if !self.is_slow(now) {
+            if now < first_time + SLOW_DETECTION_TIME {
+                return;
+            }
+            let factor = if now < self.end_time + MAX_SLOW_HOLD_TIME { 2 } else { 0 };
+            self.hold_time = (self.hold_time * factor).clamp(MIN_SLOW_HOLD_TIME, MAX_SLOW_HOLD_TIME);
+        }
+        self.end_time = now + self.hold_time;
+    }
+
+    pub fn is_slow(&self, now: Duration) -> bool {
+        now < self.end_time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn isolated_delays_are_ignored_and_a_relapse_doubles_the_hold_time() {
+        let (mut detector, mut now) = (SlownessDetector::default(), Duration::ZERO);
+        for _ in 0..10 {
+            now += 2 * MAX_DELAY_GAP;
+            detector.record_delay(now);
+            assert!(!detector.is_slow(now));
+        }
+        for expected in [MIN_SLOW_HOLD_TIME, 2 * MIN_SLOW_HOLD_TIME] {
+            detector.record_delay(now);
+            detector.record_delay(now + SLOW_DETECTION_TIME);
+            now += SLOW_DETECTION_TIME + expected;
+            assert!(detector.is_slow(now - Duration::from_millis(1)) && !detector.is_slow(now));
+        }
+    }
+}
