@@ -70,10 +70,6 @@ pub const MAX_LINK_QUEUE_BYTES: usize = 16 << 20;
 pub const PROBES_PER_TICK: usize = 12;
 pub const PROBE_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 pub const MAX_UNANSWERED_PROBES: usize = 16;
-/// The bounds of the number of devices that a gateway pings in each tick, and for how long it keeps to one.
-pub const MIN_PANEL_SIZE: usize = 4;
-pub const MAX_PANEL_SIZE: usize = 8;
-pub const PANEL_MEMBERSHIP_TIME: Duration = Duration::from_secs(16);
 /// A round trip is late if it exceeds the typical one by this much, and twofold.
 pub const LATE_ROUND_TRIP_MARGIN: Duration = Duration::from_millis(50);
 /// A commit is late if it takes this long, and a tick if it runs this long after its time.

@@ -33,7 +33,7 @@ pub(crate) struct SlownessDetector {
 
 impl SlownessDetector {
     pub fn record_delay(&mut self, now: Duration) {
-        let series = self.series.filter(|(_, last_time)| now <= *last_time + MAX_DELAY_GAP);
+        let series = self.series.filter(|_| self.has_recent_delay(now));
         let (first_time, _) = *self.series.insert((series.map_or(now, |(first_time, _)| first_time), now));
         if !self.is_slow(now) {
             if now < first_time + SLOW_DETECTION_TIME {
@@ -43,6 +43,10 @@ impl SlownessDetector {
             self.hold_time = (self.hold_time * factor).clamp(MIN_SLOW_HOLD_TIME, MAX_SLOW_HOLD_TIME);
         }
         self.end_time = now + self.hold_time;
+    }
+
+    pub fn has_recent_delay(&self, now: Duration) -> bool {
+        self.series.is_some_and(|(_, last_time)| now <= last_time + MAX_DELAY_GAP)
     }
 
     pub fn is_slow(&self, now: Duration) -> bool {

@@ -20,8 +20,6 @@ impl Gateway {
     ) {
         let Some(subscription) = self.routes.find_subscription(link, tangle) else { return };
         let is_bulk = subscription.record_broadcast(context.now.monotonic, body.len());
-        self.panel
-            .add_members(context.now.monotonic, subscription.iterate_live_channels(origin).map(|id| id.connection));
         self.fan_out.push_broadcast(subscription.iterate_live_channels(origin), body, is_bulk);
         for route in subscription.list_held_routes() {
             self.hold_message(context, route, body);

@@ -7,7 +7,6 @@
 mod channels;
 mod delivery;
 mod fan_out;
-mod panel;
 mod rate_limit;
 mod requests;
 mod rerouting;
@@ -21,10 +20,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use tangle_sync::{ConnectionId, ControlMessage, Frame, RefusalCode};
+use tangle_sync::{ConnectionId, Frame, RefusalCode};
 
 use self::fan_out::FanOut;
-use self::panel::DevicePanel;
 use self::rate_limit::RateLimiter;
 pub(crate) use self::rate_limit::get_limited_address;
 use self::rerouting::FleetChanges;
@@ -48,7 +46,6 @@ pub(crate) struct Gateway {
     /// While set, sessions wait for the first links, so that they are not routed to substitutes.
     start_timeout: Option<Duration>,
     changes: FleetChanges,
-    pub panel: DevicePanel,
     is_shedding: bool,
     /// The sessions that may lack the newest roster.
     roster_recipients: Vec<ConnectionId>,
@@ -106,7 +103,6 @@ impl Gateway {
         let Some(frame) = self.defer_frame(context, connection, frame, length) else { return };
         match frame {
             Frame::Channel { channel, body } if !channel.is_opener => self.forward_to_home(context, channel, &body),
-            Frame::Control(ControlMessage::Pong) => self.panel.handle_pong(context.now.monotonic, connection),
             Frame::Control(message) => self.handle_request(context, connection, message, length),
             Frame::Unknown => {}
             _ => self.refuse_session(

@@ -325,7 +325,6 @@ impl Gateway {
         context.io.close(connection);
         self.closed_connections.push(connection);
         self.fan_out.drop_outboxes(connection);
-        self.panel.remove_member(connection);
         self.pending_sessions.remove(&connection);
         self.pending_bytes -= session.deferred_bytes;
         for &route in session.routes.values() {

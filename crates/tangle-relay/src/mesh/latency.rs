@@ -64,8 +64,14 @@ impl Mesh {
         }
     }
 
-    pub fn create_probe_answer(&self) -> RelayMessage {
-        RelayMessage::ProbeAnswer { typical_round_trip: self.latency.typical_round_trip }
+    /// A relay that may be slow itself sets no standard.
+    pub fn create_probe_answer(&self, now: Duration) -> RelayMessage {
+        RelayMessage::ProbeAnswer {
+            typical_round_trip: self
+                .latency
+                .typical_round_trip
+                .filter(|_| !self.latency.detector.has_recent_delay(now)),
+        }
     }
 
     /// `typical_round_trip` is that of `relay`.

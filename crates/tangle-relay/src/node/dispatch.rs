@@ -161,7 +161,9 @@ impl Roles {
             RelayMessage::Repair(message) => self.replication.handle_message(context, relay, message),
             RelayMessage::Clock { unix_ms } => self.clock.record_reading(context, relay, unix_ms),
             RelayMessage::Mailbox(message) => self.home.handle_mailbox_repair(context, relay, message),
-            RelayMessage::Probe => context.send_to_relay(relay, &context.mesh.create_probe_answer()),
+            RelayMessage::Probe => {
+                context.send_to_relay(relay, &context.mesh.create_probe_answer(context.now.monotonic))
+            }
             RelayMessage::ProbeAnswer { typical_round_trip } => {
                 context.mesh.handle_probe_answer(context.now.monotonic, relay, typical_round_trip);
             }

@@ -48,10 +48,8 @@ impl Roles {
         );
         if self.monitor.has_traffic(now) {
             mesh.probe_relays(now, context.io);
-            self.gateway.panel.ping_members(now, context.io);
         }
-        let slow_resource =
-            self.monitor.find_slow_resource(now, mesh.is_network_slow(now) || self.gateway.panel.is_slow(now));
+        let slow_resource = self.monitor.find_slow_resource(now, mesh.is_network_slow(now));
         let health = mesh.get_health(RelayId::LOCAL);
         match slow_resource {
             _ if slow_resource == health.slow_resource => {}

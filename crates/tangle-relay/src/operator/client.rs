@@ -72,7 +72,7 @@ impl NetworkStatus {
 }
 
 enum Answer {
-    Status(usize, Result<RelayStatus, String>),
+    Status(usize, Result<Box<RelayStatus>, String>),
     NewerRoster(SignedRoster),
 }
 
@@ -93,7 +93,7 @@ impl Node for OperatorNode {
                 let Ok(Frame::Relay(payload)) = Frame::decode(connection, &frame) else { return };
                 match postcard::from_bytes(&payload) {
                     Ok(RelayMessage::Status(status)) if status.roster_version >= self.roster.roster.version => {
-                        (connection, Ok(*status))
+                        (connection, Ok(status))
                     }
                     Ok(RelayMessage::RosterVersion(_)) => {
                         send_relay_message(io, connection, &RelayMessage::Roster(self.roster.clone()));
@@ -160,7 +160,7 @@ pub(super) fn send_command(
     {
         match answer {
             Answer::Status(index, result) => {
-                (reports[index].status, reports[index].error) = (result.clone().ok(), result.err());
+                (reports[index].status, reports[index].error) = (result.as_deref().ok().cloned(), result.err());
                 pending_count -= 1;
             }
             Answer::NewerRoster(roster) => newer_roster = Some(roster),

@@ -50,9 +50,6 @@ pub enum ControlMessage {
     HomesRequest(Vec<TangleId>),
     /// For each tangle, the relays that the gateway now passes a `ReceiptRequest` to.
     Homes(Vec<(TangleId, Vec<PublicKey>)>),
-    /// From a gateway that measures its own delay. The device answers `Pong` at once.
-    Ping,
-    Pong,
     /// Reported as [`Frame::Unknown`](super::Frame::Unknown).
     #[serde(other)]
     Unknown,

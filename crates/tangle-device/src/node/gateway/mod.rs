@@ -74,7 +74,6 @@ struct Session {
     /// The last control message, if it was a refusal.
     refusal: Option<Refusal>,
     wait: Wait,
-    is_pong_due: bool,
     /// `None` once the session's lifetime is over, or its relay is slow.
     expiry_time: Option<Duration>,
 }
@@ -175,9 +174,6 @@ impl Gateway {
             self.replacement_count = 0;
             return self.dialer.stop(io);
         };
-        if std::mem::take(&mut session.is_pong_due) {
-            send_control_message(io, session.connection, &ControlMessage::Pong);
-        }
         take_due_timer(&mut session.expiry_time, now);
         if session.expiry_time.is_none() && self.dialer.has_failed() {
             session.expiry_time = Some(now.monotonic + SESSION_LIFETIME);
@@ -237,7 +233,6 @@ impl Gateway {
             key_status: None,
             refusal: None,
             wait: Wait::None,
-            is_pong_due: false,
             expiry_time: Some(now.monotonic + SESSION_LIFETIME + jitter),
         });
         self.trust_session_if_listed();
@@ -287,7 +282,6 @@ impl Gateway {
                 context.clock.record_relay_time(context.engine.get_store_mut(), now, bounds);
             }
             ControlMessage::Clock(_) => {}
-            ControlMessage::Ping => session.is_pong_due = true,
             ControlMessage::Roster(roster) => match self.adopt_roster(context, roster) {
                 Ok(()) if self.trust_session_if_listed() => {}
                 Ok(()) => self.close_session(context, now, "the relay is not in the roster"),
