@@ -1,29 +1,14 @@
 //! `bench city` on a few real processes. Only its checks are asserted, no latency.
 
-use std::path::Path;
-use std::process::Command;
-
-use serde_json::Value;
+use crate::support::run_lab;
 
 #[test]
 fn every_follower_gets_every_post_despite_races_a_theft_and_a_killed_relay() {
-    let lab = Path::new(env!("CARGO_BIN_EXE_tangle-lab"));
-    // `cargo test --workspace` builds `tangle`, but testing this package alone does not.
-    if !lab.with_file_name("tangle").exists() {
-        let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
-        let status = Command::new(env!("CARGO")).args(["build", "--package", "tangle", "--profile", profile]).status();
-        assert!(status.unwrap().success());
-    }
     let flags = "bench city --json --relays 3 --devices 6 --feeds 12 --feeds-per-device 6 --posts-per-second 20 \
         --duration-s 5 --online-s 2 --offline-s 1 --races-per-second 2 --backlog-posts 100 --round-trip-ms 10 \
         --fault kill:1:2:1 --stolen-laptops 1 --revocation-s 3 --history-kb 200 --history-file history.jsonl";
     let directory = tempfile::tempdir().unwrap();
-    let run_command = |flags: &str| -> Value {
-        let output = Command::new(lab).args(flags.split_whitespace()).current_dir(&directory).output().unwrap();
-        let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
-        assert!(output.status.success(), "{stdout}\n{stderr}");
-        serde_json::from_str(&stdout).unwrap()
-    };
+    let run_command = |flags| run_lab(directory.path(), flags);
     let (report, verdict) = (run_command(flags), run_command("check --json history.jsonl"));
     for check in ["saved_posts_survive", "convergence", "shown_posts_are_valid", "labels", "events"] {
         assert!(verdict["assertion_counts"][check].as_u64() > Some(0), "{check}: {verdict}");

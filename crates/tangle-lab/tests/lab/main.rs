@@ -1,5 +1,7 @@
 //! Integration tests of tangle-lab.
 
+mod aged;
 mod city;
 mod history;
 mod replay;
+mod support;

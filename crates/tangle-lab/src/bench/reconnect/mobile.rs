@@ -126,6 +126,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     };
     let rounds = Rounds::prepare(&workload, &network)?;
     run_on_phones(&mut phones, |phone| {
+        phone.device.start()?;
         rounds.follow_feeds(&phone.device)?;
         // The session before the first measured one crosses the same link.
         phone.link.set_conditions(phone.profile.into());
