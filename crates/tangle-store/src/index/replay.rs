@@ -50,13 +50,15 @@ impl Recovery {
     fn replay_segment(&mut self, disk: &dyn Disk, start: LogPosition, length: u32, is_last: bool) -> io::Result<()> {
         let file = LogFile::Segment(start.segment);
         let mut scanner = RecordScanner::new(file, self.index.header.marker, start.offset..length);
-        let (mut frame, mut end) = (Vec::new(), start.offset);
+        let (mut frame, mut end, mut is_torn) = (Vec::new(), start.offset, false);
         while let Some(scanned) = scanner.read_next(disk)? {
             if let Scanned::Gap(range) = &scanned
                 && is_last
                 && range.end == length
-                && disk.read_to_end(file.get_name(), range.start.into())?.iter().all(|byte| *byte == PADDING_BYTE)
             {
+                // It is no successor: it may be the torn padding of the last frame.
+                let tail = disk.read_to_end(file.get_name(), range.start.into())?;
+                is_torn = tail.iter().any(|byte| *byte != PADDING_BYTE);
                 break;
             }
             // A frame is written only after its predecessor is synced, so one with a successor was durable.
@@ -68,7 +70,8 @@ impl Recovery {
         if !is_last || is_complete(&frame) {
             frame.drain(..).for_each(|scanned| end = self.apply_scanned(file, scanned));
         }
-        self.tail = if frame.is_empty() { LogTail::Padding(length - end) } else { LogTail::Torn(length - end) };
+        is_torn |= !frame.is_empty();
+        self.tail = if is_torn { LogTail::Torn(length - end) } else { LogTail::Padding(length - end) };
         self.report.replayed_bytes += u64::from(end - start.offset);
         self.index.set_end(LogPosition { offset: end, ..start });
         Ok(())

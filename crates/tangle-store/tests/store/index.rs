@@ -87,3 +87,13 @@ fn a_restored_store_does_not_know_the_sequence_numbers_that_followed_its_backup(
         );
     }
 }
+
+#[test]
+fn torn_padding_does_not_make_a_torn_frame_count_as_durable() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 1, 100));
+    commit_without_flushes(open_store(&disk), &feed);
+    let (name, offset) = find_bytes(&disk, &feed.posts[3].signature().0).unwrap();
+    disk.write_at(name, offset, &[0; 512]).unwrap();
+    let store = open_store(&disk);
+    assert!(!store.get_open_report().is_damaged && store.get_open_report().torn_bytes > 0);
+}
