@@ -28,13 +28,7 @@ use crate::processes::create_harness;
 
 const CONVERGENCE_LIMIT: Duration = Duration::from_micros(CONVERGENCE_LIMIT_US);
 /// These find faults that are not fixed yet, so they run only when `--scenario` names them.
-const FAILING_SCENARIOS: &[ScenarioName] = &[
-    ScenarioName::SharedInvites,
-    ScenarioName::RacedDeletion,
-    ScenarioName::Quota,
-    ScenarioName::Damage,
-    ScenarioName::SlowRelay,
-];
+const FAILING_SCENARIOS: &[ScenarioName] = &[ScenarioName::SharedInvites, ScenarioName::Quota];
 /// The promises that only those scenarios exercise.
 const UNREACHED_PROMISES: &[Promise] = &[Promise::JoinsAreAnswered, Promise::RemovalsPassQuotas];
 

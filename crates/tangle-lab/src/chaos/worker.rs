@@ -207,8 +207,7 @@ impl Worker {
             self.client.remove_member(&feed.id, &state.population.people[member].identity)
         } else if self.rng.random_bool(BATCH_PROBABILITY) {
             self.client.publish_batch(&feed.id, self.rng.random_range(BATCH_POST_COUNT))
-        } else if !is_laptop && self.rng.random_bool(DELETION_PROBABILITY) {
-            // A laptop's deletion would be void if it raced with that laptop's revocation.
+        } else if self.rng.random_bool(DELETION_PROBABILITY) {
             self.client.delete_newest_post()
         } else if self.rng.random_bool(TIMELINE_PROBABILITY) {
             self.client.read_timeline(&feed.id, false)

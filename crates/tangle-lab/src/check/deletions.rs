@@ -1,4 +1,4 @@
-//! Deleted text is not served, and no other text disappears.
+//! Deleted text is not served, also after the revocation of the key that deleted it, and no other text disappears.
 
 use std::collections::{HashMap, HashSet};
 
@@ -7,26 +7,17 @@ use super::record::Operation;
 use super::{Promise, Report};
 
 pub fn check_deletions(history: &History, report: &mut Report) {
-    let accounts = history.collect_accounts();
-    let mut revoked_keys = HashSet::new();
-    // By post ID. A revoked key's deletion is void wherever the revocation is known.
-    let mut is_final_by_id: HashMap<&str, bool> = HashMap::new();
+    let mut requested_ids = HashSet::new();
     let mut deleted_by_feed: HashMap<(&str, &str), FirstRecords> = HashMap::new();
     let mut deleted_since: HashMap<(&str, &str), u64> = HashMap::new();
     for (record, operation) in history.iterate_operations() {
         let (feed, ids) = match operation {
-            Operation::KeyRevoked { key } => {
-                revoked_keys.insert(key.as_str());
-                continue;
-            }
             Operation::DeletionRequest { id } => {
-                let is_revoked =
-                    accounts.get(&*record.device).is_some_and(|account| revoked_keys.contains(account.key));
-                *is_final_by_id.entry(id).or_default() |= !is_revoked;
+                requested_ids.insert(id.as_str());
                 continue;
             }
             Operation::PostContent(post) if post.text.is_empty() => {
-                report.assert(Promise::DeletedText, record, is_final_by_id.contains_key(&*post.id), || {
+                report.assert(Promise::DeletedText, record, requested_ids.contains(&*post.id), || {
                     format!("post {} has no text, and nobody deleted it", post.id)
                 });
                 continue;
@@ -47,18 +38,18 @@ pub fn check_deletions(history: &History, report: &mut Report) {
                 let ids = (feed, &*timeline.deleted_ids);
                 report.assert_superset(Promise::DeletedText, record, ids, expected, "earlier deletions");
                 for id in timeline.deleted_ids.iter().filter(|_| timeline.is_read_back) {
-                    report.assert(Promise::DeletedText, record, is_final_by_id.get(id.as_str()) == Some(&true), || {
-                        format!("post {id} has no text, and no live key deleted it")
+                    report.assert(Promise::DeletedText, record, requested_ids.contains(id.as_str()), || {
+                        format!("post {id} has no text, and nobody deleted it")
                     });
                 }
                 (feed, timeline.deleted_ids.as_slice())
             }
             _ => continue,
         };
-        for id in ids.iter().filter(|id| is_final_by_id.get(id.as_str()) == Some(&true)) {
+        for id in ids {
             deleted_by_feed.entry((&record.device, feed)).or_default().entry(id).or_insert(record);
             deleted_since.entry((&record.device, id)).or_insert(record.end_us);
         }
     }
-    report.add_count("deletions", is_final_by_id.len());
+    report.add_count("deletions", requested_ids.len());
 }

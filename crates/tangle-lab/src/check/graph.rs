@@ -11,6 +11,7 @@ use super::record::{Operation, Record, Timeline, Verdict, abbreviate_id};
 use super::revocations::RevocationChecker;
 use super::{Promise, Report};
 use crate::reference::ReferenceModel;
+use crate::reference::changes::list_labelled_posts;
 
 /// The recorded posts of one feed, with the identity posts that it links, and their reference verdicts.
 pub struct ReferenceFeed {
@@ -127,9 +128,10 @@ impl ReferenceFeed {
             }
             history
         });
-        let posts = feed_ids.iter().filter_map(|id| self.model.get_valid_post(id));
-        let labelled = posts.filter(|post| *post.kind() == Kind::Content && self.model.is_labelled(post, &history));
-        let expected: Vec<_> = labelled.map(|post| abbreviate_id(post.id())).collect();
+        let expected: Vec<_> = list_labelled_posts(&self.model, self.feed, feed_ids.iter().copied())
+            .into_iter()
+            .map(abbreviate_id)
+            .collect();
         report.add_count("expected_labels", expected.len());
         report.assert(Promise::Labels, record, timeline.labelled_ids == expected, || {
             format!("feed {} labels {:?}, and the reference rules {expected:?}", self.feed, timeline.labelled_ids)

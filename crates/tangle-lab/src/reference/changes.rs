@@ -1,8 +1,9 @@
 //! The rules for edits, deletions and visibility, stated as directly as possible.
 
-use tangle_core::{Kind, Post, Role};
+use tangle_core::{Kind, Post, PostId, Role, TangleId};
+use tangle_device::body::{Body, ChangeKind};
 
-use super::ReferenceModel;
+use super::{History, ReferenceModel};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ChangeType {
@@ -32,6 +33,20 @@ pub struct Outcome {
     pub visibility: ChangeType,
 }
 
+/// Returns the target and the change in the body of `post`.
+pub fn decode_change(post: &Post) -> Option<(PostId, Change)> {
+    let Body::Change { kind, target, text } = Body::decode(post.body().bytes()?)? else { return None };
+    let change_type = match kind {
+        ChangeKind::Edit => ChangeType::Edit(text),
+        ChangeKind::Restore => ChangeType::Restore,
+        ChangeKind::Delete => ChangeType::Delete,
+        ChangeKind::Show => ChangeType::Show,
+        ChangeKind::Hide => ChangeType::Hide,
+        ChangeKind::Remove => ChangeType::Remove,
+    };
+    Some((target, Change { post: post.clone(), change_type }))
+}
+
 impl Change {
     /// Returns the value that the change sets, and how restrictive its setting is.
     fn get_setting(&self) -> (Value, u8) {
@@ -45,14 +60,19 @@ impl Change {
         }
     }
 
+    fn get_required_role(&self) -> Role {
+        match self.get_setting().0 {
+            Value::Text => Role::Writer,
+            Value::Deletion => Role::Reader,
+            Value::Visibility => Role::Admin,
+        }
+    }
+
     fn is_counted(&self, model: &ReferenceModel, target: &Post) -> bool {
         let (post, is_app) = (&self.post, model.is_signed_by_app(&self.post));
         let is_author = post.identity() == target.identity() && (!is_app || post.header().key == target.header().key);
-        let has_right = match self.get_setting().0 {
-            Value::Text => is_author && model.proves_role(post, Role::Writer),
-            Value::Deletion => is_author,
-            Value::Visibility => !is_app && model.proves_role(post, Role::Admin),
-        };
+        let has_right = model.proves_role(post, self.get_required_role())
+            && if self.get_setting().0 == Value::Visibility { !is_app } else { is_author };
         has_right && *post.kind() == Kind::Merge && model.is_ancestor(&target.id(), &post.id())
     }
 
@@ -90,4 +110,33 @@ pub fn compute_outcome(model: &ReferenceModel, target: &Post, changes: &[&Change
         is_deleted: select(Value::Deletion) == Some(ChangeType::Delete),
         visibility: select(Value::Visibility).unwrap_or(ChangeType::Show),
     }
+}
+
+/// Lists, in display order, the content posts of `feed` that a peer with the valid posts `ids` labels: those that are
+/// concurrent with a revocation, or have such a change.
+pub fn list_labelled_posts(
+    model: &ReferenceModel,
+    feed: TangleId,
+    ids: impl IntoIterator<Item = PostId>,
+) -> Vec<PostId> {
+    let (mut feed_ids, mut history, mut labelled) =
+        (model.list_in_display_order(feed, ids), History::new(), History::new());
+    // An identity post that no valid post links has no effect.
+    for id in &feed_ids {
+        history.extend(model.get_control_past(id).into_iter().flatten().chain([id]));
+    }
+    for post in feed_ids.iter().filter_map(|id| model.get_valid_post(id)) {
+        if *post.kind() == Kind::Content && model.is_labelled(post, Role::Writer, &history) {
+            labelled.insert(post.id());
+        } else if let Some((target, change)) = decode_change(post)
+            && model
+                .get_valid_post(&target)
+                .is_some_and(|target| *target.kind() == Kind::Content && change.is_counted(model, target))
+            && model.is_labelled(post, change.get_required_role(), &history)
+        {
+            labelled.insert(target);
+        }
+    }
+    feed_ids.retain(|id| labelled.contains(id));
+    feed_ids
 }

@@ -360,12 +360,12 @@ impl ReferenceModel {
         !self.is_ancestor(&post.id(), &revocation.id()) && (is_r3 || is_r4)
     }
 
-    /// Returns whether a peer that has the valid posts `history` labels the content `post`.
-    pub fn is_labelled(&self, post: &Post, history: &History) -> bool {
-        let can_write = self.has_role_at_least(post.tangle(), post.identity(), Role::Writer, history)
+    /// Returns whether a peer that has the valid posts `history` labels `post`, which needs `role`.
+    fn is_labelled(&self, post: &Post, role: Role, history: &History) -> bool {
+        let has_right = self.has_role_at_least(post.tangle(), post.identity(), role, history)
             && self.get_key_grant(post).is_some_and(|grant| grant.is_live(history));
         let is_known = |revocation: &&Post| revocation.tangle() == post.tangle() && history.contains(&revocation.id());
-        !can_write
+        !has_right
             && self
                 .revocations
                 .iter()

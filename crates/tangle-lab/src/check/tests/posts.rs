@@ -217,7 +217,7 @@ fn detects_deleted_text_that_is_served() {
 }
 
 #[test]
-fn detects_text_that_nobody_or_only_a_thief_deleted() {
+fn detects_text_that_nobody_deleted_or_that_a_revocation_brings_back() {
     let builder = Builder::new().add_publish("a", "1", false);
     builder.add_content("a", "1", "").assert_violations(&[Promise::DeletedText]);
     let delete = |builder: &Builder| {
@@ -227,5 +227,7 @@ fn detects_text_that_nobody_or_only_a_thief_deleted() {
         })
     };
     delete(&builder).assert_violations(&[]);
-    delete(&builder.add("b", Operation::KeyRevoked { key: "a".into() })).assert_violations(&[Promise::DeletedText]);
+    let revoked = delete(&builder.add("b", Operation::KeyRevoked { key: "a".into() }));
+    revoked.assert_violations(&[]);
+    revoked.add_timeline("b", &["1", "2"]).assert_violations(&[Promise::DeletedText]);
 }

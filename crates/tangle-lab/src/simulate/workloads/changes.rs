@@ -8,13 +8,13 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tangle_core::{Kind, Post, PostId, TangleId};
 use tangle_device::DeviceNode;
-use tangle_device::body::{Body, ChangeKind};
-use tangle_device::view::{PageCursor, PostChange, RenderedPost, TextState};
+use tangle_device::body::Body;
+use tangle_device::view::{ChangeFilter, PageCursor, PostChange, RenderedPost, TextState};
 use tangle_virtual::HostId;
 
 use super::{Workload, app_keys};
 use crate::reference::History;
-use crate::reference::changes::{Change, ChangeType, compute_outcome};
+use crate::reference::changes::{Change, ChangeType, compute_outcome, decode_change, list_labelled_posts};
 use crate::simulate::ledger::Entry;
 use crate::simulate::machine::Machine;
 use crate::simulate::world::World;
@@ -28,6 +28,7 @@ pub const WORKLOAD: Workload = Workload {
     probability: 0.25,
     actions: &[
         (70, change_post),
+        (8, undo_revoked_changes),
         (6, World::revoke_device),
         (6, World::revoke_member),
         (4, World::grant_role),
@@ -56,9 +57,10 @@ fn publish_targets(world: &mut World) -> Result<()> {
 
 fn change_post(world: &mut World) -> Result<()> {
     let Some((host, feed)) = world.choose_device_and_feed() else { return Ok(()) };
-    let (name, change) = match world.rng.random_range(0..10) {
+    let (name, change) = match world.rng.random_range(0..12) {
         0..5 => ("edit", PostChange::Edit { text: world.draw_text() }),
-        5 => ("delete", PostChange::Delete),
+        5 | 6 => ("delete", PostChange::Delete),
+        7 | 8 => ("restore", PostChange::Restore),
         _ => ("set_visibility", PostChange::SetHidden { is_hidden: world.rng.random() }),
     };
     let identity = world.network.get_node::<DeviceNode>(host).get_identity();
@@ -72,15 +74,14 @@ fn change_post(world: &mut World) -> Result<()> {
     Ok(())
 }
 
-fn decode_change(post: &Post) -> Option<(PostId, Change)> {
-    let (target, change_type) = match Body::decode(post.body().bytes()?)? {
-        Body::Change { kind: ChangeKind::Edit, target, text } => (target, ChangeType::Edit(text)),
-        Body::Change { kind: ChangeKind::Delete, target, .. } => (target, ChangeType::Delete),
-        Body::Change { kind: ChangeKind::Hide, target, .. } => (target, ChangeType::Hide),
-        Body::Change { kind: ChangeKind::Show, target, .. } => (target, ChangeType::Show),
-        _ => return None,
-    };
-    Some((target, Change { post: post.clone(), change_type }))
+fn undo_revoked_changes(world: &mut World) -> Result<()> {
+    if let Some(host) = world.choose_host(Machine::is_awake_device) {
+        world.call_device("undo", host, |node, now| {
+            let changes = node.list_revoked_changes(now, &ChangeFilter::default())?;
+            node.undo_changes(now, &changes.iter().map(|change| change.id).collect::<Vec<_>>())
+        });
+    }
+    Ok(())
 }
 
 fn check_commit(world: &mut World, host: HostId, entries: &[Entry]) -> Result<()> {
@@ -95,7 +96,21 @@ fn check_commit(world: &mut World, host: HostId, entries: &[Entry]) -> Result<()
         let node = world.network.get_node::<DeviceNode>(host);
         // The call fails for a feed that is not followed, and with an injected disk fault.
         let Ok(page) = node.list_posts(feed, PageCursor::After(None), PAGE_POST_COUNT) else { continue };
+        check_labels(world, host, feed, &page.posts)?;
         page.posts.iter().try_for_each(|post| check_rendering(world, host, feed, post))?;
+    }
+    Ok(())
+}
+
+fn check_labels(world: &World, host: HostId, feed: TangleId, posts: &[RenderedPost]) -> Result<()> {
+    let labelled = list_labelled_posts(&world.ledger.model, feed, world.ledger.get_ids(host, &feed).iter().copied());
+    for post in posts {
+        let is_expected = labelled.contains(&post.id);
+        ensure!(
+            post.is_concurrent_with_revocation == is_expected,
+            "the label of post {} must be {is_expected}",
+            post.id
+        );
     }
     Ok(())
 }

@@ -50,8 +50,7 @@ const WORKLOADS: &[&Workload] = &[
 ];
 
 /// These find faults that are not fixed yet, so they run only when `--workloads` names them.
-const FAILING_WORKLOADS: &[&str] =
-    &["absent-relays", "changes", "clock-steps", "device-damage", "identity-flood", "invites", "names", "quotas"];
+const FAILING_WORKLOADS: &[&str] = &["absent-relays", "device-damage", "identity-flood", "invites", "quotas"];
 
 pub type Hook = fn(&mut World) -> Result<()>;
 

@@ -44,7 +44,9 @@ fn check_names(world: &mut World) -> Result<()> {
         let is_effective = |id: &PostId| {
             let post = model.get_valid_post(id).filter(|_| ids.contains(id));
             post.is_some_and(|post| {
-                model.iterate_key_revocations(post).all(|revocation| model.is_ancestor(id, revocation))
+                model
+                    .iterate_key_revocations(post)
+                    .all(|revocation| !ids.contains(revocation) || model.is_ancestor(id, revocation))
             })
         };
         let effective: Vec<_> = world.state.names.0.iter().filter(|(id, _)| is_effective(id)).collect();
