@@ -28,7 +28,7 @@ pub use limits::RelayLimits;
 pub use node::RelayNode;
 pub use options::RelayOptions;
 pub use placement::list_homes;
-pub use server::{RelayServer, ServerError, back_up_relay, check_relay};
+pub use server::{RelayServer, ServerError, back_up_relay, check_relay, record_run};
 pub use slowness::SlowResource;
 pub use status::{Counters, DuplicateRelay, RelayStatus};
 pub use tangle_sync::is_clock_wrong;

@@ -19,10 +19,16 @@ use crate::context::Context;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
+    signal::block_hangup();
     let Arguments { global, command } = Arguments::parse_or_exit();
-    logging::init_logging(global.log_format, command.is_service());
+    if !matches!(&command, commands::Command::Relay(args) if args.handles_hangup()) {
+        signal::unblock_hangup();
+    }
+    let log = logging::init_logging(global.log_format, command.is_service());
     let context = Context::new(&global);
-    match run_command(command, &context) {
+    let result = run_command(command, &context);
+    log.iter().for_each(|queue| queue.wait_until_written());
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => error::report_error(&error, global.json),
     }

@@ -1,75 +1,18 @@
 //! One round of the operator with all relays: exchange rosters, and collect their statuses.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use serde::Serialize;
-use tangle_core::{RelayInfo, Roster, SecretKey, SignedRoster};
+use tangle_core::{RelayInfo, SecretKey, SignedRoster};
 use tangle_net::{NetError, Transport, TransportOptions};
 use tangle_sync::{ConnectionId, Event, Frame, Io, Node, Time, send_relay_message};
 
+use super::{NetworkStatus, RelayReport};
 use crate::RelayStatus;
 use crate::message::RelayMessage;
-use crate::placement::can_hold_all_copies;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
-
-#[derive(Clone, Debug, Serialize)]
-pub struct RelayReport {
-    #[serde(flatten)]
-    pub relay: RelayInfo,
-    /// `None` if the relay did not answer, and then `error` says why.
-    pub status: Option<RelayStatus>,
-    pub error: Option<String>,
-}
-
-#[derive(Clone, Debug, Serialize)]
-pub struct NetworkStatus {
-    pub roster_version: u64,
-    pub reachable_count: usize,
-    /// The tangles with fewer than three confirmed copies on reachable relays.
-    pub under_replicated_count: u64,
-    /// Whether some tangles may be on unreachable relays alone, so that `under_replicated_count` lacks them.
-    pub may_have_unreachable_tangles: bool,
-    /// Whether every answering relay in service is ready and every tangle has its copies, so that one may go down.
-    pub is_fully_replicated: bool,
-    pub relays: Vec<RelayReport>,
-}
-
-impl NetworkStatus {
-    fn from_reports(roster: &Roster, relays: Vec<RelayReport>) -> Self {
-        let statuses = || relays.iter().filter_map(|report| report.status.as_ref());
-        let reachable_count = statuses().count();
-        let largest_count =
-            statuses().map(|status| status.under_replicated_count.max(status.pending_repair_count)).max();
-        let primary_count = statuses().map(|status| status.primary_under_replicated_count).sum();
-        let under_replicated_count = largest_count.unwrap_or(0).max(primary_count);
-        // Counts are valid only once the relays see the same fleet as this query.
-        let is_settled = |report: &RelayReport| {
-            report.status.as_ref().is_none_or(|status| {
-                (status.problem.is_none() || report.relay.is_draining)
-                    && status.linked_relay_count == reachable_count as u64
-            })
-        };
-        // A relay with a new disk cannot count the tangles that only it and the unreachable relays had.
-        let is_store_complete =
-            |report: &&RelayReport| report.status.as_ref().is_some_and(|status| status.is_store_complete);
-        let kept_keys: BTreeSet<_> = relays.iter().filter(is_store_complete).map(|report| report.relay.key).collect();
-        let may_have_unreachable_tangles =
-            reachable_count < relays.len() && can_hold_all_copies(roster, |relay| !kept_keys.contains(&relay.key));
-        let is_fully_replicated =
-            under_replicated_count == 0 && !may_have_unreachable_tangles && relays.iter().all(is_settled);
-        Self {
-            roster_version: roster.version,
-            reachable_count,
-            under_replicated_count,
-            may_have_unreachable_tangles,
-            is_fully_replicated,
-            relays,
-        }
-    }
-}
 
 enum Answer {
     Status(usize, Result<Box<RelayStatus>, String>),

@@ -1,5 +1,6 @@
 //! The directory that `network init` writes: the operator's key, the newest roster and the relays' configurations.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -8,9 +9,10 @@ use tangle_core::{NetworkTicket, PublicKey, RelayInfo, Roster, SecretKey, Signed
 
 use super::client::send_command;
 use super::{NetworkStatus, OperatorError, query_relays};
-use crate::RelayConfig;
 use crate::config::{FILE_FORMAT_VERSION, read_toml, write_toml};
+use crate::limits::QUORUM_COUNT;
 use crate::message::RelayMessage;
+use crate::{ConfigError, RelayConfig};
 
 const KEY_FILE: &str = "operator.key";
 const ROSTER_FILE: &str = "roster.toml";
@@ -116,6 +118,20 @@ impl NetworkDirectory {
     /// Gives the roster to every relay that has an older one, and returns their statuses. If a relay has a newer
     /// roster, as when this directory was restored from a backup, the directory adopts it.
     pub fn sync_with_relays(&mut self) -> Result<NetworkStatus, OperatorError> {
+        let _lock = self.lock_directory()?;
+        self.exchange_rosters()
+    }
+
+    /// Excludes other commands on this directory until the result is dropped, and reads what they have changed.
+    fn lock_directory(&mut self) -> Result<File, OperatorError> {
+        let path = self.path.join(KEY_FILE);
+        let lock = File::open(&path).and_then(|file| file.lock().map(|()| file));
+        let lock = lock.map_err(|cause| ConfigError::Read { path, cause })?;
+        *self = Self::open(&self.path)?;
+        Ok(lock)
+    }
+
+    fn exchange_rosters(&mut self) -> Result<NetworkStatus, OperatorError> {
         loop {
             let (status, newer_roster) = query_relays(&self.operator_key, &self.roster)?;
             match newer_roster {
@@ -125,6 +141,39 @@ impl NetworkDirectory {
         }
     }
 
+    /// Applies `change` to the network's newest roster, calls `prepare` with the signed result, and distributes that.
+    fn change_roster<T>(
+        &mut self,
+        change: impl FnOnce(&mut Vec<RelayInfo>, &NetworkStatus) -> Result<T, OperatorError>,
+        prepare: impl FnOnce(&T, &SignedRoster) -> Result<(), ConfigError>,
+    ) -> Result<T, OperatorError> {
+        let _lock = self.lock_directory()?;
+        let status = self.exchange_rosters()?;
+        if status.reachable_count == 0 {
+            return Err(OperatorError::Unreachable);
+        }
+        let (version, mut relays) = (self.roster.roster.version + 1, self.roster.roster.relays.clone());
+        let result = change(&mut relays, &status)?;
+        if relays != self.roster.roster.relays {
+            let roster = SignedRoster::sign(Roster { version, relays }, &self.operator_key)?;
+            self.reserve_version(version)?;
+            prepare(&result, &roster)?;
+            self.save_roster(roster)?;
+            self.exchange_rosters()?;
+        }
+        Ok(result)
+    }
+
+    /// Excludes commands on other copies of this directory, by a majority of the reachable relays.
+    fn reserve_version(&self, version: u64) -> Result<(), OperatorError> {
+        let reservation_id = rand::random();
+        let command = RelayMessage::ReserveRoster { version, reservation_id };
+        let (status, _) = send_command(&self.operator_key, &self.roster, Some(command))?;
+        let ids = status.relays.iter().filter_map(|report| report.status.as_ref()?.roster_reservation_id);
+        let has_majority = 2 * ids.filter(|id| *id == reservation_id).count() > status.reachable_count;
+        if has_majority { Ok(()) } else { Err(OperatorError::ConcurrentChange) }
+    }
+
     /// Tells the reachable relays that the network is new, so that they do not wait for those that never started.
     pub fn bootstrap_relays(&self) -> Result<NetworkStatus, OperatorError> {
         Ok(send_command(&self.operator_key, &self.roster, Some(RelayMessage::Bootstrap))?.0)
@@ -132,15 +181,13 @@ impl NetworkDirectory {
 
     /// Signs a roster with one more relay, and writes its configuration. Returns that file and the relay's key.
     pub fn add_relay(&mut self, address: &RelayAddress) -> Result<(PathBuf, PublicKey), OperatorError> {
-        let mut relays = self.roster.roster.relays.clone();
-        let key = add_relay_info(&mut relays, address)?;
-        let mut index = relays.len() - 1;
-        while get_config_path(&self.path, index).exists() {
-            index += 1;
-        }
-        let (config_path, roster) = (get_config_path(&self.path, index), self.sign_roster(relays)?);
-        RelayConfig::new(key.clone(), roster.clone()).save(&config_path)?;
-        self.save_roster(roster)?;
+        let directory = self.path.clone();
+        let add = |relays: &mut Vec<RelayInfo>, _: &NetworkStatus| {
+            let mut paths = (relays.len()..).map(|index| get_config_path(&directory, index));
+            Ok((paths.find(|path| !path.exists()).expect("the range has no end"), add_relay_info(relays, address)?))
+        };
+        let (config_path, key) =
+            self.change_roster(add, |(path, key), roster| RelayConfig::new(key.clone(), roster.clone()).save(path))?;
         Ok((config_path, key.public_key()))
     }
 
@@ -153,23 +200,44 @@ impl NetworkDirectory {
     }
 
     /// Signs a roster in which the relay hands off its copies and takes no devices.
-    pub fn drain_relay(&mut self, key: &PublicKey) -> Result<(), OperatorError> {
-        let mut relays = self.roster.roster.relays.clone();
-        relays.iter_mut().for_each(|relay| relay.is_draining |= relay.key == *key);
-        if relays.iter().filter(|relay| !relay.is_draining).count() < 2 {
-            return Err(OperatorError::TooFewRelays);
-        }
-        if relays == self.roster.roster.relays { Ok(()) } else { self.save_roster(self.sign_roster(relays)?) }
+    pub fn drain_relay(&mut self, key: &PublicKey, is_forced: bool) -> Result<(), OperatorError> {
+        let drain = |relays: &mut Vec<RelayInfo>, status: &NetworkStatus| {
+            let report = status.find_report(key).ok_or_else(|| OperatorError::UnknownRelay(key.to_string()))?;
+            relays.iter_mut().for_each(|relay| relay.is_draining |= relay.key == *key);
+            if relays.iter().filter(|relay| !relay.is_draining).count() < QUORUM_COUNT {
+                Err(OperatorError::TooFewRelays)
+            } else if !is_forced && report.can_save_posts() && status.count_saving_relays() <= QUORUM_COUNT {
+                Err(OperatorError::WouldStopSaving)
+            } else {
+                Ok(())
+            }
+        };
+        self.change_roster(drain, |(), _| Ok(()))
     }
 
-    /// Signs a roster without the relay.
+    /// Signs a roster in which the draining relay is in service again.
+    pub fn cancel_drain(&mut self, key: &PublicKey) -> Result<(), OperatorError> {
+        self.end_drain(key, |relays, index| relays[index].is_draining = false)
+    }
+
+    /// Signs a roster without the draining relay.
     pub fn remove_relay(&mut self, key: &PublicKey) -> Result<(), OperatorError> {
-        let relays = self.roster.roster.relays.iter().filter(|relay| relay.key != *key).cloned().collect();
-        self.save_roster(self.sign_roster(relays)?)
+        self.end_drain(key, |relays, index| _ = relays.remove(index))
     }
 
-    fn sign_roster(&self, relays: Vec<RelayInfo>) -> Result<SignedRoster, OperatorError> {
-        Ok(SignedRoster::sign(Roster { version: self.roster.roster.version + 1, relays }, &self.operator_key)?)
+    fn end_drain(&mut self, key: &PublicKey, change: fn(&mut Vec<RelayInfo>, usize)) -> Result<(), OperatorError> {
+        let change = |relays: &mut Vec<RelayInfo>, _: &NetworkStatus| match relays
+            .iter()
+            .position(|relay| relay.key == *key)
+        {
+            None => Err(OperatorError::UnknownRelay(key.to_string())),
+            Some(index) if !relays[index].is_draining => Err(OperatorError::NotDraining(relays[index].address.clone())),
+            Some(index) => {
+                change(relays, index);
+                Ok(())
+            }
+        };
+        self.change_roster(change, |(), _| Ok(()))
     }
 
     fn save_roster(&mut self, signed_roster: SignedRoster) -> Result<(), OperatorError> {
@@ -212,15 +280,14 @@ mod tests {
     }
 
     #[test]
-    fn never_overwrites_a_network_or_shrinks_it_below_two_relays() {
+    fn never_overwrites_a_network_or_repeats_an_address() {
         let path = tempfile::tempdir().unwrap();
         let addresses = ["a:1", "b:1"].map(|text| text.parse().unwrap());
         let ticket = NetworkDirectory::create(path.path(), &addresses).unwrap().get_ticket();
         assert!(matches!(NetworkDirectory::create(path.path(), &addresses), Err(OperatorError::AlreadyExists(_))));
-        let mut directory = NetworkDirectory::open(path.path()).unwrap();
+        let directory = NetworkDirectory::open(path.path()).unwrap();
         assert_eq!(directory.get_ticket(), ticket);
-        let key = directory.find_relay("a:1").unwrap().key;
-        assert!(matches!(directory.drain_relay(&key), Err(OperatorError::TooFewRelays)));
-        assert!(matches!(directory.add_relay(&addresses[0]), Err(OperatorError::RepeatedAddress(_))));
+        let result = add_relay_info(&mut directory.roster.roster.relays.clone(), &addresses[0]);
+        assert!(matches!(result, Err(OperatorError::RepeatedAddress(_))));
     }
 }

@@ -2,14 +2,16 @@
 
 mod client;
 mod directory;
+mod status;
 
 use std::path::PathBuf;
 
 use tangle_core::RosterError;
 use tangle_net::NetError;
 
-pub use self::client::{NetworkStatus, RelayReport, query_relays};
+pub use self::client::query_relays;
 pub use self::directory::{NetworkDirectory, RelayAddress};
+pub use self::status::{NetworkStatus, RelayReport};
 use crate::ConfigError;
 
 #[derive(Debug, thiserror::Error)]
@@ -30,4 +32,12 @@ pub enum OperatorError {
     TooFewRelays,
     #[error("no relay of the roster answered; start the relays, or check the network")]
     Unreachable,
+    #[error(
+        "without this relay, fewer than two reachable relays could save posts; start or add another relay first, or pass --force"
+    )]
+    WouldStopSaving,
+    #[error("another command is changing the roster, so this one has changed nothing; run it again in 20 s")]
+    ConcurrentChange,
+    #[error("the relay {0} is not draining; its removal was never started, or was cancelled")]
+    NotDraining(String),
 }

@@ -13,8 +13,9 @@ use tangle_store::{BackupReport, CheckReport, FileDisk, Store, StoreError, Store
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
+pub use self::directory::record_run;
 use crate::replication::mark_disk_as_replaced;
-use crate::{RelayConfig, RelayNode};
+use crate::{RelayConfig, RelayLimits, RelayNode};
 
 /// The connections that the transport takes beyond the node's limits: links, and those that are told why they are refused.
 const CONNECTION_HEADROOM: usize = 4096;
@@ -37,15 +38,18 @@ pub struct RelayServer {
     listen_address: SocketAddr,
     metrics: Option<(SocketAddr, JoinHandle<()>)>,
     exit: oneshot::Receiver<()>,
+    start_config: RelayConfig,
 }
 
 impl RelayServer {
-    pub async fn start(config: &RelayConfig, data_directory: &Path) -> Result<Self, ServerError> {
+    /// `run_path` names a file outside `data_directory`, in which the relay records which store it last ran on.
+    pub async fn start(config: &RelayConfig, data_directory: &Path, run_path: &Path) -> Result<Self, ServerError> {
         let verification_concurrency = std::thread::available_parallelism().map_or(1, usize::from);
         let store_options = StoreOptions { verification_concurrency, ..StoreOptions::for_relay() };
         let mut store = Store::open(Arc::new(FileDisk::open(data_directory)?), store_options)?;
         directory::detect_copy(data_directory, &mut store)
             .map_err(|cause| StoreError::Directory { directory: data_directory.to_owned(), cause })?;
+        directory::detect_foreign_run(run_path, &mut store);
         let report = store.get_open_report();
         tracing::info!(key = %config.secret_key.public_key(), report.was_empty, report.is_damaged, "opened the store");
         let (key, roster) = (config.secret_key.clone(), config.signed_roster.clone());
@@ -68,7 +72,7 @@ impl RelayServer {
             }
             None => None,
         };
-        Ok(Self { node, listen_address, metrics, exit })
+        Ok(Self { node, listen_address, metrics, exit, start_config: config.clone() })
     }
 
     pub fn get_listen_address(&self) -> SocketAddr {
@@ -83,14 +87,26 @@ impl RelayServer {
         self.node.get_handle()
     }
 
-    /// Applies everything in `config` but the key and the addresses to listen on.
-    pub fn reload_config(&self, config: RelayConfig) -> Result<(), NodeStopped> {
+    /// Applies `config`, and returns the names of the changed settings that take full effect only after a restart.
+    pub fn reload_config(&self, config: RelayConfig) -> Result<Vec<&'static str>, NodeStopped> {
+        let start = &self.start_config;
+        let exceeds_headroom = |get_limit: fn(&RelayLimits) -> usize| {
+            get_limit(&config.limits) > get_limit(&start.limits).saturating_add(CONNECTION_HEADROOM / 2)
+        };
+        let settings = [
+            ("secret_key", config.secret_key.public_key() != start.secret_key.public_key()),
+            ("listen_address", config.get_listen_address() != start.get_listen_address()),
+            ("metrics_address", config.metrics_address != start.metrics_address),
+            ("max_connections", exceeds_headroom(|limits| limits.max_connections)),
+            ("max_connections_per_address", exceeds_headroom(|limits| limits.max_connections_per_address)),
+        ];
         self.node.get_handle().submit(move |node, now, io| {
             node.set_options(now, io, config.get_options());
             if let Err(error) = node.offer_roster(now, io, config.signed_roster) {
                 tracing::error!(%error, "ignored the configuration's roster");
             }
-        })
+        })?;
+        Ok(settings.into_iter().filter_map(|(name, needs_restart)| needs_restart.then_some(name)).collect())
     }
 
     /// Completes if the event loop ends by itself, which only a failure causes. Cancel safe.

@@ -35,6 +35,12 @@ pub struct Args {
     command: Option<Command>,
 }
 
+impl Args {
+    pub fn handles_hangup(&self) -> bool {
+        self.command.is_none()
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum Command {
     /// Copy the data directory of a running or stopped relay
@@ -67,12 +73,17 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 async fn run_relay(args: &Args, data_directory: &Path, context: &Context) -> anyhow::Result<()> {
     warn_of_missing_signature_backend();
     let config_path = args.config.as_deref().expect("clap requires --config without a subcommand");
-    let mut config =
-        RelayConfig::load(config_path).with_hint("use a file from `tangle network init` or `add-relay`")?;
-    config.listen_address = args.listen.clone().or(config.listen_address);
-    config.metrics_address = args.metrics.clone().or(config.metrics_address);
+    let load_config = || {
+        RelayConfig::load(config_path).map(|config| RelayConfig {
+            listen_address: args.listen.clone().or(config.listen_address),
+            metrics_address: args.metrics.clone().or(config.metrics_address),
+            ..config
+        })
+    };
     let (mut shutdown, mut hangup) = (ShutdownSignal::install()?, signal(SignalKind::hangup())?);
-    let mut server = RelayServer::start(&config, data_directory).await?;
+    crate::signal::unblock_hangup();
+    let config = load_config().with_hint("use a file from `tangle network init` or `add-relay`")?;
+    let mut server = RelayServer::start(&config, data_directory, &config_path.with_added_extension("run")).await?;
     let (listen_address, key) = (server.get_listen_address(), config.secret_key.public_key());
     let ready =
         json!({ "listen_address": listen_address, "metrics_address": server.get_metrics_address(), "key": key });
@@ -81,11 +92,11 @@ async fn run_relay(args: &Args, data_directory: &Path, context: &Context) -> any
         tokio::select! {
             () = shutdown.wait() => break,
             () = server.wait_for_failure() => break,
-            _ = hangup.recv() => match RelayConfig::load(config_path) {
-                Ok(config) => {
-                    server.reload_config(config)?;
-                    tracing::info!("reloaded the configuration");
-                }
+            _ = hangup.recv() => match load_config() {
+                Ok(config) => match server.reload_config(config)?.join(", ").as_str() {
+                    "" => tracing::info!("reloaded the configuration"),
+                    settings => tracing::warn!(settings, "reloaded the configuration, but these settings need a restart"),
+                },
                 Err(error) => tracing::error!(%error, "kept the previous configuration"),
             },
         }

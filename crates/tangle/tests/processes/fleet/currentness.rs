@@ -63,6 +63,35 @@ fn a_data_directory_that_was_copied_back_counts_as_replaced() -> Result<()> {
     scenario.wait_until_current(&follower, &feed, 11)
 }
 
+/// Relays 0 and 2 come back exactly as they were before the post, and only relay 1 remembers the run in between.
+#[test]
+fn a_volume_that_returns_after_a_run_on_its_empty_mount_point_counts_as_replaced() -> Result<()> {
+    let mut scenario = Scenario::start(3)?;
+    let (feed, _) = scenario.create_public_feeds(1, 10)?.remove(0);
+    let (volume, relays) = (scenario.fleet.harness.allocate_path("volume"), &mut scenario.fleet.network.relays);
+    [2, 0].into_iter().try_for_each(|index| relays[index].process.terminate())?;
+    std::fs::rename(&relays[0].data_directory, &volume)?;
+    relays[0].start()?;
+    scenario.owner.api.publish_saved(&feed, "not on the volume")?;
+    scenario.stop_devices();
+
+    let relays = &mut scenario.fleet.network.relays;
+    relays[1].process.terminate()?;
+    relays[0].wipe()?;
+    std::fs::rename(&volume, &relays[0].data_directory)?;
+    [0, 2].into_iter().try_for_each(|index| relays[index].start().map(drop))?;
+    let follower = scenario.start_stale_follower(&feed)?;
+    scenario.fleet.network.relays[1].start()?;
+    scenario.wait_until_current(&follower, &feed, 11)?;
+
+    // A plain restart leaves two disks complete.
+    scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;
+    scenario.fleet.network.relays.iter_mut().try_for_each(|relay| relay.process.terminate())?;
+    scenario.fleet.network.relays[..2].iter_mut().try_for_each(|relay| relay.start().map(drop))?;
+    assert_eq!(scenario.sum_metric("disk_complete")?, 2);
+    Ok(())
+}
+
 #[test]
 fn a_restored_snapshot_is_detected_by_the_other_relays() -> Result<()> {
     let mut scenario = Scenario::start(3)?;

@@ -5,6 +5,8 @@ mod failover;
 mod guide;
 mod limits;
 mod operation;
+mod operator;
+mod process;
 mod reading;
 mod repair;
 mod roster;

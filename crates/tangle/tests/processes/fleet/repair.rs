@@ -140,28 +140,32 @@ fn a_damaged_record_is_found_and_fetched_again() -> Result<()> {
     scenario.fleet.harness.run_command(check)?.into_stdout().map(drop)
 }
 
+impl Scenario {
+    /// With SIGXFSZ ignored, a write past the file size limit fails like one to a full disk.
+    pub(super) fn start_with_limited_disks(relay_count: usize) -> Result<Self> {
+        let mut fleet = create_harness()?.create_fleet(relay_count)?;
+        for relay in &mut fleet.network.relays {
+            relay.process.invocation.prefix = ["sh", "-c", "trap '' XFSZ; exec \"$@\"", "sh"].map(String::from).into();
+        }
+        Self::start_on(fleet)
+    }
+
+    pub(super) fn set_file_size_limit(&self, index: usize, byte_count: Option<u64>) {
+        let pid = rustix::process::Pid::from_raw(self.fleet.network.relays[index].process.get_pid().unwrap() as i32);
+        let limit = rustix::process::Rlimit { current: byte_count, maximum: None };
+        rustix::process::prlimit(Some(pid.unwrap()), rustix::process::Resource::Fsize, limit).unwrap();
+    }
+}
+
 #[test]
 fn a_full_disk_gives_no_receipt_and_loses_nothing() -> Result<()> {
-    let mut fleet = create_harness()?.create_fleet(3)?;
-    // With SIGXFSZ ignored, a write past the file size limit fails like one to a full disk.
-    for relay in &mut fleet.network.relays {
-        relay.process.invocation.prefix = ["sh", "-c", "trap '' XFSZ; exec \"$@\"", "sh"].map(String::from).into();
-    }
-    let mut scenario = Scenario::start_on(fleet)?;
+    let mut scenario = Scenario::start_with_limited_disks(3)?;
     let mut feeds = scenario.create_public_feeds(1, 1000)?;
     let (feed, ids) = &mut feeds[0];
-    let set_file_size_limit = |scenario: &Scenario, index: usize, limit| {
-        let pid = scenario.fleet.network.relays[index]
-            .process
-            .get_pid()
-            .and_then(|pid| rustix::process::Pid::from_raw(pid as i32));
-        let limit = rustix::process::Rlimit { current: limit, maximum: None };
-        rustix::process::prlimit(Some(pid.unwrap()), rustix::process::Resource::Fsize, limit).unwrap();
-    };
     // The limit is below the size of the store, and above that of the process's log.
-    set_file_size_limit(&scenario, 0, Some(30_000));
+    scenario.set_file_size_limit(0, Some(30_000));
     ids.insert(scenario.owner.api.publish_saved(feed, "saved by the other two")?.id);
-    set_file_size_limit(&scenario, 1, Some(30_000));
+    scenario.set_file_size_limit(1, Some(30_000));
     let unsaved = scenario.owner.api.publish(feed, "stored by one relay")?.id;
     for relay in &scenario.fleet.network.relays[..2] {
         scenario.wait_until("the relay is not ready", || {
@@ -177,7 +181,7 @@ fn a_full_disk_gives_no_receipt_and_loses_nothing() -> Result<()> {
     })?;
     assert!(!scenario.owner.api.is_saved(&unsaved)?);
 
-    (0..2).for_each(|index| set_file_size_limit(&scenario, index, None));
+    (0..2).for_each(|index| scenario.set_file_size_limit(index, None));
     scenario.wait_until_saved()?;
     ids.insert(unsaved);
     scenario.stop_devices();

@@ -1,0 +1,92 @@
+//! The state of a network, from the statuses of its relays.
+
+use std::collections::BTreeSet;
+
+use serde::Serialize;
+use tangle_core::{PublicKey, RelayInfo, Roster};
+
+use crate::limits::MAX_COUNTED_COPY_LAG;
+use crate::placement::can_hold_all_copies;
+use crate::{DuplicateRelay, RelayStatus};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct RelayReport {
+    #[serde(flatten)]
+    pub relay: RelayInfo,
+    /// `None` if the relay did not answer, and then `error` says why.
+    pub status: Option<RelayStatus>,
+    pub error: Option<String>,
+}
+
+impl RelayReport {
+    /// Tells whether the relay takes new posts.
+    pub fn can_save_posts(&self) -> bool {
+        !self.relay.is_draining && self.status.as_ref().is_some_and(|status| status.is_writable)
+    }
+}
+
+impl RelayStatus {
+    /// Tells whether the relay may have posts that are not committed, although it got them a while ago.
+    pub fn has_overdue_commit(&self) -> bool {
+        u128::from(self.commit_delay_ms) >= MAX_COUNTED_COPY_LAG.as_millis()
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NetworkStatus {
+    pub roster_version: u64,
+    pub reachable_count: usize,
+    /// The tangles with fewer than three confirmed copies on reachable relays.
+    pub under_replicated_count: u64,
+    /// Whether some tangles may be on unreachable relays alone, so that `under_replicated_count` lacks them.
+    pub may_have_unreachable_tangles: bool,
+    /// Whether every answering relay in service is ready and every tangle has its copies.
+    pub is_fully_replicated: bool,
+    /// The processes that run with the key of another one.
+    pub duplicates: BTreeSet<DuplicateRelay>,
+    pub relays: Vec<RelayReport>,
+}
+
+impl NetworkStatus {
+    pub fn find_report(&self, key: &PublicKey) -> Option<&RelayReport> {
+        self.relays.iter().find(|report| report.relay.key == *key)
+    }
+
+    pub fn count_saving_relays(&self) -> usize {
+        self.relays.iter().filter(|report| report.can_save_posts()).count()
+    }
+
+    pub(super) fn from_reports(roster: &Roster, relays: Vec<RelayReport>) -> Self {
+        let statuses = || relays.iter().filter_map(|report| report.status.as_ref());
+        let reachable_count = statuses().count();
+        let largest_count =
+            statuses().map(|status| status.under_replicated_count.max(status.pending_repair_count)).max();
+        let primary_count = statuses().map(|status| status.primary_under_replicated_count).sum();
+        let under_replicated_count = largest_count.unwrap_or(0).max(primary_count);
+        // Counts are valid only once the relays see the same fleet as this query.
+        let is_settled = |report: &RelayReport| {
+            report.status.as_ref().is_none_or(|status| {
+                (status.problem.is_none() || report.relay.is_draining)
+                    && !status.has_overdue_commit()
+                    && status.linked_relay_count == reachable_count as u64
+            })
+        };
+        // A relay with a new disk cannot count the tangles that only it and the unreachable relays had.
+        let is_store_complete =
+            |report: &&RelayReport| report.status.as_ref().is_some_and(|status| status.is_store_complete);
+        let kept_keys: BTreeSet<_> = relays.iter().filter(is_store_complete).map(|report| report.relay.key).collect();
+        let may_have_unreachable_tangles =
+            reachable_count < relays.len() && can_hold_all_copies(roster, |relay| !kept_keys.contains(&relay.key));
+        let is_fully_replicated =
+            under_replicated_count == 0 && !may_have_unreachable_tangles && relays.iter().all(is_settled);
+        Self {
+            roster_version: roster.version,
+            reachable_count,
+            under_replicated_count,
+            may_have_unreachable_tangles,
+            is_fully_replicated,
+            duplicates: statuses().flat_map(|status| &status.duplicates).cloned().collect(),
+            relays,
+        }
+    }
+}

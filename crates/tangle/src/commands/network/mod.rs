@@ -1,0 +1,170 @@
+//! `tangle network`: creates, changes and inspects a network of relays.
+
+mod removal;
+mod status;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde_json::json;
+use tangle_core::TangleId;
+use tangle_relay::list_homes;
+use tangle_relay::operator::{NetworkDirectory, NetworkStatus, OperatorError, RelayAddress, RelayReport};
+
+use crate::context::Context;
+use crate::error::{WithHint, create_error};
+use crate::output::escape_line;
+
+const EXAMPLES: &str = "\
+Examples:
+  tangle network init --output-dir network a.example:7400=east b.example:7400=west c.example:7400=north
+  tangle network status --network-dir network --wait 10m
+  tangle network add-relay --network-dir network d.example:7400=south
+  tangle network remove-relay --network-dir network a.example:7400";
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Create, change or inspect a network of relays
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write the operator's key and each relay's configuration
+    Init {
+        /// The network directory to create
+        #[arg(long, value_name = "OUT")]
+        output_dir: PathBuf,
+        /// Each relay's public address, and optionally its failure domain
+        #[arg(value_name = "HOST:PORT[=ZONE]", required = true)]
+        addresses: Vec<RelayAddress>,
+    },
+    /// Let a new network call feeds current although some of its relays have never run
+    Bootstrap {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+    },
+    /// Show each relay's state, and how many feeds are short of copies
+    Status {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// Wait up to this long, such as 10m, until every feed has its copies; fail otherwise
+        #[arg(long, value_name = "TIMEOUT", value_parser = humantime::parse_duration)]
+        wait: Option<Duration>,
+    },
+    /// Show the relays that store a feed or an identity log
+    Homes {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// The full ID of the feed or identity
+        id: TangleId,
+    },
+    /// Add a relay to the roster, and write its configuration
+    AddRelay {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        #[arg(value_name = "HOST:PORT[=ZONE]")]
+        address: RelayAddress,
+    },
+    /// Move a relay's data to the others, and then remove it from the roster
+    RemoveRelay {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// The relay's address or key
+        relay: String,
+        /// Remove the relay at once, without its data: for one that is lost or compromised
+        #[arg(long)]
+        force: bool,
+        /// End an unfinished removal, and put the relay back in service
+        #[arg(long, conflicts_with = "force")]
+        cancel: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct DirectoryArgument {
+    /// The directory from `tangle network init`
+    #[arg(long, alias = "output-dir", env = "TANGLE_NETWORK_DIR", value_name = "DIR", default_value = ".")]
+    network_dir: PathBuf,
+}
+
+impl DirectoryArgument {
+    fn open(&self) -> anyhow::Result<NetworkDirectory> {
+        NetworkDirectory::open(&self.network_dir)
+            .with_hint("pass the directory from `tangle network init` as --network-dir")
+    }
+}
+
+pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    match args.command {
+        Command::Init { output_dir, addresses } => {
+            let ticket = NetworkDirectory::create(&output_dir, &addresses)?.get_ticket().to_string();
+            if addresses.len() < 3 {
+                context
+                    .output
+                    .print_note("A post is saved once two relays have it, and three relays tolerate one failure.");
+            }
+            context.output.print_result(&json!({ "network": ticket }), || {
+                format!(
+                    "Wrote the operator's key and each relay's configuration to {}.\nNetwork: {ticket}",
+                    output_dir.display()
+                )
+            })
+        }
+        Command::Bootstrap { directory } => bootstrap_network(&mut directory.open()?, context),
+        Command::Status { directory, wait } => status::show_status(&mut directory.open()?, wait, context),
+        Command::Homes { directory, id } => show_homes(&directory.open()?, &id, context),
+        Command::AddRelay { directory, address } => add_relay(&mut directory.open()?, &address, context),
+        Command::RemoveRelay { directory, relay, cancel: true, .. } => {
+            removal::cancel_removal(&mut directory.open()?, &relay, context)
+        }
+        Command::RemoveRelay { directory, relay, force, .. } => {
+            removal::remove_relay(&mut directory.open()?, &relay, force, context)
+        }
+    }
+}
+
+fn bootstrap_network(directory: &mut NetworkDirectory, context: &Context) -> anyhow::Result<()> {
+    let status = fetch_newest_roster(directory)?;
+    let has_new_disk = |report: &RelayReport| report.status.as_ref().is_some_and(|found| !found.is_store_complete);
+    let status = if status.relays.iter().any(has_new_disk) { directory.bootstrap_relays()? } else { status };
+    if let Some(report) = status.relays.iter().find(|report| has_new_disk(report)) {
+        return Err(create_error(
+            format!("the network is not new: {} knows of posts on an unreachable relay", report.relay.address),
+            "start the unreachable relays, or remove them with `tangle network remove-relay --force`",
+        ));
+    }
+    context.output.print_result(&json!({ "reachable_count": status.reachable_count }), || {
+        format!("The {} reachable relays no longer wait for the others.", status.reachable_count)
+    })
+}
+
+fn show_homes(directory: &NetworkDirectory, tangle: &TangleId, context: &Context) -> anyhow::Result<()> {
+    let roster = &directory.get_roster().roster;
+    let homes: Vec<_> = list_homes(roster, &tangle.0).iter().filter_map(|key| roster.find_relay(key)).collect();
+    context.output.print_result(&json!({ "homes": homes }), || {
+        homes.iter().map(|home| escape_line(&home.address)).collect::<Vec<_>>().join("\n")
+    })
+}
+
+fn fetch_newest_roster(directory: &mut NetworkDirectory) -> anyhow::Result<NetworkStatus> {
+    let status = directory.sync_with_relays()?;
+    if status.reachable_count == 0 { Err(OperatorError::Unreachable.into()) } else { Ok(status) }
+}
+
+fn add_relay(directory: &mut NetworkDirectory, address: &RelayAddress, context: &Context) -> anyhow::Result<()> {
+    let (config_path, key) = directory.add_relay(address)?;
+    let roster_version = directory.get_roster().roster.version;
+    let network = directory.get_ticket().to_string();
+    let result = json!({ "config": config_path, "key": key, "roster_version": roster_version, "network": network });
+    context.output.print_result(&result, || {
+        format!(
+            "Added the relay in roster {roster_version}. Start it with the configuration {}.",
+            config_path.display()
+        )
+    })
+}

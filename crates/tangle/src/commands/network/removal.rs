@@ -1,0 +1,105 @@
+//! `tangle network remove-relay`.
+
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+use tangle_core::RelayInfo;
+use tangle_relay::limits::QUORUM_COUNT;
+use tangle_relay::operator::{NetworkDirectory, NetworkStatus, OperatorError, RelayReport};
+
+use super::{POLL_INTERVAL, fetch_newest_roster};
+use crate::context::Context;
+use crate::output::escape_line;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+/// The most relays that a note names.
+const MAX_NAMED_RELAYS: usize = 10;
+
+pub fn remove_relay(
+    directory: &mut NetworkDirectory,
+    name: &str,
+    is_forced: bool,
+    context: &Context,
+) -> anyhow::Result<()> {
+    fetch_newest_roster(directory)?;
+    let relay = directory.find_relay(name)?;
+    directory.drain_relay(&relay.key, is_forced)?;
+    if !is_forced {
+        wait_for_handoff(directory, &relay, context)?;
+    }
+    directory.remove_relay(&relay.key)?;
+    match directory.sync_with_relays()?.count_saving_relays() {
+        ..QUORUM_COUNT => context.output.print_note("No post can be saved until you start or add another relay."),
+        QUORUM_COUNT => {
+            context.output.print_note("Only two relays take posts now. If one of them goes down, no post can be saved.")
+        }
+        _ => {}
+    }
+    print_change(directory, &relay, ("Removed", "It can be shut down."), context)
+}
+
+pub fn cancel_removal(directory: &mut NetworkDirectory, name: &str, context: &Context) -> anyhow::Result<()> {
+    fetch_newest_roster(directory)?;
+    let relay = directory.find_relay(name)?;
+    directory.cancel_drain(&relay.key)?;
+    print_change(directory, &relay, ("Cancelled the removal of", "It fetches its share again."), context)
+}
+
+fn print_change(
+    directory: &NetworkDirectory,
+    relay: &RelayInfo,
+    (action, effect): (&str, &str),
+    context: &Context,
+) -> anyhow::Result<()> {
+    let (roster_version, network) = (directory.get_roster().roster.version, directory.get_ticket().to_string());
+    let result = json!({ "key": relay.key, "roster_version": roster_version, "network": network });
+    context.output.print_result(&result, || {
+        format!("{action} {} in roster {roster_version}. {effect}\nNetwork: {network}", escape_line(&relay.address))
+    })
+}
+
+fn wait_for_handoff(directory: &mut NetworkDirectory, relay: &RelayInfo, context: &Context) -> anyhow::Result<()> {
+    let mut progress_time = Instant::now() + PROGRESS_INTERVAL;
+    loop {
+        let status = fetch_newest_roster(directory)?;
+        let report = status.find_report(&relay.key).filter(|report| report.relay.is_draining);
+        let report = report.ok_or_else(|| OperatorError::NotDraining(relay.address.clone()))?;
+        let Some(note) = describe_remaining_work(&status, report) else { return Ok(()) };
+        if Instant::now() >= progress_time {
+            progress_time = Instant::now() + PROGRESS_INTERVAL;
+            context.output.print_note(&format!(
+                "{note}{} If you interrupt this, the relay goes on draining; run the command again to finish, or with \
+                 --cancel to keep the relay.",
+                describe_unusable_relays(&status, relay)
+            ));
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Returns `None` once the relay has handed off everything or, if it is down, the others have restored its copies.
+fn describe_remaining_work(status: &NetworkStatus, report: &RelayReport) -> Option<String> {
+    Some(match &report.status {
+        Some(relay) if relay.substitute_count == 0 && relay.channel_count == 0 => return None,
+        Some(relay) => format!(
+            "The relay has yet to hand off {} feeds and identity logs, each to three relays of which two are its homes.",
+            relay.substitute_count
+        ),
+        None if status.is_fully_replicated => return None,
+        None if status.may_have_unreachable_tangles => {
+            "The unreachable relays may have the only copies of some feeds. \
+            Start them, or give up this relay's copies with --force."
+                .to_owned()
+        }
+        None => format!("The relay is unreachable, and {} feeds are short of copies.", status.under_replicated_count),
+    })
+}
+
+fn describe_unusable_relays(status: &NetworkStatus, removed: &RelayInfo) -> String {
+    let others = status.relays.iter().filter(|report| report.relay.key != removed.key && !report.relay.is_draining);
+    let describe_relay = |report: &RelayReport| {
+        let state = if report.status.is_some() { "cannot write" } else { "is unreachable" };
+        format!(" {} {state}.", escape_line(&report.relay.address))
+    };
+    others.filter(|report| !report.can_save_posts()).take(MAX_NAMED_RELAYS).map(describe_relay).collect()
+}

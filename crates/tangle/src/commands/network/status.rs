@@ -1,0 +1,115 @@
+//! `tangle network status`.
+
+use std::fmt::Write;
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+use tangle_relay::limits::QUORUM_COUNT;
+use tangle_relay::operator::{NetworkDirectory, NetworkStatus, OperatorError, RelayReport};
+use tangle_relay::{RelayStatus, SlowResource};
+
+use super::POLL_INTERVAL;
+use crate::context::Context;
+use crate::error::create_error;
+use crate::output::escape_line;
+
+pub fn show_status(directory: &mut NetworkDirectory, wait: Option<Duration>, context: &Context) -> anyhow::Result<()> {
+    let start = Instant::now();
+    let mut status = directory.sync_with_relays()?;
+    while !status.is_fully_replicated && wait.is_some_and(|timeout| start.elapsed() < timeout) {
+        std::thread::sleep(POLL_INTERVAL);
+        status = directory.sync_with_relays()?;
+    }
+    let ticket = directory.get_ticket().to_string();
+    let mut value = serde_json::to_value(&status)?;
+    value["network"] = json!(ticket);
+    context.output.print_result(&value, || format!("{}\nNetwork: {ticket}", format_status(&status)))?;
+    if let Some(duplicate) = status.duplicates.first() {
+        let address = status.find_report(&duplicate.key).map_or("", |report| &report.relay.address);
+        return Err(create_error(
+            format!("a duplicate of the relay {address} runs with the same key, at {}", duplicate.remote_ip),
+            "stop that process; if it is not yours, remove the relay with --force",
+        ));
+    }
+    match wait {
+        _ if status.reachable_count == 0 => Err(OperatorError::Unreachable.into()),
+        Some(timeout) if !status.is_fully_replicated => Err(create_error(
+            format!("the network is not fully replicated after {}", humantime::format_duration(timeout)),
+            "keep all other relays running, and restore those that are unreachable or not ready",
+        )),
+        _ => Ok(()),
+    }
+}
+
+fn format_status(status: &NetworkStatus) -> String {
+    let width = status.relays.iter().map(|report| report.relay.address.len()).max().unwrap_or(0).max(5);
+    let mut text =
+        format!("{:width$}  {:>8}  {:>8}  {:>8}  {:>8}  STATE\n", "RELAY", "DEVICES", "TANGLES", "SHORT", "DISK MB");
+    for report in &status.relays {
+        let (counts, state) = match &report.status {
+            Some(found) => {
+                let disk_megabytes = found.disk_bytes / 1_000_000;
+                let counts = [found.connection_count, found.tangle_count, found.under_replicated_count, disk_megabytes];
+                (counts.map(|count| count.to_string()), describe_state(found, report.relay.is_draining))
+            }
+            None => {
+                (["-"; 4].map(String::from), format!("unreachable: {}", report.error.as_deref().unwrap_or_default()))
+            }
+        };
+        let counts = counts.map(|count| format!("{count:>8}")).join("  ");
+        let _ = writeln!(text, "{:width$}  {counts}  {}", escape_line(&report.relay.address), escape_line(&state));
+    }
+    let (version, reachable_count, relay_count) = (status.roster_version, status.reachable_count, status.relays.len());
+    let (short_count, verdict) = (status.under_replicated_count, describe_verdict(status));
+    format!(
+        "{text}Roster {version}: {reachable_count} of {relay_count} relays reachable, {short_count} feeds short of copies. {verdict}"
+    )
+}
+
+fn describe_state(status: &RelayStatus, is_draining: bool) -> String {
+    let mut parts = vec![match &status.problem {
+        Some(problem) if is_draining && !status.is_writable => format!("draining; {problem}"),
+        _ if is_draining => "draining".to_owned(),
+        Some(problem) => problem.clone(),
+        None if status.has_overdue_commit() => format!("a commit has taken {} ms so far", status.commit_delay_ms),
+        None if status.is_store_complete => "ready".to_owned(),
+        None => "ready, with a new disk that awaits the unreachable relays".to_owned(),
+    }];
+    if status.pending_repair_count > 0 {
+        let (tangle_count, post_count) = (status.pending_repair_count, status.pending_repair_post_count);
+        parts.push(format!("{tangle_count} tangles with {post_count} posts left to fetch"));
+    }
+    parts.extend(status.slow_resource.map(|resource| match resource {
+        SlowResource::Network => "slow network".to_owned(),
+        SlowResource::Cpu => "short of CPU time".to_owned(),
+        SlowResource::Disk => "slow disk".to_owned(),
+    }));
+    parts.extend(status.reached_limits.iter().map(|name| format!("at its limit {name}")));
+    parts.join("; ")
+}
+
+fn describe_verdict(status: &NetworkStatus) -> &'static str {
+    let is_store_complete = |report: &RelayReport| report.status.as_ref().is_some_and(|found| found.is_store_complete);
+    let (saving_count, has_absent_relay) = (status.count_saving_relays(), status.reachable_count < status.relays.len());
+    match (status.is_fully_replicated, status.may_have_unreachable_tangles) {
+        _ if saving_count < QUORUM_COUNT => {
+            "No post can be saved. Start or add a relay, or cancel a removal with `tangle network remove-relay --cancel`."
+        }
+        (true, _) if saving_count == QUORUM_COUNT => "Keep all relays running: saving a post needs two.",
+        (true, _) if has_absent_relay => {
+            "One more relay may go down; the feeds that it shares with an unreachable one are then saved, but not current."
+        }
+        (true, _) => "One relay may go down.",
+        (false, false) if has_absent_relay => {
+            "Keep all relays running. Large feeds of an unreachable relay are copied after substitute_delay_seconds, or \
+             once you remove it."
+        }
+        (false, false) => "Keep all relays running.",
+        (false, true) if status.relays.iter().any(is_store_complete) => {
+            "Further feeds may be on the unreachable relays alone; start or remove those."
+        }
+        (false, true) => {
+            "Feeds are not current until the unreachable relays answer. If those have never run, use `tangle network bootstrap`."
+        }
+    }
+}
