@@ -4,7 +4,7 @@ use tangle_core::{Kind, TangleId};
 use tangle_store::Arrival;
 
 use super::changes::Change;
-use super::limits::READ_CHUNK_POST_COUNT;
+use super::limits::{MAX_EVENT_BATCH_TEXT_BYTES, READ_CHUNK_POST_COUNT};
 use super::reader::FeedReader;
 use super::{EventBatch, EventKind, PostEvent};
 use crate::{DeviceNode, Result};
@@ -14,12 +14,17 @@ impl DeviceNode {
     pub fn list_events(&mut self, after_sequence: u64, feeds: Option<&[TangleId]>) -> Result<EventBatch> {
         let mut batch = EventBatch { sequence: after_sequence, ..EventBatch::default() };
         let mut remaining_count = READ_CHUNK_POST_COUNT;
+        let count_text_bytes =
+            |batch: &EventBatch| batch.events.iter().map(|event| event.post.text.len()).sum::<usize>();
         self.get_store_mut().renumber_lost_posts(after_sequence);
         while remaining_count > 0
+            && count_text_bytes(&batch) < MAX_EVENT_BATCH_TEXT_BYTES
             && let Some(mut arrival) = self.get_store().find_next_arrival(batch.sequence)?
         {
             if feeds.is_none_or(|feeds| feeds.contains(&arrival.tangle)) && self.has_messages(&arrival.tangle)? {
-                arrival.range.end = arrival.range.end.min(arrival.range.start + remaining_count as u32);
+                // The texts' sizes are unknown before a read, so the reads start small.
+                let read_count = remaining_count.min(2 + 3 * batch.events.len());
+                arrival.range.end = arrival.range.end.min(arrival.range.start + read_count as u32);
                 remaining_count -= arrival.range.len();
                 self.read_feed(arrival.tangle, |reader| reader.append_events(&arrival, &mut batch.events))?;
             } else {

@@ -14,6 +14,8 @@ pub const MIN_PREFIX_LENGTH: usize = 4;
 /// How far back a revoked signer's changes are listed by default.
 pub const CHANGE_REVIEW_PERIOD: std::time::Duration = std::time::Duration::from_hours(7 * 24);
 
+/// A batch of events ends once its text reaches this size, which bounds what a stalled stream holds.
+pub(super) const MAX_EVENT_BATCH_TEXT_BYTES: usize = 128 << 10;
 /// The posts that one read loads, which bounds the memory for their bodies.
 pub(super) const READ_CHUNK_POST_COUNT: usize = 128;
 pub(super) const MAX_CACHED_OUTCOME_COUNT: usize = 4096;

@@ -56,3 +56,22 @@ fn a_stream_from_now_that_breaks_before_its_first_event_resumes_without_a_gap() 
     assert_eq!(list_post_ids(&receive_events(&owner.api.open_events(Some(&event_id))?, 1)?)?, [post.id]);
     Ok(())
 }
+
+#[test]
+fn events_after_an_offline_recovery_have_no_entries_of_either_feed_list() -> Result<()> {
+    let (harness, phone, feed) = start_owner()?;
+    phone.api.publish(&feed, "before")?;
+    let mut recovered = harness.create_device("recovered");
+    recovered.init(&["--recover", "--keep", &phone.account.key], phone.account.recovery_phrase.as_ref().unwrap())?;
+    recovered.start()?;
+    recovered.api.create_feed("Diary", false)?;
+    harness.wait_until("the old feed list has arrived", crate::support::CONVERGENCE_TIMEOUT, || {
+        recovered.api.sync_with(&phone.api)?;
+        Ok(recovered.api.get_feed(&feed)?.post_count == 1)
+    })?;
+    recovered.api.publish(&feed, "after")?;
+    let events = receive_events(&recovered.api.open_events(None)?, 2)?;
+    let texts: Vec<_> = events.iter().map(|event| event.parse_post().unwrap().unwrap().text.unwrap()).collect();
+    assert_eq!(texts, ["before", "after"]);
+    Ok(())
+}
