@@ -5,12 +5,22 @@ use std::time::Duration;
 
 use tangle_core::{PostId, Role, TangleId};
 use tangle_device::{DeviceNode, NodeOptions};
-use tangle_store::{Store, StoreOptions};
+use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreOptions};
 use tangle_virtual::{HostId, Stop};
 
 use crate::support::World;
 
 const SECOND: Duration = Duration::from_secs(1);
+const SEGMENT: FileName = FileName::Segment(1);
+
+/// Returns the file and the offset at which `bytes` are stored.
+fn find_bytes(disk: &MemoryDisk, bytes: &[u8]) -> (FileName, u64) {
+    let find_in_file = |name| {
+        let offset = disk.read_to_end(name, 0).unwrap().windows(bytes.len()).position(|window| window == bytes)?;
+        Some((name, offset as u64))
+    };
+    disk.list_files().unwrap().into_iter().find_map(find_in_file).unwrap()
+}
 
 /// Publishes posts offline, and kills the device once they are on its disk.
 fn publish_and_kill(world: &mut World, device: HostId, feed: TangleId, post_count: usize) -> Vec<PostId> {
@@ -49,6 +59,57 @@ fn no_read_errors_at_the_start_make_an_unsaved_post_saved() {
         assert!(!node.get_own_post_state(&feed, &id).unwrap().is_saved, "read {first_read}");
     }
     assert!(started_count > 0, "no start survived a read error");
+}
+
+/// ```text
+/// parent (saved, then damaged) ── 100 unsaved posts
+/// ```
+#[test]
+fn unsaved_posts_with_a_damaged_parent_stay_unsaved_until_it_is_fetched() {
+    for step in 0..12 {
+        let mut world = World::start();
+        let phone = world.add_person();
+        let feed = world.create_feed(phone);
+        world.wait_until_settled(phone);
+        let parent = world.publish(phone, feed, 1).unwrap()[0];
+        world.wait_until_settled(phone);
+        world.set_online(phone, false);
+        let ids = world.publish(phone, feed, 99).unwrap();
+        let ids = [ids, publish_and_kill(&mut world, phone, feed, 1)].concat();
+        let disk = world.devices[&phone].1.clone();
+        let (name, id_offset) = find_bytes(&disk, &parent.as_bytes()[..8]);
+        let offset = id_offset + 8 * step - 12;
+        disk.corrupt_byte(name, offset).unwrap();
+
+        world.start_device(phone, false);
+        world.network.run_for(SECOND);
+        world.restart_device(phone, false);
+        world.network.run_for(SECOND);
+        assert!(world.get_status(phone).unsaved_count >= 100, "offset {offset}");
+        world.set_online(phone, true);
+        world.wait_until_settled(phone);
+        world.wait_for_post_count(phone, feed, 101);
+        assert!(world.count_relay_copies(feed, ids[99]) >= 2, "offset {offset}");
+    }
+}
+
+#[test]
+fn damage_to_the_start_of_the_log_is_repaired() {
+    for offset in (0..2048).step_by(23) {
+        let mut world = World::start();
+        let phone = world.add_person();
+        let feed = world.create_feed(phone);
+        world.wait_until_settled(phone);
+        let id = publish_and_kill(&mut world, phone, feed, 3)[2];
+        world.devices[&phone].1.corrupt_byte(SEGMENT, offset).unwrap();
+        eprintln!("offset {offset}");
+        world.start_device(phone, true);
+        world.wait_until_settled(phone);
+        world.network.run_for(SECOND);
+        let status = world.get_status(phone);
+        assert_eq!((status.name.as_deref(), status.feed_count), (Some("person"), 2), "offset {offset}");
+        assert!(world.count_relay_copies(feed, id) >= 2, "offset {offset}");
+    }
 }
 
 #[test]
