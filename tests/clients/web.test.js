@@ -235,3 +235,24 @@ test("a long feed is read by keyboard through a bounded window", async (context)
   assert.equal(await getFocusedNumber(), 950);
   checkNoFaults();
 });
+
+test("a removed member is told so, and errors are translated", async (context) => {
+  const { openPage, checkNoFaults } = await startBrowser(context);
+  const harness = new Harness(context);
+  const admin = await harness.startDevice("--name", "Wu Lin");
+  const member = await harness.startDevice("--name", "Zhao Min");
+  const feed = (await admin.callApi("POST", "/feeds", { name: "Garden" })).id;
+  const { contact, peer_ticket } = await member.callApi("GET", "/status");
+  await admin.callApi("POST", `/feeds/${feed}/grants`, { identities: [contact], role: "writer" });
+  await admin.callApi("POST", `/feeds/${feed}/revocations`, { identities: [contact] });
+  await member.callApi("PUT", `/feeds/${feed}/subscription`);
+  await admin.callApi("POST", "/sync", { peer: peer_ticket });
+
+  const page = await openPage(member, { ...DESKTOP, locale: "zh-CN" });
+  await page.getByRole("link", { name: "Garden" }).click();
+  await page.getByText("你已被移出此频道").waitFor();
+  await clickButton(page, "新建频道");
+  await page.keyboard.type(" \n");
+  await page.getByText("名称不能为空").waitFor();
+  checkNoFaults();
+});
