@@ -87,6 +87,12 @@ the 83 µs of an earlier day, Zipf would be 0.26x.
 What remains of the Zipf loop is flat. About half is spent for each frame (TLS, the gateway, the loopback link, the
 channel lookup, the receipt request and its signature), and half for each visit of a tangle.
 
+## Measured apart, later
+
+The postcard writer of our own was removed. Encoding an entry's ID and seven integers 5 million times took 57, 58 and
+93 ns each with it, and 56, 60 and 71 ns with `postcard::to_io` (alternating, on a busy machine, without link-time
+optimization).
+
 ## Not built
 
 - **Several event loops, sharded by tangle.** This is what 6 times on Zipf needs. Rendezvous placement already shards
