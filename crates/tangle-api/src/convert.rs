@@ -27,6 +27,7 @@ macro_rules! convert_enum {
 convert_enum!(tangle_core::Role => Role: Reader, Writer, Admin, Owner);
 convert_enum!(Role => tangle_core::Role: Reader, Writer, Admin, Owner);
 convert_enum!(tangle_core::KeyLevel => KeyLevel: App, Standard, Manage, Recovery);
+convert_enum!(tangle_core::LapseCause => LapseCause: IssuerRevoked, RevokerRevoked, RemovedEarlier);
 convert_enum!(KeyLevel => tangle_core::KeyLevel: App, Standard, Manage, Recovery);
 convert_enum!(TextState => PostState: Original, Edited, Deleted, Hidden, Unsupported);
 
@@ -119,6 +120,7 @@ impl From<tangle_device::Status> for Status {
             feed_count: status.feed_count as u64,
             current_feed_count: status.current_feed_count as u64,
             received_post_count: status.received_post_count,
+            access_warnings: Vec::new(),
             delivery_problem: status.delivery_problem.map(|problem| DeliveryProblem {
                 code: serde_json::json!(problem.cause).as_str().unwrap_or_default().to_owned(),
                 since: problem.since_ms,

@@ -14,6 +14,7 @@ mod parameters;
 mod routes;
 mod server;
 pub mod types;
+mod warnings;
 mod web;
 
 pub use access::generate_token;

@@ -39,6 +39,7 @@ const FILES: &[(&str, &str)] = include_files![
     "js/sidebar.js",
     "js/ticket.js",
     "js/timeline.js",
+    "js/warnings.js",
     "layout.css",
     "timeline.css",
 ];

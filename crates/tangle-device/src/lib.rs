@@ -18,7 +18,10 @@ pub mod view;
 pub use contact::Contact;
 pub use error::{Error, ErrorKind, Result};
 pub use export_file::{ExportReader, ExportWriter};
-pub use handle::{Device, create_export_file, get_invite_network};
-pub use node::{DeviceNode, ImportId, LinkGrant, LinkNode, NodeOptions, RecoveredLog, SyncId};
+pub use handle::{Device, create_export_file, get_invite_network, parse_contacts};
+pub use node::{
+    AccessChange, AccessChangeId, AccessReport, AccessWarning, DeviceNode, ImportId, LinkGrant, LinkNode, Membership,
+    NodeOptions, RecoveredLog, Subjects, SyncId,
+};
 pub use phrase::RecoveryPhrase;
 pub use types::*;

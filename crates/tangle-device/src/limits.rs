@@ -12,6 +12,8 @@ pub const MAX_FOLLOWED_FEEDS: usize = 8000;
 pub const MAX_PUBLISH_POSTS: usize = 1000;
 /// The most identities in one grant or revocation request. More than 1,024 take several posts.
 pub const MAX_REQUEST_IDENTITIES: usize = 10_000;
+/// The most keys or people that a warning in the status lists.
+pub const MAX_LISTED_SUBJECTS: usize = 20;
 /// The most posts in an identity log that a contact or an invite message presents.
 pub const MAX_PRESENTED_IDENTITY_POSTS: usize = 4096;
 /// Idempotency keys are remembered for this many of the most recent posts that were published with one.
@@ -44,5 +46,7 @@ pub(crate) const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// How long an operation waits to catch up before it signs a revocation or gives up on a lookup.
 pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long an operation then waits for the homes to confirm its revocation.
+pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long linking and recovery wait for the inviter or a relay.
 pub(crate) const SETUP_TIMEOUT: Duration = Duration::from_secs(20);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{IdentityId, KeyLevel, PostId, PublicKey, Role, TangleId};
+use tangle_core::{IdentityId, KeyLevel, PublicKey, Role, TangleId};
 
 /// How a device uses the network.
 #[derive(Clone, Debug)]
@@ -73,6 +73,8 @@ pub struct Status {
     pub unsaved_count: u64,
     /// Set while unsaved posts make no progress.
     pub delivery_problem: Option<DeliveryProblem>,
+    /// Revocations that are not in effect yet, and their side effects.
+    pub access_warnings: Vec<crate::AccessWarning>,
     /// The relay's clock minus this device's clock, as last measured.
     pub clock_offset_ms: Option<i64>,
     pub bytes_sent: u64,
@@ -181,27 +183,6 @@ pub struct App {
     pub name: String,
     pub scope: Vec<TangleId>,
     pub is_revoked: bool,
-}
-
-/// A role in one feed, held or formerly held by an identity.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Membership {
-    pub feed: TangleId,
-    pub identity: IdentityId,
-    pub role: Role,
-}
-
-/// The result of revoking keys or members.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RevocationReport {
-    /// The ID of the `revoke_key` or `revoke` post.
-    pub id: PostId,
-    /// The live keys that the revoked keys had added, directly or transitively.
-    pub added_keys: Vec<PublicKey>,
-    /// The present members that the revoked keys or admins had added, directly or transitively.
-    pub added_members: Vec<Membership>,
-    /// The feeds that still lack a key notice. The device posts each once it has caught up on the feed.
-    pub pending_notice_feeds: Vec<TangleId>,
 }
 
 /// The terms of a feed invite.

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use axum::Json;
-use tangle_device::KeyInfo;
 use tangle_device::view::find_key;
+use tangle_device::{AccessChange, KeyInfo};
 
-use super::members::handle_added_members;
+use super::members::{change_access, describe_memberships, list_identities};
 use crate::caller::Caller;
 use crate::convert::{convert_all, format_ids};
 use crate::error::{ApiError, ApiResult};
@@ -50,7 +50,7 @@ pub async fn wait_for_link(caller: Caller, JsonBody(request): JsonBody<TicketReq
     Ok(Json(DeviceLink { key: key.map(|key| key.to_string()) }))
 }
 
-/// Revokes a key, and reports what it had added. When online, it returns after the key notices are posted.
+/// Revokes a key, and reports what it had added. When online, it returns once the reachable homes have the key notices.
 #[utoipa::path(
     delete,
     path = "/v1/devices/{key}",
@@ -118,25 +118,24 @@ async fn revoke_key(
     key: tangle_core::PublicKey,
     cascade: bool,
 ) -> ApiResult<Json<KeyRevocationResponse>> {
-    let report = caller.device.revoke_keys(vec![key]).await?;
-    let mut other_keys = report.added_keys.clone();
-    other_keys.retain(|key| *key != caller.device.get_key());
-    if cascade && !other_keys.is_empty() {
-        caller.device.revoke_keys(other_keys).await?;
-    }
+    let report = change_access(caller, AccessChange::RevokeKeys { keys: vec![key], is_cascading: cascade }).await?;
     let mut added_members = Vec::new();
-    for feed in report.added_members.iter().map(|membership| membership.feed).collect::<BTreeSet<_>>() {
+    for members in report.added_members.chunk_by(|first, second| first.feed == second.feed) {
+        let feed = members[0].feed;
         added_members.push(FeedMembers {
             feed: feed.to_string(),
-            feed_name: caller.device.get_feed(feed).await?.name.unwrap_or_default(),
-            members: handle_added_members(caller, feed, &report.added_members, cascade).await?,
+            feed_name: caller.device.call(move |node, _| node.get_feed_name(feed)).await?.unwrap_or_default(),
+            members: describe_memberships(caller, feed, members).await?,
+            removed_identities: list_identities(feed, &report.removed_members),
         });
     }
     let keys = caller.device.list_keys().await?;
     Ok(Json(KeyRevocationResponse {
         id: report.id.to_string(),
+        key: key.to_string(),
         added_keys: convert_all(keys.into_iter().filter(|info| report.added_keys.contains(&info.key))),
         added_members,
         pending_notice_feeds: format_ids(&report.pending_notice_feeds),
+        is_confirmed: report.is_confirmed,
     }))
 }

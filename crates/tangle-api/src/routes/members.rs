@@ -3,8 +3,9 @@
 use std::cmp::Reverse;
 
 use axum::Json;
-use tangle_core::{IdentityId, TangleId};
-use tangle_device::Membership;
+use axum::http::StatusCode;
+use tangle_core::{IdentityId, LapsedGrant, TangleId};
+use tangle_device::{AccessChange, AccessReport, Membership, parse_contacts};
 
 use crate::caller::Caller;
 use crate::error::{ApiError, ApiResult};
@@ -30,36 +31,34 @@ pub async fn list_members(caller: Caller, Path(feed): Path<String>) -> ApiResult
     path = "/v1/feeds/{feed}/grants",
     params(("feed" = String, Path)),
     request_body = GrantRequest,
-    responses((status = 200, body = IdResponse))
+    responses((status = 200, body = RoleChangeResponse))
 )]
 pub async fn grant_role(
     caller: Caller,
     Path(feed): Path<String>,
     JsonBody(request): JsonBody<GrantRequest>,
-) -> ApiResult<Json<IdResponse>> {
+) -> ApiResult<Json<RoleChangeResponse>> {
     let feed = caller.load_feed(&feed).await?;
-    let identities = caller.resolve_people(feed, request.identities).await?;
-    Ok(Json(caller.device.grant_role(feed, identities, request.role.into()).await?.into()))
+    let contacts = parse_contacts(caller.resolve_people(feed, request.identities).await?).await?;
+    change_roles(&caller, feed, AccessChange::Grant { feed, contacts, role: request.role.into() }).await
 }
 
-/// Removes members, and reports the members that they had added.
+/// Removes members, and reports those that they had added. When online, it returns once the reachable homes have that.
 #[utoipa::path(
     post,
     path = "/v1/feeds/{feed}/revocations",
     params(("feed" = String, Path)),
     request_body = RevocationRequest,
-    responses((status = 200, body = RevocationResponse))
+    responses((status = 200, body = RoleChangeResponse))
 )]
 pub async fn revoke_members(
     caller: Caller,
     Path(feed): Path<String>,
     JsonBody(request): JsonBody<RevocationRequest>,
-) -> ApiResult<Json<RevocationResponse>> {
+) -> ApiResult<Json<RoleChangeResponse>> {
     let feed = caller.load_feed(&feed).await?;
-    let identities = caller.resolve_people(feed, request.identities).await?;
-    let report = caller.device.revoke_members(feed, identities).await?;
-    let added_members = handle_added_members(&caller, feed, &report.added_members, request.cascade).await?;
-    Ok(Json(RevocationResponse { id: report.id.to_string(), added_members }))
+    let identities = resolve_identities(&caller, feed, Some(request.identities)).await?;
+    change_roles(&caller, feed, AccessChange::Remove { feed, identities, is_cascading: request.cascade }).await
 }
 
 /// Lists the people who lost their role through a revoked key or admin.
@@ -71,8 +70,21 @@ pub async fn revoke_members(
 )]
 pub async fn list_lapsed_members(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<LapsedMemberList>> {
     let feed = caller.load_feed(&feed).await?;
-    let members = caller.device.list_lapsed_members(feed).await?;
-    Ok(Json(LapsedMemberList { members: describe_members(&caller, feed, members).await? }))
+    let grants = caller.device.list_lapsed_members(feed).await?;
+    let identities = grants.iter().flat_map(|grant| [grant.identity, grant.issuer]).collect();
+    let names = list_names(&caller, feed, identities).await?;
+    let describe_grant = |(grant, [name, issuer_name]): (LapsedGrant, &[String; 2])| LapsedMember {
+        identity: grant.identity.to_string(),
+        name: name.clone(),
+        role: grant.role.into(),
+        cause: grant.cause.into(),
+        granted_by: Person { identity: grant.issuer.to_string(), name: issuer_name.clone() },
+        granted_by_key: grant.issuer_key.to_string(),
+        is_granted_by_revoked_key: grant.is_issuer_key_revoked,
+    };
+    let mut members: Vec<_> = std::iter::zip(grants, names.as_chunks().0).map(describe_grant).collect();
+    members.sort_by_cached_key(|member| (Reverse(member.role), member.name.to_lowercase()));
+    Ok(Json(LapsedMemberList { members }))
 }
 
 /// Grants lapsed members their former roles.
@@ -89,36 +101,76 @@ pub async fn restore_members(
     JsonBody(request): JsonBody<RestorationRequest>,
 ) -> ApiResult<Json<MemberList>> {
     let feed = caller.load_feed(&feed).await?;
-    if request.identities.as_ref().is_some_and(Vec::is_empty) {
-        return Err(ApiError::invalid_input("identities is empty; omit it to restore all lapsed members"));
-    }
-    let people = caller.resolve_people(feed, request.identities.unwrap_or_default()).await?;
-    let identities = people.iter().map(|person| person.parse()).collect::<Result<Vec<IdentityId>, _>>();
-    let members = caller.device.restore_members(feed, identities.map_err(ApiError::invalid_input)?).await?;
-    Ok(Json(MemberList { members: describe_members(&caller, feed, members).await? }))
+    let identities = resolve_identities(&caller, feed, request.identities).await?;
+    let change = AccessChange::Restore { feed, identities, max_role: request.max_role.map(Into::into) };
+    let members = caller.device.change_access(change).await?.map(|report| report.restored_members);
+    Ok(Json(MemberList { members: describe_members(&caller, feed, members.unwrap_or_default()).await? }))
 }
 
-/// Describes the `memberships` in `feed` that a revoked key or admin had added, and with `cascade` revokes them.
-pub(super) async fn handle_added_members(
+/// Ends this device's `lapsed_members` and `suspect_members` warnings about some people. It changes no role.
+#[utoipa::path(
+    post,
+    path = "/v1/feeds/{feed}/dismissals",
+    params(("feed" = String, Path)),
+    request_body = Option<DismissalRequest>,
+    responses((status = 204))
+)]
+pub async fn dismiss_warnings(
+    caller: Caller,
+    Path(feed): Path<String>,
+    JsonBody(request): JsonBody<DismissalRequest>,
+) -> ApiResult<StatusCode> {
+    let feed = caller.load_feed(&feed).await?;
+    let identities = resolve_identities(&caller, feed, request.identities).await?;
+    caller.device.dismiss_member_warnings(feed, identities).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Runs a change that always signs a post.
+pub(super) async fn change_access(caller: &Caller, change: AccessChange) -> ApiResult<AccessReport> {
+    caller.device.change_access(change).await?.ok_or_else(|| ApiError::invalid_input("the request names nobody"))
+}
+
+async fn change_roles(caller: &Caller, feed: TangleId, change: AccessChange) -> ApiResult<Json<RoleChangeResponse>> {
+    let report = change_access(caller, change).await?;
+    Ok(Json(RoleChangeResponse {
+        id: report.id.to_string(),
+        added_members: describe_memberships(caller, feed, &report.added_members).await?,
+        removed_identities: list_identities(feed, &report.removed_members),
+        is_confirmed: report.is_confirmed,
+    }))
+}
+
+/// Returns no identities for `None`. An empty list is refused, since it would then mean everyone.
+async fn resolve_identities(
+    caller: &Caller,
+    feed: TangleId,
+    people: Option<Vec<String>>,
+) -> ApiResult<Vec<IdentityId>> {
+    let Some(people) = people else { return Ok(Vec::new()) };
+    let contacts = parse_contacts(caller.resolve_people(feed, people).await?).await?;
+    Ok(contacts.iter().map(|contact| contact.identity).collect())
+}
+
+pub(super) fn list_identities(feed: TangleId, memberships: &[Membership]) -> Vec<String> {
+    memberships.iter().filter(|member| member.feed == feed).map(|member| member.identity.to_string()).collect()
+}
+
+pub(super) async fn describe_memberships(
     caller: &Caller,
     feed: TangleId,
     memberships: &[Membership],
-    cascade: bool,
 ) -> ApiResult<Vec<Member>> {
-    let members = memberships
-        .iter()
-        .filter(|membership| membership.feed == feed)
-        .map(|membership| tangle_device::Member { identity: membership.identity, role: membership.role })
-        .collect();
-    let members = describe_members(caller, feed, members).await?;
-    // The caller may be among them, and a revocation cannot name its author together with others.
-    let own_identity = caller.device.get_identity().to_string();
-    let others: Vec<_> =
-        members.iter().map(|member| member.identity.clone()).filter(|identity| *identity != own_identity).collect();
-    if cascade && !others.is_empty() {
-        caller.device.revoke_members(feed, others).await?;
+    let members =
+        memberships.iter().map(|member| tangle_device::Member { identity: member.identity, role: member.role });
+    describe_members(caller, feed, members.collect()).await
+}
+
+async fn list_names(caller: &Caller, feed: TangleId, identities: Vec<IdentityId>) -> ApiResult<Vec<String>> {
+    if identities.is_empty() {
+        return Ok(Vec::new());
     }
-    Ok(members)
+    Ok(caller.device.call(move |node, _| node.list_names(feed, &identities)).await?)
 }
 
 async fn describe_members(
@@ -126,11 +178,7 @@ async fn describe_members(
     feed: TangleId,
     members: Vec<tangle_device::Member>,
 ) -> ApiResult<Vec<Member>> {
-    if members.is_empty() {
-        return Ok(Vec::new());
-    }
-    let identities: Vec<_> = members.iter().map(|member| member.identity).collect();
-    let names = caller.device.call(move |node, _| node.list_names(feed, &identities)).await?;
+    let names = list_names(caller, feed, members.iter().map(|member| member.identity).collect()).await?;
     let mut members: Vec<_> = std::iter::zip(members, names)
         .map(|(member, name)| Member { identity: member.identity.to_string(), role: member.role.into(), name })
         .collect();

@@ -56,6 +56,7 @@ pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(members::revoke_members))
         .routes(routes!(members::list_lapsed_members))
         .routes(routes!(members::restore_members))
+        .routes(routes!(members::dismiss_warnings))
         .routes(routes!(posts::set_visibility))
         .routes(routes!(changes::list_revoked_changes))
         .routes(routes!(changes::undo_changes))

@@ -11,6 +11,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::extract::{JsonBody, Query};
 use crate::limits::DEFAULT_CURRENT_TIMEOUT;
 use crate::types::*;
+use crate::warnings::describe_warning;
 
 /// Returns the device's state. An app gets no tickets and no figures about other feeds.
 #[utoipa::path(get, path = "/v1/status", params(StatusQuery), responses((status = 200, body = Status)))]
@@ -19,7 +20,13 @@ pub async fn get_status(caller: Caller, Query(query): Query<StatusQuery>) -> Api
         let timeout = query.timeout_s.map_or(DEFAULT_CURRENT_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
         caller.device.wait_until_current(timeout).await?;
     }
-    let status = Status::from(caller.device.get_status().await?);
+    let mut status = caller.device.get_status().await?;
+    let (warnings, mut status) = (std::mem::take(&mut status.access_warnings), Status::from(status));
+    if caller.app.is_none() && !warnings.is_empty() {
+        let describe =
+            |node: &mut _, _| Ok(warnings.into_iter().map(|warning| describe_warning(node, warning)).collect());
+        status.access_warnings = caller.device.call(describe).await?;
+    }
     let Some(app) = caller.app else { return Ok(Json(status)) };
     Ok(Json(Status {
         identity: status.identity,

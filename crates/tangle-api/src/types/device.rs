@@ -63,12 +63,16 @@ pub struct KeyRevocationQuery {
 pub struct KeyRevocationResponse {
     /// The ID of the `revoke_key` post.
     pub id: String,
+    /// The revoked key.
+    pub key: String,
     /// The live keys that the key had added, directly or transitively.
     pub added_keys: Vec<DeviceKey>,
-    /// The remaining members that the key had added, directly or transitively.
+    /// The members that the key had added, directly or transitively.
     pub added_members: Vec<FeedMembers>,
     /// The feeds that still lack a key notice. The device posts each once it has caught up on the feed.
     pub pending_notice_feeds: Vec<String>,
+    /// Whether every reachable home has the revocation and its notices. Until then, the status has an `access_warnings` entry.
+    pub is_confirmed: bool,
 }
 
 /// Some members of one feed.
@@ -77,6 +81,8 @@ pub struct FeedMembers {
     pub feed: String,
     pub feed_name: String,
     pub members: Vec<Member>,
+    /// The identities of those that `cascade` removed. It leaves the ones that the caller lacks the right to remove.
+    pub removed_identities: Vec<String>,
 }
 
 /// The body of `POST /v1/apps`.

@@ -58,7 +58,7 @@ pub struct Member {
     pub name: String,
 }
 
-/// The body of `POST /v1/feeds/{feed}/grants`, which returns [`IdResponse`](super::IdResponse).
+/// The body of `POST /v1/feeds/{feed}/grants`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct GrantRequest {
@@ -78,27 +78,15 @@ pub struct RevocationRequest {
     pub cascade: bool,
 }
 
-/// The response of `POST /v1/feeds/{feed}/revocations`.
+/// The response of `POST /v1/feeds/{feed}/grants` and `POST /v1/feeds/{feed}/revocations`.
 /// `POST /v1/feeds/{feed}/leave` revokes the caller, stops following and returns 204.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct RevocationResponse {
+pub struct RoleChangeResponse {
     pub id: String,
-    /// The members that the revoked identities had added. With `cascade` they have been revoked too.
+    /// The members that the removed or demoted admins had added.
     pub added_members: Vec<Member>,
-}
-
-/// The response of `GET /v1/feeds/{feed}/lapsed-members`: people who lost their role because its
-/// issuer was revoked, or whom a since-revoked key or admin removed.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct LapsedMemberList {
-    pub members: Vec<Member>,
-}
-
-/// The body of `POST /v1/feeds/{feed}/restorations`, which returns the restored members as [`MemberList`].
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct RestorationRequest {
-    /// The lapsed members to grant again. The default is all of them.
-    #[serde(default)]
-    pub identities: Option<Vec<String>>,
+    /// The identities of those that `cascade` removed. It leaves the ones that the caller lacks the right to remove.
+    pub removed_identities: Vec<String>,
+    /// Whether every reachable home has the removal or demotion. Until then, the status has an `access_warnings` entry.
+    pub is_confirmed: bool,
 }

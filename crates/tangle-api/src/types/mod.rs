@@ -3,6 +3,7 @@
 //! In a path, `{feed}` is a feed's ID, a unique ID prefix or its name; `{id}` and `{key}` are an ID
 //! or a unique prefix. Every error is a [`Problem`].
 
+mod access;
 mod change;
 mod common;
 mod device;
@@ -11,6 +12,7 @@ mod invite;
 mod post;
 mod status;
 
+pub use access::*;
 pub use change::*;
 pub use common::*;
 pub use device::*;

@@ -61,6 +61,9 @@ pub struct Status {
     pub received_post_count: u64,
     /// Present while own posts do not get saved.
     pub delivery_problem: Option<DeliveryProblem>,
+    /// Revocations that are not in effect yet, and their side effects.
+    #[serde(default)]
+    pub access_warnings: Vec<super::AccessWarning>,
 }
 
 /// Why own posts do not get saved.

@@ -38,7 +38,7 @@ export function abbreviateKey(key) {
 }
 
 /** @param {DeviceKey} device */
-function getDeviceName(device) {
+export function getDeviceName(device) {
   return device.name ? `${device.name} (${abbreviateKey(device.key)})` : messages.deviceName(abbreviateKey(device.key));
 }
 
@@ -76,21 +76,24 @@ function openRevocationReport(report) {
     ),
   ];
   openDialog(
-    messages.revokedDevice,
+    report.is_confirmed ? messages.revokedDevice : messages.revocationSigned,
     html("p", {}, additions.length > 0 ? messages.additions : messages.addedNothing),
     ...additions,
-    report.pending_notice_feeds.length > 0 && renderPendingNotices(),
+    !report.is_confirmed && renderDeliveryState(),
   );
 }
 
-function renderPendingNotices() {
-  const postNotices = async () => {
-    await callApi("POST", "/key-notices");
-    row.remove();
+function renderDeliveryState() {
+  const findWarning = async () => {
+    /** @type {Status} */
+    const status = await callApi("GET", "/status");
+    return status.access_warnings.find(({ code }) => code === "pending_key_revocation") ?? null;
   };
-  const button = renderButton(messages.postNotices, () => runAction(postNotices));
-  const row = html("div", { class: "row entry" }, html("span", { class: "grow" }, messages.noticesPending), button);
-  return row;
+  return renderLiveSection(findWarning, (warning) => [
+    html("p", { class: warning && "banner" }, warning ? messages.revocationPending : messages.revocationConfirmed),
+    Boolean(warning?.pending_notice_count) &&
+      renderButton(messages.postNotices, () => runAction(() => callApi("POST", "/key-notices"))),
+  ]);
 }
 
 /** @type {(label: string, revoke: () => Promise<unknown>) => HTMLElement} */

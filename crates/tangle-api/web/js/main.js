@@ -8,6 +8,7 @@ import { FeedPane } from "./feed.js";
 import { formatTime, language, messages } from "./i18n.js";
 import { refreshers, requestRefresh, setRefreshOutcomeHandler } from "./refresh.js";
 import { renderSidebar, sidebar } from "./sidebar.js";
+import { renderAccessWarning } from "./warnings.js";
 
 /** A delivery problem can begin by the passing of time alone, with no `change` event. */
 const POLL_INTERVAL_MS = 5000;
@@ -39,7 +40,10 @@ async function refreshPage() {
     feed,
     feed?.role === null ? joins.findLast((join) => join.feed === feed.id) : undefined,
   );
-  renderIfChanged(statusBanners, warnings, () => warnings.map((warning) => html("p", { class: "banner" }, warning)));
+  renderIfChanged(statusBanners, [warnings, status.access_warnings], () => [
+    ...warnings.map((warning) => html("p", { class: "banner" }, warning)),
+    ...status.access_warnings.map((warning) => renderAccessWarning(warning, status, feeds)),
+  ]);
   if (feed && (await pane?.refresh(feed, status))) feed.unread_count = 0;
   renderSidebar(status, feeds, feed?.id);
   const unreadCount = feeds.reduce((sum, { unread_count }) => sum + unread_count, 0);

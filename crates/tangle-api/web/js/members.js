@@ -1,6 +1,6 @@
 // The dialog of a feed's members and their roles.
 
-/** @import { Feed, Member, Role } from "./types.js" */
+/** @import { Feed, LapsedMember, Member, Role } from "./types.js" */
 import { callApi } from "./api.js";
 import { confirmAction, openDialog, renderLiveSection, runAction } from "./dialog.js";
 import { html, renderAvatar, renderButton } from "./dom.js";
@@ -24,21 +24,15 @@ export function renderRoleOptions(selectedRole) {
 /** @type {(feed: Feed, ownIdentity: string) => void} */
 export function openMembers(feed, ownIdentity) {
   const path = `/feeds/${feed.id}`;
-  /** @type {(route: string) => Promise<Member[]>} */
-  const listMembers = async (route) => (await callApi("GET", `${path}/${route}`)).members;
+  /** @type {() => Promise<Member[]>} */
+  const listMembers = async () => (await callApi("GET", `${path}/members`)).members;
+  /** @type {() => Promise<LapsedMember[]>} */
+  const listLapsedMembers = async () => (await callApi("GET", `${path}/lapsed-members`)).members;
   /** @type {(member: Member) => HTMLElement} */
   const renderPresentMember = (member) =>
     isAdmin(feed.role) && member.role !== "owner" && member.identity !== ownIdentity
       ? renderMember(member, ...renderRoleControls(path, member))
       : renderMember(member, html("span", { class: "badge" }, messages.levels[member.role]));
-  /** @type {(member: Member) => HTMLElement} */
-  const renderLapsedMember = (member) => {
-    const restoreMember = () => callApi("POST", `${path}/restorations`, { identities: [member.identity] });
-    return renderMember(
-      member,
-      renderButton(messages.restore, () => runAction(restoreMember)),
-    );
-  };
   const leaveFeed = async () => {
     await callApi("POST", `${path}/leave`);
     dialog.close();
@@ -47,13 +41,13 @@ export function openMembers(feed, ownIdentity) {
   const dialog = openDialog(
     messages.members,
     renderLiveSection(
-      () => listMembers("members"),
+      listMembers,
       (members) => members.map(renderPresentMember),
     ),
     isAdmin(feed.role) &&
       renderLiveSection(
-        () => listMembers("lapsed-members"),
-        (members) => [members.length > 0 && html("h3", {}, messages.lapsedMembers), ...members.map(renderLapsedMember)],
+        listLapsedMembers,
+        (members) => [members.length > 0 && html("h3", {}, messages.lapsedMembers), ...members.map((member) => renderLapsedMember(path, member))],
       ),
     feed.role !== "owner" &&
       renderButton(messages.leave, () => confirmAction(messages.leave, messages.leaveWarning, leaveFeed), "danger"),
@@ -68,6 +62,26 @@ function renderMember(member, ...controls) {
     renderAvatar(member.identity, member.name),
     html("bdi", { class: "grow" }, member.name),
     ...controls,
+  );
+}
+
+/** @type {(path: string, member: LapsedMember) => HTMLElement} */
+function renderLapsedMember(path, member) {
+  const identities = [member.identity];
+  const role = messages.levels[member.role];
+  const origin = messages.grantOrigin(role, member.granted_by.name, member.is_granted_by_revoked_key);
+  const details = `${origin} ${messages.lapseCauses[member.cause]}`;
+  // `max_role` keeps a higher grant that arrives during the confirmation from being restored.
+  const restoreMember = () => callApi("POST", `${path}/restorations`, { identities, max_role: member.role });
+  const warning = `${messages.restoreWarning(member.name, role)} ${details}`;
+  return html(
+    "div",
+    { class: "row entry" },
+    renderAvatar(member.identity, member.name),
+    html("div", { class: "grow" }, html("bdi", {}, member.name), html("p", { class: "muted" }, details)),
+    renderButton(messages.restore, () => confirmAction(messages.restoreAs(role), warning, restoreMember)),
+    member.cause !== "removed_earlier" &&
+      renderButton(messages.dismiss, () => runAction(() => callApi("POST", `${path}/dismissals`, { identities }))),
   );
 }
 

@@ -105,6 +105,33 @@ export const english = {
   leaveWarning: "You give up your role, and need a new invite to return.",
   lapsedMembers: "Lost their role through a revoked device or admin",
   restore: "Restore",
+  review: "Review",
+  keep: "Keep",
+  dismiss: "Stop warning",
+  /** @type {(role: string) => string} */
+  restoreAs: (role) => `Restore as ${role}`,
+  /** @type {(name: string, role: string) => string} */
+  restoreWarning: (name, role) => `${name} will get the role ${role}.`,
+  /** @type {(role: string, issuer: string, isKeyRevoked: boolean) => string} */
+  grantOrigin: (role, issuer, isKeyRevoked) =>
+    `${role}, granted by ${issuer}${isKeyRevoked ? " on a revoked device, which a thief may have used" : ""}.`,
+  lapseCauses: {
+    issuer_revoked: "The role ended with that revocation.",
+    revoker_revoked: "A revoked device or admin took the role.",
+    removed_earlier: "The role was taken before the revocation, probably on purpose.",
+  },
+  /** @type {(names: string[], count: number) => string} */
+  nameList: (names, count) => names.join(", ") + (count > names.length ? ` and ${count - names.length} more` : ""),
+  /** @type {Record<import("./types.js").AccessWarning["code"], (names: string, feed: string, count: number) => string>} */
+  accessWarnings: {
+    pending_key_revocation: (names, _, count) =>
+      `${names} can still read and post in ${count} ${count === 1 ? "feed" : "feeds"}: the relays do not have the revocation yet.`,
+    pending_removal: (names, feed) => `The relays do not have your change yet, so ${feed} is still open to ${names}.`,
+    lapsed_members: (names, feed) => `A revocation also ended the roles of these members of ${feed}: ${names}.`,
+    suspect_members: (names, feed) => `A revoked device of yours gave roles in ${feed} to ${names}.`,
+    incomplete_recovery: () =>
+      "The recovery is incomplete, and a stolen device could revoke this one. Stop the daemon, and run `tangle init --recover --network TICKET`.",
+  },
   invite: "Invite",
   createInvite: "Create an invite",
   useCount: "Uses",
@@ -134,7 +161,9 @@ export const english = {
   revokedDevice: "Device revoked",
   addedNothing: "It had added no device and no member.",
   additions: "It had added the following. Revoke any that you do not recognize.",
-  noticesPending: "The device still works in some feeds until this one reaches a relay.",
+  revocationSigned: "Revocation signed",
+  revocationPending: "The device still works until the relays have the revocation. Keep this device online.",
+  revocationConfirmed: "The relays now have the revocation.",
   postNotices: "Do not wait",
   verdicts: {
     valid: "Valid: the author's device and role were in force in everything that this post builds on.",

@@ -96,6 +96,27 @@ export const chinese = {
   leaveWarning: "你将放弃自己的角色，再次加入需要新的邀请。",
   lapsedMembers: "因设备或管理员被撤销而失去角色",
   restore: "恢复",
+  review: "查看",
+  keep: "保留",
+  dismiss: "不再提醒",
+  restoreAs: (role) => `恢复为${role}`,
+  restoreWarning: (name, role) => `${name} 将获得「${role}」角色。`,
+  grantOrigin: (role, issuer, isKeyRevoked) =>
+    `「${role}」，由 ${issuer} ${isKeyRevoked ? "在一台已撤销的设备上授予，可能出自盗用者" : "授予"}。`,
+  lapseCauses: {
+    issuer_revoked: "该角色随授予者被撤销而失效。",
+    revoker_revoked: "该角色被已撤销的设备或管理员收回。",
+    removed_earlier: "该角色在撤销之前就已被收回，很可能是有意的。",
+  },
+  nameList: (names, count) => names.join("、") + (count > names.length ? ` 等（共 ${count} 个）` : ""),
+  accessWarnings: {
+    pending_key_revocation: (names, _, count) => `中继尚未收到撤销记录，${names} 仍可在 ${count} 个频道中阅读和发帖。`,
+    pending_removal: (names, feed) => `中继尚未收到你的更改，${names} 在 ${feed} 中仍保有原来的权限。`,
+    lapsed_members: (names, feed) => `一次撤销使 ${feed} 的这些成员也失去了角色：${names}。`,
+    suspect_members: (names, feed) => `你的一台已撤销的设备在 ${feed} 中向 ${names} 授予了角色。`,
+    incomplete_recovery: () =>
+      "恢复尚未完成，被盗的设备仍可能撤销此设备。请停止后台服务，并运行 `tangle init --recover --network TICKET`。",
+  },
   invite: "邀请",
   createInvite: "创建邀请",
   useCount: "可用次数",
@@ -120,7 +141,9 @@ export const chinese = {
   revokedDevice: "设备已撤销",
   addedNothing: "它没有添加过任何设备或成员。",
   additions: "它添加过以下设备或成员。请撤销你不认识的。",
-  noticesPending: "在此设备连上中继之前，被撤销的设备在部分频道中仍然可用。",
+  revocationSigned: "已签署撤销记录",
+  revocationPending: "在中继收到撤销记录之前，该设备仍然可用。请保持此设备在线。",
+  revocationConfirmed: "中继已收到撤销记录。",
   postNotices: "不再等待",
   verdicts: {
     valid: "有效：在此帖子所依据的全部历史中，作者的设备和角色均有效。",

@@ -17,6 +17,18 @@ export interface Status {
   feed_count: number;
   current_feed_count: number;
   delivery_problem: { code: ProblemCode; since: number; detail: string } | null;
+  access_warnings: AccessWarning[];
+}
+
+export interface AccessWarning {
+  code: "pending_key_revocation" | "pending_removal" | "lapsed_members" | "suspect_members" | "incomplete_recovery";
+  feed: string | null;
+  feed_name: string;
+  count: number;
+  keys: DeviceKey[];
+  members: { identity: string; name: string }[];
+  feed_count: number;
+  pending_notice_count: number;
 }
 
 export interface Feed {
@@ -53,6 +65,12 @@ export interface Member {
   role: Role;
 }
 
+export interface LapsedMember extends Member {
+  cause: "issuer_revoked" | "revoker_revoked" | "removed_earlier";
+  granted_by: { identity: string; name: string };
+  is_granted_by_revoked_key: boolean;
+}
+
 export interface Invite {
   id: string;
   ticket: string;
@@ -83,6 +101,7 @@ export interface KeyRevocation {
   added_keys: DeviceKey[];
   added_members: { feed: string; feed_name: string; members: Member[] }[];
   pending_notice_feeds: string[];
+  is_confirmed: boolean;
 }
 
 export interface PostSummary {

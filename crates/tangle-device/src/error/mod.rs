@@ -6,6 +6,7 @@
 #[macro_use]
 mod definition;
 
+mod access;
 mod app;
 mod archive;
 mod disk;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use tangle_core::{ComposeError, Rejection, TicketError};
 
+pub use self::access::AccessError;
 pub use self::app::AppError;
 pub use self::archive::ArchiveError;
 pub use self::definition::{ErrorKind, ErrorParameters};
@@ -96,6 +98,7 @@ macro_rules! combine_errors {
 }
 
 combine_errors! {
+    Access(AccessError),
     App(AppError),
     View(ViewError),
     Archive(ArchiveError),

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use super::Device;
 use super::directory::KEY_FILE_NAME;
 use super::driver::run_blocking;
-use crate::{Check, DeviceNode, Result, Status};
+use crate::{AccessWarning, Check, DeviceNode, Result, Status};
 
 /// How long the checks wait for a device that has just started to reach a relay and save its posts.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(6);
@@ -38,18 +38,13 @@ impl Device {
             let write_error = node.get_store().get_write_error().map(str::to_owned);
             let damage_age =
                 node.get_damage_time_ms().map(|time_ms| Duration::from_millis(now.unix_ms.saturating_sub(time_ms)));
-            Ok((
-                write_error,
-                damage_age,
-                node.get_relay_error().map(str::to_owned),
-                node.list_pending_notice_feeds().len(),
-            ))
+            Ok((write_error, damage_age, node.get_relay_error().map(str::to_owned)))
         });
-        let (write_error, damage_age, relay_error, pending_notice_count) = facts.await?;
+        let (write_error, damage_age, relay_error) = facts.await?;
         let directory = self.get_data_directory().to_owned();
         run_blocking(move || {
             let findings = [
-                ("keys", check_keys(&status, &directory.join(KEY_FILE_NAME), pending_notice_count)),
+                ("keys", check_keys(&status, &directory.join(KEY_FILE_NAME))),
                 ("disk", check_disk(&directory, write_error, damage_age, scan)),
                 ("clock", check_clock(&status)),
                 ("relays", check_relays(&status, relay_error)),
@@ -90,7 +85,7 @@ fn create_failure(detail: impl Into<String>, fix: impl Into<String>) -> Finding 
     Err((detail.into(), fix.into()))
 }
 
-fn check_keys(status: &Status, key_file: &Path, pending_notice_count: usize) -> Finding {
+fn check_keys(status: &Status, key_file: &Path) -> Finding {
     let (path, relink) = (key_file.display(), "link or recover this device in a new data directory");
     let Some(level) = status.level else {
         let cause = if status.is_revoked { "has been revoked" } else { "is not in the identity log" };
@@ -104,8 +99,12 @@ fn check_keys(status: &Status, key_file: &Path, pending_notice_count: usize) -> 
             format!("{path} has mode {mode:o}, so others can access it"),
             format!("run `chmod 600 {path}`"),
         ),
-        Ok(_) if pending_notice_count > 0 => create_failure(
-            format!("a key revocation has not reached {pending_notice_count} feeds"),
+        Ok(_) if status.access_warnings.contains(&AccessWarning::IncompleteRecovery) => create_failure(
+            "the recovery phrase has not revoked the keys that the relays know",
+            "run `tangle init --recover --network TICKET` on this data directory",
+        ),
+        Ok(_) if status.access_warnings.iter().any(AccessWarning::is_pending_revocation) => create_failure(
+            "a revocation has not reached the relays",
             "keep this device online until it is current; without a relay, run `tangle device notify`",
         ),
         Ok(_) => Ok(format!("this device has a live key of level `{level}`")),

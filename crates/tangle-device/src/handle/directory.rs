@@ -13,6 +13,8 @@ use crate::error::DiskError;
 use crate::{DeviceNode, DeviceOptions, Error, NodeOptions, Result};
 
 pub(super) const KEY_FILE_NAME: &str = "device.key";
+/// The key that a recovery is about to commit to the store.
+const NEXT_KEY_FILE_NAME: &str = "device.key.next";
 const STORE_DIRECTORY_NAME: &str = "store";
 
 /// Opens and locks the store of an initialized data directory, and reads its key.
@@ -20,6 +22,7 @@ pub(super) fn open_initialized_store(data_directory: &Path) -> Result<(Store, Se
     let store = get_store_directory(data_directory).is_dir().then(|| open_store(data_directory)).transpose()?;
     let directory = data_directory.display().to_string();
     let store = store.filter(DeviceNode::is_initialized).ok_or(DiskError::NotInitialized { directory })?;
+    finish_key_replacement(data_directory, &store)?;
     let path = data_directory.join(KEY_FILE_NAME).display().to_string();
     Ok((store, read_key(data_directory)?.ok_or(DiskError::MissingKeyFile { path })?))
 }
@@ -46,20 +49,41 @@ fn get_store_directory(data_directory: &Path) -> PathBuf {
 
 /// Returns `None` if there is no key file.
 pub(super) fn read_key(data_directory: &Path) -> Result<Option<SecretKey>> {
-    let path = data_directory.join(KEY_FILE_NAME);
-    match std::fs::read_to_string(&path) {
+    read_key_file(&data_directory.join(KEY_FILE_NAME))
+}
+
+fn read_key_file(path: &Path) -> Result<Option<SecretKey>> {
+    match std::fs::read_to_string(path) {
         Ok(text) => text.parse().map(Some).map_err(|error| {
             DiskError::InvalidKeyFile { path: path.display().to_string(), detail: format!("{error}") }.into()
         }),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(DiskError::from_io("read", &path, &error).into()),
+        Err(error) => Err(DiskError::from_io("read", path, &error).into()),
     }
 }
 
 pub(super) fn write_key(data_directory: &Path, secret_key: &SecretKey) -> Result<()> {
-    let path = data_directory.join(KEY_FILE_NAME);
-    write_secret_file(&path, format!("{}\n", secret_key.to_secret_string()).as_bytes())
-        .map_err(|error| DiskError::from_io("write", &path, &error).into())
+    write_key_file(&data_directory.join(KEY_FILE_NAME), secret_key)
+}
+
+/// Writes `secret_key` beside the present key, so that a crash leaves the store's key in one of the two files.
+pub(super) fn start_key_replacement(data_directory: &Path, secret_key: &SecretKey) -> Result<()> {
+    write_key_file(&data_directory.join(NEXT_KEY_FILE_NAME), secret_key)
+}
+
+/// Makes the next key the device's if `store` belongs to it, and otherwise discards it.
+pub(super) fn finish_key_replacement(data_directory: &Path, store: &Store) -> Result<()> {
+    let path = data_directory.join(NEXT_KEY_FILE_NAME);
+    let Some(secret_key) = read_key_file(&path)? else { return Ok(()) };
+    if DeviceNode::get_stored_key(store) == Some(secret_key.public_key()) {
+        write_key(data_directory, &secret_key)?;
+    }
+    Ok(std::fs::remove_file(&path).map_err(|error| DiskError::from_io("remove", &path, &error))?)
+}
+
+fn write_key_file(path: &Path, secret_key: &SecretKey) -> Result<()> {
+    write_secret_file(path, format!("{}\n", secret_key.to_secret_string()).as_bytes())
+        .map_err(|error| DiskError::from_io("write", path, &error).into())
 }
 
 /// Opens the sockets that `options` ask for, and returns them with the options of a node that uses them.

@@ -2,17 +2,10 @@
 
 use std::time::Duration;
 
-use tangle_core::{IdentityId, PostId, Role, TangleId};
+use tangle_core::{PostId, TangleId};
 
 use super::Device;
-use super::driver::run_blocking;
-use crate::{
-    Contact, DeviceNode, Error, FeedInvite, FeedStatus, InviteOptions, JoinState, JoinStatus, Member, PublishRequest,
-    Result, RevocationReport,
-};
-
-/// How long a grant waits for an identity log that the homes lack, in case its device is just connecting.
-const UNKNOWN_IDENTITY_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::{DeviceNode, Error, FeedInvite, FeedStatus, InviteOptions, JoinState, JoinStatus, PublishRequest, Result};
 
 /// How long a follow waits for the root post, which shows whether the ID is a feed's.
 const FEED_ROOT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,48 +38,9 @@ impl Device {
         }
     }
 
-    /// Gives up the person's role, if any, and stops following. Returns the ID of the `revoke`.
-    pub async fn leave_feed(&self, feed: TangleId) -> Result<Option<PostId>> {
-        self.catch_up_on_feed(feed).await?;
-        self.call_and_commit(move |node, now| node.leave_feed(now, feed)).await
-    }
-
     /// Signs posts, and returns their IDs once they are on this device's disk.
     pub async fn publish(&self, feed: TangleId, request: PublishRequest) -> Result<Vec<PostId>> {
         self.call_and_commit(move |node, now| node.publish(now, feed, request)).await
-    }
-
-    pub async fn list_members(&self, feed: TangleId) -> Result<Vec<Member>> {
-        self.read_committed(move |node| node.list_members(feed)).await
-    }
-
-    /// Gives `role` to `identities`, which are identity IDs or contact tickets. A lower role is a demotion. When
-    /// online, it first fetches their identity logs, so that the grant links every key revocation.
-    pub async fn grant_role(&self, feed: TangleId, identities: Vec<String>, role: Role) -> Result<PostId> {
-        let contacts = parse_contacts(identities).await?;
-        self.fetch_identity_logs(feed, &contacts).await?;
-        self.call_and_commit(move |node, now| node.grant_role(now, feed, contacts, role)).await
-    }
-
-    /// Removes `identities`, which are identity IDs or contact tickets. When online, it catches up first.
-    pub async fn revoke_members(&self, feed: TangleId, identities: Vec<String>) -> Result<RevocationReport> {
-        let identities = parse_contacts(identities).await?.iter().map(|contact| contact.identity).collect();
-        self.catch_up_on_feed(feed).await?;
-        self.call_and_commit(move |node, now| node.revoke_members(now, feed, identities)).await
-    }
-
-    /// Lists the members whose grants lapsed, or whom a since-revoked key or admin removed.
-    pub async fn list_lapsed_members(&self, feed: TangleId) -> Result<Vec<Member>> {
-        self.read_committed(move |node| node.list_lapsed_members(feed)).await
-    }
-
-    /// Grants lapsed members their former roles: those in `identities`, or all if it is empty. Returns them.
-    pub async fn restore_members(&self, feed: TangleId, identities: Vec<IdentityId>) -> Result<Vec<Member>> {
-        self.catch_up_on_feed(feed).await?;
-        let members = self.list_lapsed_members(feed).await?.into_iter();
-        let contacts: Vec<_> = members.map(|member| Contact { identity: member.identity, posts: Vec::new() }).collect();
-        self.fetch_identity_logs(feed, &contacts).await?;
-        self.call_and_commit(move |node, now| node.restore_members(now, feed, &identities)).await
     }
 
     /// Issues an invite to `feed`. This device signs the grants, when it is online and sees the requests.
@@ -126,37 +80,4 @@ impl Device {
     pub async fn list_joins(&self) -> Result<Vec<JoinStatus>> {
         self.call(|node, _| Ok(node.list_joins())).await
     }
-
-    async fn catch_up_on_feed(&self, feed: TangleId) -> Result<()> {
-        self.catch_up(move |node| !node.is_feed_followed(&feed) || node.is_tangle_synced(&feed)).await.map(drop)
-    }
-
-    /// Catches up on `feed`, which a demotion needs, and on the identity logs of `contacts`.
-    async fn fetch_identity_logs(&self, feed: TangleId, contacts: &[Contact]) -> Result<()> {
-        self.catch_up_on_feed(feed).await?;
-        let identities: Vec<_> = contacts.iter().map(|contact| contact.identity).collect();
-        let looked_up = identities.clone();
-        self.call(move |node, now| {
-            node.check_admin(feed)?;
-            if node.is_relay_expected() {
-                looked_up.into_iter().for_each(|identity| node.look_up_identity(now, identity));
-            }
-            Ok(())
-        })
-        .await?;
-        if self.catch_up(move |node| identities.iter().all(|identity| node.is_tangle_synced(identity))).await? {
-            let bare_ids: Vec<_> =
-                contacts.iter().filter(|contact| contact.posts.is_empty()).map(|contact| contact.identity).collect();
-            let are_known = move |node: &mut DeviceNode| {
-                bare_ids.iter().all(|identity| node.get_store().get_durable_count(identity) > 0)
-            };
-            self.wait_while(UNKNOWN_IDENTITY_TIMEOUT, DeviceNode::is_relay_expected, are_known).await?;
-        }
-        Ok(())
-    }
-}
-
-async fn parse_contacts(texts: Vec<String>) -> Result<Vec<Contact>> {
-    crate::node::check_identity_count(texts.len())?;
-    run_blocking(move || texts.iter().map(|text| text.parse()).collect()).await
 }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tangle_core::{KeyLevel, PostId, PublicKey, TangleId};
+use tangle_core::{KeyLevel, PublicKey, TangleId};
 
 use super::Device;
-use crate::{App, KeyInfo, Result, RevocationReport};
+use crate::{App, KeyInfo, Result};
 
 impl Device {
     /// Lists the person's keys, application keys included, without the recovery key.
@@ -29,23 +29,6 @@ impl Device {
         let ticket = ticket.to_owned();
         let key = self.wait_until(timeout, move |node| node.get_linked_key(&ticket)).await?;
         self.call_and_commit(move |_, _| Ok(key)).await
-    }
-
-    /// Revokes device or application keys. When online, it catches up on the identity log first, and returns after the
-    /// key notices are posted.
-    pub async fn revoke_keys(&self, keys: Vec<PublicKey>) -> Result<RevocationReport> {
-        let is_reachable = self.catch_up(|node| node.is_tangle_synced(&node.get_identity())).await?;
-        let revoked_keys = keys.clone();
-        let id = self.call_and_commit(move |node, now| node.revoke_keys(now, &revoked_keys)).await?;
-        if is_reachable {
-            self.catch_up(|node| node.is_revoked() || !node.is_notice_imminent()).await?;
-        }
-        self.call_and_commit(move |node, _| node.report_key_revocation(id, &keys)).await
-    }
-
-    /// Posts the pending key notices without waiting to catch up. Returns their IDs.
-    pub async fn post_key_notices(&self) -> Result<Vec<PostId>> {
-        self.call_and_commit(|node, now| node.post_key_notices(now)).await
     }
 
     /// Adds an application key that this device holds. Returns it with its API token, which is not stored.

@@ -1,5 +1,6 @@
 //! The asynchronous handle of a running device.
 
+mod access;
 mod checks;
 mod directory;
 mod driver;
@@ -20,6 +21,7 @@ use tangle_store::BarrierId;
 use tangle_sync::Time;
 use tokio::sync::watch;
 
+pub use self::access::parse_contacts;
 use self::driver::{Driver, run_blocking};
 pub use self::transfer::create_export_file;
 use crate::error::{DiskError, log_failure};

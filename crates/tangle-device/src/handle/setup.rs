@@ -4,16 +4,19 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tangle_core::{NetworkTicket, SecretKey};
+use tangle_core::{IdentityId, NetworkTicket, SecretKey, derive_identity_id};
 use tangle_net::{Transport, get_time};
 use tangle_store::{MemoryDisk, Store, StoreOptions};
 
-use super::directory::{bind_transport, open_initialized_store, open_uninitialized_store, read_key, write_key};
+use super::directory::{
+    bind_transport, finish_key_replacement, open_initialized_store, open_uninitialized_store, read_key,
+    start_key_replacement, write_key,
+};
 use super::driver::{Driver, run_blocking};
 use super::{Device, SharedState};
-use crate::error::log_failure;
+use crate::error::{DiskError, log_failure};
 use crate::limits::SETUP_TIMEOUT;
-use crate::{DeviceNode, DeviceOptions, Error, LinkGrant, LinkNode, RecoveredLog, RecoveryPhrase, Result};
+use crate::{DeviceNode, DeviceOptions, Error, LinkGrant, LinkNode, NodeOptions, RecoveredLog, RecoveryPhrase, Result};
 
 /// How long a newly linked device fetches its history before it returns. The transfer continues afterwards.
 const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
@@ -94,7 +97,8 @@ impl Device {
     /// Each of `kept_keys` is a key, a prefix of one, or a device's name.
     ///
     /// Without `network` it knows no earlier key, so `kept_keys` must be whole keys. The new key then revokes the others
-    /// when a sync brings them, and a stolen `manage` key can revoke it in turn.
+    /// when a sync brings them, and a stolen `manage` key can revoke it in turn. The recovery is then incomplete until it
+    /// is repeated with a network. For that, and for a revoked device, `data_directory` may be in use by the identity.
     pub async fn recover(
         data_directory: &Path,
         phrase: &RecoveryPhrase,
@@ -104,20 +108,27 @@ impl Device {
     ) -> Result<Self> {
         let (data_directory, phrase, is_online) = (data_directory.to_owned(), phrase.clone(), options.is_online);
         let directory = data_directory.clone();
-        let store = run_blocking(move || open_uninitialized_store(&directory)).await?;
+        let identity = derive_identity_id(&phrase.derive_recovery_key().public_key());
+        let (store, network) = run_blocking(move || open_store_to_recover(&directory, identity, network)).await?;
         let log = fetch_identity_log(&phrase, network).await?;
         let kept_keys = kept_keys.iter().map(|query| log.find_key(query)).collect::<Result<Vec<_>>>()?;
         let device = run_blocking(move || {
             let secret_key = SecretKey::from_bytes(rand::random());
             let (transport, node_options) = bind_transport(&secret_key, &DeviceOptions { is_online: true, ..options })?;
-            write_key(&data_directory, &secret_key)?;
+            start_key_replacement(&data_directory, &secret_key)?;
             let node =
                 DeviceNode::create_recovered(get_time(), store, secret_key, &phrase, log, &kept_keys, node_options)?;
+            finish_key_replacement(&data_directory, node.get_store())?;
             Self::start(&data_directory, transport, node, &options)
         })
         .await?;
         device
-            .catch_up(|node| node.is_current() && !node.has_pending_notices() && node.get_unsaved_count() == 0)
+            .catch_up(|node| {
+                node.is_current()
+                    && !node.has_pending_notices()
+                    && !node.is_delivering_revocations()
+                    && node.get_unsaved_count() == 0
+            })
             .await?;
         device.set_online(is_online).await?;
         Ok(device)
@@ -148,22 +159,41 @@ impl Device {
     }
 }
 
+/// Returns an empty store, or that of a device of `identity` which needs a recovery, with the network to use.
+fn open_store_to_recover(
+    data_directory: &Path,
+    identity: IdentityId,
+    network: Option<NetworkTicket>,
+) -> Result<(Store, Option<NetworkTicket>)> {
+    let error = match open_uninitialized_store(data_directory) {
+        Err(error @ Error::Disk(DiskError::AlreadyInitialized { .. })) => error,
+        result => return Ok((result?, network)),
+    };
+    let (store, secret_key) = open_initialized_store(data_directory)?;
+    let node = DeviceNode::open(store, secret_key, NodeOptions { rng_seed: rand::random(), ..Default::default() })?;
+    if node.get_identity() != identity || !node.needs_recovery() {
+        return Err(error);
+    }
+    let network = network.or_else(|| node.get_status().network?.parse().ok());
+    node.close()?;
+    Ok((open_initialized_store(data_directory)?.0, network))
+}
+
 /// Connects with the recovery key, and returns the identity log once it is current.
 async fn fetch_identity_log(phrase: &RecoveryPhrase, network: Option<NetworkTicket>) -> Result<RecoveredLog> {
     let (transport, options) = bind_transport(&phrase.derive_recovery_key(), &DeviceOptions::default())?;
     let store = Store::open(Arc::new(MemoryDisk::new()), StoreOptions::for_device())?;
     let driver =
         Driver::start(transport, DeviceNode::start_recovery(get_time(), store, phrase, network, options)?, false)?;
-    let get_log = |node: &mut DeviceNode| {
-        (node.is_current() || !node.uses_relays()).then(|| node.get_recovered_log()).transpose()
-    };
-    if let Some(log) = driver.wait_until(SETUP_TIMEOUT, get_log).await? {
-        return Ok(log);
+    // A thief may have made the log long, so the timeout starts again for as long as posts arrive.
+    let count_posts = |node: &DeviceNode| node.get_store().get_durable_count(&node.get_identity());
+    loop {
+        let post_count = driver.call(move |node, _| Ok(count_posts(node))).await?;
+        let poll_progress = move |node: &mut DeviceNode| {
+            Ok(Some(node.has_recovered_log()).filter(|is_done| *is_done || count_posts(node) != post_count))
+        };
+        if driver.wait_until(SETUP_TIMEOUT, poll_progress).await? != Some(false) {
+            return driver.call(|node, _| node.get_recovered_log()).await;
+        }
     }
-    let cause =
-        driver.call(|node, _| Ok(node.get_relay_error().unwrap_or("no home of the identity has caught up").to_owned()));
-    let cause = cause.await?;
-    Err(Error::Unavailable(format!(
-        "cannot fetch the identity log ({cause}); check the network ticket and the connection, and try again"
-    )))
 }

@@ -32,7 +32,7 @@ impl Apps {
     pub fn load(context: &mut Context) -> Self {
         let records = APPS.list(context.get_store()).into_iter();
         let apps = Self(records.map(|(key, record)| (PublicKey::from_bytes(key), record)).collect());
-        context.app_keys.extend(apps.0.keys());
+        context.other_local_keys.extend(apps.0.keys());
         apps
     }
 
@@ -52,7 +52,7 @@ impl Apps {
         APPS.put(context.get_store_mut(), key.as_bytes(), &record);
         let app = describe_app(context, &key, &record);
         self.0.insert(key, record);
-        context.app_keys.insert(key);
+        context.other_local_keys.insert(key);
         Ok((app, token))
     }
 

@@ -112,7 +112,7 @@ impl Audit {
 
 /// Lists the latest post in `tangle` of each key that signs on this device.
 fn list_latest_posts(context: &mut Context, tangle: &TangleId) -> Result<Vec<PostId>> {
-    let keys = context.app_keys.iter().chain([&context.key]);
+    let keys = context.other_local_keys.iter().chain([&context.key]);
     Ok(context.engine.get_store_mut().read_graph(tangle, |graph| {
         keys.filter_map(|key| graph.get_latest_post(&context.identity.id, key))
             .map(|index| graph.get_id(index))

@@ -31,8 +31,8 @@ pub(crate) struct Context {
     pub engine: Engine,
     pub secret_key: SecretKey,
     pub key: PublicKey,
-    /// The application keys that sign on this device.
-    pub app_keys: BTreeSet<PublicKey>,
+    /// The application keys that sign on this device, and the device keys that its recoveries replaced.
+    pub other_local_keys: BTreeSet<PublicKey>,
     pub identity: IdentityState,
     pub clock: Clock,
     pub rng: ChaCha20Rng,
@@ -52,7 +52,7 @@ impl Context {
             engine: Engine::new(store),
             secret_key,
             key,
-            app_keys: BTreeSet::new(),
+            other_local_keys: BTreeSet::new(),
             rng: ChaCha20Rng::from_seed(rng_seed),
             identity_change: None,
             reached_barrier: None,
@@ -84,7 +84,7 @@ impl Context {
 
     /// Tells whether `key` signs on this device.
     pub fn is_local_key(&self, key: &PublicKey) -> bool {
-        is_local_key(key, self.key, &self.app_keys, &self.identity)
+        is_local_key(key, self.key, &self.other_local_keys, &self.identity)
     }
 
     /// Calls `read` with the graph of `tangle`, uncommitted posts included, and with [`is_local_key`](Self::is_local_key).
@@ -93,7 +93,7 @@ impl Context {
         tangle: &TangleId,
         read: impl FnOnce(&Graph, &dyn Fn(&PublicKey) -> bool) -> T,
     ) -> Result<T> {
-        let is_local = |key: &PublicKey| is_local_key(key, self.key, &self.app_keys, &self.identity);
+        let is_local = |key: &PublicKey| is_local_key(key, self.key, &self.other_local_keys, &self.identity);
         Ok(self.engine.get_store_mut().read_uncommitted_graph(tangle, |graph| read(graph, &is_local))?)
     }
 
@@ -111,6 +111,18 @@ impl Context {
         signer: Option<&SecretKey>,
         build: impl FnOnce(&mut Composer, &Graph) -> Result<Composition, ComposeError>,
     ) -> Result<Vec<PostId>> {
+        let composition = self.compose_posts(now, tangle, signer, build)?;
+        self.insert_composition(composition)
+    }
+
+    /// The first half of [`sign_posts`](Self::sign_posts), for a change of several tangles that must not fail halfway.
+    pub fn compose_posts(
+        &mut self,
+        now: Time,
+        tangle: TangleId,
+        signer: Option<&SecretKey>,
+        build: impl FnOnce(&mut Composer, &Graph) -> Result<Composition, ComposeError>,
+    ) -> Result<Composition> {
         if signer.is_none() && self.identity.is_revoked() {
             return Err(FeedError::KeyRevoked { key: self.key }.into());
         }
@@ -120,10 +132,14 @@ impl Context {
             timestamp: self.clock.get_time_ms(now),
             rng: &mut self.rng,
         };
-        let store = self.engine.get_store_mut();
-        let graph = store.get_graph(&tangle)?.ok_or(ComposeError::EmptyTangle(tangle))?;
-        let Composition { tangle, posts, ids } = build(&mut composer, graph)?;
-        store.insert_verified(tangle, posts, LOCAL_SOURCE)?;
+        let compose = |graph: &Graph| {
+            if graph.is_empty() { Err(ComposeError::EmptyTangle(tangle)) } else { build(&mut composer, graph) }
+        };
+        Ok(self.engine.get_store_mut().read_uncommitted_graph(&tangle, compose)??)
+    }
+
+    pub fn insert_composition(&mut self, Composition { tangle, posts, ids }: Composition) -> Result<Vec<PostId>> {
+        self.get_store_mut().insert_verified(tangle, posts, LOCAL_SOURCE)?;
         if tangle == self.identity.id {
             self.refresh_identity()?;
         }
@@ -161,10 +177,10 @@ impl Context {
 fn is_local_key(
     key: &PublicKey,
     device_key: PublicKey,
-    app_keys: &BTreeSet<PublicKey>,
+    other_local_keys: &BTreeSet<PublicKey>,
     identity: &IdentityState,
 ) -> bool {
-    *key == device_key || app_keys.contains(key) || identity.local_recovery_key == Some(*key)
+    *key == device_key || other_local_keys.contains(key) || identity.local_recovery_key == Some(*key)
 }
 
 #[cfg(test)]

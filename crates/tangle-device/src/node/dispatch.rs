@@ -50,7 +50,7 @@ impl Node for DeviceNode {
             self.commits.retry_failed_writes(self.context.get_store_mut(), now);
             self.damage_log.flush(&mut self.context, now);
             self.feed_list.flush(&mut self.context, now);
-            self.post_due_notices(now);
+            self.flush_access(now);
             self.rename.link_next_batch(&mut self.context, now, &self.feed_list.followed);
             self.propagate_changes(now);
             self.flush_gateway(now, io);
@@ -69,7 +69,7 @@ impl Node for DeviceNode {
             self.context.engine.get_next_timeout(),
             self.commits.get_next_timeout(),
             self.feed_list.get_next_timeout(),
-            self.notices.get_next_timeout(),
+            self.access.get_next_timeout(),
             self.gateway.get_next_timeout(),
             self.subscriptions.get_next_timeout(),
             self.outbox.get_next_timeout(),
@@ -89,21 +89,30 @@ impl DeviceNode {
         while let Some(change) = self.context.identity_change.take() {
             log_failure("read the feed list", self.feed_list.refresh(&mut self.context));
             if change != IdentityChange::Other {
-                self.schedule_all_notices(now, change == IdentityChange::LocalRevocation);
+                self.access.notices.schedule_all_feeds(
+                    &self.context,
+                    now,
+                    &self.feed_list,
+                    change == IdentityChange::LocalRevocation,
+                );
             }
-            log_failure("continue the recovery", self.revoke_keys_from_before_recovery(now));
+            log_failure("continue the recovery", self.access.recovery.handle_identity_change(&mut self.context, now));
         }
         while let appends = self.get_store_mut().take_appends()
             && !appends.is_empty()
         {
             for (tangle, range) in appends {
                 self.outbox.handle_append(&mut self.context, tangle, range.clone());
+                log_failure("track revocations", self.access.handle_append(&mut self.context, tangle, range.clone()));
                 let result = self.get_store_mut().copy_linked_revocations(tangle, range, IMPORT_SOURCE);
                 log_failure("copy key revocations", result.map_err(Error::from));
             }
         }
         while let Some(tangle) = self.feed_list.poll_changed_tangle() {
-            self.mark_notice_if_unchecked(tangle);
+            self.access.notices.schedule_if_unchecked(&self.context, tangle, now.monotonic);
+            self.update_subscription(tangle);
+        }
+        while let Some(tangle) = self.access.poll_changed_tangle() {
             self.update_subscription(tangle);
         }
         while let Some(tangle) = self.outbox.poll_changed_tangle() {
@@ -120,19 +129,25 @@ impl DeviceNode {
         let purpose = if is_followed {
             Some(if self.feed_list.is_followed(&tangle) { Purpose::Feed } else { Purpose::Account })
         } else {
-            let is_needed = has_unsaved_posts
-                || self.audit.is_uploading(&tangle)
-                || self.notices.is_pending(&tangle)
-                || self.subscriptions.is_looked_up(&tangle);
+            let is_needed = has_unsaved_posts || self.audit.is_uploading(&tangle) || self.access.needs_tangle(&tangle);
             is_needed.then_some(Purpose::Temporary)
         };
         self.subscriptions.set_purpose(tangle, purpose);
     }
 
-    fn flush_gateway(&mut self, now: Time, io: &mut dyn Io) {
-        for identity in self.subscriptions.take_expired_lookups(now) {
-            self.update_subscription(identity);
+    fn flush_access(&mut self, now: Time) {
+        self.access.notices.post_due_notices(&mut self.context, now, |tangle| self.subscriptions.is_current(tangle));
+        self.propagate_changes(now);
+        let Self { access, context, gateway, subscriptions, .. } = self;
+        let relay_count = gateway.roster.as_ref().map_or(usize::MAX, |signed| signed.roster.relays.len());
+        for tangle in access.deliveries.take_confirmed_tangles(context, &access.notices, relay_count) {
+            // A key's revocation frees the quota that it used.
+            subscriptions.retry_refused_tangle(now, tangle);
         }
+        self.advance_access_changes(now);
+    }
+
+    fn flush_gateway(&mut self, now: Time, io: &mut dyn Io) {
         let is_current = self.subscriptions.are_all_current();
         let is_waiting =
             !is_current || self.outbox.list_tangles().any(|tangle| self.subscriptions.get_refusal(tangle).is_none());
@@ -145,11 +160,14 @@ impl DeviceNode {
         }
         self.subscriptions.flush(&mut self.context, now, io, connection.zip(self.gateway.get_salt()), &mut self.outbox);
         self.outbox.flush(&mut self.context, now, io, connection);
+        let is_refused = |tangle: &TangleId| self.subscriptions.get_refusal(tangle).is_some();
+        self.access.deliveries.flush(&mut self.context, now, io, connection.zip(self.gateway.get_salt()), is_refused);
     }
 
     fn handle_gateway_events(&mut self, now: Time) {
         while let Some(event) = self.gateway.poll_event() {
             self.audit.restart();
+            self.access.deliveries.restart();
             match event {
                 GatewayEvent::Connected => self.invites.refresh_time = Some(now.monotonic),
                 GatewayEvent::Disconnected { last_input_time } => self.subscriptions.handle_disconnect(last_input_time),
@@ -173,6 +191,7 @@ impl DeviceNode {
             }
             Ok(Frame::Control(message)) => match gateway.handle_message(context, now, message) {
                 None => {}
+                Some(ControlMessage::Homes(homes)) => self.access.deliveries.handle_homes(homes),
                 Some(ControlMessage::Receipt(receipt)) => self.handle_receipt(now, &receipt),
                 Some(ControlMessage::MailboxMessage { mailbox, message }) => {
                     self.handle_mailbox_message(now, Route::Gateway, &mailbox, &message)
@@ -189,13 +208,17 @@ impl DeviceNode {
 
     /// Applies a receipt from the network if a relay of the roster signed it.
     pub(super) fn handle_receipt(&mut self, now: Time, receipt: &Receipt) {
-        if !self.outbox.is_awaited(receipt) && !self.audit.is_awaited(receipt) {
+        if !self.outbox.is_awaited(receipt)
+            && !self.audit.is_awaited(receipt)
+            && !self.access.deliveries.is_awaited(receipt)
+        {
             return;
         }
         if !self.gateway.is_in_roster(&receipt.relay_key) || !receipt.verify() {
             return tracing::warn!(relay = %receipt.relay_key, "ignoring a receipt that no relay of the roster signed");
         }
         self.audit.handle_receipt(receipt);
+        self.access.deliveries.handle_receipt(receipt);
         if log_failure("apply a receipt", self.outbox.handle_receipt(&mut self.context, now, receipt)) == Some(true) {
             self.context.record_change();
             if self.subscriptions.are_all_current() {
@@ -233,14 +256,18 @@ impl DeviceNode {
     }
 
     fn handle_gateway_channel_event(&mut self, now: Time, event: EngineEvent) {
+        self.access.deliveries.handle_channel_event(&event);
         if !self.subscriptions.handle_event(self.context.get_store(), now, &event) {
             return;
         }
         match event {
             EngineEvent::Synced { tangle, status, .. } => {
-                self.resume_notices(tangle);
+                self.access.notices.handle_synced(&self.context, tangle);
                 if status.is_current && tangle == self.context.identity.id {
-                    log_failure("complete the recovery", self.finish_recovery(now));
+                    log_failure(
+                        "complete the recovery",
+                        self.access.recovery.handle_current_log(&mut self.context, now),
+                    );
                 }
             }
             EngineEvent::Delivered { tangle, .. } if self.audit.finish_upload(tangle) => {
@@ -303,7 +330,9 @@ impl DeviceNode {
             self.propagate_changes(now);
         }
         self.subscriptions.retry_refused_tangle(now, tangle);
-        self.schedule_notice(now, tangle)?;
+        if self.is_tangle_followed(&tangle) {
+            self.access.notices.handle_control_posts(&mut self.context, now, tangle)?;
+        }
         self.complete_join(tangle)
     }
 }

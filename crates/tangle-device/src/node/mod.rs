@@ -6,6 +6,7 @@
 //!
 //! Public methods change state and the store only; `Node::flush` then does the I/O that the new state calls for.
 
+mod access;
 mod apps;
 mod audit;
 mod clock;
@@ -18,14 +19,10 @@ mod gateway;
 mod idempotency;
 mod identity;
 mod invite;
-mod keys;
-mod members;
-mod notices;
 mod outbox;
 pub(crate) mod overview;
 mod peer;
 mod publish;
-mod recovery;
 mod rename;
 mod setup;
 mod status;
@@ -38,12 +35,12 @@ use tangle_core::{IdentityId, PublicKey};
 use tangle_store::{Source, Store};
 use tangle_sync::Time;
 
+pub(crate) use self::access::check_identity_count;
+pub use self::access::{AccessChange, AccessChangeId, AccessReport, AccessWarning, Membership, RecoveredLog, Subjects};
 pub use self::commit::ImportId;
 pub(crate) use self::context::Context;
 pub use self::invite::{LinkGrant, LinkNode, check_feed_invite};
-pub(crate) use self::members::check_identity_count;
 pub use self::peer::SyncId;
-pub use self::setup::RecoveredLog;
 
 /// Posts that a key on this device signed.
 const LOCAL_SOURCE: Source = Source(0);
@@ -74,7 +71,7 @@ pub struct DeviceNode {
     audit: audit::Audit,
     damage_log: damage::DamageLog,
     idempotency: idempotency::IdempotencyKeys,
-    notices: notices::Notices,
+    access: access::Access,
     rename: rename::Rename,
     gateway: gateway::Gateway,
     peers: peer::Peers,

@@ -14,11 +14,11 @@ use super::values::Setting;
 use super::{Context, DeviceNode, IMPORT_SOURCE, LinkGrant, NodeOptions, apps, damage, gateway, invite, peer};
 use crate::error::DiskError;
 use crate::profile::ProfileRecord;
-use crate::view::find_key;
-use crate::{Error, KeyInfo, RecoveryPhrase, Result};
+use crate::{RecoveryPhrase, Result};
 
 /// Its presence marks the store as initialized. It is committed together with the first posts.
 const DEVICE: Setting<DeviceRecord> = Setting::new("device/1");
+const FORMER_KEYS: Setting<Vec<PublicKey>> = Setting::new("former-keys/1");
 
 #[derive(Serialize, Deserialize)]
 struct DeviceRecord {
@@ -44,21 +44,6 @@ fn load_device_record(store: &mut Store, device_key: PublicKey) -> Result<Device
             DEVICE.put(store, &record);
             Ok(record)
         }
-    }
-}
-
-/// What a recovery has learned from the relays, or from nobody.
-pub struct RecoveredLog {
-    posts: Vec<VerifiedPost>,
-    network: Option<NetworkTicket>,
-    roster: Option<SignedRoster>,
-    keys: Vec<KeyInfo>,
-}
-
-impl RecoveredLog {
-    /// Returns the key that `query` names. A whole key need not be in the log.
-    pub(crate) fn find_key(&self, query: &str) -> Result<PublicKey> {
-        query.trim().parse().or_else(|_| find_key("key", query, &self.keys))
     }
 }
 
@@ -107,68 +92,9 @@ impl DeviceNode {
         Ok(node)
     }
 
-    /// Returns a node that connects with the recovery key and fetches only the identity log, into a temporary `store`.
-    /// Once it is current, pass [`get_recovered_log`](Self::get_recovered_log) to
-    /// [`create_recovered`](Self::create_recovered).
-    pub fn start_recovery(
-        now: Time,
-        store: Store,
-        phrase: &RecoveryPhrase,
-        network: Option<NetworkTicket>,
-        options: NodeOptions,
-    ) -> Result<Self> {
-        let recovery_key = phrase.derive_recovery_key();
-        let root = create_identity_root(&recovery_key);
-        let mut node = Self::initialize(store, recovery_key, vec![root], network, None, options)?;
-        node.commit_blocking(now)?;
-        Ok(node)
-    }
-
-    /// Fails if the network has nothing of the identity, since no key could be revoked.
-    pub fn get_recovered_log(&self) -> Result<RecoveredLog> {
-        let (network, roster) = (self.gateway.network.clone(), self.gateway.roster.clone());
-        if network.is_some() && self.context.identity.log.len() <= 1 {
-            return Err(Error::NotFound(format!(
-                "this network has no identity {}; check the phrase and the network ticket, or omit the network if \
-                 the identity has never been online",
-                self.context.identity.id
-            )));
-        }
-        let posts = self.context.identity.log.list_identity_posts(&self.context.identity.id);
-        Ok(RecoveredLog { posts, network, roster, keys: self.list_keys() })
-    }
-
-    /// Initializes the empty `store`: the recovery key revokes every live key but `kept_keys`, then adds `secret_key`.
-    pub fn create_recovered(
-        now: Time,
-        store: Store,
-        secret_key: SecretKey,
-        phrase: &RecoveryPhrase,
-        log: RecoveredLog,
-        kept_keys: &[PublicKey],
-        options: NodeOptions,
-    ) -> Result<Self> {
-        let recovery_key = phrase.derive_recovery_key();
-        let mut node = Self::initialize(store, secret_key, log.posts, log.network, log.roster, options)?;
-        let live_keys = node.list_keys().into_iter().filter(|info| !info.is_revoked).map(|info| info.key);
-        let (kept, revoked): (Vec<_>, Vec<_>) = live_keys.partition(|key| kept_keys.contains(key));
-        if node.gateway.network.is_none() {
-            node.defer_recovery(kept_keys);
-        } else if let Some(key) = kept_keys.iter().find(|key| !kept.contains(key)) {
-            return Err(Error::NotFound(format!(
-                "key {key} cannot be kept, because it is not a live key of the identity"
-            )));
-        }
-        for keys in revoked.chunks(tangle_core::limits::MAX_SUBJECTS) {
-            node.post_as_recovery_key(now, &recovery_key, Kind::RevokeKey { keys: keys.to_vec() }, Bytes::new())?;
-        }
-        node.add_own_key(now, &recovery_key)?;
-        if node.context.identity.feed_lists.is_empty() {
-            node.create_first_feeds(now, &recovery_key, None)?;
-        }
-        node.commit_blocking(now)?;
-        node.schedule_all_notices(now, true);
-        Ok(node)
+    /// Returns the device key that `store` was last initialized for.
+    pub fn get_stored_key(store: &Store) -> Option<PublicKey> {
+        DEVICE.get(store).map(|record| record.key)
     }
 
     /// Tells whether `store` belongs to a device, even if damage has taken its device record.
@@ -191,6 +117,7 @@ impl DeviceNode {
             damage::restore_identity_log(&mut store, record.identity)?;
         }
         let mut context = Context::new(store, record.identity, secret_key, options.rng_seed)?;
+        context.other_local_keys.extend(FORMER_KEYS.get(context.get_store()).unwrap_or_default());
         let mut node = Self {
             apps: apps::Apps::load(&mut context),
             commits: Default::default(),
@@ -200,7 +127,7 @@ impl DeviceNode {
             audit: Default::default(),
             damage_log: damage::DamageLog::new(context.get_store()),
             idempotency: Default::default(),
-            notices: Default::default(),
+            access: super::access::Access::load(context.get_store()),
             rename: super::rename::Rename::load(context.get_store()),
             gateway: gateway::Gateway::load(&mut context, options.is_online),
             peers: peer::Peers::new(&context.secret_key, options.listen_addresses),
@@ -215,7 +142,7 @@ impl DeviceNode {
             result => result?,
         }
         node.propagate_changes(Time::default());
-        node.schedule_all_notices(Time::default(), true);
+        node.access.notices.schedule_all_feeds(&node.context, Time::default(), &node.feed_list, true);
         node.subscriptions.load_activity(node.context.get_store());
         if is_damaged {
             node.discard_overviews();
@@ -223,8 +150,8 @@ impl DeviceNode {
         Ok(node)
     }
 
-    fn initialize(
-        mut store: Store,
+    pub(super) fn initialize(
+        store: Store,
         secret_key: SecretKey,
         identity_posts: Vec<VerifiedPost>,
         network: Option<NetworkTicket>,
@@ -234,7 +161,25 @@ impl DeviceNode {
         if Self::is_initialized(&store) {
             return Err(DiskError::AlreadyInitialized { directory: STORE_NAME.into() }.into());
         }
+        Self::initialize_or_replace(store, secret_key, identity_posts, network, roster, options)
+    }
+
+    /// Also takes the store of another key of the same identity. That key's posts stay this device's own.
+    pub(super) fn initialize_or_replace(
+        mut store: Store,
+        secret_key: SecretKey,
+        identity_posts: Vec<VerifiedPost>,
+        network: Option<NetworkTicket>,
+        roster: Option<SignedRoster>,
+        options: NodeOptions,
+    ) -> Result<Self> {
         let identity = identity_posts[0].id();
+        if Self::is_initialized(&store) {
+            let record = DEVICE.get(&store).filter(|record| record.identity == identity);
+            let record = record.ok_or_else(|| DiskError::AlreadyInitialized { directory: STORE_NAME.into() })?;
+            let former_keys = [FORMER_KEYS.get(&store).unwrap_or_default(), vec![record.key]].concat();
+            FORMER_KEYS.put(&mut store, &former_keys);
+        }
         store.insert_verified(identity, identity_posts, IMPORT_SOURCE)?;
         DEVICE.put(&mut store, &DeviceRecord { identity, key: secret_key.public_key() });
         let mut node = Self::open(store, secret_key, options)?;
@@ -247,7 +192,7 @@ impl DeviceNode {
         Ok(node)
     }
 
-    fn add_own_key(&mut self, now: Time, recovery_key: &SecretKey) -> Result<()> {
+    pub(super) fn add_own_key(&mut self, now: Time, recovery_key: &SecretKey) -> Result<()> {
         let (key, level) = (self.context.key, KeyLevel::Manage);
         let consent =
             sign_consent(&self.context.secret_key, &self.context.identity.id, &recovery_key.public_key(), level, &[]);
@@ -260,7 +205,7 @@ impl DeviceNode {
     }
 
     /// Creates the feed list, and with `name` the personal feed. A recovery has no `name`: the identity has its own.
-    fn create_first_feeds(&mut self, now: Time, recovery_key: &SecretKey, name: Option<&str>) -> Result<()> {
+    pub(super) fn create_first_feeds(&mut self, now: Time, recovery_key: &SecretKey, name: Option<&str>) -> Result<()> {
         let feed_list = super::feed_list::create_feed_list(&mut self.context, now)?;
         let personal_feed =
             name.map(|name| self.post_feed_root(now, false, crate::body::encode_feed_name(name))).transpose()?;

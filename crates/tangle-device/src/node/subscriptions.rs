@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tangle_core::{IdentityId, TangleId};
+use tangle_core::TangleId;
 use tangle_store::Store;
 use tangle_sync::limits::DEVICE_KEEPALIVE;
 use tangle_sync::{
@@ -14,7 +14,6 @@ use tangle_sync::{
 
 use super::outbox::{Outbox, list_kept_receipts};
 use super::{Context, DeviceNode};
-use crate::limits::CATCH_UP_TIMEOUT;
 
 /// A channel that ends again before it is current waits this much longer each time, up to `MAX_REOPEN_DELAY`.
 const REOPEN_DELAY_STEP: Duration = Duration::from_millis(100);
@@ -74,15 +73,13 @@ pub(super) struct Subscriptions {
     unopened: BTreeSet<TangleId>,
     reopen_times: BTreeSet<(Duration, TangleId)>,
     obsolete_channels: Vec<ChannelId>,
-    /// Other people's identity logs that a grant needs, each with the time until which it is synced.
-    lookups: BTreeMap<IdentityId, Duration>,
     /// When the previous connection stopped carrying posts.
     disconnect_time: Duration,
 }
 
 impl Subscriptions {
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.reopen_times.first().map(|(time, _)| *time).into_iter().chain(self.lookups.values().copied()).min()
+        self.reopen_times.first().map(|(time, _)| *time)
     }
 
     pub fn get_stale_count(&self) -> usize {
@@ -103,15 +100,6 @@ impl Subscriptions {
 
     pub fn get_refusal(&self, tangle: &TangleId) -> Option<&Refusal> {
         self.tangles.get(tangle)?.session.refusal.as_ref()
-    }
-
-    pub fn is_looked_up(&self, tangle: &TangleId) -> bool {
-        self.lookups.contains_key(tangle)
-    }
-
-    /// Ends the lookups whose time is over, and returns their identities.
-    pub fn take_expired_lookups(&mut self, now: Time) -> Vec<IdentityId> {
-        self.lookups.extract_if(.., |_, time| *time <= now.monotonic).map(|(identity, _)| identity).collect()
     }
 
     /// Sorts `tangles` with the most recently active first.
@@ -338,11 +326,5 @@ impl DeviceNode {
     /// Tells whether posts, other people's included, are still on their way to the relays. It visits every tangle.
     pub fn is_uploading(&self) -> bool {
         self.subscriptions.is_uploading(&self.context.engine)
-    }
-
-    /// Syncs the identity log of another person for some seconds.
-    pub fn look_up_identity(&mut self, now: Time, identity: IdentityId) {
-        self.subscriptions.lookups.insert(identity, now.monotonic + CATCH_UP_TIMEOUT);
-        self.update_subscription(identity);
     }
 }

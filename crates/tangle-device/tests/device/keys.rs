@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tangle_core::{KeyLevel, Kind, PublicKey, Role, SecretKey, TangleId};
-use tangle_device::{DeviceNode, Member, RecoveryPhrase};
+use tangle_core::{KeyLevel, Kind, Role, TangleId};
+use tangle_device::Member;
 use tangle_virtual::HostId;
 
-use crate::support::{TIMEOUT, World, open_store};
+use crate::support::{TIMEOUT, World};
 
 fn count_notices(world: &mut World, host: HostId, feed: TangleId) -> usize {
     let graph = world.get_node(host).get_store_mut().get_graph(&feed).unwrap().unwrap();
@@ -14,11 +14,6 @@ fn count_notices(world: &mut World, host: HostId, feed: TangleId) -> usize {
         .filter_map(|index| graph.get_control_post(index))
         .filter(|post| *post.kind() == Kind::KeyNotice)
         .count()
-}
-
-fn revoke_device(world: &mut World, host: HostId, revoked: HostId) {
-    let key = world.get_node(revoked).get_key();
-    world.call(host, |node, now| node.revoke_keys(now, &[key])).unwrap();
 }
 
 #[test]
@@ -31,7 +26,7 @@ fn each_feed_gets_one_notice_after_catching_up_even_if_unfollowed_or_joined_late
     let old_contact = world.get_status(phone).contact.parse().unwrap();
     world.network.run_for(TIMEOUT);
     world.set_online(phone, false);
-    revoke_device(&mut world, phone, laptop);
+    world.revoke_device(phone, laptop);
     world.network.run_for(TIMEOUT);
     assert_eq!(count_notices(&mut world, phone, followed), 0);
 
@@ -62,30 +57,17 @@ fn a_revocation_reports_the_members_it_saw_and_those_it_did_not_see_lapse() {
     world.network.run_for(TIMEOUT);
     world.set_online(laptop, false);
     world.add_member(laptop, feed, lapsed, Role::Writer);
-    let key = world.get_node(laptop).get_key();
-    let report = world
-        .call(phone, |node, now| node.revoke_keys(now, &[key]).and_then(|id| node.report_key_revocation(id, &[key])));
+    let report = world.revoke_device(phone, laptop);
     let [reported, lapsed] = [reported, lapsed].map(|host| world.get_node(host).get_identity());
-    assert_eq!(report.unwrap().added_members.iter().map(|member| member.identity).collect::<Vec<_>>(), [reported]);
+    assert_eq!(report.added_members.iter().map(|member| member.identity).collect::<Vec<_>>(), [reported]);
     world.network.run_for(TIMEOUT);
     world.set_online(laptop, true);
     world.network.run_for(TIMEOUT);
     let expected = Member { identity: lapsed, role: Role::Writer };
     assert!(!world.get_node(phone).list_members(feed).unwrap().contains(&expected));
-    assert_eq!(
-        world.call(phone, |node, now| node.restore_members(now, feed, &[])).unwrap(),
-        std::slice::from_ref(&expected)
-    );
+    assert_eq!(world.restore_all(phone, feed), std::slice::from_ref(&expected));
+    world.wait_until_settled(phone);
     assert!(world.get_node(phone).list_members(feed).unwrap().contains(&expected));
-}
-
-fn recover_without_network(world: &mut World, phrase: &RecoveryPhrase, kept_keys: &[PublicKey]) -> HostId {
-    let key = SecretKey::from_bytes(world.draw_seed());
-    world.add_device(key.clone(), |now, store, options| {
-        let fetcher = DeviceNode::start_recovery(now, open_store(&Default::default()), phrase, None, options.clone());
-        let log = fetcher.unwrap().get_recovered_log().unwrap();
-        DeviceNode::create_recovered(now, store, key, phrase, log, kept_keys, options).unwrap()
-    })
 }
 
 #[test]
@@ -94,7 +76,7 @@ fn a_recovery_without_a_network_revokes_a_key_that_an_earlier_key_adds_afterward
     //     \<- add(recovered) <---/
     let mut world = World::start();
     let (stolen, phrase) = world.add_person_with(None);
-    let recovered = recover_without_network(&mut world, &phrase, &[]);
+    let recovered = world.recover_identity(&phrase, None, &[]);
     let identity = world.get_node(recovered).get_identity();
     let copy_log = |world: &mut World, source, destination| {
         let posts = world.get_node(source).get_store_mut().read_posts(&identity, 0..u32::MAX, usize::MAX).unwrap();
@@ -118,7 +100,7 @@ fn a_recovery_without_a_network_revokes_the_earlier_keys_when_it_learns_of_them(
     world.publish(phone, feed, 2).unwrap();
     world.wait_until_settled(phone);
     let kept_key = world.get_node(kept).get_key();
-    let recovered = recover_without_network(&mut world, &phrase, &[kept_key]);
+    let recovered = world.recover_identity(&phrase, None, &[kept_key]);
     world.restart_device(recovered, true);
     let ticket = world.ticket.clone();
     world.call(recovered, |node, _| node.set_network(ticket)).unwrap();

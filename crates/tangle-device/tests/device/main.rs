@@ -2,6 +2,7 @@
 
 mod support;
 
+mod access;
 mod backlog;
 mod clocks;
 mod connection;
@@ -12,3 +13,4 @@ mod keys;
 mod outbox;
 mod peer_limits;
 mod peers;
+mod revocations;

@@ -5,8 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tangle_core::{KeyLevel, NetworkTicket, PostId, RelayInfo, Role, Roster, SecretKey, SignedRoster, TangleId};
-use tangle_device::{DeviceNode, NodeOptions, PublishRequest, Result, Status, SyncReport};
+use tangle_core::{
+    KeyLevel, NetworkTicket, PostId, PublicKey, RelayInfo, Role, Roster, SecretKey, SignedRoster, TangleId,
+};
+use tangle_device::{
+    AccessChange, AccessReport, DeviceNode, NodeOptions, PublishRequest, RecoveryPhrase, Result, Status, SyncReport,
+};
 use tangle_relay::{RelayNode, RelayOptions};
 use tangle_store::{MemoryDisk, Store, StoreOptions};
 use tangle_sync::Time;
@@ -178,6 +182,42 @@ impl World {
         let contact = self.get_status(member).contact.parse().unwrap();
         self.call(admin, |node, now| node.grant_role(now, feed, vec![contact], role)).unwrap();
         self.call(member, |node, now| node.follow_feed(now, feed)).unwrap();
+    }
+
+    /// Runs `change` to its end.
+    pub fn change_access(&mut self, host: HostId, change: AccessChange) -> Result<Option<AccessReport>> {
+        let (id, mut result) = (self.call(host, |node, now| node.start_access_change(now, change))?, None);
+        self.wait_until(host, |node| {
+            result = node.take_access_result(id);
+            result.is_some()
+        });
+        result.unwrap()
+    }
+
+    pub fn revoke_device(&mut self, host: HostId, revoked: HostId) -> AccessReport {
+        let keys = vec![self.get_node(revoked).get_key()];
+        self.change_access(host, AccessChange::RevokeKeys { keys, is_cascading: false }).unwrap().unwrap()
+    }
+
+    pub fn get_secret_key(&self, host: HostId) -> SecretKey {
+        self.devices[&host].0.clone()
+    }
+
+    pub fn recover_identity(
+        &mut self,
+        phrase: &RecoveryPhrase,
+        network: Option<NetworkTicket>,
+        kept_keys: &[PublicKey],
+    ) -> HostId {
+        let fetcher = self.add_device(phrase.derive_recovery_key(), |now, store, options| {
+            DeviceNode::start_recovery(now, store, phrase, network, options).unwrap()
+        });
+        self.wait_until(fetcher, |node| node.has_recovered_log());
+        let (log, key) = (self.get_node(fetcher).get_recovered_log().unwrap(), SecretKey::from_bytes(self.draw_seed()));
+        self.network.stop_node(fetcher, Stop::Kill);
+        self.add_device(key.clone(), |now, store, options| {
+            DeviceNode::create_recovered(now, store, key, phrase, log, kept_keys, options).unwrap()
+        })
     }
 
     pub fn publish(&mut self, host: HostId, feed: TangleId, post_count: usize) -> Result<Vec<PostId>> {

@@ -3,6 +3,8 @@
 use axum::http::Method;
 use tangle_api::types::{AppList, CreateAppRequest, CreateAppResponse, FeedList, KeyRevocationResponse};
 
+use super::device::format_revocation;
+use super::warnings::print_access_warnings;
 use crate::context::Context;
 use crate::error::create_error;
 use crate::output::escape_line;
@@ -91,5 +93,6 @@ async fn revoke_app(session: &Session, name_or_key: &str) -> anyhow::Result<()> 
     };
     let path = format!("/v1/apps/{}", encode_component(key));
     let revocation: KeyRevocationResponse = session.client.call(Method::DELETE, &path).await?;
-    session.output.print_result(&revocation, || format!("Revoked the app {}.", escape_line(name_or_key)))
+    session.output.print_result(&revocation, || format_revocation("app", name_or_key, &revocation))?;
+    print_access_warnings(session).await
 }

@@ -11,10 +11,11 @@ use tangle_device::limits::DEVICE_INVITE_LIFETIME;
 use tangle_device::view::matches_prefix;
 
 use super::ticket::print_ticket;
+use super::warnings::print_access_warnings;
 use crate::context::Context;
 use crate::error::create_error;
 use crate::output::escape_line;
-use crate::output::format::{format_count, format_table, format_time, format_variant, quote_argument, shorten_id};
+use crate::output::format::{format_count, format_table, format_time, format_variant, shorten_id};
 use crate::session::{ServerOptions, Session, encode_component, run_synced};
 use crate::signal::ShutdownSignal;
 
@@ -93,12 +94,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
             };
             run_synced(context, revoke).await
         }
-        Command::Notify => {
-            let notices = run_synced(context, post_notices).await?;
-            context
-                .output
-                .print_result(&notices, || format!("Posted {}.", format_count(notices.ids.len() as u64, "notice")))
-        }
+        Command::Notify => run_synced(context, notify_feeds).await,
     }
 }
 
@@ -171,47 +167,60 @@ async fn check_manage_key_remains(session: &Session, query: &str) -> anyhow::Res
 async fn revoke_device(session: &Session, key: &str, is_cascading: bool) -> anyhow::Result<()> {
     let path = format!("/v1/devices/{}?cascade={is_cascading}", encode_component(key));
     let mut revocation: KeyRevocationResponse = session.client.call(Method::DELETE, &path).await?;
-    let status = session.get_status().await?;
-    // A notice waits for a relay. Without a network it would never be posted, and members would keep serving the key.
-    if status.network.is_none() {
+    // A notice waits for a relay, so without a network it would never be posted.
+    if session.get_status().await?.network.is_none() {
         post_notices(session).await?;
         revocation.pending_notice_feeds.clear();
     }
     session.output.print_result(&revocation, || {
-        let additions = format_additions(&revocation);
-        let report = match (additions.is_empty(), is_cascading) {
-            (true, _) => String::new(),
-            (false, true) => format!("\nIt had added:\n{additions}"),
-            (false, false) => format!(
-                "\nIt had added these, which stay:\n{additions}\nTo revoke them too: tangle device revoke {} --cascade",
-                quote_argument(key)
-            ),
-        };
-        format!("Revoked the device {}.{report}", escape_line(shorten_id(key)))
+        let mut text = format_revocation("device", shorten_id(key), &revocation);
+        let [revoked, remaining] =
+            [true, false].map(|is_revoked| format_additions(&revocation, is_cascading, is_revoked));
+        if !revoked.is_empty() {
+            text += &format!("\nThat includes what it had added:\n{revoked}");
+        }
+        if !remaining.is_empty() {
+            let next_step = match is_cascading {
+                true => "You lack the right to remove them. Ask the feed's owner.".to_owned(),
+                false => format!("To revoke them too: tangle device revoke {} --cascade", shorten_id(&revocation.key)),
+            };
+            text += &format!("\nIt had added these, which stay:\n{remaining}\n{next_step}");
+        }
+        text
     })?;
-    if !revocation.pending_notice_feeds.is_empty() {
-        let feeds = format_count(revocation.pending_notice_feeds.len() as u64, "feed");
-        session.output.print_note(&format!(
-            "The key still works in {feeds} until this device has caught up with the relays. If it cannot, run\n\
-             `tangle device notify`, and sync directly with the members."
-        ));
-    } else if !status.is_connected {
-        session.output.print_note("No relay is connected. Others learn of the revocation when this device next syncs.");
+    print_access_warnings(session).await
+}
+
+/// Reports success only if the homes have the revocation.
+pub fn format_revocation(noun: &str, name: &str, revocation: &KeyRevocationResponse) -> String {
+    let name = escape_line(name);
+    match revocation.is_confirmed {
+        true => format!("Revoked the {noun} {name}."),
+        false => format!("Signed the revocation of the {noun} {name}. It is not in effect at the relays yet."),
     }
-    Ok(())
+}
+
+async fn notify_feeds(session: &Session) -> anyhow::Result<()> {
+    let notices = post_notices(session).await?;
+    session
+        .output
+        .print_result(&notices, || format!("Posted {}.", format_count(notices.ids.len() as u64, "notice")))?;
+    session.flush_outbox().await?;
+    print_access_warnings(session).await
 }
 
 async fn post_notices(session: &Session) -> anyhow::Result<IdsResponse> {
     session.client.call(Method::POST, "/v1/key-notices").await
 }
 
-fn format_additions(revocation: &KeyRevocationResponse) -> String {
-    let keys = revocation
-        .added_keys
-        .iter()
-        .map(|key| format!("  the {} key {}", format_variant(key.level), shorten_id(&key.key)));
+/// Lists the added keys and members that the cascade revoked, or else those that stay.
+fn format_additions(revocation: &KeyRevocationResponse, is_cascading: bool, is_revoked: bool) -> String {
+    let keys = revocation.added_keys.iter().filter(|_| is_cascading == is_revoked);
+    let keys = keys.map(|key| format!("  the {} key {}", format_variant(key.level), shorten_id(&key.key)));
     let members = revocation.added_members.iter().flat_map(|feed| {
-        feed.members.iter().map(|member| {
+        let members =
+            feed.members.iter().filter(move |member| feed.removed_identities.contains(&member.identity) == is_revoked);
+        members.map(|member| {
             format!(
                 "  {}, {} in {}",
                 escape_line(&member.name),

@@ -4,13 +4,15 @@ use std::io::{BufRead, IsTerminal};
 
 use anyhow::Context as _;
 use serde_json::json;
+use tangle_api::types::{AccessWarningCode, DeviceKey};
 use tangle_core::NetworkTicket;
 use tangle_device::{Device, DeviceOptions, RecoveryPhrase};
 
 use super::feed::{format_join, join_feed};
+use super::warnings::format_access_warning;
 use crate::context::Context;
 use crate::input::{join_ticket, read_stdin};
-use crate::output::format::{format_count, quote_argument, shorten_id};
+use crate::output::format::{format_count, format_table, format_time, format_variant, quote_argument, shorten_id};
 use crate::output::{Progress, escape_line, print_to_stderr};
 use crate::session::{Session, get_brief_options};
 
@@ -24,8 +26,8 @@ Examples:
 
 const DEFERRED_REVOCATION_NOTE: &str = "\
 warning: no earlier key is revoked yet, because without --network this device does not know them. It revokes each one \
-when a relay or a direct sync brings it. If a `manage` device was stolen, the thief can revoke this key in turn: then \
-recover in a new data directory with --network and the ticket from a neighbour's `tangle status`.";
+when a relay or a direct sync brings it. If a `manage` device was stolen, the thief can revoke this key in turn, so \
+repeat this command with --network and the ticket from a neighbour's `tangle status` as soon as you can.";
 
 const PHRASE_WORD_COUNT: usize = 24;
 
@@ -40,6 +42,8 @@ pub struct Args {
     #[arg(long, value_name = "TICKET", num_args = 1..)]
     link: Vec<String>,
     /// Recover an identity from its 24 words, read from stdin; revokes its other keys
+    ///
+    /// It also works in the data directory of a revoked device, or of an incomplete recovery, and keeps the posts there.
     #[arg(long)]
     recover: bool,
     /// The ticket of the relay network
@@ -148,16 +152,38 @@ async fn report_new_device(session: &Session) -> anyhow::Result<()> {
     session.catch_up().await?;
     session.flush_outbox().await?;
     let status = session.get_status().await?;
-    session.output.print_result(&json!({ "identity": status.identity, "key": status.key }), || {
+    let revoked_keys: Vec<DeviceKey> = match &session.device {
+        Some(device) => device.list_keys_revoked_by_recovery().await?.into_iter().map(Into::into).collect(),
+        None => Vec::new(),
+    };
+    let result = json!({ "identity": status.identity, "key": status.key, "revoked_keys": revoked_keys });
+    session.output.print_result(&result, || {
         // After a recovery without a network, the name arrives with the first sync.
         let name = if status.name.is_empty() { shorten_id(&status.identity) } else { &status.name };
         let (name, key) = (escape_line(name), shorten_id(&status.key));
-        format!("This is now a device of {name}, with the key {key} and {}.", format_count(status.feed_count, "feed"))
+        let feeds = format_count(status.feed_count, "feed");
+        format!("This is now a device of {name}, with the key {key} and {feeds}.{}", format_revoked_keys(&revoked_keys))
     })?;
     if status.network.is_some() && !status.is_current {
         session.output.print_note("Not every post is here yet. `tangle sync` or `tangle daemon` fetches the rest.");
     }
+    // The note of a recovery without a network has said that it is incomplete.
+    let warnings =
+        status.access_warnings.iter().filter(|warning| warning.code != AccessWarningCode::IncompleteRecovery);
+    warnings.for_each(|warning| session.output.print_note(&format_access_warning(warning)));
     Ok(())
+}
+
+fn format_revoked_keys(keys: &[DeviceKey]) -> String {
+    if keys.is_empty() {
+        return String::new();
+    }
+    let format_row = |key: &DeviceKey| {
+        let name = escape_line(key.name.as_deref().unwrap_or_default());
+        [shorten_id(&key.key).to_owned(), format_variant(key.level), format_time(key.added_at), name]
+    };
+    let table = format_table(["KEY", "LEVEL", "ADDED", "NAME"], keys.iter().map(format_row));
+    format!("\nThe recovery revoked these devices and apps:\n{table}")
 }
 
 /// On a terminal, stops after 24 words or an empty line, so that the user need not know about Ctrl-D.

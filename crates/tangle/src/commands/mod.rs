@@ -20,6 +20,7 @@ mod status;
 mod sync;
 mod ticket;
 mod undo;
+mod warnings;
 mod web;
 
 use crate::context::Context;

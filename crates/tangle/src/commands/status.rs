@@ -4,6 +4,7 @@ use serde_json::json;
 use tangle_api::types::{DeliveryProblem, JoinList, JoinState, Status};
 
 use super::feed::format_join;
+use super::warnings::format_access_warning;
 use crate::context::Context;
 use crate::output::format::{format_count, format_time, format_variant, shorten_id};
 use crate::output::{Palette, escape_line};
@@ -35,6 +36,7 @@ pub async fn run(_args: Args, context: &Context) -> anyhow::Result<()> {
             lines.extend(
                 status.delivery_problem.as_ref().map(|problem| format!("\n{}", format_delivery_problem(problem))),
             );
+            lines.extend(status.access_warnings.iter().map(|warning| format!("\n{}", format_access_warning(warning))));
             let open_joins = joins.joins.iter().filter(|join| join.state != JoinState::Joined);
             lines.extend(open_joins.map(|join| format!("\n{}", format_join(join))));
             lines.join("\n")

@@ -12,6 +12,12 @@ const HINTS: &[(&str, &str)] = &[
     ("feed_not_followed", "`tangle feed list` shows the followed feeds, and `tangle feed follow ID` adds one"),
     ("not_a_feed", "`tangle feed show FEED` on a member's device prints a feed's ID"),
     ("key_revoked", NEW_DEVICE_HINT),
+    // Roles and keys
+    ("unknown_identity", "the person gets that ticket from `tangle contact`"),
+    ("not_lapsed", "`tangle feed restore FEED --list` shows who can be restored"),
+    ("unconfirmed_admin_role", "check who granted it with --list, then pass `--role admin` or `--role writer`"),
+    ("owner_cannot_leave", "run `tangle feed unfollow FEED`"),
+    ("kept_app_without_device", "pass --keep for that device too, or add the app again after the recovery"),
     // Applications
     ("unknown_app_key", "`tangle app list` shows the applications of this device"),
 ];

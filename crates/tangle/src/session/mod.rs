@@ -151,9 +151,9 @@ impl Session {
     /// Tells whether the own posts are saved, and whether ending this process would interrupt no upload.
     pub async fn is_flushed(&self, status: &Status) -> anyhow::Result<bool> {
         match &self.device {
-            Some(device) if status.unsaved_count == 0 => {
-                Ok(!device.call(|node, _| Ok(node.is_renaming() || node.is_uploading())).await?)
-            }
+            Some(device) if status.unsaved_count == 0 => Ok(!device
+                .call(|node, _| Ok(node.is_renaming() || node.is_uploading() || node.is_delivering_revocations()))
+                .await?),
             _ => Ok(status.unsaved_count == 0),
         }
     }

@@ -11,7 +11,7 @@ use super::ticket::{FeedTicket, InviteMessage};
 use super::{IssuedInvite, Route};
 use crate::limits::{MAX_INVITE_LIFETIME, MAX_INVITE_USES};
 use crate::node::DeviceNode;
-use crate::node::members::check_grantable;
+use crate::node::access::check_grantable;
 use crate::{Contact, Error, FeedInvite, InviteOptions, Result};
 
 const INVITE_ID_LENGTH: usize = 10;

@@ -1,12 +1,9 @@
-//! `tangle feed members`, `grant`, `revoke` and `restore`.
+//! `tangle feed members`, `grant` and `revoke`.
 
-use tangle_api::types::{
-    GrantRequest, IdResponse, LapsedMemberList, Member, MemberList, RestorationRequest, RevocationRequest,
-    RevocationResponse, Role,
-};
+use tangle_api::types::{GrantRequest, Member, MemberList, RevocationRequest, Role, RoleChangeResponse};
 
 use super::{create_role_parser, get_feed_path};
-use crate::error::create_error;
+use crate::commands::warnings::print_access_warnings;
 use crate::input::join_contacts;
 use crate::output::escape_line;
 use crate::output::format::{format_count, format_table, format_variant, quote_argument, shorten_id};
@@ -35,22 +32,7 @@ pub struct RevokeArgs {
     cascade: bool,
 }
 
-/// Give back the roles that lapsed when their issuer was revoked, or that a since-revoked key or admin took
-#[derive(clap::Args)]
-pub struct RestoreArgs {
-    feed: String,
-    /// Names or ID prefixes from --list
-    #[arg(value_name = "PERSON")]
-    people: Vec<String>,
-    /// Only list who can be restored. A thief's own additions are listed too, so look first
-    #[arg(long, conflicts_with = "people")]
-    list: bool,
-    /// Restore everyone whom --list shows
-    #[arg(long, conflicts_with_all = ["people", "list"])]
-    all: bool,
-}
-
-fn format_members(members: &[Member]) -> String {
+pub fn format_members(members: &[Member]) -> String {
     let mut members: Vec<_> = members.iter().collect();
     members.sort_by_key(|member| (std::cmp::Reverse(member.role), &member.name));
     let format_row = |member: &Member| {
@@ -62,76 +44,56 @@ fn format_members(members: &[Member]) -> String {
 pub async fn list_members(session: &Session, feed: &str) -> anyhow::Result<()> {
     let list: MemberList = session.client.get(&format!("{}/members", get_feed_path(feed))).await?;
     session.output.print_result(&list, || format_members(&list.members))?;
-    let lapsed_count = list_lapsed_members(session, feed).await?.members.len() as u64;
-    if lapsed_count > 0 {
-        let (roles, feed) = (format_count(lapsed_count, "role"), quote_argument(feed));
-        session.output.print_note(&format!("{roles} lapsed with a revocation: tangle feed restore {feed} --list"));
-    }
-    Ok(())
-}
-
-async fn list_lapsed_members(session: &Session, feed: &str) -> anyhow::Result<LapsedMemberList> {
-    session.client.get(&format!("{}/lapsed-members", get_feed_path(feed))).await
+    print_access_warnings(session).await
 }
 
 pub async fn grant_role(session: &Session, args: GrantArgs) -> anyhow::Result<()> {
     let request = GrantRequest { identities: join_contacts(&args.people), role: args.role };
-    let grant: IdResponse = session.client.post(&format!("{}/grants", get_feed_path(&args.feed)), &request).await?;
-    session.output.print_result(&grant, || {
-        let members = format_count(request.identities.len() as u64, "member");
-        format!("Gave {members} the role {} in {}.", format_variant(args.role), escape_line(&args.feed))
-    })
+    let change: RoleChangeResponse =
+        session.client.post(&format!("{}/grants", get_feed_path(&args.feed)), &request).await?;
+    let members = format_count(request.identities.len() as u64, "member");
+    let summary = format!("Gave {members} the role {} in {}.", format_variant(args.role), escape_line(&args.feed));
+    print_change(session, &args.feed, &change, summary).await
 }
 
 pub async fn revoke_members(session: &Session, args: RevokeArgs) -> anyhow::Result<()> {
     let request = RevocationRequest { identities: args.people, cascade: args.cascade };
-    let path = format!("{}/revocations", get_feed_path(&args.feed));
-    let revocation: RevocationResponse = session.client.post(&path, &request).await?;
-    session.output.print_result(&revocation, || {
-        let members = format_count(request.identities.len() as u64, "member");
-        let summary = format!("Removed {members} from {}.", escape_line(&args.feed));
-        if revocation.added_members.is_empty() {
-            return summary;
-        }
-        if request.cascade {
-            return format!(
-                "{summary}\nAlso removed the members that they had added:\n{}",
-                format_members(&revocation.added_members)
-            );
-        }
-        let ids: Vec<_> = revocation.added_members.iter().map(|member| shorten_id(&member.identity)).collect();
-        format!(
-            "{summary}\nThey had added these members, who stay:\n{}\nTo remove them too: tangle feed revoke {} {}",
-            format_members(&revocation.added_members),
-            quote_argument(&args.feed),
-            ids.join(" ")
-        )
-    })
+    let change: RoleChangeResponse =
+        session.client.post(&format!("{}/revocations", get_feed_path(&args.feed)), &request).await?;
+    let (members, feed) = (format_count(request.identities.len() as u64, "member"), escape_line(&args.feed));
+    let summary = match change.is_confirmed {
+        true => format!("Removed {members} from {feed}."),
+        false => format!("Signed the removal of {members} from {feed}. It is not in effect at the relays yet."),
+    };
+    print_change(session, &args.feed, &change, summary).await
 }
 
-pub async fn restore_members(session: &Session, args: RestoreArgs) -> anyhow::Result<()> {
-    let (title, members) = if args.list {
-        ("Can be restored", list_lapsed_members(session, &args.feed).await?.members)
-    } else if args.people.is_empty() && !args.all {
-        let members = list_lapsed_members(session, &args.feed).await?.members;
-        if !members.is_empty() {
-            return Err(create_error(
-                format!(
-                    "nobody was restored, since a thief may have added some of these:\n{}",
-                    format_members(&members)
-                ),
-                "name the people to restore, or pass --all",
-            ));
+async fn print_change(
+    session: &Session,
+    feed: &str,
+    change: &RoleChangeResponse,
+    summary: String,
+) -> anyhow::Result<()> {
+    session.output.print_result(change, || {
+        let (removed, remaining): (Vec<_>, Vec<_>) = change
+            .added_members
+            .iter()
+            .cloned()
+            .partition(|member| change.removed_identities.contains(&member.identity));
+        let mut text = summary;
+        if !removed.is_empty() {
+            text += &format!("\nThat includes the members that they had added:\n{}", format_members(&removed));
         }
-        ("Restored", members)
-    } else {
-        let request = RestorationRequest { identities: Some(args.people).filter(|people| !people.is_empty()) };
-        let path = format!("{}/restorations", get_feed_path(&args.feed));
-        ("Restored", session.client.post::<MemberList>(&path, &request).await?.members)
-    };
-    let list = MemberList { members };
-    session.output.print_result(&list, || match &list.members[..] {
-        [] => "No role has lapsed.".to_owned(),
-        members => format!("{title}:\n{}", format_members(members)),
-    })
+        if !remaining.is_empty() {
+            let ids: Vec<_> = remaining.iter().map(|member| shorten_id(&member.identity)).collect();
+            text += &format!(
+                "\nThey had added these members, who stay:\n{}\nTo remove them too: tangle feed revoke {} {}",
+                format_members(&remaining),
+                quote_argument(feed),
+                ids.join(" ")
+            );
+        }
+        text
+    })?;
+    print_access_warnings(session).await
 }

@@ -2,6 +2,7 @@
 
 mod invites;
 mod members;
+mod restore;
 
 use axum::http::Method;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -73,7 +74,8 @@ enum Command {
     },
     Grant(members::GrantArgs),
     Revoke(members::RevokeArgs),
-    Restore(members::RestoreArgs),
+    Restore(restore::RestoreArgs),
+    Dismiss(restore::DismissArgs),
     Invite(invites::InviteArgs),
     /// List the invites that this device made for a feed
     Invites {
@@ -102,7 +104,8 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         Command::Members { feed } => members::list_members(session, &feed).await,
         Command::Grant(args) => members::grant_role(session, args).await,
         Command::Revoke(args) => members::revoke_members(session, args).await,
-        Command::Restore(args) => members::restore_members(session, args).await,
+        Command::Restore(args) => restore::restore_members(session, args).await,
+        Command::Dismiss(args) => restore::dismiss_warnings(session, args).await,
         Command::Invite(args) => invites::create_invite(session, args).await,
         Command::Invites { feed } => invites::list_invites(session, &feed).await,
         Command::Withdraw { feed, invite } => invites::withdraw_invite(session, &feed, &invite).await,

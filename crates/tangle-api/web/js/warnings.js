@@ -1,0 +1,38 @@
+// The banners about revocations that are not in effect yet, or that had side effects.
+
+/** @import { AccessWarning, Feed, Status } from "./types.js" */
+import { callApi } from "./api.js";
+import { getDeviceName } from "./devices.js";
+import { confirmAction, runAction } from "./dialog.js";
+import { html, renderButton } from "./dom.js";
+import { messages } from "./i18n.js";
+import { openMembers } from "./members.js";
+
+/** @type {(warning: AccessWarning, status: Status, feeds: Feed[]) => HTMLElement} */
+export function renderAccessWarning(warning, status, feeds) {
+  const listedNames = [...warning.keys.map(getDeviceName), ...warning.members.map(({ name }) => name)];
+  const names = messages.nameList(listedNames.map(isolateText), warning.count);
+  const text = messages.accessWarnings[warning.code](names, isolateText(warning.feed_name), warning.feed_count);
+  const path = `/feeds/${warning.feed}`;
+  const identities = warning.members.map(({ identity }) => identity);
+  const removeMembers = () => callApi("POST", `${path}/revocations`, { identities });
+  const removalWarning = messages.removeWarning(messages.nameList(listedNames.map(isolateText), identities.length));
+  const dismissWarning = () => callApi("POST", `${path}/dismissals`, { identities });
+  const feed = feeds.find(({ id }) => id === warning.feed);
+  return html(
+    "div",
+    { class: "banner row" },
+    html("span", { class: "grow" }, text),
+    warning.pending_notice_count > 0 &&
+      renderButton(messages.postNotices, () => runAction(() => callApi("POST", "/key-notices"))),
+    warning.code === "lapsed_members" && feed && renderButton(messages.review, () => openMembers(feed, status.identity)),
+    warning.code === "suspect_members" &&
+      renderButton(messages.remove, () => confirmAction(messages.remove, removalWarning, removeMembers), "danger"),
+    warning.code === "suspect_members" && renderButton(messages.keep, () => runAction(dismissWarning)),
+  );
+}
+
+/** @param {string} text Its bidirectional controls cannot reorder the sentence around it. */
+function isolateText(text) {
+  return `\u2068${text}\u2069`;
+}

@@ -1,0 +1,189 @@
+//! The sequence of an access change: catch up, sign, and wait until the homes have its revocations.
+//!
+//! Each wait ends after a timeout, and at once if no relay is expected, so every change also works offline.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tangle_core::{IdentityId, PublicKey, TangleId};
+use tangle_sync::Time;
+
+use super::{AccessChange, AccessChangeId, AccessReport, keys, members};
+use crate::Result;
+use crate::error::log_failure;
+use crate::limits::{CATCH_UP_TIMEOUT, CONFIRMATION_TIMEOUT};
+use crate::node::DeviceNode;
+
+/// How long a grant waits for an identity log that the homes lack, in case its device is just connecting.
+const UNKNOWN_IDENTITY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Beyond this many results that nobody took, the oldest is dropped.
+const MAX_RESULTS: usize = 4096;
+
+enum Phase {
+    CatchingUp {
+        change: AccessChange,
+        /// The tangles that have not been synced since the start.
+        unsynced: Vec<TangleId>,
+        /// Other people's identity logs, which are synced only for this change.
+        lookups: Vec<IdentityId>,
+    },
+    Confirming {
+        report: AccessReport,
+        tangle: TangleId,
+        /// The revoked keys, whose additions are listed again after the notices. Empty after a cascade.
+        keys: Vec<PublicKey>,
+    },
+}
+
+struct Operation {
+    phase: Phase,
+    deadline: Duration,
+}
+
+#[derive(Default)]
+pub(in crate::node) struct Changes {
+    operations: BTreeMap<AccessChangeId, Operation>,
+    results: BTreeMap<AccessChangeId, Result<Option<AccessReport>>>,
+    started_count: u64,
+    /// The number of operations that look each identity up.
+    lookup_counts: BTreeMap<IdentityId, usize>,
+    changed_lookups: BTreeSet<IdentityId>,
+}
+
+impl Changes {
+    pub fn is_looked_up(&self, identity: &IdentityId) -> bool {
+        self.lookup_counts.contains_key(identity)
+    }
+
+    pub fn poll_changed_lookup(&mut self) -> Option<IdentityId> {
+        self.changed_lookups.pop_first()
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.operations.values().map(|operation| operation.deadline).min()
+    }
+
+    fn start_lookups(&mut self, identities: &[IdentityId]) {
+        identities.iter().for_each(|identity| *self.lookup_counts.entry(*identity).or_default() += 1);
+        self.changed_lookups.extend(identities);
+    }
+
+    fn end_lookups(&mut self, identities: &[IdentityId]) {
+        for identity in identities {
+            let count = self.lookup_counts.remove(identity).filter(|count| *count > 1);
+            self.lookup_counts.extend(count.map(|count| (*identity, count - 1)));
+        }
+        self.changed_lookups.extend(identities);
+    }
+}
+
+impl DeviceNode {
+    /// Starts `change`. When online, the device first catches up, so that a revocation keeps what was granted meanwhile
+    /// and a grant links every key revocation. Afterwards it waits for every reachable home to confirm the revocations.
+    pub fn start_access_change(&mut self, now: Time, change: AccessChange) -> Result<AccessChangeId> {
+        self.check_access_change(&change)?;
+        let (mut unsynced, mut lookups) = (vec![self.get_changed_tangle(&change)], Vec::new());
+        match &change {
+            _ if !self.is_relay_expected() => {}
+            AccessChange::Grant { feed, contacts, .. } => {
+                // An admin's own grant may be among the posts that have yet to arrive.
+                if self.subscriptions.is_synced(feed) {
+                    members::check_admin(&mut self.context, *feed)?;
+                }
+                lookups.extend(contacts.iter().map(|contact| contact.identity));
+            }
+            AccessChange::Restore { feed, identities, .. } if identities.is_empty() => {
+                lookups.extend(self.list_lapsed_members(*feed)?.iter().map(|grant| grant.identity));
+            }
+            AccessChange::Restore { identities, .. } => lookups.clone_from(identities),
+            AccessChange::RevokeKeys { is_cascading: true, .. } => unsynced.extend(&self.feed_list.followed),
+            _ => {}
+        }
+        unsynced.extend(&lookups);
+        let changes = &mut self.access.changes;
+        changes.start_lookups(&lookups);
+        changes.started_count += 1;
+        let (id, phase) = (AccessChangeId(changes.started_count), Phase::CatchingUp { change, unsynced, lookups });
+        changes.operations.insert(id, Operation { phase, deadline: now.monotonic + CATCH_UP_TIMEOUT });
+        Ok(id)
+    }
+
+    /// Returns the result of a change once, when it has ended. The report is `None` if there was nothing to sign.
+    pub fn take_access_result(&mut self, id: AccessChangeId) -> Option<Result<Option<AccessReport>>> {
+        self.access.changes.results.remove(&id)
+    }
+
+    pub(in crate::node) fn advance_access_changes(&mut self, now: Time) {
+        for (id, operation) in std::mem::take(&mut self.access.changes.operations) {
+            if let Some(result) = self.advance_operation(now, id, operation) {
+                let results = &mut self.access.changes.results;
+                if results.len() >= MAX_RESULTS {
+                    results.pop_first();
+                }
+                results.insert(id, result);
+                self.context.record_change();
+            }
+        }
+    }
+
+    /// Returns the result of `operation`, or stores it again.
+    fn advance_operation(
+        &mut self,
+        now: Time,
+        id: AccessChangeId,
+        mut operation: Operation,
+    ) -> Option<Result<Option<AccessReport>>> {
+        if self.is_relay_expected() && now.monotonic < operation.deadline && self.is_waiting(now, &mut operation) {
+            self.access.changes.operations.insert(id, operation);
+            return None;
+        }
+        match operation.phase {
+            Phase::CatchingUp { change, lookups, .. } => {
+                self.access.changes.end_lookups(&lookups);
+                let tangle = self.get_changed_tangle(&change);
+                let keys = match &change {
+                    AccessChange::RevokeKeys { keys, is_cascading: false } => keys.clone(),
+                    _ => Vec::new(),
+                };
+                let report = match self.apply_access_change(now, change) {
+                    Ok(Some(report)) if !report.is_confirmed => report,
+                    result => return Some(result),
+                };
+                let (phase, deadline) =
+                    (Phase::Confirming { report, tangle, keys }, now.monotonic + CONFIRMATION_TIMEOUT);
+                self.advance_operation(now, id, Operation { phase, deadline })
+            }
+            Phase::Confirming { mut report, tangle, keys } => {
+                if !keys.is_empty() {
+                    let members = keys::list_added_members(&mut self.context, &self.feed_list, &keys);
+                    report.added_members = log_failure("list added members", members).unwrap_or(report.added_members);
+                }
+                self.update_delivery_state(&mut report, &tangle);
+                Some(Ok(Some(report)))
+            }
+        }
+    }
+
+    fn is_waiting(&self, now: Time, operation: &mut Operation) -> bool {
+        let (subscriptions, identity) = (&self.subscriptions, &self.context.identity.id);
+        match &mut operation.phase {
+            Phase::CatchingUp { change, unsynced, .. } => {
+                while unsynced.pop_if(|tangle| subscriptions.is_synced(tangle)).is_some() {}
+                let AccessChange::Grant { contacts, .. } = change else { return !unsynced.is_empty() };
+                if unsynced.is_empty() {
+                    operation.deadline = operation.deadline.min(now.monotonic + UNKNOWN_IDENTITY_TIMEOUT);
+                }
+                let mut bare_ids = contacts.iter().filter(|contact| contact.posts.is_empty());
+                !unsynced.is_empty()
+                    || bare_ids.any(|contact| self.get_store().get_durable_count(&contact.identity) == 0)
+            }
+            Phase::Confirming { tangle, .. } if tangle != identity => self.access.deliveries.is_in_progress(tangle),
+            Phase::Confirming { .. } => {
+                // A notice waits without end for a home that cannot catch up.
+                let is_blocked = |tangle| subscriptions.is_synced(tangle) && !subscriptions.is_current(tangle);
+                self.access.deliveries.is_any_in_progress()
+                    || !(is_blocked(identity) || self.access.notices.iterate_pending_feeds().all(is_blocked))
+            }
+        }
+    }
+}

@@ -1,0 +1,285 @@
+//! The device's own revocations, until every reachable home has them.
+//!
+//! Two receipts save a post, but a third home would still serve the revoked key or member. So the gateway names the
+//! homes that it reaches, and each must sign a receipt. If the tangle's uploads are refused, a second channel carries
+//! only the revocation's causal past, which passes the quotas.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{IdentityId, Kind, PostId, PublicKey, Receipt, TangleId, VerifiedPost};
+use tangle_store::Store;
+use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
+use tangle_sync::{
+    ChannelId, CloseReason, ConnectionId, ControlMessage, EngineEvent, Io, Salt, Time, send_control_message,
+};
+
+use super::notices::Notices;
+use super::{AccessWarning, Subjects};
+use crate::limits::RECEIPT_RETRY_INTERVAL;
+use crate::node::feed_list::FeedList;
+use crate::node::outbox::send_receipt_requests;
+use crate::node::values::Table;
+use crate::node::{Context, take_due_timer};
+
+const RECORDS: Table<Record> = Table::new("revocation/1/");
+/// The interval between requests doubles this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 2;
+
+/// The unconfirmed revocations of one tangle.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    /// It has the others in its causal past.
+    last_post: PostId,
+    keys: Subjects<PublicKey>,
+    members: Subjects<IdentityId>,
+    has_notice: bool,
+}
+
+struct Delivery {
+    record: Record,
+    /// The relays that have signed a receipt for `record.last_post`.
+    confirming_relays: BTreeSet<PublicKey>,
+    /// Empty until the gateway has answered.
+    reachable_homes: Vec<PublicKey>,
+}
+
+impl Delivery {
+    fn new(record: Record) -> Self {
+        Self { record, confirming_relays: BTreeSet::new(), reachable_homes: Vec::new() }
+    }
+
+    fn is_at_reachable_homes(&self) -> bool {
+        !self.reachable_homes.is_empty()
+            && self.reachable_homes.iter().all(|home| self.confirming_relays.contains(home))
+    }
+}
+
+#[derive(Default)]
+pub(in crate::node) struct Deliveries {
+    tangles: BTreeMap<TangleId, Delivery>,
+    tangles_by_post: BTreeMap<PostId, TangleId>,
+    /// The tangles whose homes and receipts the next flush asks for.
+    due_requests: BTreeSet<TangleId>,
+    /// The tangles that get a revocation upload if their own channel is refused.
+    due_uploads: BTreeSet<TangleId>,
+    /// The tangles with a new answer.
+    due_checks: BTreeSet<TangleId>,
+    uploads: BTreeMap<TangleId, ChannelId>,
+    obsolete_channels: Vec<ChannelId>,
+    retry_time: Option<Duration>,
+    retry_count: u32,
+}
+
+impl Deliveries {
+    pub fn load(store: &Store) -> Self {
+        let mut deliveries = Self::default();
+        RECORDS.list(store).into_iter().for_each(|(tangle, record)| deliveries.insert_record(tangle.into(), record));
+        deliveries
+    }
+
+    /// For the identity log, this includes the key notices.
+    pub fn is_pending(&self, tangle: &TangleId) -> bool {
+        self.tangles.contains_key(tangle)
+    }
+
+    pub fn get_last_post(&self, tangle: &TangleId) -> Option<PostId> {
+        self.tangles.get(tangle).map(|delivery| delivery.record.last_post)
+    }
+
+    /// Tells whether a home that the gateway reaches has yet to confirm a revocation of `tangle`.
+    pub fn is_in_progress(&self, tangle: &TangleId) -> bool {
+        self.tangles.get(tangle).is_some_and(|delivery| !delivery.is_at_reachable_homes())
+    }
+
+    pub fn is_any_in_progress(&self) -> bool {
+        !self.tangles.values().all(Delivery::is_at_reachable_homes)
+    }
+
+    pub fn is_awaited(&self, receipt: &Receipt) -> bool {
+        !self.tangles.is_empty() && receipt.post_ids.iter().any(|id| self.tangles_by_post.contains_key(id))
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.retry_time
+    }
+
+    pub fn list_warnings(&self, context: &Context, feed_list: &FeedList, notices: &Notices) -> Vec<AccessWarning> {
+        let describe_keys = |delivery: &Delivery| {
+            let is_feed = |tangle: &&TangleId| !feed_list.is_list(tangle);
+            let unconfirmed =
+                self.tangles.iter().filter(|(_, delivery)| delivery.record.has_notice).map(|(feed, _)| feed);
+            let followed = feed_list.followed.iter().filter(|_| !delivery.is_at_reachable_homes());
+            let feeds: BTreeSet<_> =
+                notices.iterate_pending_feeds().chain(unconfirmed).chain(followed).filter(is_feed).collect();
+            AccessWarning::PendingKeyRevocation {
+                keys: delivery.record.keys.clone(),
+                feed_count: feeds.len(),
+                pending_notice_count: notices.iterate_pending_feeds().filter(is_feed).count(),
+            }
+        };
+        let removals = self.tangles.iter().filter(|(_, delivery)| delivery.record.members.count > 0);
+        let removals = removals.map(|(feed, delivery)| AccessWarning::PendingRemoval {
+            feed: *feed,
+            members: delivery.record.members.clone(),
+        });
+        self.tangles.get(&context.identity.id).map(describe_keys).into_iter().chain(removals).collect()
+    }
+
+    /// Tracks the own revocations among the new control `posts` of `tangle`, in the commit that stores them.
+    pub fn handle_control_posts(&mut self, context: &mut Context, tangle: TangleId, posts: &[VerifiedPost]) {
+        for post in posts {
+            // A recovery's `add_key` follows its revocations, and must arrive with them.
+            let continues_recovery =
+                self.is_pending(&tangle) && Some(post.header().key) == context.identity.local_recovery_key;
+            if !(continues_recovery || post.kind().is_revocation() && context.is_local_key(&post.header().key)) {
+                continue;
+            }
+            let empty = || Record {
+                last_post: post.id(),
+                keys: Subjects::default(),
+                members: Subjects::default(),
+                has_notice: false,
+            };
+            let mut record = Record { last_post: post.id(), ..self.remove_record(&tangle).unwrap_or_else(empty) };
+            match post.kind() {
+                Kind::RevokeKey { keys } => record.keys.add_subjects(keys),
+                Kind::Revoke { identities, .. } if identities[..] != [context.identity.id] => {
+                    record.members.add_subjects(identities)
+                }
+                kind => record.has_notice |= *kind == Kind::KeyNotice,
+            }
+            RECORDS.put(context.get_store_mut(), tangle.as_bytes(), &record);
+            self.insert_record(tangle, record);
+        }
+    }
+
+    /// Asks again for everything, after a change of the connection or of the roster.
+    pub fn restart(&mut self) {
+        self.tangles.values_mut().for_each(|delivery| delivery.reachable_homes.clear());
+        self.obsolete_channels.extend(std::mem::take(&mut self.uploads).into_values());
+        self.due_requests.extend(self.tangles.keys());
+        (self.retry_time, self.retry_count) = (None, 0);
+    }
+
+    pub fn handle_homes(&mut self, homes: Vec<(TangleId, Vec<PublicKey>)>) {
+        for (tangle, homes) in homes {
+            if let Some(delivery) = self.tangles.get_mut(&tangle) {
+                delivery.reachable_homes = homes;
+                self.due_checks.insert(tangle);
+            }
+        }
+    }
+
+    /// Takes a verified receipt.
+    pub fn handle_receipt(&mut self, receipt: &Receipt) {
+        for tangle in receipt.post_ids.iter().filter_map(|id| self.tangles_by_post.get(id)) {
+            self.tangles.entry(*tangle).and_modify(|delivery| _ = delivery.confirming_relays.insert(receipt.relay_key));
+            self.due_checks.insert(*tangle);
+        }
+    }
+
+    /// Takes an event of a channel to the gateway.
+    pub fn handle_channel_event(&mut self, event: &EngineEvent) {
+        let (EngineEvent::Refused { channel, tangle, .. } | EngineEvent::Closed { channel, tangle, .. }) = event else {
+            return;
+        };
+        if self.uploads.get(tangle) == Some(channel) {
+            self.obsolete_channels.extend(self.uploads.remove(tangle));
+        } else if self.is_pending(tangle) {
+            self.due_uploads.insert(*tangle);
+        }
+    }
+
+    /// Ends the deliveries that are saved and that every reachable home has confirmed. Returns their tangles.
+    pub fn take_confirmed_tangles(
+        &mut self,
+        context: &mut Context,
+        notices: &Notices,
+        relay_count: usize,
+    ) -> Vec<TangleId> {
+        if self.tangles.is_empty() {
+            return Vec::new();
+        }
+        let (identity, mut confirmed) = (context.identity.id, Vec::new());
+        for tangle in std::mem::take(&mut self.due_checks).into_iter().chain([identity]) {
+            let is_confirmed = |delivery: &Delivery| {
+                delivery.is_at_reachable_homes() && delivery.confirming_relays.len() >= relay_count.min(2)
+            };
+            let awaits_notices = || {
+                notices.iterate_pending_feeds().len() > 0
+                    || self.tangles.values().any(|delivery| delivery.record.has_notice)
+            };
+            if self.tangles.get(&tangle).is_some_and(is_confirmed) && !(tangle == identity && awaits_notices()) {
+                self.remove_record(&tangle);
+                RECORDS.delete(context.get_store_mut(), tangle.as_bytes());
+                context.record_change();
+                confirmed.push(tangle);
+            }
+        }
+        confirmed
+    }
+
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        io: &mut dyn Io,
+        gateway: Option<(ConnectionId, Salt)>,
+        is_refused: impl Fn(&TangleId) -> bool,
+    ) {
+        for channel in self.obsolete_channels.drain(..) {
+            context.engine.close_channel(io, channel, CloseReason::Finished);
+        }
+        let Some((connection, salt)) = gateway.filter(|_| !self.tangles.is_empty()) else {
+            self.retry_time = None;
+            return;
+        };
+        if take_due_timer(&mut self.retry_time, now) {
+            self.due_requests.extend(self.tangles.keys());
+            self.retry_count += 1;
+        }
+        self.retry_time.get_or_insert(
+            now.monotonic + RECEIPT_RETRY_INTERVAL * (1 << (self.retry_count / 4).min(MAX_BACKOFF_EXPONENT)),
+        );
+        let tangles = std::mem::take(&mut self.due_requests).into_iter();
+        let requests: Vec<_> =
+            tangles.filter_map(|tangle| Some((tangle, self.tangles.get(&tangle)?.record.last_post))).collect();
+        for requests in requests.chunks(MAX_RECEIPT_REQUEST_IDS) {
+            let tangles: Vec<_> = requests.iter().map(|(tangle, _)| *tangle).collect();
+            self.due_uploads.extend(&tangles);
+            send_control_message(io, connection, &ControlMessage::HomesRequest(tangles));
+            send_receipt_requests(io, connection, requests);
+        }
+        for tangle in std::mem::take(&mut self.due_uploads) {
+            let Some(delivery) = self.tangles.get(&tangle) else { continue };
+            if !is_refused(&tangle) || self.uploads.contains_key(&tangle) || delivery.is_at_reachable_homes() {
+                continue;
+            }
+            match context.get_store_mut().read_graph(&tangle, |graph| graph.get_index(&delivery.record.last_post)) {
+                Ok(Some(index)) => {
+                    let channel = context.engine.open_revocation_upload(io, connection, salt, tangle, index);
+                    self.uploads.insert(tangle, channel);
+                }
+                // Its commit causes another flush.
+                Ok(None) => drop(self.due_uploads.insert(tangle)),
+                Err(error) => tracing::warn!(%tangle, %error, "cannot upload a revocation"),
+            }
+        }
+    }
+
+    fn insert_record(&mut self, tangle: TangleId, record: Record) {
+        self.tangles_by_post.insert(record.last_post, tangle);
+        self.tangles.insert(tangle, Delivery::new(record));
+        self.due_requests.insert(tangle);
+        self.retry_count = 0;
+    }
+
+    fn remove_record(&mut self, tangle: &TangleId) -> Option<Record> {
+        let record = self.tangles.remove(tangle)?.record;
+        self.tangles_by_post.remove(&record.last_post);
+        self.obsolete_channels.extend(self.uploads.remove(tangle));
+        Some(record)
+    }
+}

@@ -1,0 +1,130 @@
+//! Listing and revoking the person's keys.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use tangle_core::limits::MAX_SUBJECTS;
+use tangle_core::{Composition, KeyLevel, Kind, PostId, PublicKey, SecretKey};
+use tangle_sync::Time;
+
+use super::members::{convert_members, select_removable};
+use super::{AccessReport, Membership};
+use crate::error::AccessError;
+use crate::node::Context;
+use crate::node::feed_list::FeedList;
+use crate::profile::ProfileRecord;
+use crate::{KeyInfo, Result};
+
+/// Lists the person's keys in the order of the identity log, without the recovery key.
+pub(in crate::node) fn list_keys(context: &Context) -> Vec<KeyInfo> {
+    let log = &context.identity.log;
+    let keys = log.list_keys(&context.identity.id).into_iter().filter(|info| info.level != KeyLevel::Recovery);
+    keys.map(|info| {
+        let grant = log.get_index(&info.grant).and_then(|index| log.get_control_post(index));
+        KeyInfo {
+            key: info.key,
+            level: info.level,
+            name: grant.and_then(|post| ProfileRecord::decode(post).name),
+            scope: info.scope,
+            added_ms: grant.map_or(0, |post| post.header().timestamp),
+            is_revoked: info.revoked_by.is_some(),
+            is_this_device: info.key == context.key,
+        }
+    })
+    .collect()
+}
+
+/// The report covers exactly the causal pasts of the new revocations. A `manage` key signs no further `revoke_key` for
+/// keys that one names already.
+pub(super) fn revoke_keys(
+    context: &mut Context,
+    now: Time,
+    feed_list: &FeedList,
+    keys: &[PublicKey],
+    is_cascading: bool,
+) -> Result<AccessReport> {
+    let first_key = keys.first().ok_or(AccessError::NoKeys)?;
+    let added_keys = list_added_keys(context, keys);
+    let added_members = list_added_members(context, feed_list, keys)?;
+    let mut subjects = BTreeSet::from_iter(keys.iter().chain(added_keys.iter().filter(|_| is_cascading)).copied());
+    let revocations = index_key_revocations(context);
+    if context.identity.get_level() == Some(KeyLevel::Manage) {
+        subjects.retain(|key| !revocations.contains_key(key));
+    }
+
+    // The removals are composed first, because the device's own key may be among `keys`.
+    let (mut removals, mut removed_members, identity) = (Vec::new(), Vec::new(), context.identity.id);
+    for members in added_members.chunk_by(|first, second| first.feed == second.feed).filter(|_| is_cascading) {
+        let (feed, store) = (members[0].feed, context.get_store_mut());
+        let members = store.read_uncommitted_graph(&feed, |graph| select_removable(graph, &identity, members))?;
+        let identities: Vec<_> = members.iter().map(|member| member.identity).collect();
+        removals.push(
+            context.compose_posts(now, feed, None, |composer, graph| composer.compose_removals(graph, &identities))?,
+        );
+        removed_members.extend(members);
+    }
+    let id =
+        sign_key_revocations(context, now, None, Vec::from_iter(subjects))?.unwrap_or_else(|| revocations[first_key]);
+    for removal in removals {
+        context.insert_composition(removal)?;
+    }
+    Ok(AccessReport { added_keys, added_members, removed_members, ..AccessReport::new(id) })
+}
+
+/// Revokes all of `keys` or none, with `signer` or the device's key. Returns the ID of the first post, if any.
+pub(super) fn sign_key_revocations(
+    context: &mut Context,
+    now: Time,
+    signer: Option<&SecretKey>,
+    mut keys: Vec<PublicKey>,
+) -> Result<Option<PostId>> {
+    keys.sort_by_key(|key| *key == context.key);
+    let compose_revocation = |context: &mut Context, keys: &[PublicKey]| -> Result<Composition> {
+        context.compose_posts(now, context.identity.id, signer, |composer, _| {
+            composer.compose_identity_post(Kind::RevokeKey { keys: keys.to_vec() }, Bytes::new())
+        })
+    };
+    // Each post is the parent of the next, so the later ones are composed twice: now only to check them.
+    keys.chunks(MAX_SUBJECTS).skip(1).try_for_each(|keys| compose_revocation(context, keys).map(drop))?;
+    let mut first_id = None;
+    for keys in keys.chunks(MAX_SUBJECTS) {
+        let composition = compose_revocation(context, keys)?;
+        first_id.get_or_insert(context.insert_composition(composition)?[0]);
+    }
+    Ok(first_id)
+}
+
+/// Lists the members that `keys` added, by feed.
+pub(super) fn list_added_members(
+    context: &mut Context,
+    feed_list: &FeedList,
+    keys: &[PublicKey],
+) -> Result<Vec<Membership>> {
+    let (identity, own_key) = (context.identity.id, context.key);
+    let log_keys = context.identity.log.list_keys(&identity).into_iter();
+    let device_keys: BTreeSet<_> = log_keys.filter(|info| info.level > KeyLevel::App).map(|info| info.key).collect();
+    let keys: Vec<_> = keys.iter().copied().filter(|key| device_keys.contains(key)).collect();
+    let mut members = Vec::new();
+    for feed in feed_list.followed.union(&feed_list.unfollowed).filter(|_| !keys.is_empty()) {
+        let store = context.get_store_mut();
+        let added =
+            store.read_uncommitted_graph(feed, |graph| graph.list_members_added_by_keys(&identity, &keys, &own_key))?;
+        members.extend(convert_members(*feed, added));
+    }
+    Ok(members)
+}
+
+fn list_added_keys(context: &Context, keys: &[PublicKey]) -> Vec<PublicKey> {
+    context.identity.log.list_keys_added_by(keys, &context.key).into_iter().map(|info| info.key).collect()
+}
+
+/// Returns, for each key that a `revoke_key` names, one such post.
+fn index_key_revocations(context: &Context) -> BTreeMap<PublicKey, PostId> {
+    let (log, mut revocations) = (&context.identity.log, BTreeMap::new());
+    for post in log.iterate_control_posts(0..log.len()) {
+        if let Kind::RevokeKey { keys } = post.kind() {
+            revocations.extend(keys.iter().map(|key| (*key, post.id())));
+        }
+    }
+    revocations
+}

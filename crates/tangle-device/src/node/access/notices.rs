@@ -1,0 +1,176 @@
+//! Key notices: one in each of the person's feeds for each `revoke_key`, once the device has caught up on the feed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tangle_core::{Composition, KeyLevel, Kind, PostId, TangleId};
+use tangle_sync::Time;
+
+use crate::Result;
+use crate::error::{ErrorKind, log_failure};
+use crate::node::Context;
+use crate::node::feed_list::FeedList;
+use crate::node::values::Table;
+
+/// The number of `revoke_key` posts for which a feed is known to need no notice. It spares reading every feed.
+const CHECKED_COUNTS: Table<usize> = Table::new("notice/1/");
+/// The person's other devices wait this long for the notices of the revoking device.
+const DEFERRAL: Duration = Duration::from_secs(2);
+/// A device also waits this long for each earlier live device, up to `MAX_RANK`, so that only one of them posts.
+const RANK_DELAY: Duration = Duration::from_secs(1);
+const MAX_RANK: usize = 4;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(in crate::node) struct Notices {
+    /// The feeds that may need a notice, each with the earliest time for it. That time never moves back, so a revoked
+    /// key cannot postpone a notice with further posts.
+    pending: BTreeMap<TangleId, Duration>,
+    /// The pending feeds to check at these times, if they are current then.
+    scheduled: BTreeSet<(Duration, TangleId)>,
+    /// The feeds that have become or ceased to be pending.
+    changed: BTreeSet<TangleId>,
+}
+
+impl Notices {
+    pub fn is_pending(&self, feed: &TangleId) -> bool {
+        self.pending.contains_key(feed)
+    }
+
+    pub fn iterate_pending_feeds(&self) -> impl ExactSizeIterator<Item = &TangleId> {
+        self.pending.keys()
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.scheduled.first().map(|(time, _)| *time)
+    }
+
+    pub fn poll_changed_feed(&mut self) -> Option<TangleId> {
+        self.changed.pop_first()
+    }
+
+    /// Checks all of the person's feeds after a new `revoke_key`, at once if `is_immediate`.
+    pub fn schedule_all_feeds(&mut self, context: &Context, now: Time, feed_list: &FeedList, is_immediate: bool) {
+        let delay = if is_immediate { Duration::ZERO } else { DEFERRAL + get_rank_delay(context) };
+        for feed in feed_list.lists.iter().chain(&feed_list.followed).chain(&feed_list.unfollowed) {
+            self.schedule_if_unchecked(context, *feed, now.monotonic + delay);
+        }
+    }
+
+    /// Checks `feed` again, because a control post may have given the person a role there.
+    pub fn handle_control_posts(&mut self, context: &mut Context, now: Time, feed: TangleId) -> Result<()> {
+        if !context.identity.revocations.is_empty() && !self.is_pending(&feed) && is_notice_due(context, feed)? {
+            CHECKED_COUNTS.delete(context.get_store_mut(), feed.as_bytes());
+            self.schedule_if_unchecked(context, feed, now.monotonic + get_rank_delay(context));
+        }
+        Ok(())
+    }
+
+    pub fn schedule_if_unchecked(&mut self, context: &Context, feed: TangleId, time: Duration) {
+        let checked_count = CHECKED_COUNTS.get(context.get_store(), feed.as_bytes()).unwrap_or(0);
+        if context.identity.is_live_device() && checked_count < context.identity.revocations.len() {
+            let time = *self.pending.entry(feed).and_modify(|earlier| *earlier = time.min(*earlier)).or_insert(time);
+            self.scheduled.insert((time, feed));
+            self.changed.insert(feed);
+        } else if self.pending.remove(&feed).is_some() {
+            self.changed.insert(feed);
+        }
+    }
+
+    /// Checks the pending feeds that waited for `tangle` to become current.
+    pub fn handle_synced(&mut self, context: &Context, tangle: TangleId) {
+        match tangle == context.identity.id {
+            true => self.scheduled.extend(self.pending.iter().map(|(feed, time)| (*time, *feed))),
+            false => self.scheduled.extend(self.pending.get(&tangle).map(|time| (*time, tangle))),
+        }
+    }
+
+    pub fn post_due_notices(&mut self, context: &mut Context, now: Time, is_current: impl Fn(&TangleId) -> bool) {
+        while let Some(&(_, feed)) = self.scheduled.first().filter(|(time, _)| *time <= now.monotonic) {
+            self.scheduled.pop_first();
+            let is_due = self.pending.get(&feed).is_some_and(|time| *time <= now.monotonic);
+            if is_due
+                && is_current(&context.identity.id)
+                && is_current(&feed)
+                && log_failure("post a key notice", self.post_notices(context, now, &[feed])).is_none()
+            {
+                self.scheduled.insert((now.monotonic + RETRY_DELAY, feed));
+            }
+        }
+    }
+
+    /// Posts the notices that are due in `feeds`, and returns their IDs.
+    pub fn post_notices(&mut self, context: &mut Context, now: Time, feeds: &[TangleId]) -> Result<Vec<PostId>> {
+        let notices = feeds.iter().map(|feed| compose_due_notice(context, now, *feed)).collect::<Result<Vec<_>>>()?;
+        let mut ids = Vec::new();
+        for (feed, notice) in feeds.iter().zip(notices) {
+            if let Some(notice) = notice {
+                ids.extend(context.insert_composition(notice)?);
+            }
+            CHECKED_COUNTS.put(context.engine.get_store_mut(), feed.as_bytes(), &context.identity.revocations.len());
+            self.schedule_if_unchecked(context, *feed, now.monotonic);
+            context.record_change();
+        }
+        Ok(ids)
+    }
+}
+
+fn get_rank_delay(context: &Context) -> Duration {
+    let keys = context.identity.log.list_keys(&context.identity.id).into_iter();
+    let devices =
+        keys.filter(|info| info.revoked_by.is_none() && matches!(info.level, KeyLevel::Standard | KeyLevel::Manage));
+    RANK_DELAY * devices.take_while(|info| info.key != context.key).take(MAX_RANK).count() as u32
+}
+
+fn is_notice_due(context: &mut Context, feed: TangleId) -> Result<bool> {
+    let (store, log) = (context.engine.get_store_mut(), &context.identity.log);
+    Ok(store.read_uncommitted_graph(&feed, |graph| !graph.list_due_key_notices(log).is_empty())?)
+}
+
+fn compose_due_notice(context: &mut Context, now: Time, feed: TangleId) -> Result<Option<Composition>> {
+    if !is_notice_due(context, feed)? {
+        return Ok(None);
+    }
+    match context.compose_posts(now, feed, None, |composer, graph| {
+        composer.compose_feed_post(graph, Kind::KeyNotice, Bytes::new())
+    }) {
+        // Only a later control post can change that, and it schedules another check.
+        Err(error) if error.get_kind() == ErrorKind::Forbidden => {
+            tracing::warn!(%feed, %error, "cannot post a key notice");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tangle_core::{SecretKey, sign_consent};
+
+    use super::*;
+
+    fn add_and_revoke_key(context: &mut Context, seed: u8) {
+        let (now, secret_key, level) = (Time::default(), SecretKey::from_bytes([seed; 32]), KeyLevel::Standard);
+        let consent = sign_consent(&secret_key, &context.identity.id, &context.key, level, &[]);
+        let key = secret_key.public_key();
+        for kind in [Kind::AddKey { key, level, scope: Vec::new(), consent }, Kind::RevokeKey { keys: vec![key] }] {
+            context.post_to_identity_log(now, kind, Bytes::new()).unwrap();
+        }
+    }
+
+    #[test]
+    fn further_revocations_do_not_postpone_a_notice() {
+        let (mut context, mut notices) = (Context::create_for_test(1), Notices::default());
+        let feed = context.identity.personal_feed.unwrap();
+        let mut feed_list = FeedList::load(context.get_store());
+        feed_list.refresh(&mut context).unwrap();
+        for second in 0..=DEFERRAL.as_secs() {
+            let now = Time { monotonic: Duration::from_secs(second), ..Default::default() };
+            add_and_revoke_key(&mut context, second as u8);
+            notices.schedule_all_feeds(&context, now, &feed_list, false);
+            notices.post_due_notices(&mut context, now, |_| true);
+            assert_eq!(is_notice_due(&mut context, feed).unwrap(), now.monotonic < DEFERRAL);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The requests, reports and warnings about roles and keys.
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{IdentityId, PostId, PublicKey, Role, TangleId};
+
+use crate::{Contact, Member};
+
+/// A change of roles or keys. All of its posts are signed and stored together, or none is.
+#[derive(Clone, Debug)]
+pub enum AccessChange {
+    /// Gives `role` to `contacts`, and demotes those with a higher one.
+    Grant { feed: TangleId, contacts: Vec<Contact>, role: Role },
+    /// With `is_cascading`, also removes the members that `identities` added.
+    Remove { feed: TangleId, identities: Vec<IdentityId>, is_cascading: bool },
+    /// Gives up the person's role, if any, and stops following.
+    Leave { feed: TangleId },
+    /// Grants lapsed members their former roles, lowered to `max_role`. Without `max_role`, nobody becomes an admin.
+    ///
+    /// Empty `identities` select all whose loss was no decision: those whose cause is not
+    /// [`RemovedEarlier`](tangle_core::LapseCause::RemovedEarlier).
+    Restore { feed: TangleId, identities: Vec<IdentityId>, max_role: Option<Role> },
+    /// With `is_cascading`, also revokes the keys and removes the members that `keys` added.
+    RevokeKeys { keys: Vec<PublicKey>, is_cascading: bool },
+}
+
+/// Names a call of [`DeviceNode::start_access_change`](crate::DeviceNode::start_access_change).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AccessChangeId(pub(super) u64);
+
+/// A role in one feed, held or formerly held by an identity.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub feed: TangleId,
+    pub identity: IdentityId,
+    pub role: Role,
+}
+
+/// The result of an [`AccessChange`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessReport {
+    /// The ID of the change's first `grant`, `revoke` or `revoke_key`.
+    pub id: PostId,
+    /// The live keys that the revoked keys had added, directly or transitively, but not through this device.
+    pub added_keys: Vec<PublicKey>,
+    /// Likewise, the members that the revoked keys, or the removed or demoted admins, had added.
+    pub added_members: Vec<Membership>,
+    /// Those of `added_members` that a cascade removed. It leaves the ones that the person lacks the right to remove.
+    pub removed_members: Vec<Membership>,
+    pub restored_members: Vec<Member>,
+    /// The feeds that still lack a key notice. The device posts each once it has caught up on the feed.
+    pub pending_notice_feeds: Vec<TangleId>,
+    /// Whether every reachable home has the change's revocations. Until then, the status has an [`AccessWarning`].
+    pub is_confirmed: bool,
+}
+
+impl AccessReport {
+    pub(super) fn new(id: PostId) -> Self {
+        Self {
+            id,
+            added_keys: Vec::new(),
+            added_members: Vec::new(),
+            removed_members: Vec::new(),
+            restored_members: Vec::new(),
+            pending_notice_feeds: Vec::new(),
+            is_confirmed: false,
+        }
+    }
+}
+
+/// The keys or people that an [`AccessWarning`] is about.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subjects<T> {
+    pub count: usize,
+    /// At most [`MAX_LISTED_SUBJECTS`](crate::limits::MAX_LISTED_SUBJECTS) of them.
+    pub listed: Vec<T>,
+}
+
+impl<T> Default for Subjects<T> {
+    fn default() -> Self {
+        Self { count: 0, listed: Vec::new() }
+    }
+}
+
+impl<T: Copy + PartialEq> Subjects<T> {
+    pub(super) fn from_distinct<'a>(subjects: impl ExactSizeIterator<Item = &'a T>) -> Self
+    where
+        T: 'a,
+    {
+        Self { count: subjects.len(), listed: subjects.take(crate::limits::MAX_LISTED_SUBJECTS).copied().collect() }
+    }
+
+    pub(super) fn add_subjects(&mut self, subjects: &[T]) {
+        for subject in subjects {
+            if !self.listed.contains(subject) {
+                self.count += 1;
+                self.listed.extend((self.listed.len() < crate::limits::MAX_LISTED_SUBJECTS).then_some(*subject));
+            }
+        }
+    }
+}
+
+/// Access that differs from what the person decided. A warning lasts, also across restarts, until its cause ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccessWarning {
+    /// The revoked `keys` still work at some home of `feed_count` feeds. `pending_notice_count` of these feeds have
+    /// no key notice yet.
+    PendingKeyRevocation { keys: Subjects<PublicKey>, feed_count: usize, pending_notice_count: usize },
+    /// The removed or demoted `members` still have their roles at some home of `feed`.
+    PendingRemoval { feed: TangleId, members: Subjects<IdentityId> },
+    /// `members` lost their roles as a side effect of a revocation.
+    LapsedMembers { feed: TangleId, members: Subjects<IdentityId> },
+    /// A revoked key of the person added `members`, and this device learned of it only after the revocation.
+    SuspectMembers { feed: TangleId, members: Subjects<IdentityId> },
+    /// The recovery phrase has not revoked every earlier `manage` key, and such a key can revoke this device. Recovering
+    /// again, in the same store and with a network, ends that.
+    IncompleteRecovery,
+}
+
+impl AccessWarning {
+    pub fn is_pending_revocation(&self) -> bool {
+        matches!(self, Self::PendingKeyRevocation { .. } | Self::PendingRemoval { .. })
+    }
+}

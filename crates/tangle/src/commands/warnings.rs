@@ -1,0 +1,42 @@
+//! The status's access warnings, each with the command that resolves it.
+
+use tangle_api::types::{AccessWarning, AccessWarningCode};
+
+use crate::output::escape_line;
+use crate::output::format::shorten_id;
+use crate::session::Session;
+
+/// Prints the warnings to stderr.
+pub async fn print_access_warnings(session: &Session) -> anyhow::Result<()> {
+    for warning in &session.get_status().await?.access_warnings {
+        session.output.print_note(&format_access_warning(warning));
+    }
+    Ok(())
+}
+
+pub fn format_access_warning(warning: &AccessWarning) -> String {
+    const STAY_ONLINE: &str = "Run `tangle sync` or `tangle daemon` when a relay is reachable.";
+    let feed = shorten_id(warning.feed.as_deref().unwrap_or_default());
+    let next_step = match warning.code {
+        AccessWarningCode::PendingKeyRevocation if warning.pending_notice_count > 0 => {
+            format!("{STAY_ONLINE} Without one, run `tangle device notify`, and sync directly with the members.")
+        }
+        AccessWarningCode::PendingKeyRevocation | AccessWarningCode::PendingRemoval => {
+            format!("{STAY_ONLINE} Members who sync directly with this device learn of it too.")
+        }
+        AccessWarningCode::LapsedMembers => format!("To see and restore them: tangle feed restore {feed} --list"),
+        AccessWarningCode::SuspectMembers => {
+            let ids: Vec<_> = warning.members.iter().map(|member| shorten_id(&member.identity)).collect();
+            let which =
+                if ids.len() as u64 == warning.count { "them".to_owned() } else { format!("the first {}", ids.len()) };
+            format!(
+                "To remove {which}: tangle feed revoke {feed} {}\nIf you know them: tangle feed dismiss {feed}",
+                ids.join(" ")
+            )
+        }
+        AccessWarningCode::IncompleteRecovery => {
+            "To complete it, run `tangle init --recover --network TICKET` on this data directory.".to_owned()
+        }
+    };
+    format!("warning: {}\n{next_step}", escape_line(&warning.detail))
+}
