@@ -5,7 +5,7 @@ use std::ops::Range;
 use tangle_core::TangleId;
 use tangle_store::{Priority, StoreEvent};
 
-use super::channel::{Channel, ChannelKey, Context, Delivery, IdleChannel, Result};
+use super::channel::{Channel, ChannelKey, Context, Delivery, IdleChannel, Result, check_store_capacity};
 use super::subscribers::BroadcastCache;
 use super::{Admission, ChannelError, Engine, EngineEvent};
 use crate::limits::SEND_QUEUE_BYTES;
@@ -29,6 +29,7 @@ impl Engine {
         store.set_parking(was_parking);
         match result {
             Err(error) if error.is_loading() => drop(self.parked_channels.insert((tangle, key))),
+            Err(ChannelError::StoreBusy) => drop(self.blocked_channels.insert(key)),
             Err(error) => return self.fail_channel(io, key, error),
             Ok(()) if channel.is_scheduled => {}
             Ok(()) => {
@@ -136,8 +137,13 @@ impl Engine {
         }
     }
 
-    /// Repeats the steps that have waited for a load.
-    pub(super) fn resume_loaded_tangles(&mut self, io: &mut dyn Io, admission: &mut Admission) {
+    /// Repeats the steps that have waited for room in the store, or for a load.
+    pub(super) fn resume_channels(&mut self, io: &mut dyn Io, admission: &mut Admission) {
+        while check_store_capacity(&self.store).is_ok()
+            && let Some(key) = self.blocked_channels.pop_first()
+        {
+            self.run_channel(io, key, |channel, context| channel.resume_input(context, admission));
+        }
         for tangle in std::mem::take(&mut self.loaded_tangles) {
             let range = (tangle, ChannelKey::FIRST)..=(tangle, ChannelKey(u64::MAX));
             for (_, key) in Vec::from_iter(self.parked_channels.extract_if(range, |_| true)) {

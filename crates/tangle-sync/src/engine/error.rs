@@ -19,6 +19,9 @@ pub(super) enum ChannelError {
     MalformedPosts(#[from] DecodeError),
     #[error(transparent)]
     Violation(#[from] Violation),
+    /// The step is repeated once the store has room.
+    #[error("the store's queue of uncommitted posts is full")]
+    StoreBusy,
     #[error("the log no longer has a queued entry")]
     LogChanged,
     #[error("a reference names no post or several, so the posts must be sent with whole IDs")]
@@ -49,7 +52,7 @@ impl From<ChannelError> for CloseReason {
         match error {
             ChannelError::Store(_) => refuse(RefusalCode::StoreUnavailable, STORE_RETRY_DELAY),
             ChannelError::HeldLimit(_) => refuse(RefusalCode::HeldLimit, STORE_RETRY_DELAY),
-            ChannelError::InboxLimit(_) => refuse(RefusalCode::Overloaded, STORE_RETRY_DELAY),
+            ChannelError::InboxLimit(_) | ChannelError::StoreBusy => refuse(RefusalCode::Overloaded, STORE_RETRY_DELAY),
             ChannelError::Reconcile(ReconcileError::Overloaded { retry_after }) => {
                 refuse(RefusalCode::Overloaded, retry_after)
             }

@@ -63,6 +63,8 @@ pub struct Engine {
     /// Channels that wait for the store to load a part of their tangle, and the tangles whose loads have ended.
     parked_channels: BTreeSet<(TangleId, ChannelKey)>,
     loaded_tangles: Vec<TangleId>,
+    /// Channels whose decoded posts wait for room in the store.
+    blocked_channels: BTreeSet<ChannelKey>,
     events: VecDeque<EngineEvent>,
 }
 
@@ -79,6 +81,7 @@ impl Engine {
             unacknowledged_channels: BTreeSet::new(),
             parked_channels: BTreeSet::new(),
             loaded_tangles: Vec::new(),
+            blocked_channels: BTreeSet::new(),
             events: VecDeque::new(),
         }
     }
@@ -184,7 +187,7 @@ impl Engine {
             Err(result) => self.store.complete_job(result),
         }
         self.handle_store_events(io);
-        self.resume_loaded_tangles(io, admission);
+        self.resume_channels(io, admission);
     }
 
     /// Sends what is due, starts the store's jobs and closes stalled channels.

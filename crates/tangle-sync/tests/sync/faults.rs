@@ -115,3 +115,16 @@ fn refused_uploader_keeps_its_posts_and_goes_on_reading() {
     assert_eq!(get_count(&pair.acceptor, feed), shared_count + 5);
     assert_eq!(get_count(&pair.opener, feed), shared_count + 7);
 }
+
+#[test]
+fn a_backlog_waits_for_a_busy_store_on_one_channel() {
+    let mut owner = Person::new(1);
+    let options = StoreOptions { max_pending_bytes: 10_000, ..StoreOptions::for_device() };
+    let open_store = |options| Store::open(Arc::new(MemoryDisk::new()), options).unwrap();
+    let mut pair = Pair::new(open_store(options), open_store(StoreOptions::for_relay()), [7; 32]);
+    let feed = owner.create_feed(&mut pair.acceptor);
+    owner.publish(&mut pair.acceptor, feed, 2000);
+    connect(&mut pair, feed);
+    assert_eq!(find_close_reason(&pair.opener), None);
+    assert_converged(&mut pair, feed);
+}

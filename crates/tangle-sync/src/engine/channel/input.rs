@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tangle_core::{DecodeError, Dictionary, PostId};
-use tangle_store::IngestReport;
+use tangle_store::{IngestReport, Priority};
 
 use super::opening::Phase;
 use super::receiver::{ReceiveState, SubmittedInput};
-use super::{Channel, Context, Delivery, Result, get_read_access};
+use super::{Channel, Context, Delivery, Result, check_store_capacity, get_read_access};
 use crate::engine::decoding::{DecodedInput, DecodedPosts, Inbox, Input, InputSize, Stream, Turn};
 use crate::engine::{Admission, ChannelError, EngineEvent, Upload};
 use crate::limits::MAX_FETCH_IDS;
@@ -209,7 +209,13 @@ impl Channel {
             // The admission cannot be repeated, so the uploader's rights are loaded beforehand.
             context.store.read_uncommitted_graph(&self.tangle, |graph| get_read_access(graph, &self.reader))?;
         }
-        while let Some(input) = self.receiver.decoded.pop_front() {
+        loop {
+            if let Some(DecodedInput::Posts(DecodedPosts { priority, .. })) = self.receiver.decoded.front()
+                && (*priority == Priority::Backlog || !self.receiver.submitted.is_empty())
+            {
+                check_store_capacity(context.store)?;
+            }
+            let Some(input) = self.receiver.decoded.pop_front() else { break };
             match input {
                 DecodedInput::Posts(posts) => self.submit_posts(context, posts, admission)?,
                 DecodedInput::Synced(status) => self.submit_synced(context, status),

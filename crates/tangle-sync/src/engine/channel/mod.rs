@@ -165,3 +165,8 @@ impl Channel {
         context.connection.record_progress(self.key, self.is_finished());
     }
 }
+
+/// Fails with [`ChannelError::StoreBusy`] if a backlog should wait. A store that cannot write refuses it instead.
+pub(super) fn check_store_capacity(store: &Store) -> Result {
+    if store.has_capacity() || store.get_write_error().is_some() { Ok(()) } else { Err(ChannelError::StoreBusy) }
+}
