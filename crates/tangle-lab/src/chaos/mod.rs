@@ -2,7 +2,7 @@
 //!
 //! The rounds of random faults and the scripted scenarios run at the same time, each with its own network and history.
 
-mod disk_faults;
+pub(crate) mod disk_faults;
 mod faults;
 mod followers;
 pub(crate) mod namespaces;
@@ -10,7 +10,7 @@ mod roster;
 mod rounds;
 mod scenarios;
 pub(crate) mod setup;
-mod starvation;
+pub(crate) mod starvation;
 mod worker;
 
 use std::path::{Path, PathBuf};

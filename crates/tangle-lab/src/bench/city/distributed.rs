@@ -177,7 +177,9 @@ impl Host<'_> {
             }
         }
         let end_s = workload.get_deadline_s() + RELAY_MARGIN_S;
-        result.measurements.merge(&network.supervise_relays(&mut [relay], clock, || clock.get_time_s() >= end_s));
+        result
+            .measurements
+            .merge(&network.supervise_relays(self.harness, &mut [relay], clock, || clock.get_time_s() >= end_s));
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use super::history::{HistoryRecorder, Sample, write_history};
 use super::plan::Plan;
 use super::relays::CityNetwork;
 use super::report::Report;
-use super::workload::Workload;
+use super::workload::{FaultKind, Workload};
 use crate::processes::create_harness;
 
 const SETUP_TIMEOUT_S: f64 = 120.0;
@@ -42,6 +42,8 @@ pub struct LocalArgs {
 pub fn run_locally(args: LocalArgs) -> anyhow::Result<Report> {
     let has_partition = args.workload.faults.iter().any(|fault| fault.kind.is_partition());
     ensure!(!has_partition, "a partition needs separate hosts; see `bench city host`");
+    let has_replacement = args.workload.faults.iter().any(|fault| fault.kind == FaultKind::Replace);
+    ensure!(!has_replacement || args.round_trip_ms == 0, "a replaced relay has no proxy for --round-trip-ms");
     let setup_start = Instant::now();
     let (harness, plan) = (create_harness()?, Plan::generate(args.workload)?);
     let ports = (0..args.relays).map(|_| ReservedPort::reserve()).collect::<Result<Vec<_>, _>>()?;
@@ -69,7 +71,7 @@ pub fn run_locally(args: LocalArgs) -> anyhow::Result<Report> {
     let host = DeviceHost { harness: &harness, plan: &plan, history, clock, first_action_s: 0.0, min_drain_s: 0.0 };
     let mut measurements = std::thread::scope(|scope| {
         let load = scope.spawn(|| host.run_load(devices));
-        let mut measurements = network.supervise_relays(&mut relays, clock, || load.is_finished());
+        let mut measurements = network.supervise_relays(&harness, &mut relays, clock, || load.is_finished());
         measurements.merge(&load.join().expect("the load thread panicked")?);
         anyhow::Ok(measurements)
     })?;

@@ -74,6 +74,9 @@ pub struct Second {
     pub delivery_count: u64,
     pub relay_cpu_ms: Gauge,
     pub relay_rss_mb: Gauge,
+    /// These two are counted only with `--stored-posts`.
+    pub relay_committed_posts: u64,
+    pub relay_received_bytes: u64,
     /// Of the whole machine, so with the kernel's and the load generator's work.
     pub relay_host_cpu_percent: Gauge,
     pub device_host_cpu_percent: Gauge,
@@ -85,6 +88,8 @@ pub struct Second {
 impl Second {
     pub fn merge(&mut self, other: &Self) {
         self.delivery_count += other.delivery_count;
+        self.relay_committed_posts += other.relay_committed_posts;
+        self.relay_received_bytes += other.relay_received_bytes;
         self.relay_cpu_ms.merge(other.relay_cpu_ms);
         self.relay_rss_mb.merge(other.relay_rss_mb);
         self.relay_host_cpu_percent.merge(other.relay_host_cpu_percent);

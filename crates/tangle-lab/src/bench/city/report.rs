@@ -76,6 +76,8 @@ struct GaugeReport {
 #[derive(Serialize)]
 struct LoadReport {
     delivery_count: u64,
+    relay_committed_posts: u64,
+    relay_received_bytes: u64,
     relay_cpu_ms: u64,
     relay_cpu_percent: GaugeReport,
     relay_rss_mb: GaugeReport,
@@ -92,6 +94,8 @@ impl From<&Second> for LoadReport {
         };
         Self {
             delivery_count: second.delivery_count,
+            relay_committed_posts: second.relay_committed_posts,
+            relay_received_bytes: second.relay_received_bytes,
             relay_cpu_ms: second.relay_cpu_ms.sum,
             relay_cpu_percent: summarize(second.relay_cpu_ms, 10.0),
             relay_rss_mb: summarize(second.relay_rss_mb, 1.0),

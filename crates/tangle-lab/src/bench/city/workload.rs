@@ -6,6 +6,8 @@ use std::str::FromStr;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
+const RESTART_MARGIN_S: f64 = 2.0;
+
 #[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct Workload {
     /// Determines every key, feed, membership and scheduled action.
@@ -56,10 +58,16 @@ pub struct Workload {
     /// When the owners revoke the stolen laptops. The default is a quarter of --duration-s.
     #[arg(long)]
     pub revocation_s: Option<u32>,
-    /// KIND:START_S:DURATION_S:SIZE. For kill, wipe and freeze, SIZE is a number of relays, and each fault takes the
-    /// next ones. For partition and external-partition, it is the fraction of the hosts that is cut off.
+    /// KIND:START_S:DURATION_S:SIZE. For partition and external-partition, SIZE is the fraction of the hosts that is
+    /// cut off. Otherwise it is a number of relays, and each fault takes the next ones.
     #[arg(long = "fault", value_name = "FAULT")]
     pub faults: Vec<Fault>,
+    /// Divides the relays, in their order, into this many zones.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub zones: u32,
+    /// Each relay starts with about this many posts of feeds that no device follows. A day of the city is 2,000,000.
+    #[arg(long, default_value_t = 0)]
+    pub stored_posts: u32,
     /// Records a history of a sample of the feeds for `tangle-lab check`, of about this size for each 50 devices.
     #[arg(long, default_value_t = 0)]
     pub history_kb: u32,
@@ -77,6 +85,16 @@ pub enum FaultKind {
     Wipe,
     /// SIGSTOP and SIGCONT.
     Freeze,
+    /// The relays take turns: each gets SIGTERM, and starts again two seconds before the next one's turn.
+    RollingRestart,
+    /// A new relay on the same host joins the roster, and the old one is drained and removed.
+    Replace,
+    /// The process runs for 50 ms in each 800.
+    Starve,
+    /// `fdatasync` does not return, by `strace`.
+    HungDisk,
+    /// Something else slows the relays' network or disk at these times.
+    External,
     /// Each host drops its packets to and from the relays on the other side, with `nft`.
     Partition,
     /// Something else partitions the network at these times.
@@ -152,6 +170,10 @@ impl Workload {
             ensure!(time_s <= self.duration_s, "{name} is at {time_s} s, after --duration-s {}", self.duration_s);
         }
         ensure!(self.rate_steps.is_sorted_by_key(|step| step.start_s), "each --rate-step must follow the previous one");
+        for fault in self.faults.iter().filter(|fault| fault.kind == FaultKind::RollingRestart) {
+            let turn_s = f64::from(fault.duration_s) / f64::from(fault.relay_count);
+            ensure!(turn_s >= RESTART_MARGIN_S + 1.0, "a rolling restart needs at least 3 s for each relay");
+        }
         ensure!(self.stolen_posts == 0 || self.stolen_laptops > 0, "--stolen-posts needs --stolen-laptops");
         Ok(())
     }
@@ -182,10 +204,14 @@ impl Workload {
     pub fn find_active_fault(&self, relay_index: u32, relay_count: u32, time_s: f64) -> Option<FaultKind> {
         let mut first_relay = 0;
         self.faults.iter().find_map(|fault| {
-            let is_target = (relay_index + relay_count - first_relay) % relay_count < fault.relay_count;
+            let rank = (relay_index + relay_count - first_relay) % relay_count;
             first_relay = (first_relay + fault.relay_count % relay_count) % relay_count;
-            let elapsed_s = time_s - f64::from(fault.start_s);
-            (is_target && (0.0..f64::from(fault.duration_s)).contains(&elapsed_s)).then_some(fault.kind)
+            let turn_s = f64::from(fault.duration_s) / f64::from(fault.relay_count);
+            let period_s = match fault.kind {
+                FaultKind::RollingRestart => f64::from(rank) * turn_s..f64::from(rank + 1) * turn_s - RESTART_MARGIN_S,
+                _ => 0.0..f64::from(fault.duration_s),
+            };
+            (rank < fault.relay_count && period_s.contains(&(time_s - f64::from(fault.start_s)))).then_some(fault.kind)
         })
     }
 }
