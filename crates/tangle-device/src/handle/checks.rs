@@ -173,7 +173,8 @@ fn check_relays(status: &Status, relay_error: Option<String>) -> Finding {
         }
         None => create_failure(
             format!("no relay is reachable: {}", relay_error.as_deref().unwrap_or("none has answered yet")),
-            "check the connection, or ask the operator whether the relays run",
+            "check the connection; if the relays were replaced, ask the operator or a member for the network's present \
+             ticket, and run `tangle connect TICKET`",
         ),
         Some(address) if !status.is_current => create_failure(
             format!(

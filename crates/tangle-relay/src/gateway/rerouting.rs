@@ -38,7 +38,9 @@ impl Gateway {
             return;
         }
         let FleetChanges { affects_all, relays, lost_relays } = std::mem::take(&mut self.changes);
-        for route in self.routes.list_obsolete_routes(context.mesh, (!affects_all).then_some(&relays)) {
+        for route in
+            self.routes.list_obsolete_routes(context.now.monotonic, context.mesh, (!affects_all).then_some(&relays))
+        {
             self.close_route(context, route, Some(CloseReason::Resync), true);
         }
         let sessions = self.sessions.iter_mut();

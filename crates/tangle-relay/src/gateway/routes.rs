@@ -208,7 +208,12 @@ impl RouteTable {
     }
 
     /// Lists the routes that must move after a change of `changed_relays`, or with `None` of all relays.
-    pub fn list_obsolete_routes(&mut self, mesh: &Mesh, changed_relays: Option<&BTreeSet<RelayId>>) -> Vec<RouteId> {
+    pub fn list_obsolete_routes(
+        &mut self,
+        now: Duration,
+        mesh: &Mesh,
+        changed_relays: Option<&BTreeSet<RelayId>>,
+    ) -> Vec<RouteId> {
         let mut tangles = std::mem::take(&mut self.provisional_tangles);
         match changed_relays {
             Some(relays) => {
@@ -220,7 +225,12 @@ impl RouteTable {
         let mut routes = Vec::new();
         for tangle in tangles {
             let Some(subscription) = self.subscriptions.get_mut(&tangle) else { continue };
-            if mesh.is_server_obsolete(subscription.server, &tangle.0, &mut subscription.homes) {
+            // A flood would slow the next home down as much, and all followers would have to catch up.
+            let is_flooding =
+                subscription.full_time > now + Duration::from_secs(LIVE_BURST_BYTES as u64) / LIVE_BYTES_PER_SECOND / 2;
+            let is_home = mesh.get_homes(&tangle.0, &mut subscription.homes).contains(&subscription.server);
+            let is_pinned = is_flooding && is_home && mesh.is_available(subscription.server);
+            if !is_pinned && mesh.is_server_obsolete(subscription.server, &tangle.0, &mut subscription.homes) {
                 routes.extend(subscription.list_routes());
             } else if subscription.is_provisional(mesh, &tangle) {
                 self.provisional_tangles.insert(tangle);

@@ -76,7 +76,7 @@ fn a_volume_that_returns_after_a_run_on_its_empty_mount_point_counts_as_replaced
     scenario.stop_devices();
 
     let relays = &mut scenario.fleet.network.relays;
-    relays[1].process.terminate()?;
+    relays[1].process.kill();
     relays[0].wipe()?;
     std::fs::rename(&volume, &relays[0].data_directory)?;
     [0, 2].into_iter().try_for_each(|index| relays[index].start().map(drop))?;
@@ -95,6 +95,8 @@ fn a_volume_that_returns_after_a_run_on_its_empty_mount_point_counts_as_replaced
 #[test]
 fn a_restored_snapshot_is_detected_by_the_other_relays() -> Result<()> {
     let mut scenario = Scenario::start(3)?;
+    let run_path = scenario.fleet.network.relays[0].config_path.with_added_extension("run");
+    let run_id = std::fs::read(&run_path)?;
     let copy = scenario.copy_data_directory(0)?;
     // Reports of progress take at most a tick, and each exchange of posts takes part of one.
     let feeds = scenario.create_public_feeds(1, 10)?;
@@ -105,7 +107,7 @@ fn a_restored_snapshot_is_detected_by_the_other_relays() -> Result<()> {
     scenario.stop_devices();
     assert_eq!(scenario.sum_metric("rollbacks_total")?, 0);
 
-    // Like a snapshot of the file system, this restores the contents and leaves the marker's metadata as it was.
+    // Like a snapshot of the machine, this restores the contents and leaves the marker's metadata as it was.
     let relay = &mut scenario.fleet.network.relays[0];
     relay.process.kill();
     let list_files = |directory: &PathBuf| -> Result<Vec<_>> {
@@ -115,6 +117,7 @@ fn a_restored_snapshot_is_detected_by_the_other_relays() -> Result<()> {
     for entry in list_files(&copy)? {
         std::fs::rename(entry.path(), relay.data_directory.join(entry.file_name()))?;
     }
+    std::fs::write(run_path, run_id)?;
     relay.start()?;
     scenario.wait_until("the rollback is detected", || Ok(scenario.sum_metric("rollbacks_total")? == 1))?;
     scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;

@@ -3,10 +3,11 @@
 use std::path::Path;
 
 use tangle_core::{SecretKey, SignedRoster};
-use tangle_harness::{ReservedPort, Result};
+use tangle_harness::{Invocation, ReservedPort, Result};
 use tangle_relay::operator::{NetworkDirectory, query_relays};
 
 use super::{REPAIR_TIMEOUT, Scenario};
+use crate::support::assert_contains;
 
 impl Scenario {
     /// Adds a relay to the roster and starts it.
@@ -81,6 +82,22 @@ fn replacing_all_homes_under_load_loses_nothing_and_an_offline_device_follows() 
     scenario.exchange_posts()?;
     scenario.stop_devices();
     scenario.assert_readable(&feeds).map(drop)
+}
+
+#[test]
+fn a_device_whose_relays_were_all_replaced_names_the_fix() -> Result<()> {
+    let mut scenario = Scenario::start(2)?;
+    scenario.stop_devices();
+    let _ports = [scenario.add_relay()?, scenario.add_relay()?];
+    (0..2).try_for_each(|index| scenario.remove_relay(index))?;
+    let run_command = |arguments: &[&str]| {
+        let invocation = Invocation::new([Path::new("--data-dir"), &scenario.member.data_directory]);
+        scenario.fleet.harness.run_command(invocation.with_arguments(arguments))
+    };
+    assert_contains(&run_command(&["doctor"])?.stdout, "tangle connect TICKET");
+    run_command(&["connect", &scenario.fleet.network.ticket])?.into_stdout()?;
+    scenario.member.start()?;
+    scenario.member.api.publish_saved(&scenario.feed, "on the new relays").map(drop)
 }
 
 #[test]
