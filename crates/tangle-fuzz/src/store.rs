@@ -32,7 +32,7 @@ pub fn check_files(input: &[u8]) -> bool {
     let mut is_intact = check_result.is_ok() && !store.get_open_report().is_damaged;
     let tangles: Vec<_> = store.list_tangles().into_iter().collect();
     for tangle in tangles {
-        is_intact &= store.get_graph(&tangle).is_ok();
+        is_intact &= store.read_graph(&tangle, |_| ()).is_ok();
         if let Ok(posts) = store.read_posts(&tangle, 0..u32::MAX, usize::MAX) {
             assert!(verify_posts(posts).1.is_empty(), "the store returned a damaged post");
         }

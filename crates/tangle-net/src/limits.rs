@@ -92,3 +92,5 @@ pub const MAX_ADDRESSES_PER_SERVICE: usize = 4;
 
 /// The threads that decode chunks: one for each job that an engine may have in flight. They start on demand.
 pub const MAX_DECODING_THREADS: usize = 2 * tangle_sync::limits::MAX_DECODING_JOBS;
+/// Threads that wait for the disk on behalf of parked operations.
+pub const MAX_READ_THREADS: usize = 16;

@@ -29,6 +29,8 @@ pub enum StoreError {
     WriteFailed { error: String },
     #[error("a stored record of tangle {tangle} is damaged; its posts will be fetched again from peers")]
     Damaged { tangle: TangleId },
+    #[error("the graph index of tangle {tangle} is damaged and is being rebuilt from its posts; retry")]
+    DamagedGraph { tangle: TangleId },
     /// Only while [`Store::set_parking`](crate::Store::set_parking) is on. Repeat the call after the next
     /// [`StoreEvent::Loaded`](crate::StoreEvent::Loaded) of `tangle`.
     #[error("a part of tangle {tangle} is being read from the disk; retry later")]

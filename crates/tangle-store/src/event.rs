@@ -35,7 +35,7 @@ pub enum StoreEvent {
     BodiesCommitted { tangle: TangleId, indexes: Vec<u32> },
     /// Everything that was inserted, put or deleted before the barrier was requested is durable.
     BarrierReached { barrier: BarrierId },
-    /// The job that `request_graph` started has ended.
+    /// The calls on `tangle` that failed with [`StoreError::Loading`](crate::StoreError::Loading) can be repeated.
     Loaded { tangle: TangleId },
     /// A commit failed. Its contents stay in memory, and `retry_writes` tries again.
     WriteFailed { error: String },
@@ -59,6 +59,8 @@ pub struct IngestReport {
     pub invalid_count: u32,
     /// Posts that were not kept because they would be held past a held limit. The sender must keep them.
     pub refused_count: u32,
+    /// Why the tangle could not be read. The posts that were not inserted before that count as refused.
+    pub read_error: Option<String>,
     /// Rejected posts of the submission, and held posts that were rejected because of it.
     pub rejected: Vec<(PostId, Rejection)>,
     /// Ancestors that the tangle's held posts wait for, if any post of the submission is held.
@@ -119,4 +121,10 @@ pub struct StoreStatistics {
     pub commit_count: u64,
     pub write_failure_count: u64,
     pub damage_count: u64,
+    /// Jobs that read from the disk for parked operations.
+    pub load_count: u64,
+    /// Reads of graphs and posts for which the owner's thread waited, because parking was off.
+    pub blocking_read_count: u64,
+    /// Graphs whose pages were damaged.
+    pub rebuilt_graph_count: u64,
 }

@@ -19,6 +19,8 @@ use crate::verification::{Chunk, Priority, VerifiedChunk, verify_chunks};
 pub enum Lane {
     /// Signature verification and other computation. Many may be in flight, and may complete in any order.
     Compute,
+    /// Blocking reads that operations wait for. Several may be in flight.
+    Read,
     /// Blocking writes. At most one is in flight.
     Disk,
     /// Blocking reads and writes that no commit waits for. At most one is in flight.
@@ -36,7 +38,7 @@ pub(crate) enum Task {
     Verify(Priority, Vec<Chunk>),
     /// Does no work. Its round trip lets the owner serve other tangles before insertion into this one continues.
     Resume(TangleId),
-    Load(Box<LoadRequest>),
+    Load(LoadRequest),
     Maintain(MaintenanceTask),
     Function(Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>),
     Disk {
@@ -54,7 +56,7 @@ pub(crate) struct CommitTask {
 pub(crate) enum Outcome {
     Verified(Priority, Vec<VerifiedChunk>),
     Resumed(TangleId),
-    Loaded(Box<LoadResult>),
+    Loaded(LoadResult),
     Maintained(Completion),
     Output(Box<dyn Any + Send>),
     Disk { writer: LogWriter, outcome: CommitOutcome },
@@ -70,16 +72,18 @@ impl Job {
     }
 
     pub fn lane(&self) -> Lane {
-        match self.0 {
+        match &self.0 {
+            Task::Load(request) if !request.is_rebuild() => Lane::Read,
             Task::Verify(..) | Task::Resume(_) | Task::Load(_) | Task::Function(_) => Lane::Compute,
             Task::Disk { .. } => Lane::Disk,
             Task::Maintain(_) => Lane::Maintenance,
         }
     }
 
-    /// Returns whether the job verifies a backlog or loads a graph. A worker pool should run the other jobs first.
+    /// Returns whether the job verifies a backlog or rebuilds a graph. A worker pool should run the other jobs first.
     pub fn is_backlog(&self) -> bool {
-        matches!(self.0, Task::Verify(Priority::Backlog, _) | Task::Load(_))
+        matches!(self.0, Task::Verify(Priority::Backlog, _))
+            || matches!(&self.0, Task::Load(request) if request.is_rebuild())
     }
 
     /// Returns whether the job is from [`Job::from_function`].
@@ -105,7 +109,7 @@ impl Job {
         JobResult(match self.0 {
             Task::Verify(priority, chunks) => Outcome::Verified(priority, verify_chunks(chunks)),
             Task::Resume(tangle) => Outcome::Resumed(tangle),
-            Task::Load(request) => Outcome::Loaded(Box::new(request.run())),
+            Task::Load(request) => Outcome::Loaded(request.run()),
             Task::Maintain(task) => Outcome::Maintained(task()),
             Task::Function(function) => Outcome::Output(function()),
             Task::Disk { disk, mut writer, task } => {

@@ -5,7 +5,7 @@ pub const FORMAT_VERSION: u32 = 2;
 /// The layout of the log's index. An index with another version is rebuilt when a store is opened.
 pub const INDEX_VERSION: u32 = 1;
 /// The layout of the rows of `put_rows`. Rows with another version are discarded when a store is opened.
-pub const ROW_VERSION: u32 = 1;
+pub const ROW_VERSION: u32 = 1 + tangle_core::PAGE_FORMAT_VERSION;
 /// Signatures in one verification job.
 pub const MAX_BATCH_POSTS: usize = 1024;
 /// A submission of at most this many new posts overtakes the backlogs of other tangles.
@@ -31,3 +31,9 @@ pub const POST_OVERHEAD_BYTES: usize = 400;
 
 /// The work that one tangle's graph does before other tangles get a turn: a few milliseconds.
 pub const MAX_INSERTION_STEPS: u64 = 500_000;
+/// Pages that one job reads ahead of a scan.
+pub const MAX_READ_AHEAD_PAGES: u32 = 256;
+/// Entries that one step of a rebuild replays before it writes their pages.
+pub const REPLAY_STEP_ENTRIES: u32 = 8192;
+/// A graph's changes are written to its pages when they take this much memory.
+pub const MAX_UNWRITTEN_GRAPH_BYTES: usize = 1 << 20;

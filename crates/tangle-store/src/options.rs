@@ -5,10 +5,14 @@ use crate::tree::TreeOptions;
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
-    /// Graphs are evicted, least recently used first, when together they exceed this size.
+    /// The memory of the open graphs and their cached pages. Any value gives the same results.
     pub max_graph_memory_bytes: usize,
-    /// `request_graph` loads a graph with more entries in a job.
+    /// A graph's changes are written to its pages after this many commits, which bounds what opening it replays.
+    pub max_replayed_records: u32,
+    /// A graph whose pages lack more entries than this is opened in a job.
     pub max_inline_load_entries: u32,
+    /// Pages that one call reads on the owner's thread, from the operating system's cache, before it is parked.
+    pub max_inline_page_reads: u32,
     /// `submit` fails with `Busy` while this many bytes await verification or commit.
     pub max_pending_bytes: usize,
     /// Past this size a tangle's held posts are discarded without a verdict, those of unknown keys first.
@@ -40,8 +44,10 @@ pub struct StoreOptions {
 impl StoreOptions {
     pub fn for_device() -> Self {
         Self {
-            max_graph_memory_bytes: 256 << 20,
-            max_inline_load_entries: 8192,
+            max_graph_memory_bytes: 12 << 20,
+            max_replayed_records: 32,
+            max_inline_page_reads: 256,
+            max_inline_load_entries: 128,
             max_pending_bytes: 64 << 20,
             max_held_bytes_per_tangle: 128 << 20,
             max_held_bytes: 512 << 20,
@@ -59,6 +65,7 @@ impl StoreOptions {
 
     pub fn for_relay() -> Self {
         Self {
+            max_graph_memory_bytes: 144 << 20,
             max_held_bytes: 2 << 30,
             tracks_arrivals: false,
             index_cache_bytes: 16 << 20,
@@ -68,6 +75,17 @@ impl StoreOptions {
             compacts_eagerly: false,
             commits_digests: true,
             ..Self::for_device()
+        }
+    }
+
+    /// Makes every commit write pages, every read of one a job, and every idle graph lose them. It is for tests.
+    pub fn with_minimal_graph_cache(self) -> Self {
+        Self {
+            max_graph_memory_bytes: 0,
+            max_replayed_records: 1,
+            max_inline_load_entries: 0,
+            max_inline_page_reads: 0,
+            ..self
         }
     }
 

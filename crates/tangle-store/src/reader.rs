@@ -50,6 +50,11 @@ impl TangleReader {
         Some(Self { tree: tree.clone(), id: indexed.id?, number, indexed, erased_indexes: Vec::new() })
     }
 
+    /// Returns a reader whose reads fail with `WouldBlock` instead of waiting for the disk.
+    pub fn without_blocking(self) -> Self {
+        Self { tree: self.tree.without_blocking(), ..self }
+    }
+
     /// Yields the extents that end after `first_index`, ascending. They have gaps only after damage.
     pub fn scan_extents<'a>(
         &'a self,

@@ -79,6 +79,14 @@ impl Graph {
         (insertion.outcome, fault)
     }
 
+    /// Reads the pages that inserting `post` needs, as far as its ancestors are in the log. It changes nothing.
+    pub fn prefetch_insertion(&self, post: &Post) {
+        let edges = self.resolve_edges(post).filter(|_| !self.contains_post(post) && post.tangle() == self.tangle);
+        if let Some(Ok(authorization)) = edges.map(|edges| self.authorize_with_logged_links(post, edges)) {
+            self.prepare_own_post(post, &authorization);
+        }
+    }
+
     fn insert_posts(&mut self, input: &mut vec::IntoIter<VerifiedPost>, insertion: &mut Insertion) {
         while self.authority.sets.get_step_count() < insertion.step_limit
             && self.authorize_pending_identity_posts(insertion).is_ok()

@@ -15,7 +15,6 @@ mod log;
 mod lookup;
 mod pages;
 mod reachability;
-mod reader_set;
 mod rejected;
 mod reports;
 mod types;
@@ -34,12 +33,13 @@ use self::held::HeldPool;
 use self::log::{EntryKind, Log};
 pub use self::pages::PAGE_FORMAT_VERSION;
 use self::reachability::PastCache;
-pub use self::reader_set::ReaderSet;
 use self::rejected::RejectedPosts;
 pub use self::types::*;
 use crate::authorization::{Authority, ControlSet, Proofs};
 use crate::paging::Pager;
-use crate::{IdentityId, PageFault, PostId, PublicKey, Rejection, TangleId, VerifiedPost, catch_page_fault};
+use crate::{
+    Header, IdentityId, Kind, PageFault, PostId, PublicKey, Rejection, TangleId, VerifiedPost, catch_page_fault,
+};
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum RootKind {
@@ -229,6 +229,32 @@ impl Graph {
     pub fn get_proof_indexes(&self, index: u32) -> (u32, u32) {
         let Proofs { key_grant, role_grant } = self.log.get_entry(index).proofs;
         (self.authority.get_grant_control(key_grant).log_index, self.authority.get_grant_control(role_grant).log_index)
+    }
+
+    /// Rebuilds the header of a `content` or `merge` post.
+    pub fn build_header(&self, index: u32) -> Header {
+        let ((identity, key), (key_proof, role_proof)) = (self.get_author(index), self.get_proof_ids(index));
+        let list_ids = |indexes: &[u32]| indexes.iter().map(|&index| self.get_id(index)).collect();
+        Header {
+            tangle: Some(self.tangle),
+            identity: Some(identity),
+            key,
+            timestamp: self.get_timestamp(index),
+            parents: list_ids(self.get_parents(index)),
+            links: list_ids(self.get_links(index)),
+            key_proof: Some(key_proof),
+            role_proof: Some(role_proof),
+            kind: if self.is_content(index) { Kind::Content } else { Kind::Merge },
+        }
+    }
+
+    /// Reads the pages that the header of entry `index` needs.
+    pub fn prefetch_header(&self, index: u32) {
+        let entry = self.log.get_entry(index);
+        entry.get_parents().iter().chain(entry.get_links()).for_each(|&ancestor| _ = self.log.get_entry(ancestor));
+        if self.get_control_post(index).is_none() {
+            let _ = (self.get_author(index), self.get_proof_ids(index));
+        }
     }
 
     /// Returns the `key_proof` and the `role_proof` of a `content` or `merge` post, without reading their entries.

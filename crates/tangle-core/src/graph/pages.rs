@@ -33,14 +33,11 @@ struct Summary<'a> {
 }
 
 impl Graph {
-    /// Creates an empty graph whose pages go to `source`.
-    pub fn with_source(tangle: TangleId, source: Arc<dyn PageSource>) -> Self {
-        Self::new(tangle).attach_source(source)
-    }
-
     /// Opens the graph as it was at its last [`Graph::take_changed_pages`], without its held and rejected posts.
+    /// An empty source gives an empty graph.
     pub fn open(tangle: TangleId, source: Arc<dyn PageSource>) -> Result<Self, PageFault> {
         let bytes = source.read_page(SUMMARY_KEY, false).map_err(|error| PageFault { key: SUMMARY_KEY, error })?;
+        let Some(bytes) = bytes else { return Ok(Self::new(tangle).with_source(source)) };
         let summary =
             postcard::from_bytes::<Summary>(&bytes).ok().filter(|summary| summary.version == PAGE_FORMAT_VERSION);
         let summary = summary.ok_or_else(|| PageFault::for_malformed_page(SUMMARY_KEY))?;
@@ -53,7 +50,7 @@ impl Graph {
             member_count: summary.member_count.into(),
             ..Self::new(tangle)
         };
-        let mut graph = graph.attach_source(source);
+        let mut graph = graph.with_source(source);
         let read_unlinked = |control| {
             let post = graph.authority.get_post(control);
             (post.id(), (control, post.clone()))
@@ -63,7 +60,8 @@ impl Graph {
         Ok(graph)
     }
 
-    fn attach_source(mut self, source: Arc<dyn PageSource>) -> Self {
+    /// Gives a graph from [`Graph::new`] an empty source for its pages.
+    pub fn with_source(mut self, source: Arc<dyn PageSource>) -> Self {
         let pager = Arc::new(Pager::new(source));
         self.iterate_tables()
             .zip(1..)

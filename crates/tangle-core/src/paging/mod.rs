@@ -30,9 +30,9 @@ pub struct PageKey {
 
 /// The storage of one graph's pages.
 pub trait PageSource: Send + Sync {
-    /// Returns the bytes that [`Graph::take_changed_pages`](crate::Graph::take_changed_pages) last gave for `key`.
+    /// Returns the bytes that [`Graph::take_changed_pages`](crate::Graph::take_changed_pages) last gave for `key`, if any.
     /// Unless `must_wait`, it may fail with [`io::ErrorKind::WouldBlock`].
-    fn read_page(&self, key: PageKey, must_wait: bool) -> io::Result<Bytes>;
+    fn read_page(&self, key: PageKey, must_wait: bool) -> io::Result<Option<Bytes>>;
 }
 
 /// A page that could not be read. The kind of `error` is [`io::ErrorKind::InvalidData`] if the page is malformed.
@@ -45,7 +45,7 @@ pub struct PageFault {
 
 impl PageFault {
     pub(crate) fn for_malformed_page(key: PageKey) -> Self {
-        Self { key, error: io::Error::new(io::ErrorKind::InvalidData, "the page is malformed") }
+        Self { key, error: io::Error::new(io::ErrorKind::InvalidData, "the page is malformed or missing") }
     }
 
     pub(crate) fn raise(self) -> ! {
@@ -93,6 +93,7 @@ impl Pager {
         let is_mutating = self.is_mutating.load(Relaxed);
         debug_assert!(!is_mutating, "{key:?} was not read before the change that needs it");
         let result = self.source.read_page(key, is_mutating).map_err(|error| PageFault { key, error });
+        let result = result.and_then(|page| page.ok_or_else(|| PageFault::for_malformed_page(key)));
         assert!(result.is_ok() || !is_mutating, "a change of a graph was interrupted: {result:?}");
         result
     }

@@ -47,14 +47,14 @@ pub(crate) struct OutcomeCache {
 
 impl FeedReader<'_> {
     pub fn get_row<T: DeserializeOwned>(&mut self, table: Table, key: &[u8]) -> Result<Option<T>> {
-        let row = self.node.get_store().get_row_reader(&self.feed).get_row(&table.create_key(key));
-        row.map_err(StoreError::from)?.map(|row| self.decode_row(&row)).transpose()
+        let row = self.node.get_store_mut().get_row(&self.feed, &table.create_key(key))?;
+        row.map(|row| self.decode_row(&row)).transpose()
     }
 
     /// Returns the values of the rows whose keys start with `prefix`, in the order of the keys.
     pub fn scan_rows<T: DeserializeOwned>(&mut self, table: Table, prefix: &[u8]) -> Result<Vec<T>> {
-        let (reader, key) = (self.node.get_store().get_row_reader(&self.feed), table.create_key(prefix));
-        reader.scan_rows(&key, key.len()).map(|row| self.decode_row(&row.map_err(StoreError::from)?.1)).collect()
+        let rows = self.node.get_store_mut().list_rows(&self.feed, &table.create_key(prefix))?;
+        rows.iter().map(|(_, row)| self.decode_row(row)).collect()
     }
 
     fn decode_row<T: DeserializeOwned>(&self, row: &[u8]) -> Result<T> {

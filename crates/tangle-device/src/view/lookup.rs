@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
-use tangle_core::{Graph, IdentityId, PostId, PublicKey, TangleId, Verdict};
+use tangle_core::{IdentityId, PostId, PublicKey, TangleId, Verdict};
 
 use super::limits::MIN_PREFIX_LENGTH;
 use crate::error::ViewError;
@@ -41,16 +41,14 @@ impl DeviceNode {
     pub fn find_post(&mut self, query: &str, feeds: Option<&[TangleId]>) -> Result<(TangleId, PostId)> {
         let query = query.trim();
         let mut tangles = feeds.map_or_else(|| self.get_store().list_tangles(), <[_]>::to_vec);
-        tangles.sort_by_key(|tangle| self.get_store().get_loaded_graph(tangle).is_none());
+        tangles.sort_by_key(|tangle| !self.get_store().is_graph_open(tangle));
         let id = match query.parse() {
             Ok(id) => id,
             Err(_) => {
                 let mut matches = Vec::new();
                 if let Some(ids) = parse_id_prefix(query) {
                     for tangle in &tangles {
-                        if let Some(graph) = self.get_graph_to_search(tangle, &ids)? {
-                            matches.extend(graph.list_known_ids(&ids));
-                        }
+                        matches.extend(self.get_store_mut().read_graph(tangle, |graph| graph.list_known_ids(&ids))?);
                     }
                 }
                 select_unique_match("post", query, matches)?
@@ -59,19 +57,13 @@ impl DeviceNode {
         // An identity post can be held in one feed and valid in another tangle.
         let mut tangles_with_post = Vec::new();
         for tangle in tangles {
-            match self.get_graph_to_search(&tangle, &(id..=id))?.and_then(|graph| graph.get_verdict(&id)) {
+            match self.get_store_mut().read_graph(&tangle, |graph| graph.get_verdict(&id))? {
                 Some(Verdict::Valid) => return Ok((tangle, id)),
                 Some(_) => tangles_with_post.push((tangle, id)),
                 None => {}
             }
         }
         tangles_with_post.pop().ok_or(ViewError::UnknownPost { id }.into())
-    }
-
-    /// Returns `None`, and loads nothing, for most tangles that have no post with an ID in `ids`.
-    fn get_graph_to_search(&mut self, tangle: &TangleId, ids: &RangeInclusive<PostId>) -> Result<Option<&Graph>> {
-        let store = self.get_store_mut();
-        Ok(if store.may_contain_post(tangle, ids)? { store.get_graph(tangle)? } else { None })
     }
 
     /// Returns the person in `feed` whom `query` names: by display name, with or without its suffix, or by ID prefix.

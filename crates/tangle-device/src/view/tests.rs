@@ -260,10 +260,9 @@ async fn a_read_returns_only_what_is_durable_and_misses_no_post_that_awaits_its_
     let publish_and_count = move |node: &mut crate::DeviceNode| {
         let request = PublishRequest { bodies: vec![Body::from_text("b").encode()], ..PublishRequest::default() };
         node.publish(tangle_net::get_time(), feed, request)?;
-        Ok(node.get_store_mut().get_graph(&feed)?.unwrap().len())
+        Ok(node.get_feed(feed)?.post_count)
     };
-    let seen_count = device.read_committed(publish_and_count).await.unwrap();
-    assert_eq!(device.call(move |node, _| Ok(node.get_store().get_durable_count(&feed))).await, Ok(seen_count));
+    assert_eq!(device.read_committed(publish_and_count).await, Ok(1));
 }
 
 #[tokio::test]
@@ -275,8 +274,8 @@ async fn an_overview_loads_no_unchanged_graph_and_follows_changes() {
     let get_overview = async |device: &Device| {
         let read = move |node: &mut crate::DeviceNode, _| {
             let overview = node.get_overview(feed)?;
-            let is_loaded = node.get_store().get_loaded_graph(&feed).is_some();
-            node.get_store_mut().get_graph(&feed)?;
+            let is_loaded = node.get_store().is_graph_open(&feed);
+            node.get_store_mut().read_graph(&feed, |_| ())?;
             assert_eq!(overview, node.read_overview(feed)?);
             Ok((overview.role, overview.unread_count, is_loaded))
         };
@@ -296,7 +295,7 @@ async fn an_overview_loads_no_unchanged_graph_and_follows_changes() {
 }
 
 #[tokio::test]
-async fn a_lookup_after_a_restart_loads_only_the_graph_with_the_post() {
+async fn a_lookup_after_a_restart_searches_the_graphs_that_are_not_open() {
     let owner = Peer::create("Wu Lin", None).await;
     let (feed, id) = (owner.feed, owner.publish_body(Body::from_text("first")).await);
     let other_feed = owner.device.create_feed("Garden".to_owned(), false).await.unwrap();
@@ -308,13 +307,9 @@ async fn a_lookup_after_a_restart_loads_only_the_graph_with_the_post() {
     member.device.shutdown().await;
     let device = Device::open(member.device.get_data_directory(), DeviceOptions::offline()).await.unwrap();
     let look_up = move |node: &mut crate::DeviceNode, _| {
-        let list_loaded = |node: &crate::DeviceNode| {
-            [feed, other_feed].map(|feed| node.get_store().get_loaded_graph(&feed).is_some())
-        };
+        assert_eq!([feed, other_feed].map(|feed| node.get_store().is_graph_open(&feed)), [false, false]);
         assert_eq!(node.find_post(&PostId([7; 32]).to_string(), None).unwrap_err().get_kind(), ErrorKind::NotFound);
-        assert_eq!(list_loaded(node), [false, false]);
         assert_eq!(node.find_post(&id.to_string()[..6].to_uppercase(), None)?, (feed, id));
-        assert_eq!(list_loaded(node), [true, false]);
         assert_eq!(node.find_post(&other_feed.to_string()[..51], None)?, (other_feed, other_feed));
         Ok(())
     };

@@ -49,10 +49,13 @@ fn shuffle_into_batches(groups: BTreeMap<TangleId, Vec<Post>>, rng: &mut ChaCha8
 }
 
 /// Returns a new store that has ingested `posts`. With `shuffle_seed`, the order and the batch sizes
-/// are random, some posts arrive twice, and the store is closed or loses power at random points.
+/// are random, some posts arrive twice, the store is closed or loses power at random points, and it keeps
+/// no page of a graph between batches.
 pub fn deliver_posts(posts: &[Post], shuffle_seed: Option<u64>) -> anyhow::Result<Store> {
     let disk = Arc::new(MemoryDisk::new());
-    let open_store = || Store::open(disk.clone(), StoreOptions::for_device());
+    let options = StoreOptions::for_device();
+    let options = if shuffle_seed.is_some() { options.with_minimal_graph_cache() } else { options };
+    let open_store = || Store::open(disk.clone(), options.clone());
     let mut store = open_store()?;
     let mut rng = shuffle_seed.map(ChaCha8Rng::seed_from_u64);
     let batches = match &mut rng {

@@ -77,9 +77,9 @@ impl Machine {
         if rng.random_ratio(1, 5) {
             store_options.max_graph_memory_bytes = 0;
         }
-        // Every graph loads in a job on half of the machines.
+        // Half of the machines keep no page of an idle graph, and read each one in a job.
         if address.bytes().map(usize::from).sum::<usize>().is_multiple_of(2) {
-            store_options.max_inline_load_entries = 0;
+            store_options = store_options.with_minimal_graph_cache();
         }
         if rng.random_ratio(1, 8) {
             store_options.max_pending_bytes = 10_000;

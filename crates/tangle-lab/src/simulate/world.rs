@@ -196,6 +196,9 @@ impl World {
         while let Some(host) = self.network.run_step(deadline) {
             ensure!(self.network.get_step_count() < MAX_STEP_COUNT, "livelock: {MAX_STEP_COUNT} steps have run");
             self.observe_machine(host, false)?;
+            if self.machines[host.0].store_options.max_inline_page_reads == 0 {
+                self.machines[host.0].disk.drop_cache();
+            }
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tangle_store::{Job, JobResult, Lane};
 
 use crate::handle::{LoopSender, Notification};
-use crate::limits::{MAX_DECODING_THREADS, MAX_INLINE_COMMIT_TIME, MIN_BULK_JOB_TIME};
+use crate::limits::{MAX_DECODING_THREADS, MAX_INLINE_COMMIT_TIME, MAX_READ_THREADS, MIN_BULK_JOB_TIME};
 use crate::pool::{Priority, ThreadPool};
 
 pub(crate) struct FinishedJob {
@@ -31,6 +31,7 @@ impl FinishedJob {
 pub(crate) struct JobRunner {
     compute_pool: ThreadPool,
     decoding_pool: ThreadPool,
+    read_pool: ThreadPool,
     disk_pool: ThreadPool,
     maintenance_pool: ThreadPool,
     notifier: LoopSender<Notification>,
@@ -50,6 +51,7 @@ impl JobRunner {
             compute_pool: ThreadPool::new("tangle-compute", core_count + 1, core_count),
             // Posts are freed on other threads, and the allocator keeps that memory for the thread that decoded them.
             decoding_pool: ThreadPool::new("tangle-decode", MAX_DECODING_THREADS, 0),
+            read_pool: ThreadPool::new("tangle-read", MAX_READ_THREADS, 0),
             disk_pool: ThreadPool::new("tangle-disk", 1, 0),
             maintenance_pool: ThreadPool::new("tangle-maintain", 1, 0),
             notifier,
@@ -81,6 +83,7 @@ impl JobRunner {
                 self.inline_commit = Some(job);
                 return None;
             }
+            Lane::Read => &self.read_pool,
             Lane::Disk => &self.disk_pool,
             Lane::Maintenance => &self.maintenance_pool,
         };

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::task::Poll;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tangle_core::{PostId, Receipt, SecretKey, TangleId};
+use tangle_core::{Graph, PostId, Receipt, SecretKey, TangleId};
 use tangle_store::Store;
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 
@@ -17,7 +18,6 @@ use crate::message::SessionResponse;
 
 /// The most requests of one client that wait at a time, so that it cannot use up the relay's share.
 const MAX_CLIENT_REQUESTS: usize = 4 * MAX_RECEIPT_REQUEST_IDS;
-const PREFETCHED_REQUESTS: usize = 64;
 
 /// The requests that arrived in one period of half the timeout. They expire together.
 #[derive(Default)]
@@ -25,6 +25,8 @@ struct Generation {
     requests: HashMap<(TangleId, PostId), SmallVec<[Client; 1]>>,
     client_counts: HashMap<Client, usize>,
     request_count: usize,
+    /// The requested posts whose lookups wait for the disk.
+    parked_posts: HashMap<TangleId, Vec<PostId>>,
 }
 
 impl Generation {
@@ -49,12 +51,10 @@ pub(super) struct ReceiptIssuer {
 impl ReceiptIssuer {
     pub fn add_requests(&mut self, context: &mut Context, client: Client, posts: Vec<(TangleId, PostId)>) {
         let generation = &mut self.generations[0];
-        for (index, &(tangle, post)) in posts.iter().enumerate() {
-            if index.is_multiple_of(PREFETCHED_REQUESTS) {
-                context.engine.get_store().prefetch_posts(&posts[index..posts.len().min(index + PREFETCHED_REQUESTS)]);
-            }
-            let store = context.engine.get_store_mut();
-            if store.request_graph(&tangle) && is_durable(store, &tangle, &post) {
+        let store = context.engine.get_store_mut();
+        for (tangle, post) in posts {
+            let durability = check_durability(store, &tangle, &post);
+            if durability == Poll::Ready(true) {
                 self.due_posts.entry(client).or_default().push(post);
                 continue;
             }
@@ -67,6 +67,9 @@ impl ReceiptIssuer {
                 clients.insert(position, client);
                 *client_count += 1;
                 generation.request_count += 1;
+                if durability.is_pending() {
+                    generation.parked_posts.entry(tangle).or_default().push(post);
+                }
             }
         }
     }
@@ -78,25 +81,39 @@ impl ReceiptIssuer {
             return;
         }
         for generation in self.generations.iter_mut().filter(|generation| generation.request_count > 0) {
-            let Ok(Some(_)) = store.get_graph(tangle) else { return };
             // A repair may have cut the log back since the commit.
-            let end = range.end.min(store.get_durable_count(tangle));
-            let Some(graph) = store.get_loaded_graph(tangle) else { return };
-            for post in (range.start..end).map(|index| graph.get_id(index)) {
-                generation.fulfill_request(&(*tangle, post), &mut self.due_posts);
+            let list_ids = |graph: &Graph| {
+                Vec::from_iter((range.start..range.end.min(graph.len())).map(|index| graph.get_id(index)))
+            };
+            match store.try_read(|store| store.read_graph(tangle, list_ids)) {
+                Poll::Ready(ids) => {
+                    for post in ids.unwrap_or_default() {
+                        generation.fulfill_request(&(*tangle, post), &mut self.due_posts);
+                    }
+                }
+                Poll::Pending => {
+                    let mut posts =
+                        Vec::from_iter(generation.requests.keys().filter(|key| key.0 == *tangle).map(|key| key.1));
+                    posts.sort_unstable();
+                    generation.parked_posts.insert(*tangle, posts);
+                }
             }
         }
     }
 
-    /// Checks the requests that arrived while the graph of `tangle` was loading.
+    /// Continues the lookups in `tangle` that waited for the disk.
     pub fn check_loaded_tangle(&mut self, context: &mut Context, tangle: &TangleId) {
         for generation in &mut self.generations {
-            let mut requests: Vec<_> = generation.requests.keys().filter(|key| key.0 == *tangle).copied().collect();
-            requests.sort_unstable();
-            for request in requests.iter().filter(|(_, post)| is_durable(context.engine.get_store_mut(), tangle, post))
+            let Some(mut posts) = generation.parked_posts.remove(tangle) else { continue };
+            while let Some(&post) = posts.last()
+                && let Poll::Ready(is_durable) = check_durability(context.engine.get_store_mut(), tangle, &post)
             {
-                generation.fulfill_request(request, &mut self.due_posts);
+                posts.pop();
+                if is_durable {
+                    generation.fulfill_request(&(*tangle, post), &mut self.due_posts);
+                }
             }
+            generation.parked_posts.extend((!posts.is_empty()).then_some((*tangle, posts)));
         }
     }
 
@@ -118,7 +135,9 @@ impl ReceiptIssuer {
     }
 }
 
-fn is_durable(store: &mut Store, tangle: &TangleId, post: &PostId) -> bool {
-    let index = store.get_graph(tangle).ok().flatten().and_then(|graph| graph.get_index(post));
-    index.is_some_and(|index| index < store.get_durable_count(tangle)) && !store.is_damaged(tangle)
+/// A post that cannot be looked up counts as not durable. Its author asks again.
+fn check_durability(store: &mut Store, tangle: &TangleId, post: &PostId) -> Poll<bool> {
+    let has_post = |graph: &Graph| graph.get_index(post).is_some();
+    let result = store.try_read(|store| store.read_graph(tangle, has_post));
+    result.map(|has_post| has_post.unwrap_or(false) && !store.is_damaged(tangle))
 }

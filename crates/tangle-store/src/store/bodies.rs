@@ -101,7 +101,7 @@ impl Store {
         let Some(reader) = self.get_reader(tangle) else { return Ok(()) };
         if !reader.indexed.held_records.is_empty() {
             // They may still have the posts from when those were held.
-            self.load_graph(tangle)?;
+            self.open_graph(tangle, true)?;
             self.rewrite_held(tangle);
         }
         let mut blobs = Vec::new();

@@ -283,7 +283,7 @@ impl Store {
 
     /// Returns the checkpoint digest of the tangle's graph, if that has `count` entries and few heads.
     fn compute_cheap_digest(&self, tangle: &TangleId, count: u32) -> Option<[u8; 32]> {
-        let graph = self.get_loaded_graph(tangle).filter(|_| self.options.commits_digests)?;
+        let graph = &self.get_loaded(tangle).filter(|_| self.options.commits_digests)?.graph;
         (graph.len() == count && graph.get_head_count() <= MAX_DIGESTED_HEADS)
             .then(|| graph.get_checkpoint(count).digest)
     }
@@ -320,7 +320,6 @@ impl Store {
             self.events.push_back(StoreEvent::WriteRecovered);
         }
         self.events.extend(events);
-        self.evict_graphs();
     }
 
     fn requeue_commit(&mut self, operations: Vec<Operation>, error: String) {

@@ -1,9 +1,8 @@
 //! Stores held posts and rejections, within limits.
 
-use tangle_core::{Post, PostId, Rejection, TangleId, VerifiedPost};
+use tangle_core::{Post, PostId, Rejection, TangleId, VerifiedPost, catch_page_fault};
 
 use super::Store;
-use super::graphs::LoadedGraph;
 use super::ingest::Submission;
 use crate::Result;
 use crate::limits::{MAX_STORED_REJECTIONS, RESERVED_HELD_BYTES};
@@ -21,12 +20,12 @@ pub(super) struct StoredCounts {
 }
 
 impl Store {
-    /// Returns the number of held posts. It loads the graph only if the tangle has stored held posts or rejections.
+    /// Returns the number of held posts. It opens the graph only if the tangle has stored held posts or rejections.
     pub fn get_held_count(&mut self, tangle: &TangleId) -> Result<usize> {
         if self.get_indexed(tangle).is_some_and(|indexed| !indexed.held_records.is_empty()) {
-            self.load_graph(tangle)?;
+            self.open_graph(tangle, self.may_wait())?;
         }
-        Ok(self.get_loaded_graph(tangle).map_or(0, |graph| graph.get_held_count()))
+        Ok(self.get_loaded(tangle).map_or(0, |loaded| loaded.graph.get_held_count()))
     }
 
     /// Queues newly held posts and new rejections for the next commit, within the held limits.
@@ -39,7 +38,7 @@ impl Store {
     ) {
         let is_store_full = self.index.held_bytes as usize >= self.options.max_held_bytes;
         let max_bytes = self.options.max_held_bytes_per_tangle;
-        let loaded = self.get_loaded_mut(tangle);
+        let loaded = self.get_loaded_mut(tangle).expect("the graph is open");
         let graph = &mut loaded.graph;
         let offered_count = posts.len();
         let mut is_trimmed = false;
@@ -47,15 +46,18 @@ impl Store {
             graph.discard_held(&posts.drain(..).map(|post| post.id()).collect::<Vec<_>>());
         } else if offered_count > 0 && graph.get_held_bytes() > max_bytes {
             // The graph discards strangers' posts first, so they cannot crowd out a member's. The margin amortizes it.
-            graph.trim_held(usize::MAX, max_bytes - max_bytes / 8);
-            posts.retain(|post| graph.contains(&post.id()));
+            loaded.pages.start_call(true);
+            if catch_page_fault(|| graph.trim_held(usize::MAX, max_bytes - max_bytes / 8)).is_err() {
+                graph.discard_held(&posts.iter().map(|post| post.id()).collect::<Vec<_>>());
+            }
+            posts.retain(|post| graph.get_held_post(&post.id()).is_some());
             is_trimmed = true;
         }
         if is_store_full {
             rejections.clear();
         }
         submission.has_held_post |= offered_count > 0;
-        submission.report.held_count += posts.len() as u32;
+        submission.held_ids.extend(posts.iter().map(|post| post.id()));
         submission.report.refused_count += (offered_count - posts.len()) as u32;
 
         let StoredCounts { post_count, rejection_count } = loaded.stored_counts;
@@ -69,7 +71,7 @@ impl Store {
 
     /// Replaces the tangle's `Held` records with what its graph holds now.
     pub(super) fn rewrite_held(&mut self, tangle: &TangleId) {
-        let loaded = self.get_loaded_mut(tangle);
+        let loaded = self.get_loaded_mut(tangle).expect("the graph is open");
         loaded.stored_counts = StoredCounts::default();
         let posts: Vec<Post> = loaded.graph.list_held_posts().into_iter().map(Post::from).collect();
         let mut rejections = loaded.graph.list_rejected();
@@ -86,15 +88,11 @@ impl Store {
         if posts.is_empty() && rejections.is_empty() {
             return;
         }
-        let counts = &mut self.get_loaded_mut(tangle).stored_counts;
+        let counts = &mut self.get_loaded_mut(tangle).expect("the graph is open").stored_counts;
         counts.post_count += posts.len();
         counts.rejection_count += rejections.len();
         let bytes = posts.iter().map(estimate_post_bytes).sum::<usize>() + size_of_val(rejections.as_slice());
         let operation = Operation::Held { tangle: self.begin_write(tangle), posts, rejections };
         self.commits.push_operation(operation, bytes);
-    }
-
-    fn get_loaded_mut(&mut self, tangle: &TangleId) -> &mut LoadedGraph {
-        self.tangles.get_mut(tangle).and_then(|state| state.loaded.as_mut()).expect("the graph is loaded")
     }
 }

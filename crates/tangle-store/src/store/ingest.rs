@@ -1,11 +1,12 @@
-//! The ingest path: deduplicate, verify, hold or judge, commit.
+//! The ingest path: deduplicate, verify, hold or authorize, commit.
 
 use std::collections::VecDeque;
 
 use foldhash::HashSet;
-use tangle_core::{Graph, Post, PostId, TangleId, Verdict, VerifiedPost};
+use tangle_core::{Graph, Post, PostId, TangleId, Verdict, VerifiedPost, catch_page_fault};
 
-use super::Store;
+use super::graph_cache::LoadedGraph;
+use super::{Store, TangleState};
 use crate::job::Task;
 use crate::limits::{MAX_INSERTION_STEPS, MAX_REPORTED_MISSING, MAX_SMALL_SUBMISSION_POSTS};
 use crate::operation::estimate_post_bytes;
@@ -27,6 +28,8 @@ pub(super) struct Submission {
     pub source: Source,
     pub report: IngestReport,
     pub has_held_post: bool,
+    /// The posts that it has caused to be held. Some may have been released since.
+    pub held_ids: HashSet<PostId>,
     post_count: usize,
     bytes: usize,
     /// The results of the chunks from position `applied_chunk_count` on.
@@ -42,10 +45,10 @@ fn get_id_prefix(id: &PostId) -> u64 {
 
 impl Submission {
     /// Counts a post that `graph` already knows, and returns whether it did.
-    fn count_if_known(&mut self, graph: &Graph, id: PostId) -> bool {
-        match graph.get_verdict(&id) {
+    fn count_if_known(&mut self, graph: &Graph, post: &Post) -> bool {
+        match graph.get_post_verdict(post) {
             None => return false,
-            Some(Verdict::Rejected(rejection)) => self.report.rejected.push((id, rejection)),
+            Some(Verdict::Rejected(rejection)) => self.report.rejected.push((post.id(), rejection)),
             Some(verdict) => {
                 self.report.duplicate_count += 1;
                 self.has_held_post |= matches!(verdict, Verdict::Held);
@@ -92,7 +95,9 @@ impl Store {
     /// Returns whether verification could run out of posts of `priority` soon. Until then, an owner that keeps input
     /// back loses no time, and can submit it in larger groups.
     pub fn needs_posts(&self, priority: Priority) -> bool {
+        // While the disk fails, the owner should learn of that from `submit`.
         self.verification.needs_posts(priority)
+            && !matches!(self.check_capacity(priority == Priority::Live), Err(StoreError::Busy { .. }))
     }
 
     /// Starts to ingest unverified posts of `tangle`, and of identity logs that it links, in any order.
@@ -119,10 +124,11 @@ impl Store {
         let is_small = posts.len() <= MAX_SMALL_SUBMISSION_POSTS
             && self.tangles.get(&tangle).is_none_or(|state| state.ingest.is_none());
         self.check_capacity(is_small)?;
-        let new_submission = self.start_submission(&tangle, source)?;
-        let state = self.tangles.get_mut(&tangle).expect("the graph is loaded");
-        let graph = &state.loaded.as_ref().expect("the graph is loaded").graph;
-        let queue = state.ingest.get_or_insert_default();
+        if self.is_damaged(&tangle) && !self.is_graph_open(&tangle) {
+            return Err(StoreError::Damaged { tangle });
+        }
+        let new_submission = self.start_submission(source);
+        let mut queue = self.tangles.entry(tangle).or_default().ingest.take().unwrap_or_default();
         let is_merged = may_merge && queue.submissions.back().is_some_and(|last| last.can_merge(source, posts.len()));
         if !is_merged {
             queue.submissions.push_back(new_submission);
@@ -130,12 +136,9 @@ impl Store {
         let submission = queue.submissions.back_mut().expect("the queue has a submission");
         let (id, previous_bytes) = (submission.id, submission.bytes);
         submission.post_count += posts.len();
-        graph.prefetch_ids(&posts);
+        self.remove_known_posts(&tangle, &mut posts, submission, &queue.verifying);
         queue.verifying.reserve(posts.len());
         posts.retain(|post| {
-            if submission.count_if_known(graph, post.id()) {
-                return false;
-            }
             submission.bytes += estimate_post_bytes(post);
             let is_first_copy = queue.verifying.insert(get_id_prefix(&post.id()));
             if !is_first_copy {
@@ -148,14 +151,38 @@ impl Store {
         let needs_verification = !posts.is_empty();
         submission.queue_verification(tangle, posts, priority, &mut self.verification);
         self.submitted_bytes += submission.bytes - previous_bytes;
+        self.tangles.entry(tangle).or_default().ingest = Some(queue);
         if !needs_verification {
             self.advance_submissions(&tangle);
         }
         Ok((id, is_merged))
     }
 
+    /// Spares known posts their verification. What needs a missing page is left to the insertion, for which the page
+    /// loads meanwhile.
+    fn remove_known_posts(
+        &mut self,
+        tangle: &TangleId,
+        posts: &mut Vec<Post>,
+        submission: &mut Submission,
+        verifying: &HashSet<u64>,
+    ) {
+        let mut previous_new_id = None;
+        let mut is_new = |graph: &Graph, post: &Post| {
+            let is_pending = |id: &PostId| previous_new_id == Some(*id) || verifying.contains(&get_id_prefix(id));
+            let has_new_parent = post.header().parents.iter().any(is_pending);
+            let is_new = (has_new_parent && graph.get_unlogged_verdict(&post.id()).is_none())
+                || !submission.count_if_known(graph, post);
+            previous_new_id = is_new.then(|| post.id());
+            is_new
+        };
+        let remove = |graph: &mut Graph| catch_page_fault(|| posts.retain(|post| is_new(graph, post)));
+        let _ = self.access_graph(tangle, false, remove);
+    }
+
     /// Inserts posts that need no verification, such as the device's own. They are in the graph when this returns,
     /// ahead of pending submissions. Unless this fails, a [`StoreEvent::Ingested`] follows.
+    /// It can be parked only before it has inserted any.
     pub fn insert_verified(
         &mut self,
         tangle: TangleId,
@@ -167,14 +194,18 @@ impl Store {
         if self.damaged_tangles.contains(&tangle) {
             return Err(StoreError::Damaged { tangle });
         }
-        let mut submission = self.start_submission(&tangle, source)?;
+        let prefetch = |graph: &mut Graph| {
+            catch_page_fault(|| posts.iter().take(1).for_each(|post| graph.prefetch_insertion(post)))
+        };
+        self.access_graph(&tangle, self.may_wait(), prefetch)?;
+        let mut submission = self.start_submission(source);
         let id = submission.id;
-        let graph = self.get_loaded_graph(&tangle).expect("the graph is loaded");
-        posts.retain(|post| !submission.count_if_known(graph, post.id()));
-        self.insert_posts(&tangle, &mut posts, &mut submission, &mut { u64::MAX });
-        self.finish_submission(&tangle, submission);
+        let result = self.insert_posts(&tangle, &mut posts, &mut submission, &mut { u64::MAX }, true);
+        if result.is_ok() {
+            self.finish_submission(&tangle, submission);
+        }
         self.remove_if_unused(&tangle);
-        Ok(id)
+        result.map(|()| id)
     }
 
     pub(super) fn get_pending_bytes(&self) -> usize {
@@ -191,20 +222,20 @@ impl Store {
         Err(StoreError::Busy { pending_bytes, limit })
     }
 
-    fn start_submission(&mut self, tangle: &TangleId, source: Source) -> Result<Submission> {
-        self.load_graph(tangle)?;
+    fn start_submission(&mut self, source: Source) -> Submission {
         self.submission_count += 1;
-        Ok(Submission {
+        Submission {
             id: SubmissionId(self.submission_count),
             source,
             report: IngestReport::default(),
             has_held_post: false,
+            held_ids: HashSet::default(),
             post_count: 0,
             bytes: 0,
             chunks: VecDeque::new(),
             applied_chunk_count: 0,
             deferred: Vec::new(),
-        })
+        }
     }
 
     pub(super) fn receive_verified_chunk(&mut self, chunk: VerifiedChunk) {
@@ -239,20 +270,30 @@ impl Store {
                 for id in chunk.valid.iter().map(|post| post.id()).chain(chunk.invalid.drain(..)) {
                     queue.verifying.remove(&get_id_prefix(&id));
                 }
-                self.insert_posts(tangle, &mut chunk.valid, submission, &mut step_budget);
+                let is_parked = match self.insert_posts(tangle, &mut chunk.valid, submission, &mut step_budget, false) {
+                    Ok(()) => false,
+                    // The end of the load or of the repair continues here.
+                    Err(StoreError::Loading { .. } | StoreError::Damaged { .. }) => true,
+                    Err(error) => {
+                        submission.report.refused_count += chunk.valid.len() as u32;
+                        submission.report.read_error = Some(error.to_string());
+                        false
+                    }
+                };
                 if step_budget == 0 {
-                    submission.chunks[0] = Some(chunk);
                     queue.is_paused = true;
                     self.ready_tasks.push_back(Task::Resume(*tangle));
+                }
+                if is_parked || queue.is_paused {
+                    submission.chunks[0] = Some(chunk);
                     break;
                 }
                 submission.chunks.pop_front();
                 submission.applied_chunk_count += 1;
             }
             if submission.chunks.is_empty() && !submission.deferred.is_empty() {
-                let graph = self.get_loaded_graph(tangle).expect("a graph with pending submissions is never evicted");
                 let mut posts = std::mem::take(&mut submission.deferred);
-                posts.retain(|post| !submission.count_if_known(graph, post.id()));
+                self.remove_known_posts(tangle, &mut posts, submission, &HashSet::default());
                 submission.queue_verification(*tangle, posts, Priority::Backlog, &mut self.verification);
             }
             let Some(submission) = queue.submissions.pop_front_if(|submission| submission.chunks.is_empty()) else {
@@ -267,35 +308,42 @@ impl Store {
         }
     }
 
-    /// Holds or judges `posts` until `step_budget` is zero, and queues the results for the next commit.
+    /// Holds or authorizes `posts` until `step_budget` is zero or a read fails, and queues the results for the next commit.
     fn insert_posts(
         &mut self,
         tangle: &TangleId,
         posts: &mut Vec<VerifiedPost>,
         submission: &mut Submission,
         step_budget: &mut u64,
-    ) {
-        let state = self.tangles.get_mut(tangle);
-        let loaded = state.and_then(|state| state.loaded.as_mut()).expect("the graph is loaded");
-        // Only a graph with held posts can append posts of other submissions.
-        let own_ids: Option<HashSet<PostId>> =
-            (loaded.graph.get_held_count() > 0).then(|| posts.iter().map(|post| post.id()).collect());
-        let (outcome, _) = loaded.graph.insert_within_budget(posts, step_budget);
-        self.graph_cache.record_use(loaded);
-
-        let source = submission.source;
+        may_wait: bool,
+    ) -> Result<()> {
+        let (own_ids, (outcome, fault)) = self.access_graph(tangle, may_wait, |graph| {
+            // Only a graph with held posts can append posts of other submissions.
+            let own_ids: Option<HashSet<PostId>> =
+                (graph.get_held_count() > 0).then(|| posts.iter().map(|post| post.id()).collect());
+            submission.has_held_post |= own_ids.iter().flatten().any(|id| graph.get_held_post(id).is_some());
+            Ok((own_ids, graph.insert_within_budget(posts, step_budget)))
+        })?;
+        let (source, previous_commit) = (submission.source, self.tangles[tangle].last_commit);
         submission.report.accepted_count += outcome.appended.len() as u32;
+        submission.report.duplicate_count += outcome.duplicate_count as u32;
         self.queue_entries(tangle, outcome.appended, |post| {
-            if own_ids.as_ref().is_none_or(|ids| ids.contains(&post.id())) { source } else { Source::NONE }
+            let is_own = |ids: &HashSet<PostId>| ids.contains(&post.id()) || submission.held_ids.contains(&post.id());
+            if own_ids.as_ref().is_none_or(is_own) { source } else { Source::NONE }
         });
+        if let Some(TangleState { loaded: Some(loaded), last_commit, .. }) = self.tangles.get_mut(tangle) {
+            self.graph_cache.record_append(loaded, *last_commit != previous_commit);
+        }
         submission.report.rejected.extend(outcome.rejected.iter().cloned());
         self.queue_held(tangle, outcome.held, outcome.rejected, submission);
+        fault.map_or(Ok(()), |fault| Err(self.handle_fault(tangle, fault, may_wait)))
     }
 
     fn finish_submission(&mut self, tangle: &TangleId, submission: Submission) {
-        let Submission { id, source, mut report, has_held_post, bytes, .. } = submission;
+        let Submission { id, source, mut report, has_held_post, held_ids, bytes, .. } = submission;
         self.submitted_bytes -= bytes;
-        if has_held_post && let Some(graph) = self.get_loaded_graph(tangle) {
+        if has_held_post && let Some(LoadedGraph { graph, .. }) = self.get_loaded(tangle) {
+            report.held_count = held_ids.iter().filter(|id| graph.get_held_post(id).is_some()).count() as u32;
             report.missing = graph.list_missing_ancestors().into_iter().take(MAX_REPORTED_MISSING).collect();
         }
         let event = StoreEvent::Ingested { submission: id, tangle: *tangle, source, report };

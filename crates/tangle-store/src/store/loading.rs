@@ -1,95 +1,364 @@
-//! Loads large graphs in jobs, so that other tangles do not wait.
+//! Reads in jobs what parked operations need: a graph's opening, its pages, or records and rows.
+//!
+//! A tangle has at most one job of each kind in flight, so that one tangle's misses cannot occupy all threads.
 
+use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 
-use tangle_core::{Graph, StoredContent, TangleId, VerifiedPost};
+use foldhash::{HashMap, HashSet};
+use tangle_core::{Graph, PageFault, TangleId};
 
 use super::Store;
-use crate::StoreEvent;
-use crate::entry::{ContentEntry, ContentFields, Entry, decode_control_post};
+use super::graph_cache::LoadedGraph;
+use super::graph_opening::{GraphOpening, OpenedGraph, OpeningError, OpeningStep};
+use super::page_source::RowPages;
 use crate::job::Task;
-use crate::reader::{StoredHeld, TangleReader};
+use crate::reader::StoredHeld;
+use crate::{Result, RowKey, Source, StoreError, StoreEvent};
 
-impl TangleReader {
-    /// Rebuilds the graph from metadata alone. After damage it is shorter than the indexed log.
-    pub fn restore_graph(&self) -> io::Result<Graph> {
-        let mut graph = Graph::new(self.id);
-        self.visit_entries(0..self.indexed.count, |_, entry| match entry {
-            Entry::Control(encoded) => {
-                graph.restore_control(VerifiedPost::from_trusted_storage(decode_control_post(encoded)?)).ok()
-            }
-            Entry::Content(ContentEntry { fields, is_merge, parents, links, .. }) => {
-                let ContentFields { id, timestamp, key_proof, role_proof, .. } = fields;
-                graph
-                    .restore_content(StoredContent { id, is_merge, timestamp, parents, links, key_proof, role_proof })
-                    .ok()
-            }
-        })?;
-        Ok(graph)
-    }
+/// Identifies a parked read of one tangle when it is repeated.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) enum ReadName {
+    Entries { first_index: u32 },
+    Rows(RowKey),
 }
 
-pub(crate) struct LoadRequest {
-    reader: TangleReader,
-    load_number: u64,
+pub(crate) enum LoadRequest {
+    Opening {
+        opening: Box<GraphOpening>,
+        is_rebuild: bool,
+    },
+    Pages(TangleId, Arc<RowPages>),
+    /// Repeats a read of records or rows, which brings them into the operating system's cache.
+    Prefetch {
+        tangle: TangleId,
+        name: ReadName,
+        read: Box<dyn FnOnce() + Send>,
+    },
 }
 
-pub(crate) struct LoadResult {
-    tangle: TangleId,
-    load_number: u64,
-    contents: io::Result<(Graph, StoredHeld)>,
+pub(crate) enum LoadResult {
+    Opening(Box<GraphOpening>, Result<OpeningStep, OpeningError>),
+    Pages(TangleId, io::Result<()>),
+    Prefetch(TangleId, ReadName),
 }
 
 impl LoadRequest {
+    /// Tells whether the job is a step of a long replay, which mostly computes.
+    pub fn is_rebuild(&self) -> bool {
+        matches!(self, Self::Opening { is_rebuild: true, .. })
+    }
+
     pub fn run(self) -> LoadResult {
-        let reader = self.reader;
-        let contents = reader.restore_graph().and_then(|graph| Ok((graph, reader.read_held()?)));
-        LoadResult { tangle: reader.id, load_number: self.load_number, contents }
+        match self {
+            Self::Opening { mut opening, .. } => {
+                let step = opening.run_step(true);
+                opening.pages.take_wait_count();
+                LoadResult::Opening(opening, step)
+            }
+            Self::Pages(tangle, pages) => LoadResult::Pages(tangle, pages.fetch_missed_pages()),
+            Self::Prefetch { tangle, name, read } => {
+                read();
+                LoadResult::Prefetch(tangle, name)
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Loads {
+    /// The page sources of the openings in flight.
+    openings: HashMap<TangleId, Arc<RowPages>>,
+    page_loads: HashSet<TangleId>,
+    prefetches: HashSet<TangleId>,
+    /// The error of a tangle's last job. The next call that would start a job gets it instead.
+    errors: HashMap<TangleId, io::Error>,
+    /// The open graphs with a damaged page. They are rebuilt once all of their entries are in the log.
+    damaged_graphs: BTreeSet<TangleId>,
+    /// The tangles for which the owner awaits a [`StoreEvent::Loaded`].
+    parked_tangles: HashSet<TangleId>,
+    parked_call_count: u64,
+}
+
+impl Loads {
+    pub fn is_loading(&self, tangle: &TangleId) -> bool {
+        self.page_loads.contains(tangle) || self.prefetches.contains(tangle) || self.damaged_graphs.contains(tangle)
+    }
+
+    /// Must precede any change to the log or the rows of a tangle whose graph is not open.
+    pub fn cancel_opening(&mut self, tangle: &TangleId) {
+        self.openings.remove(tangle).inspect(|pages| pages.close());
+        self.errors.remove(tangle);
     }
 }
 
 impl Store {
-    /// Returns whether a call that needs the tangle's graph would block for long to load it.
-    pub fn is_slow_to_load(&self, tangle: &TangleId) -> bool {
-        self.graph_cache.large_tangles.contains_key(tangle)
+    /// Makes the graph of `tangle` open; an empty one if the tangle is new. Unless `may_wait`, it may start a job and
+    /// fail with [`StoreError::Loading`].
+    pub(super) fn open_graph(&mut self, tangle: &TangleId, may_wait: bool) -> Result<()> {
+        if self.loads.damaged_graphs.contains(tangle) && !self.try_discard_pages(tangle) {
+            return Err(self.report_damaged_rows(tangle, may_wait));
+        }
+        if self.get_loaded(tangle).is_some() {
+            return Ok(());
+        }
+        if self.damaged_tangles.contains(tangle) {
+            return Err(StoreError::Damaged { tangle: *tangle });
+        }
+        if may_wait {
+            self.loads.cancel_opening(tangle);
+        } else if self.loads.openings.contains_key(tangle) {
+            return Err(self.park_call(tangle));
+        }
+        let (mut opening, mut is_waiting) = (self.create_opening(tangle), false);
+        while self.get_loaded(tangle).is_none() {
+            match opening.run_step(is_waiting) {
+                Ok(step) => self.apply_opening_step(&mut opening, step),
+                Err(OpeningError::WouldBlock) if may_wait && !is_waiting => {
+                    self.count_waits(tangle, 1);
+                    is_waiting = true;
+                }
+                Err(OpeningError::WouldBlock) => {
+                    self.check_last_load(tangle)?;
+                    self.start_opening_step(opening, false);
+                    return Err(self.park_call(tangle));
+                }
+                Err(OpeningError::DamagedPages) if self.get_row_entry_count(tangle) > 0 => {
+                    self.discard_pages(tangle);
+                    opening = self.create_opening(tangle);
+                }
+                Err(OpeningError::DamagedPages | OpeningError::DamagedLog) => return Err(self.report_damage(tangle)),
+                Err(OpeningError::Io(error)) => return Err(error.into()),
+            }
+        }
+        self.close_graphs();
+        Ok(())
     }
 
-    /// Returns true if using the tangle's graph takes no long load. Otherwise a job loads it, and a
-    /// [`StoreEvent::Loaded`] follows. Calls that need the graph before then still work, and block.
-    pub fn request_graph(&mut self, tangle: &TangleId) -> bool {
-        let Some(load_number) = self.graph_cache.large_tangles.get(tangle) else { return true };
-        if load_number.is_none() {
-            let Some(reader) = self.get_reader(tangle) else { return true };
-            let load_number = self.graph_cache.load_count;
-            let request = LoadRequest { reader, load_number };
-            self.graph_cache.load_count += 1;
-            self.graph_cache.large_tangles.insert(*tangle, Some(load_number));
-            self.ready_tasks.push_back(Task::Load(Box::new(request)));
+    fn create_page_source(&self, tangle: &TangleId) -> RowPages {
+        RowPages::new(self.get_row_reader(tangle), self.options.max_inline_page_reads)
+    }
+
+    fn create_opening(&self, tangle: &TangleId) -> GraphOpening {
+        GraphOpening::new(
+            *tangle,
+            self.create_page_source(tangle),
+            self.get_reader(tangle),
+            self.options.max_inline_load_entries,
+        )
+    }
+
+    fn start_opening_step(&mut self, opening: GraphOpening, is_rebuild: bool) {
+        self.loads.openings.insert(opening.tangle, opening.pages.clone());
+        self.ready_tasks.push_back(Task::Load(LoadRequest::Opening { opening: Box::new(opening), is_rebuild }));
+    }
+
+    fn apply_opening_step(&mut self, opening: &mut GraphOpening, step: OpeningStep) {
+        match step {
+            OpeningStep::Replayed { entry_count, pages } => {
+                self.put_pages(&opening.tangle, &opening.pages, entry_count, pages);
+                opening.reader = self.get_reader(&opening.tangle);
+            }
+            OpeningStep::Opened(opened) => self.install_graph(*opened, opening.pages.clone()),
+        }
+    }
+
+    fn install_graph(&mut self, OpenedGraph { graph, stored_counts, appended }: OpenedGraph, pages: Arc<RowPages>) {
+        let (tangle, mut loaded) = (graph.tangle(), Box::new(LoadedGraph::new(graph, pages, stored_counts)));
+        self.graph_cache.add_graph(&mut loaded);
+        self.tangles.entry(tangle).or_default().loaded = Some(loaded);
+        self.queue_entries(&tangle, appended, |_| Source::NONE);
+    }
+
+    /// Replaces the tangle's graph and rows with `graph`, which is wholly in memory.
+    pub(super) fn replace_graph(&mut self, graph: Graph, held: StoredHeld) {
+        let tangle = graph.tangle();
+        self.unload_graph(&tangle);
+        self.clear_rows(&tangle);
+        self.loads.damaged_graphs.remove(&tangle);
+        self.notify_parked_callers(&tangle);
+        let pages = Arc::new(self.create_page_source(&tangle));
+        self.install_graph(OpenedGraph::new(graph.with_source(pages.clone()), held), pages);
+    }
+
+    /// Starts the load or the rebuild that `fault` calls for, and returns the error of the call that it interrupted.
+    pub(super) fn handle_fault(&mut self, tangle: &TangleId, fault: PageFault, may_wait: bool) -> StoreError {
+        match fault.error.kind() {
+            io::ErrorKind::WouldBlock => self.start_page_load(tangle).err().unwrap_or_else(|| self.park_call(tangle)),
+            io::ErrorKind::InvalidData => self.report_damaged_rows(tangle, may_wait),
+            _ => fault.error.into(),
+        }
+    }
+
+    /// Schedules a rebuild of the tangle's rows, and returns the error for the call that found the damage.
+    pub(super) fn report_damaged_rows(&mut self, tangle: &TangleId, may_wait: bool) -> StoreError {
+        self.loads.damaged_graphs.insert(*tangle);
+        if may_wait { StoreError::DamagedGraph { tangle: *tangle } } else { self.park_call(tangle) }
+    }
+
+    fn check_last_load(&mut self, tangle: &TangleId) -> Result<()> {
+        self.loads.errors.remove(tangle).map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    pub(super) fn start_page_load(&mut self, tangle: &TangleId) -> Result<()> {
+        self.check_last_load(tangle)?;
+        if let Some(pages) = self.get_loaded(tangle).map(|loaded| loaded.pages.clone())
+            && self.loads.page_loads.insert(*tangle)
+        {
+            self.ready_tasks.push_back(Task::Load(LoadRequest::Pages(*tangle, pages)));
+        }
+        Ok(())
+    }
+
+    /// Calls `read`, whose argument says whether it may wait for the disk, and parks the call if it would have to.
+    pub(super) fn read_or_park<T>(
+        &mut self,
+        tangle: &TangleId,
+        name: ReadName,
+        read: impl Fn(bool) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.open_graph(tangle, self.may_wait())?;
+        match read(false) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            result => return Ok(result?),
+        }
+        if self.may_wait()
+            || self.get_loaded(tangle).is_some_and(|loaded| loaded.prefetched_read.as_ref() == Some(&name))
+        {
+            self.count_waits(tangle, self.may_wait().into());
+            return Ok(read(true)?);
+        }
+        if self.loads.prefetches.insert(*tangle) {
+            // The repeated call reports any error or damage.
+            let read = Box::new(move || drop(read(true)));
+            self.ready_tasks.push_back(Task::Load(LoadRequest::Prefetch { tangle: *tangle, name, read }));
+        }
+        Err(self.park_call(tangle))
+    }
+
+    fn park_call(&mut self, tangle: &TangleId) -> StoreError {
+        if !self.may_wait() {
+            self.loads.parked_tangles.insert(*tangle);
+            self.loads.parked_call_count += 1;
+        }
+        StoreError::Loading { tangle: *tangle }
+    }
+
+    /// Returns the number of calls that have failed with [`StoreError::Loading`].
+    pub fn get_parked_call_count(&self) -> u64 {
+        self.loads.parked_call_count
+    }
+
+    /// Tells whether a parked call has queued a job that [`poll_job`](Self::poll_job) has yet to return.
+    pub fn has_queued_loads(&self) -> bool {
+        !self.ready_tasks.is_empty()
+    }
+
+    pub(super) fn finish_load(&mut self, result: LoadResult) {
+        self.counters.load_count += 1;
+        let tangle = match result {
+            LoadResult::Opening(opening, step) => {
+                let tangle = opening.tangle;
+                if self.finish_opening_step(*opening, step) {
+                    return;
+                }
+                tangle
+            }
+            LoadResult::Pages(tangle, result) => {
+                self.loads.page_loads.remove(&tangle);
+                match result.err().filter(|_| self.get_loaded(&tangle).is_some()) {
+                    Some(error) if error.kind() == io::ErrorKind::InvalidData => {
+                        _ = self.loads.damaged_graphs.insert(tangle)
+                    }
+                    error => self.loads.errors.extend(error.map(|error| (tangle, error))),
+                }
+                tangle
+            }
+            LoadResult::Prefetch(tangle, name) => {
+                self.loads.prefetches.remove(&tangle);
+                self.get_loaded_mut(&tangle).into_iter().for_each(|loaded| loaded.prefetched_read = Some(name.clone()));
+                tangle
+            }
+        };
+        self.resume_parked_operations(&tangle);
+    }
+
+    /// Returns whether the opening continues in another job.
+    fn finish_opening_step(&mut self, mut opening: GraphOpening, step: Result<OpeningStep, OpeningError>) -> bool {
+        let tangle = opening.tangle;
+        if self.loads.openings.get(&tangle).is_none_or(|pages| !Arc::ptr_eq(pages, &opening.pages)) {
+            return false;
+        }
+        self.loads.openings.remove(&tangle);
+        let read_held_records = opening.reader.as_ref().map(|reader| &reader.indexed.held_records);
+        let was_compacted = self.get_indexed(&tangle).map(|indexed| &indexed.held_records) != read_held_records;
+        match step {
+            _ if self.is_damaged(&tangle) => {}
+            Ok(step) => {
+                self.apply_opening_step(&mut opening, step);
+                if self.get_loaded(&tangle).is_none() {
+                    self.start_opening_step(opening, true);
+                    return true;
+                }
+            }
+            Err(OpeningError::DamagedPages) => self.discard_pages(&tangle),
+            Err(OpeningError::DamagedLog) if !was_compacted => _ = self.report_damage(&tangle),
+            Err(OpeningError::DamagedLog | OpeningError::WouldBlock) => {}
+            Err(OpeningError::Io(error)) => _ = self.loads.errors.insert(tangle, error),
         }
         false
     }
 
-    /// Records that the graph of `tangle` is not in memory.
-    pub(super) fn mark_unloaded(&mut self, tangle: &TangleId) {
-        if self.get_durable_count(tangle) > self.options.max_inline_load_entries {
-            self.graph_cache.large_tangles.insert(*tangle, None);
+    fn resume_parked_operations(&mut self, tangle: &TangleId) {
+        let has_callers = self.notify_parked_callers(tangle);
+        if let Some(loaded) = self.tangles.get_mut(tangle).and_then(|state| state.loaded.as_mut()) {
+            self.graph_cache.record_load(loaded, has_callers, self.options.max_graph_memory_bytes);
+            if loaded.is_write_pending {
+                self.write_graph(tangle, false);
+            }
+        }
+        self.advance_submissions(tangle);
+    }
+
+    /// Returns whether the owner has a parked call on `tangle`.
+    fn notify_parked_callers(&mut self, tangle: &TangleId) -> bool {
+        let has_callers = self.loads.parked_tangles.remove(tangle);
+        self.events.extend(has_callers.then_some(StoreEvent::Loaded { tangle: *tangle }));
+        has_callers
+    }
+
+    pub(super) fn discard_damaged_pages(&mut self) {
+        for tangle in self.loads.damaged_graphs.clone() {
+            self.try_discard_pages(&tangle);
         }
     }
 
-    pub(super) fn finish_load(&mut self, LoadResult { tangle, load_number, contents }: LoadResult) {
-        // A blocking load or a drop may have come first. The log may then have changed.
-        if self.graph_cache.large_tangles.get(&tangle) == Some(&Some(load_number)) {
-            self.graph_cache.large_tangles.remove(&tangle);
-            // Compaction may have moved a record meanwhile, so only the next, blocking load can prove damage.
-            if let Ok((graph, held)) = contents
-                && graph.len() == self.get_durable_count(&tangle)
-                && !held.is_damaged
-                && !self.is_damaged(&tangle)
-            {
-                self.install_graph(&tangle, graph, held);
-                self.evict_graphs();
-            }
+    /// Closes a graph with a damaged page, unless it has entries that are not in the log yet.
+    fn try_discard_pages(&mut self, tangle: &TangleId) -> bool {
+        let is_durable = self.tangles.get(tangle).is_none_or(|state| self.commits.is_durable(state.last_commit));
+        if is_durable {
+            self.loads.damaged_graphs.remove(tangle);
+            self.discard_pages(tangle);
+            self.notify_parked_callers(tangle);
+            self.ready_tasks.push_back(Task::Resume(*tangle));
         }
-        self.events.push_back(StoreEvent::Loaded { tangle });
+        is_durable
+    }
+
+    fn discard_pages(&mut self, tangle: &TangleId) {
+        tracing::warn!(%tangle, "a page of the graph index is damaged; the index is rebuilt from the posts");
+        self.counters.rebuilt_graph_count += 1;
+        self.rows.is_flush_requested = true;
+        self.unload_graph(tangle);
+        self.clear_rows(tangle);
+    }
+
+    /// Counts reads for which the node's thread has waited.
+    pub(super) fn count_waits(&mut self, tangle: &TangleId, wait_count: u32) {
+        if wait_count > 0 {
+            tracing::trace!(%tangle, wait_count, "a call that cannot be parked waited for the disk");
+            self.counters.blocking_read_count += u64::from(wait_count);
+        }
     }
 }

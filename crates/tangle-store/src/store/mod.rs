@@ -1,8 +1,10 @@
-//! The store: graphs in memory that run ahead of a durable log.
+//! The store: paged graphs that run ahead of a durable log.
 
 mod arrivals;
 mod bodies;
 mod commit;
+mod graph_cache;
+mod graph_opening;
 mod graphs;
 mod held;
 mod ingest;
@@ -10,23 +12,24 @@ pub(crate) mod loading;
 mod lost_posts;
 pub(crate) mod maintenance;
 mod opening;
+mod page_source;
 mod read;
 mod reclamation;
 mod repair;
 mod revocations;
 mod rows;
-mod search;
 mod values;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tangle_core::{Checkpoint, ReaderSet, TangleId};
+use tangle_core::{Checkpoint, TangleId};
 
 use self::commit::CommitQueue;
-use self::graphs::{GraphCache, LoadedGraph};
+use self::graph_cache::{GraphCache, LoadedGraph};
 use self::ingest::IngestQueue;
+use self::loading::Loads;
 use self::lost_posts::LostPosts;
 use self::maintenance::Maintenance;
 use self::rows::{RowStore, TangleRows};
@@ -57,6 +60,7 @@ pub struct Store {
     tangles: HashMap<TangleId, TangleState>,
     next_tangle_number: TangleNumber,
     graph_cache: GraphCache,
+    loads: Loads,
     verification: VerificationQueue,
     /// The loads and resumptions that `poll_job` has yet to return.
     ready_tasks: VecDeque<Task>,
@@ -89,10 +93,6 @@ struct TangleState {
     durable_count: Option<u32>,
     /// A checkpoint of some durable prefix of the log.
     checkpoint: Option<Checkpoint>,
-    /// Present only from the eviction of the graph until its next load, so it cannot be out of date.
-    readers: Option<Box<ReaderSet>>,
-    /// The first 4 bytes of each entry's ID. Like `readers`, it is absent while the graph is loaded.
-    id_prefixes: Option<Box<[u32]>>,
 }
 
 impl Store {
@@ -101,7 +101,13 @@ impl Store {
         self.submit_completed_posts();
         let verification = self.verification.start_batch().map(|(priority, chunks)| Task::Verify(priority, chunks));
         let task = verification.or_else(|| self.start_disk_task());
-        let task = task.or_else(|| self.ready_tasks.pop_front()).or_else(|| self.start_maintenance_task());
+        let task = task.or_else(|| {
+            if self.ready_tasks.is_empty() {
+                self.maintain_graphs();
+            }
+            self.ready_tasks.pop_front()
+        });
+        let task = task.or_else(|| self.start_maintenance_task());
         // Maintenance may have requested a commit.
         task.or_else(|| self.start_disk_task()).map(Job)
     }
@@ -112,7 +118,7 @@ impl Store {
                 self.verification.finish_batch(priority);
                 chunks.into_iter().for_each(|chunk| self.receive_verified_chunk(chunk));
             }
-            Outcome::Loaded(result) => self.finish_load(*result),
+            Outcome::Loaded(result) => self.finish_load(result),
             Outcome::Maintained(outcome) => self.finish_maintenance_task(outcome),
             Outcome::Resumed(tangle) => self.resume_submissions(&tangle),
             Outcome::Output(_) => panic!("the output of `Job::from_function` belongs to the store's owner"),
@@ -183,7 +189,7 @@ impl Store {
         StoreStatistics {
             tangle_count: self.index.tangles.len(),
             loaded_graph_count: self.graph_cache.tangles.len(),
-            graph_memory_bytes: self.graph_cache.memory_bytes,
+            graph_memory_bytes: self.graph_cache.get_memory_bytes(),
             pending_bytes: self.get_pending_bytes(),
             held_bytes: self.index.held_bytes as usize,
             disk_bytes: self.index.get_log_bytes() + self.maintenance.reclamation.catalog_bytes + index_bytes,
@@ -198,7 +204,6 @@ impl Store {
 
     fn remove_tangle_state(&mut self, tangle: &TangleId) {
         self.unload_graph(tangle);
-        self.graph_cache.large_tangles.remove(tangle);
         self.damaged_tangles.remove(tangle);
         self.clear_rows(tangle);
         self.tangles.remove(tangle);

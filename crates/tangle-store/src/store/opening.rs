@@ -58,6 +58,7 @@ impl Store {
             tangles: index.tangles.iter().filter_map(get_state).collect(),
             next_tangle_number: header.next_tangle_number,
             graph_cache: Default::default(),
+            loads: Default::default(),
             ready_tasks: Default::default(),
             verification: VerificationQueue::new(options.verification_concurrency),
             submitted_bytes: 0,
@@ -81,10 +82,6 @@ impl Store {
         if catalog_bytes == 0 || !problems.is_empty() {
             store.maintenance.reclamation.request_catalog();
         }
-        let is_large = |indexed: &&IndexedTangle| indexed.count > store.options.max_inline_load_entries;
-        let large_tangles =
-            store.index.tangles.values().filter(is_large).filter_map(|indexed| Some((indexed.id?, None)));
-        store.graph_cache.large_tangles = large_tangles.collect();
         store.load_row_spaces()?;
         store.load_lost_posts();
         store.repair_recovered_tangles(suspect_extents)?;
@@ -96,6 +93,7 @@ impl Store {
         self.start_shutdown();
         self.run_until_idle()?;
         if self.writer.is_some() {
+            self.write_all_graphs();
             self.request_shutdown_writes();
             self.run_until_idle()?;
         }

@@ -4,9 +4,10 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tangle_core::{Graph, Post, PostBody, Signature, TangleId};
+use tangle_core::{Graph, Post, PostBody, Signature, TangleId, visit_past_faults};
 
 use super::Store;
+use super::loading::ReadName;
 use crate::Result;
 use crate::entry::{Entry, Payload};
 use crate::reader::TangleReader;
@@ -14,41 +15,26 @@ use crate::reader::TangleReader;
 /// What a post is counted as in `max_bytes` beyond its body: about its size in a stream.
 const POST_STREAM_BYTES: usize = 110;
 
-/// What a read returns for each entry.
-trait EntryValue: Sized {
-    /// Whether `build` recomputes the ID.
-    const CHECKS_ID: bool = false;
+/// A log index, with the payload unless the entry is a control post.
+type StoredPayload = (u32, Option<Payload>);
 
-    fn build(entry: &Entry, index: u32, payload: Option<Payload>, graph: &Graph) -> Option<Self>;
-    fn get_body_length(&self) -> usize;
+/// Returns `None` if the payload is not that of the graph's entry.
+fn build_post(graph: &Graph, (index, payload): StoredPayload) -> Option<Post> {
+    if let Some(post) = graph.get_control_post(index) {
+        return Some(Post::clone(post));
+    }
+    let (signature, body) = payload?;
+    Post::new(graph.build_header(index), body, signature).ok().filter(|post| post.id() == graph.get_id(index))
 }
 
-impl EntryValue for Post {
-    const CHECKS_ID: bool = true;
-
-    fn build(entry: &Entry, index: u32, payload: Option<Payload>, graph: &Graph) -> Option<Self> {
-        match entry {
-            Entry::Control(_) => graph.get_control_post(index).map(|post| Post::clone(post)),
-            Entry::Content(_) => entry.build_post(graph.tangle(), payload, graph),
-        }
-    }
-
-    fn get_body_length(&self) -> usize {
-        self.body().len()
-    }
+fn build_posts(graph: &Graph, payloads: Vec<StoredPayload>) -> Option<Vec<Post>> {
+    payloads.into_iter().map(|payload| build_post(graph, payload)).collect()
 }
 
-impl EntryValue for (Signature, PostBody) {
-    fn build(entry: &Entry, index: u32, payload: Option<Payload>, graph: &Graph) -> Option<Self> {
-        match entry {
-            Entry::Control(_) => graph.get_control_post(index).map(|post| (post.signature(), post.body().clone())),
-            Entry::Content(_) => payload,
-        }
-    }
-
-    fn get_body_length(&self) -> usize {
-        self.1.len()
-    }
+fn complete_payloads(graph: &Graph, payloads: Vec<StoredPayload>) -> Option<Vec<Payload>> {
+    build_post(graph, payloads.first()?.clone())?;
+    let get_control_payload = |index| graph.get_control_post(index).map(|post| (post.signature(), post.body().clone()));
+    payloads.into_iter().map(|(index, payload)| payload.or_else(|| get_control_payload(index))).collect()
 }
 
 impl Store {
@@ -56,7 +42,7 @@ impl Store {
     /// The result is empty only if no entry of `range` is durable. A damaged record is an error and is never returned.
     pub fn read_posts(&mut self, tangle: &TangleId, range: Range<u32>, max_bytes: usize) -> Result<Vec<Post>> {
         let range = range.start..range.end.min(self.get_durable_count(tangle));
-        self.read_ascending::<Post>(tangle, range, max_bytes)
+        self.read_ascending(tangle, range, max_bytes, build_posts)
     }
 
     /// Like [`read_posts`](Self::read_posts), for ascending `indexes`. It returns only each signature and body.
@@ -70,7 +56,7 @@ impl Store {
         max_bytes: usize,
     ) -> Result<Vec<(Signature, PostBody)>> {
         let durable_count = self.get_durable_count(tangle);
-        self.read_ascending(tangle, indexes.take_while(|index| *index < durable_count), max_bytes)
+        self.read_ascending(tangle, indexes.take_while(|index| *index < durable_count), max_bytes, complete_payloads)
     }
 
     /// Reads the entries at `indexes`, in that order, skipping those that are not durable. Each record is read once.
@@ -79,7 +65,7 @@ impl Store {
         let mut sorted: Vec<u32> = indexes.iter().copied().filter(|index| *index < durable_count).collect();
         sorted.sort_unstable();
         sorted.dedup();
-        let posts = self.read_ascending::<Post>(tangle, sorted.iter().copied(), usize::MAX)?;
+        let posts = self.read_ascending(tangle, sorted.iter().copied(), usize::MAX, build_posts)?;
         Ok(indexes.iter().filter_map(|index| Some(posts[sorted.binary_search(index).ok()?].clone())).collect())
     }
 
@@ -94,40 +80,43 @@ impl Store {
         self.get_indexed(tangle).map_or(0, |indexed| indexed.stored_bytes)
     }
 
-    fn read_ascending<T: EntryValue>(
+    /// Reads the payloads of the entries at `indexes`, and the pages of their headers, and passes them to `build`.
+    fn read_ascending<T>(
         &mut self,
         tangle: &TangleId,
         indexes: impl Iterator<Item = u32>,
         max_bytes: usize,
+        build: fn(&Graph, Vec<StoredPayload>) -> Option<Vec<T>>,
     ) -> Result<Vec<T>> {
-        let mut indexes = indexes.peekable();
-        if indexes.peek().is_none() {
-            return Ok(Vec::new());
-        }
-        self.load_graph(tangle)?;
-        let (Some(reader), Some(graph)) = (self.get_reader(tangle), self.get_loaded_graph(tangle)) else {
-            return Ok(Vec::new());
-        };
-        read_indexes(reader, graph, indexes, max_bytes)?.ok_or_else(|| self.report_damage(tangle))
+        let indexes: Vec<u32> = indexes.take(max_bytes / POST_STREAM_BYTES + 1).collect();
+        let Some(reader) = self.get_reader(tangle).filter(|_| !indexes.is_empty()) else { return Ok(Vec::new()) };
+        let result = self.read_or_park(tangle, ReadName::Entries { first_index: indexes[0] }, move |may_wait| {
+            let reader = if may_wait { &reader } else { &reader.clone().without_blocking() };
+            read_stored_payloads(reader, &indexes, max_bytes)
+        });
+        let payloads = result?.ok_or_else(|| self.report_damage(tangle))?;
+        let values = self.read_graph(tangle, |graph| {
+            visit_past_faults(&payloads, |(index, _)| graph.prefetch_header(*index));
+            build(graph, payloads)
+        });
+        values?.ok_or_else(|| self.report_damage(tangle))
     }
 }
 
 /// Returns `None` if a needed record is damaged.
-fn read_indexes<T: EntryValue>(
-    reader: TangleReader,
-    graph: &Graph,
-    indexes: impl Iterator<Item = u32>,
+fn read_stored_payloads(
+    reader: &TangleReader,
+    indexes: &[u32],
     max_bytes: usize,
-) -> io::Result<Option<Vec<T>>> {
-    let (mut values, mut byte_count) = (Vec::new(), 0);
-    let result = reader.read_entries(indexes, max_bytes, |index, entry, payload| {
-        if values.is_empty() && !T::CHECKS_ID {
-            Post::build(entry, index, payload.clone(), graph)?;
-        }
-        let value = T::build(entry, index, payload, graph)?;
-        byte_count += POST_STREAM_BYTES + value.get_body_length();
-        values.push(value);
+) -> io::Result<Option<Vec<StoredPayload>>> {
+    let (mut payloads, mut byte_count) = (Vec::new(), 0);
+    let result = reader.read_entries(indexes.iter().copied(), max_bytes, |index, entry, payload| {
+        byte_count += match entry {
+            Entry::Control(encoded) => encoded.len(),
+            Entry::Content(_) => POST_STREAM_BYTES + payload.as_ref()?.1.len(),
+        };
+        payloads.push((index, payload));
         Some(byte_count < max_bytes)
     });
-    Ok(result?.map(|()| values))
+    Ok(result?.map(|()| payloads))
 }

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use tangle_core::{IdentityId, Post, PostId, TangleId, VerifiedPost};
+use tangle_core::{Graph, IdentityId, Post, PostId, TangleId, VerifiedPost};
 
 use super::Store;
 use crate::index::schema::{Extent, OWN_IDENTITY_KEY};
@@ -131,12 +131,13 @@ impl Store {
         let is_truncated = suffix.first_index < reader.indexed.count || reader.indexed.has_gap;
         let has_loss = is_truncated || held.is_damaged;
         reader.indexed.count = suffix.first_index;
-        let graph = reader.restore_graph()?;
+        let mut graph = Graph::new(*tangle);
+        reader.replay_entries(&mut graph, suffix.first_index)?;
         if graph.len() != suffix.first_index {
             return Err(io::Error::other("more records became unreadable during the repair"));
         }
-        if let Some(loaded) = self.get_loaded_graph(tangle) {
-            held.posts.extend(loaded.list_held_posts());
+        if let Some(loaded) = self.get_loaded(tangle) {
+            held.posts.extend(loaded.graph.list_held_posts());
         }
         if is_truncated {
             self.await_lost_posts(&reader, &suffix.ids, std::mem::take(&mut suffix.incomplete_posts))?;
@@ -144,10 +145,8 @@ impl Store {
         }
         held.posts
             .extend(suffix.other_posts.into_iter().chain(suffix.own_posts).map(VerifiedPost::from_trusted_storage));
-        self.unload_graph(tangle);
-        self.clear_rows(tangle);
         self.tangles.entry(*tangle).or_default().checkpoint = None;
-        self.install_graph(tangle, graph, held);
+        self.replace_graph(graph, held);
         self.rewrite_held(tangle);
 
         self.maintenance.awaited_commit = self.commits.request_commit();

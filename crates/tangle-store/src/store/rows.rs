@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use tangle_core::TangleId;
 
 use super::Store;
+use super::loading::ReadName;
 use crate::log::record::TangleNumber;
 use crate::serialization::encode_value;
 use crate::tree::{Cell, DamagedRows, GLOBAL_SPACE, MergeOutcome, MergeTask, Space, Tree};
-use crate::{RowKey, RowReader};
+use crate::{RowKey, RowReader, StoreError};
 
 pub(super) struct RowStore {
     pub tree: Tree,
@@ -88,6 +89,39 @@ impl Store {
         RowReader { tree: self.rows.tree.get_reader().clone(), space }
     }
 
+    /// Reads one row. Unlike a [`RowReader`], it can be parked, and it discards the tangle's rows if they are damaged.
+    pub fn get_row(&mut self, tangle: &TangleId, key: &[u8]) -> crate::Result<Option<Bytes>> {
+        self.read_rows(tangle, key, RowReader::get_row)
+    }
+
+    /// Like [`get_row`](Self::get_row), for the rows whose keys start with `prefix`, ascending.
+    pub fn list_rows(&mut self, tangle: &TangleId, prefix: &[u8]) -> crate::Result<Vec<(RowKey, Bytes)>> {
+        self.read_rows(tangle, prefix, |reader, prefix| reader.scan_rows(prefix, prefix.len()).collect())
+    }
+
+    fn read_rows<T: Default + 'static>(
+        &mut self,
+        tangle: &TangleId,
+        key: &[u8],
+        read: fn(&RowReader, &[u8]) -> io::Result<T>,
+    ) -> crate::Result<T> {
+        if !self.contains_tangle(tangle) {
+            return Ok(T::default());
+        }
+        // Opening the graph may discard the rows, which makes an earlier reader invalid.
+        self.open_graph(tangle, self.may_wait())?;
+        let (reader, key) = (self.get_row_reader(tangle), RowKey::from_slice(key));
+        let result = self.read_or_park(tangle, ReadName::Rows(key.clone()), move |may_wait| {
+            read(&if may_wait { reader.clone() } else { reader.clone().without_blocking() }, &key)
+        });
+        result.map_err(|error| match error {
+            StoreError::Io(error) if error.kind() == io::ErrorKind::InvalidData => {
+                self.report_damaged_rows(tangle, self.may_wait())
+            }
+            error => error,
+        })
+    }
+
     /// Deletes all rows of the tangle. Its earlier readers must not be used again.
     pub fn clear_rows(&mut self, tangle: &TangleId) {
         if let Some(rows) = self.tangles.get_mut(tangle).and_then(|state| state.rows.take()) {
@@ -148,13 +182,15 @@ impl Store {
             .then(|| rows.tree.start_flush(encode_value(&rows.next_space)))
     }
 
-    /// Schedules a repair of the tangles whose rows the task found damaged.
+    /// Schedules a rebuild for the tangles whose rows the task found damaged.
     pub(super) fn finish_row_task(&mut self, outcome: MergeOutcome) -> io::Result<()> {
         let Err(error) = self.rows.tree.finish_task(outcome) else { return Ok(()) };
         if let Some(DamagedRows { spaces, .. }) = DamagedRows::find_in(&error) {
             let is_affected = |rows: TangleRows| spaces.contains(&GLOBAL_SPACE) || spaces.contains(&rows.space);
             let affected = self.tangles.iter().filter(|(_, state)| state.rows.is_some_and(is_affected));
-            self.damaged_tangles.extend(affected.map(|(tangle, _)| *tangle));
+            for tangle in Vec::from_iter(affected.map(|(tangle, _)| *tangle)) {
+                self.report_damaged_rows(&tangle, true);
+            }
         }
         Err(error)
     }

@@ -26,7 +26,7 @@ impl Workload {
     fn queue_step(&self, store: &mut Store, step: usize) -> Result<()> {
         // Loading first keeps a failed read from splitting the step.
         for feed in [&self.feed, &self.held_feed, &self.dropped_feed] {
-            store.get_graph(&feed.id)?;
+            store.read_graph(&feed.id, |_| ())?;
         }
         store.insert_verified(self.feed.id, self.feed.posts[..SETUP_COUNT + step].to_vec(), SOURCE)?;
         store.insert_verified(self.held_feed.id, vec![self.held_feed.posts[SETUP_COUNT + step].clone()], SOURCE)?;

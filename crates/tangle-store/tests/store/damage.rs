@@ -126,7 +126,7 @@ fn intact_posts_after_a_damaged_one_are_kept() {
 
     disk.crash(0);
     let mut store = open_store(&disk);
-    assert_eq!(store.get_graph(&feed.id).unwrap().unwrap().list_missing_ancestors(), [feed.posts[4].id()]);
+    assert_eq!(store.read_graph(&feed.id, |graph| graph.list_missing_ancestors()).unwrap(), [feed.posts[4].id()]);
     assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(4..5)).accepted_count, 3);
     let ids: BTreeSet<_> = read_all_posts(&mut store, feed.id).iter().map(Post::id).collect();
     assert_eq!(ids, feed.posts.iter().map(|post| post.id()).collect());

@@ -37,7 +37,10 @@ fn rejection_survives_a_restart_and_rejects_descendants() {
 
     let mut store = open_store(&disk);
     assert_eq!(ingest_posts(&mut store, feed.id, vec![child.clone().into()]).rejected[0].0, child.id());
-    assert!(matches!(store.get_graph(&feed.id).unwrap().unwrap().get_verdict(&child.id()), Some(Verdict::Rejected(_))));
+    assert!(matches!(
+        store.read_graph(&feed.id, |graph| graph.get_verdict(&child.id())).unwrap(),
+        Some(Verdict::Rejected(_))
+    ));
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! Deduplication, verification, ordering and reading.
 
 use tangle_core::{Header, Kind, Post};
-use tangle_core::{KeyLevel, Principal, ReadAccess};
 use tangle_store::{Arrival, IngestReport, Job, Lane, Source, Store, StoreError, StoreEvent, StoreOptions};
 
 use crate::support::*;
@@ -39,7 +38,8 @@ fn nothing_is_reported_or_served_before_its_commit() {
     store.insert_verified(feed.id, feed.posts.clone(), SOURCE).unwrap();
     store.submit(feed.id, feed.get_posts(..), Source(2)).unwrap();
     let commit = store.poll_job().unwrap();
-    assert_eq!(store.get_graph(&feed.id).unwrap().unwrap().len(), 5);
+    assert_eq!(store.read_uncommitted_graph(&feed.id, |graph| graph.len()).unwrap(), 5);
+    assert!(store.read_graph(&feed.id, |graph| graph.is_empty()).unwrap());
     assert_eq!((store.get_durable_count(&feed.id), store.poll_event()), (0, None));
     assert_eq!(read_all_posts(&mut store, feed.id), []);
 
@@ -164,23 +164,6 @@ fn graphs_are_evicted_under_the_budget_and_loaded_on_demand() {
         checkpoints
     );
     assert_eq!(store.get_statistics().loaded_graph_count, 0);
-}
-
-#[test]
-fn read_check_of_a_member_does_not_load_an_evicted_graph() {
-    let options = StoreOptions { max_graph_memory_bytes: 1, ..StoreOptions::for_relay() };
-    let mut store = Store::open(create_disk(), options).unwrap();
-    let feeds: Vec<_> = (0..12).map(|seed| Feed::new(seed, 1, 10)).collect();
-    for feed in &feeds {
-        ingest_posts(&mut store, feed.id, feed.get_posts(..));
-    }
-    for (reader, expected, is_loaded) in [(0, ReadAccess::Full, false), (1, ReadAccess::None, true)] {
-        let root = &feeds[reader].posts[2];
-        let (identity, key) = (root.identity(), root.header().key);
-        let principal = Principal { identity, key, level: KeyLevel::Manage, scope: Vec::new() };
-        assert_eq!(store.get_read_access(&feeds[0].id, &principal).unwrap(), expected);
-        assert_eq!(store.get_loaded_graph(&feeds[0].id).is_some(), is_loaded);
-    }
 }
 
 #[test]

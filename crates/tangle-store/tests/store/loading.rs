@@ -1,60 +1,173 @@
-//! Graphs that load in jobs.
+//! Graphs whose pages load in jobs.
 
 use std::sync::Arc;
+use std::task::Poll;
 
-use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreError, StoreEvent, StoreOptions};
+use tangle_core::{Graph, PageFilter, Post, TangleId};
+use tangle_store::{Disk, FileName, Lane, MemoryDisk, Store, StoreError, StoreEvent, StoreOptions};
 
 use crate::support::*;
 
-/// Returns a reopened store that has the first 20 posts of `feed`, and is slow to load them.
-fn create_unloaded_store(disk: &Arc<MemoryDisk>, feed: &Feed) -> Store {
-    let mut store = open_store(disk);
-    ingest_posts(&mut store, feed.id, feed.get_posts(..20));
+/// Returns a disk with the first `count` posts of `feed`.
+fn write_feed(feed: &Feed, count: usize) -> Arc<MemoryDisk> {
+    let disk = create_disk();
+    let mut store = open_store(&disk);
+    for posts in feed.posts[..count].chunks(1000) {
+        store.insert_verified(feed.id, posts.to_vec(), SOURCE).unwrap();
+        store.run_until_idle().unwrap();
+    }
     store.close().unwrap();
-    let options = StoreOptions { max_inline_load_entries: 10, max_graph_memory_bytes: 1, ..StoreOptions::for_device() };
-    Store::open(disk.clone(), options).unwrap()
+    disk
+}
+
+/// Opens a store of which neither it nor the operating system has anything in memory.
+fn open_cold_store(disk: &Arc<MemoryDisk>) -> Store {
+    let mut store = Store::open(disk.clone(), StoreOptions::for_device().with_minimal_graph_cache()).unwrap();
+    store.run_until_idle().unwrap();
+    disk.drop_cache();
+    store
+}
+
+fn read_with_parking<T>(
+    store: &mut Store,
+    read: impl Fn(&mut Store) -> Result<T, StoreError>,
+) -> Result<T, StoreError> {
+    loop {
+        if let Poll::Ready(result) = store.try_read(&read) {
+            return result;
+        }
+        assert!(store.run_until_idle()?.iter().any(|event| matches!(event, StoreEvent::Loaded { .. })));
+    }
+}
+
+fn is_parked(store: &mut Store, tangle: TangleId) -> bool {
+    store.try_read(|store| store.read_graph(&tangle, Graph::len)).is_pending()
 }
 
 #[test]
-fn another_tangle_commits_while_a_graph_loads() {
-    let (large, small) = (Feed::new(1, 30, 10), Feed::new(2, 1, 10));
-    let mut store = create_unloaded_store(&create_disk(), &large);
-    assert!(!store.request_graph(&large.id) && !store.request_graph(&large.id) && store.request_graph(&small.id));
-    let job = store.poll_job().unwrap();
-    assert!(store.poll_job().is_none());
-    assert_eq!(ingest_posts(&mut store, small.id, small.get_posts(..)).accepted_count, 4);
-    assert!(store.get_loaded_graph(&large.id).is_none());
+fn parked_reads_of_a_long_feed_take_few_jobs_and_never_wait() {
+    let feed = Feed::new(1, 20_000, 10);
+    let mut store = open_cold_store(&write_feed(&feed, 20_000));
+    let read_newest_page = |store: &mut Store| {
+        let page = store.read_graph(&feed.id, |graph| graph.list_page_before(None, 50, PageFilter::Content))?;
+        store.read_posts_at(&feed.id, &page)
+    };
+    assert_eq!(read_with_parking(&mut store, read_newest_page).unwrap(), feed.get_posts(19_950..20_000));
+    let statistics = store.get_statistics();
+    assert!(statistics.load_count <= 12 && statistics.graph_memory_bytes < 50_000, "{statistics:?}");
 
-    store.complete_job(job.run());
-    assert_eq!(drain_events(&mut store), [StoreEvent::Loaded { tangle: large.id }]);
-    assert!(store.request_graph(&large.id));
-    assert_eq!(store.get_loaded_graph(&large.id).unwrap().len(), 20);
+    let scan = |graph: &Graph| (0..graph.len()).all(|index| graph.get_id(index) == feed.posts[index as usize].id());
+    assert!(read_with_parking(&mut store, |store| store.read_graph(&feed.id, scan)).unwrap());
+    let statistics = store.get_statistics();
+    assert!(statistics.load_count <= 25 && statistics.blocking_read_count == 0, "{statistics:?}");
 }
 
 #[test]
-fn load_from_before_a_write_and_an_eviction_is_discarded() {
+fn another_tangle_commits_while_old_posts_wait_for_their_pages() {
+    let (old, other) = (Feed::new(1, 3000, 10), Feed::new(2, 1, 10));
+    let mut store = open_cold_store(&write_feed(&old, 3000));
+    let children =
+        old.posts[..3000].iter().skip(10).step_by(100).map(|parent| old.sign_content(vec![parent.id()], Vec::new()));
+    let posts = children.map(Post::from).chain(old.get_posts(500..520)).collect();
+    store.submit(old.id, posts, SOURCE).unwrap();
+    let mut read_jobs = Vec::new();
+    while let Some(job) = store.poll_job() {
+        if job.lane() == Lane::Read { read_jobs.push(job) } else { store.complete_job(job.run()) }
+    }
+    assert_eq!((read_jobs.len(), store.poll_event()), (1, None));
+    assert_eq!(ingest_posts(&mut store, other.id, other.get_posts(..)).accepted_count, 4);
+
+    store.complete_job(read_jobs.remove(0).run());
+    let report = list_reports(store.run_until_idle().unwrap()).remove(0);
+    assert_eq!((report.accepted_count, report.duplicate_count, report.held_count), (30, 20, 0));
+    assert_eq!(store.get_statistics().blocking_read_count, 0);
+}
+
+#[test]
+fn opening_from_before_a_write_and_an_eviction_is_discarded() {
     let feed = Feed::new(1, 30, 10);
-    let mut store = create_unloaded_store(&create_disk(), &feed);
-    store.request_graph(&feed.id);
+    let mut store = open_cold_store(&write_feed(&feed, 20));
+    assert!(is_parked(&mut store, feed.id));
     let stale_result = store.poll_job().unwrap().run();
-    assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(21..)).held_count, 12);
-    for other in (2..8).map(|seed| Feed::new(seed, 1, 10)) {
+    store.insert_verified(feed.id, feed.posts[21..].to_vec(), SOURCE).unwrap();
+    for other in (2..12).map(|seed| Feed::new(seed, 1, 10)) {
         ingest_posts(&mut store, other.id, other.get_posts(..));
     }
-    assert!(!store.request_graph(&feed.id));
+    assert!(!store.is_graph_open(&feed.id) && is_parked(&mut store, feed.id));
     store.complete_job(stale_result);
     assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(20..21)).accepted_count, 13);
 }
 
 #[test]
-fn load_that_meets_damage_leaves_it_to_a_blocking_load() {
-    let (disk, feed) = (create_disk(), Feed::new(1, 30, 10));
-    let mut store = create_unloaded_store(&disk, &feed);
-    let segment = disk.read_to_end(FileName::Segment(1), 0).unwrap();
-    let offset = segment.windows(32).position(|window| window == feed.posts[10].id().0).unwrap();
-    disk.corrupt_byte(FileName::Segment(1), offset as u64).unwrap();
-    assert!(!store.request_graph(&feed.id));
-    assert_eq!(store.run_until_idle().unwrap(), [StoreEvent::Loaded { tangle: feed.id }]);
-    assert!(store.request_graph(&feed.id));
-    assert!(matches!(store.get_graph(&feed.id), Err(StoreError::Damaged { .. })));
+fn opening_that_meets_a_damaged_record_repairs_the_log() {
+    let feed = Feed::new(1, 30, 10);
+    let disk = write_feed(&feed, 20);
+    let mut store = open_cold_store(&disk);
+    corrupt_bytes(&disk, &feed.posts[10].id().0);
+    assert!(is_parked(&mut store, feed.id));
+    let tangle = feed.id;
+    assert_eq!(store.run_until_idle().unwrap()[..2], [StoreEvent::Loaded { tangle }, StoreEvent::Damaged { tangle }]);
+}
+
+#[test]
+fn lost_or_damaged_pages_are_rebuilt_in_jobs_and_cost_no_post() {
+    let feed = Feed::new(1, 20_000, 10);
+    let damaged_disk = write_feed(&feed, 20_000);
+    let disk_without_pages = copy_without_index(&damaged_disk);
+    for name in damaged_disk.list_files().unwrap().into_iter().filter(|name| matches!(name, FileName::Run(..))) {
+        let offset =
+            damaged_disk.read_to_end(name, 0).unwrap().windows(32).position(|bytes| bytes == feed.posts[19_990].id().0);
+        offset.into_iter().for_each(|offset| damaged_disk.corrupt_byte(name, offset as u64).unwrap());
+    }
+    for (disk, expected_count) in [(damaged_disk, 1), (disk_without_pages, 0)] {
+        let mut store = open_cold_store(&disk);
+        store.submit(feed.id, feed.get_posts(19_999..), SOURCE).unwrap();
+        let events = store.run_until_idle().unwrap();
+        assert!(!events.contains(&StoreEvent::Damaged { tangle: feed.id }));
+        assert_eq!(
+            list_reports(events).iter().map(|report| (report.accepted_count, report.duplicate_count)).next(),
+            Some((3, 1))
+        );
+        let statistics = store.get_statistics();
+        assert_eq!((statistics.rebuilt_graph_count, statistics.blocking_read_count), (expected_count, 0));
+        assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
+    }
+}
+
+#[test]
+fn a_failed_page_read_refuses_a_post_and_never_holds_it() {
+    let feed = Feed::new(1, 3000, 10);
+    let (disk, post) = (write_feed(&feed, 3000), Post::from(feed.sign_content(vec![feed.posts[100].id()], Vec::new())));
+    let mut store = open_cold_store(&disk);
+    read_with_parking(&mut store, |store| store.read_graph(&feed.id, Graph::len)).unwrap();
+    disk.set_failing_reads(0..1_000_000);
+    let report = ingest_posts(&mut store, feed.id, vec![post.clone()]);
+    assert!(report.read_error.is_some() && (report.refused_count, report.held_count) == (1, 0), "{report:?}");
+    disk.clear_read_errors();
+    assert_eq!(ingest_posts(&mut store, feed.id, vec![post]).accepted_count, 1);
+}
+
+#[test]
+fn key_notices_do_not_stay_in_memory() {
+    let (feed, disk) = (Feed::new(1, 0, 0), create_disk());
+    let (mut store, mut parent) = (open_store(&disk), feed.id);
+    ingest_posts(&mut store, feed.id, feed.get_posts(..));
+    for _ in 0..200 {
+        let create_notice = |_| {
+            let header = tangle_core::Header { kind: tangle_core::Kind::KeyNotice, ..feed.build_header(vec![parent]) };
+            let notice = Post::new(header, bytes::Bytes::new(), tangle_core::Signature([0; 64])).unwrap();
+            parent = notice.id();
+            tangle_core::VerifiedPost::from_trusted_storage(notice)
+        };
+        store.insert_verified(feed.id, (0..1000).map(create_notice).collect(), SOURCE).unwrap();
+        store.run_until_idle().unwrap();
+        assert!(store.get_statistics().graph_memory_bytes <= 12 << 20);
+    }
+    store.close().unwrap();
+    let mut store = open_store(&disk);
+    assert_eq!(
+        ingest_posts(&mut store, feed.id, vec![feed.sign_content(vec![parent], Vec::new()).into()]).accepted_count,
+        1
+    );
+    assert!(store.get_statistics().graph_memory_bytes < 1 << 20, "{:?}", store.get_statistics());
 }

@@ -100,7 +100,7 @@ fn diverged_ends_converge_without_loading_a_graph_outside_a_job() {
         let ends = [&mut pair.opener, &mut pair.acceptor];
         ends[sender].run_until_idle();
         std::mem::take(&mut ends[sender].io.frames).into_iter().for_each(|frame| ends[receiver].receive_frame(frame));
-        assert!(ends[receiver].engine.get_store().is_slow_to_load(&feed));
+        assert!(!ends[receiver].engine.get_store().is_graph_open(&feed));
     }
     pair.run_until_idle();
     assert_converged(&mut pair, feed);
@@ -119,7 +119,7 @@ fn an_upload_on_an_idle_proxied_channel_waits_for_the_evicted_graph() {
     let channel = connect(&mut pair, feed);
     (0..8).for_each(|_| _ = owner.create_feed(&mut pair.acceptor));
     pair.run_until_idle();
-    assert!(pair.acceptor.engine.get_store().is_slow_to_load(&feed));
+    assert!(!pair.acceptor.engine.get_store().is_graph_open(&feed));
     writer.publish(&mut pair.opener, feed, 1);
     pair.run_until_idle();
     assert!(pair.opener.engine.is_delivered(channel));

@@ -95,7 +95,12 @@ impl Person {
         feed: TangleId,
         action: impl FnOnce(&mut Composer, &Graph) -> Composition,
     ) -> Vec<VerifiedPost> {
-        let posts = action(&mut self.create_composer(), get_graph(end, feed)).posts;
+        let posts = end
+            .engine
+            .get_store_mut()
+            .read_uncommitted_graph(&feed, |graph| action(&mut self.create_composer(), graph))
+            .unwrap()
+            .posts;
         insert_posts(end, feed, posts.clone());
         posts
     }
@@ -148,8 +153,8 @@ pub fn insert_posts(end: &mut End, feed: TangleId, posts: Vec<VerifiedPost>) {
     end.run_until_idle();
 }
 
-pub fn get_graph(end: &mut End, feed: TangleId) -> &Graph {
-    end.engine.get_store_mut().get_graph(&feed).unwrap().unwrap()
+pub fn get_graph(end: &mut End, feed: TangleId) -> Graph {
+    end.engine.get_store_mut().read_uncommitted_graph(&feed, Graph::clone).unwrap()
 }
 
 pub fn get_count(end: &End, feed: TangleId) -> u32 {

@@ -137,6 +137,7 @@ impl Transport {
             Lane::Compute => self.options.compute_job_time.clone(),
             Lane::Disk => self.options.disk_job_time.clone(),
             Lane::Maintenance => return self.maintenance_rng.random_range(self.options.disk_job_time.clone()),
+            Lane::Read => return self.maintenance_rng.random_range(self.options.compute_job_time.clone()),
         })
     }
 

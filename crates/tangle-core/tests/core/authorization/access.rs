@@ -54,10 +54,9 @@ fn a_public_feed_is_closed_only_to_a_key_whose_revocation_it_links() {
     peer.revoke_key(&owner.phone, &owner.laptop);
     peer.post(&owner.phone, Kind::Content).unwrap();
 
-    let (feed, readers) = (&peer.feed, peer.feed.create_reader_set());
+    let feed = &peer.feed;
     let accesses = principals.each_ref().map(|principal| feed.get_read_access(principal));
     assert_eq!(accesses, [ReadAccess::None, ReadAccess::Full, ReadAccess::Full]);
-    assert_eq!(principals.map(|principal| readers.has_full_access(&feed.tangle(), &principal)), [false, true, true]);
 }
 
 #[test]

@@ -22,11 +22,11 @@ struct ColdSource {
 }
 
 impl PageSource for ColdSource {
-    fn read_page(&self, key: PageKey, must_wait: bool) -> io::Result<Bytes> {
+    fn read_page(&self, key: PageKey, must_wait: bool) -> io::Result<Option<Bytes>> {
         assert!(!must_wait, "{key:?} is read during a change");
         match self.requested.lock().unwrap().insert(key) {
             true => Err(io::ErrorKind::WouldBlock.into()),
-            false => Ok(self.pages.lock().unwrap()[&key].clone()),
+            false => Ok(self.pages.lock().unwrap().get(&key).cloned()),
         }
     }
 }
@@ -48,7 +48,7 @@ struct PagedGraph {
 impl PagedGraph {
     fn new(tangle: TangleId) -> Self {
         let source = Arc::new(ColdSource::default());
-        Self { graph: Graph::with_source(tangle, source.clone()), source }
+        Self { graph: Graph::new(tangle).with_source(source.clone()), source }
     }
 
     fn from_peer(peer: &Peer) -> Self {

@@ -1,0 +1,285 @@
+//! Keeps the open graphs within their memory budget: writes their changes, evicts their pages and closes them.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tangle_core::{Graph, PageKey, TangleId, catch_page_fault};
+
+use super::Store;
+use super::held::StoredCounts;
+use super::loading::ReadName;
+use super::page_source::{RowPages, create_row_key};
+use crate::limits::MAX_UNWRITTEN_GRAPH_BYTES;
+
+/// The most recently used graphs stay open whatever their size, so that many held posts are not read on every use.
+const MIN_OPEN_GRAPHS: usize = 4;
+const READS_PER_MEASUREMENT: u32 = 16;
+/// After a load, its graph keeps its pages for this many turns, so that the parked operations can be repeated first.
+const RETRY_TURN_COUNT: u64 = 32;
+/// A graph that keeps loading pages evicts those that it did not use during this many loads.
+const LOADS_PER_EVICTION: u32 = 4;
+/// Bounds the time of one turn.
+const MAX_CLOSED_GRAPHS_PER_TURN: usize = 8;
+/// Replaying fewer entries at the next opening costs less than writing their pages.
+const MIN_WRITTEN_ENTRIES: u32 = 2;
+
+pub(super) struct LoadedGraph {
+    pub graph: Graph,
+    pub pages: Arc<RowPages>,
+    pub stored_counts: StoredCounts,
+    /// Whether the changes are due to be written, and wait for pages.
+    pub is_write_pending: bool,
+    /// The read that the last job has made. It may wait when it is repeated, so that it cannot be parked for ever.
+    pub prefetched_read: Option<ReadName>,
+    /// The commits with entries that are in no page. Each is a record that the next opening would have to read.
+    unwritten_commit_count: u32,
+    pub last_use: u64,
+    /// The reads since `resident_bytes` was measured.
+    read_count: u32,
+    /// The memory that only closing the graph or writing its changes frees.
+    resident_bytes: usize,
+    page_bytes: usize,
+    is_in_clock: bool,
+    load_count: u32,
+    /// The last turn in which the graph is exempt from eviction.
+    retry_turn: u64,
+}
+
+impl LoadedGraph {
+    pub fn new(graph: Graph, pages: Arc<RowPages>, stored_counts: StoredCounts) -> Self {
+        Self {
+            unwritten_commit_count: graph.len() - graph.get_stored_count(),
+            graph,
+            pages,
+            stored_counts,
+            is_write_pending: false,
+            prefetched_read: None,
+            last_use: 0,
+            read_count: 0,
+            resident_bytes: 0,
+            page_bytes: 0,
+            is_in_clock: false,
+            load_count: 0,
+            retry_turn: 0,
+        }
+    }
+
+    fn is_write_due(&self, max_replayed_records: u32) -> bool {
+        let is_large = self.unwritten_commit_count >= max_replayed_records
+            || self.graph.estimate_changed_bytes() >= MAX_UNWRITTEN_GRAPH_BYTES;
+        // Each write includes all heads, of which four are as large as an entry.
+        is_large && !self.is_write_pending && 4 * self.get_unwritten_count() as usize >= self.graph.get_head_count()
+    }
+
+    fn get_unwritten_count(&self) -> u32 {
+        self.graph.len() - self.graph.get_stored_count()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct GraphCache {
+    pub tangles: BTreeSet<TangleId>,
+    pub is_parking: bool,
+    resident_bytes: usize,
+    page_bytes: usize,
+    /// The graphs with cached pages, in the order in which the clock algorithm visits them.
+    clock: VecDeque<TangleId>,
+    /// The least recently used graphs at some earlier time, each with its last use then. The oldest is last.
+    closing_candidates: Vec<(u64, TangleId)>,
+    /// The graphs that got posts in this turn.
+    changed_tangles: BTreeSet<TangleId>,
+    pub use_count: u64,
+    turn: u64,
+}
+
+impl GraphCache {
+    pub fn get_memory_bytes(&self) -> usize {
+        self.resident_bytes + self.page_bytes
+    }
+
+    pub fn add_graph(&mut self, loaded: &mut LoadedGraph) {
+        self.tangles.insert(loaded.graph.tangle());
+        self.record_read(loaded);
+        self.record_append(loaded, false);
+    }
+
+    /// Records a use of `loaded` that can grow only its caches. Measuring a graph reads dozens of cache lines.
+    pub fn record_read(&mut self, loaded: &mut LoadedGraph) {
+        self.use_count += 1;
+        loaded.last_use = self.use_count;
+        loaded.read_count += 1;
+        if loaded.read_count >= READS_PER_MEASUREMENT { self.measure_graph(loaded) } else { self.measure_pages(loaded) }
+    }
+
+    fn measure_graph(&mut self, loaded: &mut LoadedGraph) {
+        self.measure_pages(loaded);
+        self.resident_bytes -= loaded.resident_bytes;
+        (loaded.resident_bytes, loaded.read_count) = (loaded.graph.estimate_memory_bytes() - loaded.page_bytes, 0);
+        self.resident_bytes += loaded.resident_bytes;
+    }
+
+    fn measure_pages(&mut self, loaded: &mut LoadedGraph) {
+        self.page_bytes -= std::mem::replace(&mut loaded.page_bytes, loaded.graph.get_cached_page_bytes());
+        self.page_bytes += loaded.page_bytes;
+        if loaded.page_bytes > 0 && !std::mem::replace(&mut loaded.is_in_clock, true) {
+            self.clock.push_back(loaded.graph.tangle());
+        }
+    }
+
+    /// Records that `loaded` got posts. With `starts_commit`, they are its first entries in the open commit.
+    pub fn record_append(&mut self, loaded: &mut LoadedGraph, starts_commit: bool) {
+        loaded.unwritten_commit_count += u32::from(starts_commit);
+        self.changed_tangles.insert(loaded.graph.tangle());
+    }
+
+    /// Records that a job has read something that operations on `loaded` wait for.
+    pub fn record_load(&mut self, loaded: &mut LoadedGraph, has_callers: bool, budget: usize) {
+        if has_callers {
+            loaded.retry_turn = self.turn + RETRY_TURN_COUNT;
+        }
+        loaded.load_count += 1;
+        if loaded.load_count.is_multiple_of(LOADS_PER_EVICTION) && self.has_excess_pages(budget) {
+            loaded.graph.evict_unused_pages();
+            self.measure_pages(loaded);
+        }
+    }
+
+    fn has_excess_pages(&self, budget: usize) -> bool {
+        self.page_bytes > budget - self.resident_bytes.min(budget / 2)
+    }
+}
+
+impl Store {
+    /// Ends a turn: the calls between two times that the owner took all jobs.
+    pub(super) fn maintain_graphs(&mut self) {
+        self.graph_cache.turn += 1;
+        self.discard_damaged_pages();
+        while let Some(tangle) = self.graph_cache.changed_tangles.pop_first() {
+            let Some(loaded) = self.tangles.get_mut(&tangle).and_then(|state| state.loaded.as_mut()) else { continue };
+            self.graph_cache.measure_graph(loaded);
+            if loaded.is_write_due(self.options.max_replayed_records) {
+                self.write_graph(&tangle, false);
+            }
+        }
+        self.close_graphs();
+        self.evict_pages();
+    }
+
+    /// Moves the changes of an open graph into its rows. Unless `may_wait`, that may have to follow a load.
+    pub(super) fn write_graph(&mut self, tangle: &TangleId, may_wait: bool) {
+        if !self.contains_tangle(tangle) || self.is_damaged(tangle) {
+            return;
+        }
+        let result = self.access_graph(tangle, may_wait, |graph| catch_page_fault(|| graph.take_changed_pages()));
+        // After an error, the changes stay in memory until the next write is due.
+        let is_pending = matches!(result, Ok(None)) && self.start_page_load(tangle).is_ok();
+        let Some(loaded) = self.tangles.get_mut(tangle).and_then(|state| state.loaded.as_mut()) else { return };
+        loaded.is_write_pending = is_pending;
+        if let Ok(Some(pages)) = result {
+            loaded.unwritten_commit_count = 0;
+            self.graph_cache.measure_graph(loaded);
+            let (source, entry_count) = (loaded.pages.clone(), loaded.graph.len());
+            self.put_pages(tangle, &source, entry_count, pages);
+        }
+    }
+
+    pub(super) fn put_pages(
+        &mut self,
+        tangle: &TangleId,
+        source: &RowPages,
+        entry_count: u32,
+        pages: Vec<(PageKey, Bytes)>,
+    ) {
+        self.put_rows(tangle, entry_count, pages.into_iter().map(|(key, page)| (create_row_key(key), Some(page))));
+        source.record_write(self.get_row_reader(tangle));
+    }
+
+    /// Tells whether a graph should be written before it is closed. A short log is only ever replayed.
+    fn is_worth_writing(&self, tangle: &TangleId) -> bool {
+        self.get_loaded(tangle).is_some_and(|loaded| {
+            loaded.graph.len() >= self.options.max_replayed_records
+                && loaded.get_unwritten_count() >= MIN_WRITTEN_ENTRIES
+        })
+    }
+
+    /// Writes the open graphs, so that the next start replays few entries.
+    pub(super) fn write_all_graphs(&mut self) {
+        for tangle in self.graph_cache.tangles.clone() {
+            if self.is_worth_writing(&tangle) {
+                self.write_graph(&tangle, true);
+                self.evict_pages();
+            }
+        }
+    }
+
+    fn has_parked_operations(&self, tangle: &TangleId) -> bool {
+        self.loads.is_loading(tangle)
+            || self.get_loaded(tangle).is_some_and(|loaded| loaded.retry_turn >= self.graph_cache.turn)
+    }
+
+    /// Closes the least recently used graphs while they take more than half of the budget without their pages.
+    pub(super) fn close_graphs(&mut self) {
+        self.close_candidates();
+        if self.has_excess_graphs() && self.graph_cache.closing_candidates.is_empty() {
+            let get_last_use = |tangle: &TangleId| Some((self.get_loaded(tangle)?.last_use, *tangle));
+            let mut candidates: Vec<_> = self.graph_cache.tangles.iter().filter_map(get_last_use).collect();
+            candidates.sort_unstable_by(|left, right| right.cmp(left));
+            let kept_count = (candidates.len() / 4).max(MIN_OPEN_GRAPHS).min(candidates.len());
+            self.graph_cache.closing_candidates = candidates.split_off(kept_count);
+            self.close_candidates();
+        }
+    }
+
+    fn has_excess_graphs(&self) -> bool {
+        self.graph_cache.resident_bytes > self.options.max_graph_memory_bytes / 2
+    }
+
+    fn close_candidates(&mut self) {
+        for _ in 0..MAX_CLOSED_GRAPHS_PER_TURN {
+            let has_excess = self.has_excess_graphs();
+            let Some((last_use, tangle)) = self.graph_cache.closing_candidates.pop_if(|_| has_excess) else { return };
+            if self.get_loaded(&tangle).is_none_or(|loaded| loaded.last_use != last_use)
+                || self.has_parked_operations(&tangle)
+            {
+                continue;
+            }
+            if self.is_worth_writing(&tangle) {
+                self.write_graph(&tangle, false);
+            }
+            if self.is_settled(&self.tangles[&tangle]) && !self.is_damaged(&tangle) && !self.loads.is_loading(&tangle) {
+                self.refresh_checkpoint(&tangle);
+                self.unload_graph(&tangle);
+            }
+        }
+    }
+
+    /// Evicts pages by the clock algorithm while they exceed the rest of the budget.
+    fn evict_pages(&mut self) {
+        for _ in 0..2 * self.graph_cache.clock.len() {
+            let has_excess = self.graph_cache.has_excess_pages(self.options.max_graph_memory_bytes);
+            let Some(tangle) = self.graph_cache.clock.pop_front_if(|_| has_excess) else { return };
+            let is_exempt = self.has_parked_operations(&tangle);
+            let Some(loaded) = self.tangles.get_mut(&tangle).and_then(|state| state.loaded.as_mut()) else { continue };
+            if !is_exempt {
+                loaded.graph.evict_unused_pages();
+                loaded.pages.discard_fetched_pages();
+            }
+            loaded.is_in_clock = false;
+            self.graph_cache.measure_pages(loaded);
+        }
+    }
+
+    pub(super) fn unload_graph(&mut self, tangle: &TangleId) {
+        self.loads.cancel_opening(tangle);
+        let Some(loaded) = self.tangles.get_mut(tangle).and_then(|state| state.loaded.take()) else { return };
+        loaded.pages.close();
+        let cache = &mut self.graph_cache;
+        cache.resident_bytes -= loaded.resident_bytes;
+        cache.page_bytes -= loaded.page_bytes;
+        cache.tangles.remove(tangle);
+        if loaded.is_in_clock {
+            cache.clock.retain(|other| other != tangle);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Keeps a graph's pages in its tangle's rows, and decides whether a read may wait for the disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use tangle_core::{PageKey, PageSource};
+
+use crate::limits::MAX_READ_AHEAD_PAGES;
+use crate::{RowKey, RowReader};
+
+/// The value of `RowPages::read_budget` while reads may wait.
+const UNLIMITED: u32 = u32::MAX;
+
+pub(super) fn create_row_key(key: PageKey) -> RowKey {
+    [key.table].into_iter().chain(key.number.to_be_bytes()).collect()
+}
+
+pub(crate) struct RowPages {
+    /// The pages that the present call may still read from the operating system's cache.
+    read_budget: AtomicU32,
+    /// The reads that waited for the disk since `take_wait_count`.
+    wait_count: AtomicU32,
+    max_inline_reads: u32,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// `None` once another graph may change the rows.
+    reader: Option<RowReader>,
+    /// Counts the writes, so that a job does not deliver a page that has changed since.
+    write_count: u64,
+    missed_keys: BTreeSet<PageKey>,
+    /// What the last job has read. The retry thus advances even if the operating system caches nothing.
+    fetched_pages: BTreeMap<PageKey, Option<Bytes>>,
+    /// By table: the pages around its last single miss that were fetched.
+    fetched_ranges: BTreeMap<u8, Range<u32>>,
+}
+
+impl RowPages {
+    pub fn new(reader: RowReader, max_inline_reads: u32) -> Self {
+        let state = Mutex::new(State { reader: Some(reader), ..State::default() });
+        Self { read_budget: AtomicU32::new(UNLIMITED), wait_count: AtomicU32::new(0), max_inline_reads, state }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Starts a call. Unless `may_wait`, its reads fail when they need the disk or become too many.
+    pub fn start_call(&self, may_wait: bool) {
+        self.read_budget.store(if may_wait { UNLIMITED } else { self.max_inline_reads }, Relaxed);
+    }
+
+    pub fn take_wait_count(&self) -> u32 {
+        if self.wait_count.load(Relaxed) == 0 { 0 } else { self.wait_count.swap(0, Relaxed) }
+    }
+
+    /// Must follow each write of the graph's pages, with a `reader` that sees them.
+    pub fn record_write(&self, reader: RowReader) {
+        let mut state = self.lock_state();
+        *state = State { reader: Some(reader), write_count: state.write_count + 1, ..State::default() };
+    }
+
+    /// Makes every later read fail. A job that still has the graph then cannot mix its pages with newer ones.
+    pub fn close(&self) {
+        self.lock_state().reader = None;
+    }
+
+    pub fn discard_fetched_pages(&self) {
+        let mut state = self.lock_state();
+        (state.fetched_pages, state.fetched_ranges, state.missed_keys) = Default::default();
+    }
+
+    /// Reads the pages that calls have missed, waiting for the disk.
+    pub fn fetch_missed_pages(&self) -> io::Result<()> {
+        let mut state = self.lock_state();
+        let (keys, write_count) = (state.take_keys_to_fetch(), state.write_count);
+        let Some(reader) = state.reader.clone() else { return Ok(()) };
+        drop(state);
+        let read_page = |key| Ok((key, reader.get_row(&create_row_key(key))?));
+        let pages = keys.into_iter().map(read_page).collect::<io::Result<_>>()?;
+        let mut state = self.lock_state();
+        if state.write_count == write_count {
+            state.fetched_pages = pages;
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    /// Returns the missed pages. A miss just beyond the previous ones is a scan, whose read-ahead doubles each time.
+    fn take_keys_to_fetch(&mut self) -> BTreeSet<PageKey> {
+        let mut keys = std::mem::take(&mut self.missed_keys);
+        if let Some(&PageKey { table, number }) = keys.first().filter(|_| keys.len() == 1) {
+            let range = self.fetched_ranges.entry(table).or_default();
+            let length = (2 * range.len() as u32).clamp(1, MAX_READ_AHEAD_PAGES);
+            let is_near = |gap: Option<u32>| gap.is_some_and(|gap| gap < length);
+            *range = if is_near(number.checked_sub(range.end)) {
+                number..number + length
+            } else if is_near(range.start.checked_sub(number + 1)) {
+                (number + 1).saturating_sub(length)..number + 1
+            } else {
+                number..number + 1
+            };
+            keys.extend(range.clone().map(|number| PageKey { table, number }));
+        }
+        keys
+    }
+}
+
+impl PageSource for RowPages {
+    fn read_page(&self, key: PageKey, must_wait: bool) -> io::Result<Option<Bytes>> {
+        let get_reader = || self.lock_state().reader.clone().ok_or_else(|| io::Error::other("the graph is closed"));
+        if let Some(page) = self.lock_state().fetched_pages.remove(&key) {
+            return Ok(page);
+        }
+        let (row_key, budget) = (create_row_key(key), self.read_budget.load(Relaxed));
+        let mut result = Err(io::ErrorKind::WouldBlock.into());
+        if budget > 0 {
+            self.read_budget.store(budget - u32::from(budget != UNLIMITED), Relaxed);
+            result = get_reader()?.without_blocking().get_row(&row_key);
+        }
+        if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+            if must_wait || budget == UNLIMITED {
+                self.wait_count.fetch_add(1, Relaxed);
+                result = get_reader()?.get_row(&row_key);
+            } else {
+                self.lock_state().missed_keys.insert(key);
+            }
+        }
+        get_reader().and(result)
+    }
+}
