@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use tangle_core::limits::MAX_CLEAR_BODY_BYTES;
 use tangle_core::{IdentityId, KeyLevel, Kind, Post, PublicKey, ReadAccess, TangleId};
 use tangle_store::{Store, StoreError};
 use tangle_sync::{Reader, Refusal, RefusalCode, Time, Upload};
@@ -80,21 +79,21 @@ impl Admission {
         tangle: &TangleId,
         range: Range<u32>,
     ) -> Result<(), StoreError> {
-        let (granted, has_key_revocation) = store.read_graph(tangle, |graph| {
-            let (mut granted, mut has_key_revocation) = (Vec::new(), false);
+        let (grants, has_key_revocation) = store.read_graph(tangle, |graph| {
+            let (mut grants, mut has_key_revocation) = (Vec::new(), false);
             for post in graph.iterate_control_posts(range.start..range.end.min(graph.len())) {
                 match post.kind() {
-                    Kind::Grant { identities, .. } => granted.extend_from_slice(identities),
+                    Kind::Grant { .. } => grants.push(post.clone()),
                     Kind::RevokeKey { .. } => has_key_revocation |= post.tangle() == *tangle,
                     _ => {}
                 }
             }
-            (granted, has_key_revocation)
+            (grants, has_key_revocation)
         })?;
         if has_key_revocation {
             self.storage_quota.release_revoked_keys(store, policy.1.identity_storage_bytes, tangle)?;
         }
-        if granted.is_empty() { Ok(()) } else { self.grace_periods.handle_grant(store, policy, tangle, &granted) }
+        if grants.is_empty() { Ok(()) } else { self.grace_periods.handle_grant(store, policy, tangle, &grants) }
     }
 
     pub(super) fn handle_tick(&mut self, store: &mut Store, policy: Policy) {
@@ -144,8 +143,10 @@ impl Admission {
         if !admitted.is_empty() {
             store.submit(*tangle, admitted, HOME_SOURCE).map_err(convert_store_error)?;
         }
+        // A refusal ends the channel's uploads, so other people's posts are only left out.
+        let has_own_posts = refused.iter().any(|post| post.identity() == uploader.identity);
         upload.posts.append(refused);
-        if self.evidence.defer_posts(&uploader.key, upload) {
+        if self.evidence.defer_posts(&uploader.key, upload) || !has_own_posts {
             return Ok(());
         }
         let reason = format!(
@@ -167,9 +168,7 @@ impl Admission {
             UploadSize::measure(graph, &uploader.identity, upload.posts)
         });
         let size = size.map_err(convert_store_error)?;
-        let is_bare_revocation = |post: &Post| post.kind().is_revocation() && post.body().len() <= MAX_CLEAR_BODY_BYTES;
-        let is_revocation_upload = (upload.is_revocation_upload || upload.posts.iter().all(is_bare_revocation))
-            && upload.uploader.may_revoke();
+        let is_revocation_upload = upload.is_revocation_upload && upload.uploader.may_revoke();
         let charge =
             self.daily_quotas.prepare_charge(now.monotonic, (upload.tangle, uploader), &size, is_revocation_upload)?;
         if !is_revocation_upload {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tangle_core::{IdentityId, Post, PublicKey, TangleId, WriteStatus};
+use tangle_core::{Graph, IdentityId, Kind, Post, PublicKey, Role, TangleId, VerifiedPost, WriteStatus};
 use tangle_store::{Store, StoreError};
 
 use super::admission::Policy;
@@ -123,14 +123,14 @@ impl GracePeriods {
         });
     }
 
-    /// Forgets the periods of the keys that a grant to `identities` lets write again, so that a later revocation starts
+    /// Forgets the periods of the keys that `grants` let write again, so that a later revocation starts
     /// new ones.
     pub fn handle_grant(
         &mut self,
         store: &mut Store,
         policy: Policy,
         tangle: &TangleId,
-        identities: &[IdentityId],
+        grants: &[VerifiedPost],
     ) -> Result<(), StoreError> {
         let prefix = [PREFIX, &tangle.0].concat();
         let periods = store.list_values(&prefix).into_iter();
@@ -139,7 +139,7 @@ impl GracePeriods {
         let keys: Vec<_> =
             resettable.filter_map(|(name, _)| name[prefix.len()..].try_into().ok().map(PublicKey)).collect();
         for key in keys {
-            if store.read_graph(tangle, |graph| identities.iter().any(|identity| graph.can_write(identity, &key)))? {
+            if store.read_graph(tangle, |graph| grants.iter().any(|grant| is_readmitted(graph, grant, &key)))? {
                 let name = [&prefix[..], &key.0].concat();
                 store.delete_value(&name);
                 self.running.remove(&name);
@@ -147,4 +147,16 @@ impl GracePeriods {
         }
         Ok(())
     }
+}
+
+/// The next removal may have arrived already. The grant then counts only if its author is still an admin, since revoked
+/// admins could otherwise renew each other's periods for ever.
+fn is_readmitted(graph: &Graph, grant: &Post, key: &PublicKey) -> bool {
+    let Kind::Grant { identities, role: Role::Writer | Role::Admin } = grant.kind() else { return false };
+    let is_by_admin = graph.get_role(&grant.identity()) >= Some(Role::Admin)
+        && graph.can_write(&grant.identity(), &grant.header().key);
+    identities.iter().any(|identity| {
+        graph.can_write(identity, key)
+            || is_by_admin && graph.list_keys(identity).iter().any(|info| info.key == *key && info.revoked_by.is_none())
+    })
 }

@@ -117,6 +117,60 @@ fn check_recovery_without_a_network(arguments: &[&str], has_warning: bool) -> Re
 }
 
 #[test]
+fn recovery_lists_the_devices_and_apps_that_it_revokes() -> Result<()> {
+    let fixture = FeedFixture::start(3)?;
+    let FeedFixture { harness, network, phone, laptop, .. } = &fixture;
+    phone.run_json(&["app", "add", "weather-bot", "--feed", "Garden"])?;
+    fixture.wait_until_saved()?;
+    let recovered = harness.create_device("new phone");
+    let recover = |kept_key| {
+        let invocation =
+            recovered.create_invocation(&["init", "--recover", "--network", &network.ticket, "--keep", kept_key]);
+        harness.run_command(invocation.with_stdin(phone.account.recovery_phrase.as_deref().unwrap()))
+    };
+    assert_contains(&recover("weather-bot")?.stderr, "cannot be kept without the device");
+    let output = recover(&laptop.account.key)?.into_stdout()?;
+    assert_contains(&output, &format!("{}  manage", &phone.account.key[..10]));
+    assert_contains(&output, "weather-bot");
+    assert!(!output.contains(&laptop.account.key[..10]), "{output}");
+    Ok(())
+}
+
+/// ```text
+/// root ─┬─ add(stolen) ────┬─ revoke(first)      the thief has seen `add(first)`, but not its own revocation
+///       └─ add(first) ─────┘
+/// ```
+#[test]
+fn recovery_without_a_network_is_incomplete_until_it_is_repeated_in_place() -> Result<()> {
+    let fixture = FeedFixture::start(3)?;
+    let FeedFixture { harness, network, phone: stolen, feed, .. } = &fixture;
+    let phrase = stolen.account.recovery_phrase.as_deref().unwrap();
+    let mut recovered = harness.create_device("new phone");
+    recovered.init(&["--recover"], phrase)?;
+    let first_key = recovered.account.key.clone();
+    recovered.run_json(&["feed", "create", "Notes"])?;
+    recovered.run_json(&["post", "Notes", "written meanwhile"])?;
+    assert_contains(&recovered.run_command(&["status"])?.stdout, "recovery is incomplete");
+    let archive = harness.allocate_path("archive").display().to_string();
+    recovered.run_json(&["export", &archive])?;
+    stolen.run_json(&["import", &archive])?;
+    stolen.api.revoke_device(&first_key)?;
+
+    recovered.init(&["--recover", "--network", &network.ticket], phrase)?;
+    recovered.start()?;
+    recovered.api.publish_saved(feed, "I am back")?;
+    harness.wait_until_saved(&recovered, CONVERGENCE_TIMEOUT)?;
+    assert_eq!(recovered.api.list_posts("Notes")?.len(), 1);
+    assert!(!recovered.run_command(&["status"])?.stdout.contains("recovery is incomplete"));
+    let live_keys =
+        recovered.api.list_devices()?.into_iter().filter(|device| !device.is_revoked).map(|device| device.key);
+    assert_eq!(Vec::from_iter(live_keys), [recovered.account.key.clone()]);
+    recovered.process.terminate()?;
+    assert_contains(&recovered.init(&["--recover"], phrase).unwrap_err().to_string(), "already has an identity");
+    Ok(())
+}
+
+#[test]
 fn revocation_without_a_network_reaches_members_by_direct_sync() -> Result<()> {
     let harness = crate::support::create_harness()?;
     let (phone, member_phone) = (harness.start_person("Wu Lin", None)?, harness.start_person("Zhao Min", None)?);
@@ -164,6 +218,23 @@ fn revocation_without_a_current_home_reports_pending_notices_and_posts_them_late
     assert_contains(&event.data, &fixture.feed);
     assert_eq!(member_phone.api.get_post(&late_id)?["concurrent_with_revocation"], true);
     Ok(())
+}
+
+#[test]
+fn offline_revocations_report_what_is_exposed_and_no_success() -> Result<()> {
+    let fixture = FeedFixture::start(3)?;
+    let FeedFixture { harness, phone, laptop, .. } = &fixture;
+    phone.api.set_online(false)?;
+    let output = phone.run_command(&["feed", "revoke", "Garden", "Zhao Min"])?;
+    assert_contains(&output.stdout, "not in effect");
+    assert_contains(&output.stderr, "still have their former access to Garden");
+    assert_contains(&phone.run_command(&["device", "revoke", &laptop.account.key])?.stdout, "not in effect");
+    assert_contains(&phone.run_command(&["device", "notify"])?.stderr, "still works in 2 feeds");
+    assert_eq!(phone.run_command(&["status"])?.stdout.matches("warning:").count(), 2);
+    phone.api.set_online(true)?;
+    harness.wait_until("the warnings end", CONVERGENCE_TIMEOUT, || {
+        Ok(!phone.run_command(&["status"])?.stdout.contains("warning:"))
+    })
 }
 
 #[test]

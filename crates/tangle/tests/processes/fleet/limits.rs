@@ -5,7 +5,7 @@ use tangle_sync::{ChannelMessage, CloseReason, ControlMessage, Frame, Refusal};
 
 use super::{REPAIR_TIMEOUT, Scenario};
 use crate::modified_client::connection::Connection;
-use crate::modified_client::copy_credentials;
+use crate::modified_client::{copy_credentials, find_post, sign_child};
 use crate::support::assert_contains;
 
 impl Scenario {
@@ -103,6 +103,31 @@ fn uploads_past_a_rate_or_storage_limit_are_refused_and_kept() -> Result<()> {
         assert_eq!(scenario.wait_until_converged()?.len(), 300 * (index + 1));
     }
     Ok(())
+}
+
+/// All processes connect from the loopback address, as devices behind one NAT do.
+#[test]
+fn a_stranger_who_exhausts_the_address_limit_stops_neither_short_posts_nor_revocations() -> Result<()> {
+    let mut scenario = Scenario::start(3)?;
+    let laptop = scenario.fleet.harness.link_device("laptop", &scenario.owner, "standard")?;
+    let stranger = scenario.fleet.harness.start_person("stranger", Some(&scenario.fleet.network))?;
+    let feed = stranger.api.create_feed("Flood", false)?;
+    let template = stranger.api.publish_saved(&feed, &"x".repeat(60_000))?.id;
+    scenario.reconfigure_relays("[limits]\naddress_storage_bytes_per_day = 100000")?;
+    for relay in (0..3).map(|index| scenario.get_endpoint(index)) {
+        let (keys, feed) = (copy_credentials(&stranger, &relay)?, feed.parse().unwrap());
+        let mut connection = Connection::open(&relay, &keys);
+        let template = find_post(&connection.download(feed), &template).clone();
+        let posts = std::iter::successors(Some(template.clone()), |post| Some(sign_child(&template, post.id(), &keys)));
+        assert!(posts.take(10).any(|post| !connection.upload(feed, tangle_core::encode_posts(&[post]))));
+    }
+    let Scenario { owner, member, feed, .. } = &scenario;
+    owner.api.publish_saved(feed, "short")?;
+    owner.api.publish_batch(feed, &vec!["x".repeat(60_000); 5])?;
+    scenario.wait_for_reason(owner, "address exceeds the storage limit")?;
+    assert_eq!(owner.run_json(&["device", "revoke", &laptop.account.key])?["is_confirmed"], true);
+    assert_eq!(owner.run_json(&["feed", "revoke", feed, &member.account.identity])?["is_confirmed"], true);
+    scenario.wait_until("the member is removed", || Ok(member.api.get_feed(feed)?.role.is_none()))
 }
 
 #[test]
