@@ -101,6 +101,7 @@ impl GraphCache {
     pub fn add_graph(&mut self, loaded: &mut LoadedGraph) {
         self.tangles.insert(loaded.graph.tangle());
         self.record_read(loaded);
+        self.measure_graph(loaded);
         self.record_append(loaded, false);
     }
 
