@@ -5,6 +5,8 @@
 
 mod block;
 mod cache;
+#[cfg(test)]
+mod comparison;
 mod filter;
 mod manifest;
 mod memtable;
