@@ -5,8 +5,6 @@
 
 mod block;
 mod cache;
-#[cfg(test)]
-mod comparison;
 mod filter;
 mod manifest;
 mod memtable;
