@@ -161,29 +161,44 @@ impl From<tangle_device::ImportReport> for ImportResponse {
     }
 }
 
-impl From<tangle_device::FeedInvite> for Invite {
-    fn from(invite: tangle_device::FeedInvite) -> Self {
+impl<Ticket: Into<Option<String>>> From<tangle_device::FeedInvite<Ticket>> for Invite {
+    fn from(invite: tangle_device::FeedInvite<Ticket>) -> Self {
         Self {
             id: invite.id,
             feed: invite.feed.to_string(),
-            ticket: invite.ticket,
+            ticket: invite.ticket.into(),
+            issuer: invite.issuer.to_string(),
             role: invite.role.into(),
             use_count: invite.use_count,
             max_use_count: invite.max_use_count,
             expires_at: invite.expires_ms,
             is_withdrawn: invite.is_withdrawn,
+            state: match invite.state {
+                tangle_device::InviteState::Open => InviteState::Open,
+                tangle_device::InviteState::Expired => InviteState::Expired,
+                tangle_device::InviteState::UsedUp => InviteState::UsedUp,
+                tangle_device::InviteState::IssuerRevoked => InviteState::IssuerRevoked,
+                tangle_device::InviteState::Withdrawn => InviteState::Withdrawn,
+            },
         }
     }
 }
 
 impl From<tangle_device::JoinStatus> for Join {
     fn from(join: tangle_device::JoinStatus) -> Self {
-        let (state, detail) = match join.state {
+        let (state, reason) = match join.state {
             tangle_device::JoinState::Pending => (JoinState::Pending, None),
             tangle_device::JoinState::Joined { .. } => (JoinState::Joined, None),
             tangle_device::JoinState::Refused { reason } => (JoinState::Refused, Some(reason)),
         };
-        Self { feed: join.feed.to_string(), feed_name: join.feed_name, state, detail }
+        Self {
+            feed: join.feed.to_string(),
+            feed_name: join.feed_name,
+            state,
+            detail: reason.map(|reason| reason.to_string()),
+            cause: reason.map(|reason| tangle_device::Error::from(reason).get_cause().to_owned()),
+            relay_error: join.relay_error,
+        }
     }
 }
 

@@ -16,12 +16,12 @@ mod types;
 pub mod view;
 
 pub use contact::Contact;
-pub use error::{Error, ErrorKind, Result};
+pub use error::{Error, ErrorKind, InviteError, JoinRefusal, Result};
 pub use export_file::{ExportReader, ExportWriter};
-pub use handle::{Device, create_export_file, get_invite_network, parse_contacts};
+pub use handle::{Device, create_export_file, parse_contacts};
 pub use node::{
     AccessChange, AccessChangeId, AccessReport, AccessWarning, DeviceNode, ImportId, LinkGrant, LinkNode, Membership,
-    NodeOptions, RecoveredLog, Subjects, SyncId,
+    NodeOptions, RecoveredLog, Subjects, SyncId, get_invite_network,
 };
 pub use phrase::RecoveryPhrase;
 pub use types::*;

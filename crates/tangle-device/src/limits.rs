@@ -18,10 +18,12 @@ pub const MAX_LISTED_SUBJECTS: usize = 20;
 pub const MAX_PRESENTED_IDENTITY_POSTS: usize = 4096;
 /// Idempotency keys are remembered for this many of the most recent posts that were published with one.
 pub const MAX_IDEMPOTENT_POSTS: usize = 100_000;
-/// The most unexpired invites that a device has issued.
+/// The most open feed invites that a device has issued, and the most open device invites.
 pub const MAX_OPEN_INVITES: usize = 128;
 /// The most people that one feed invite admits.
 pub const MAX_INVITE_USES: u32 = 2000;
+/// The most bytes of requests to join that wait for this device's answer. Further ones stay in their mailboxes.
+pub const MAX_JOIN_REQUEST_QUEUE_BYTES: usize = 32 << 20;
 /// The longest lifetime of a feed invite.
 pub const MAX_INVITE_LIFETIME: Duration = Duration::from_secs(366 * 24 * 3600);
 /// The lifetime of a device invite.

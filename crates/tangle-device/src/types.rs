@@ -200,33 +200,47 @@ impl Default for InviteOptions {
     }
 }
 
-/// A feed invite that this device issued.
+/// An invite to a feed. In a list, `ticket` is optional, because only the issuing device has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FeedInvite {
+pub struct FeedInvite<Ticket = String> {
     /// Names the invite without revealing its code.
     pub id: String,
     /// The code to give to the newcomer.
-    pub ticket: String,
+    pub ticket: Ticket,
     pub feed: TangleId,
+    pub issuer: IdentityId,
     pub role: Role,
     pub expires_ms: u64,
     pub max_use_count: u32,
+    /// The people that it has admitted. Admins who cannot reach each other can together exceed `max_use_count`.
     pub use_count: u32,
     pub is_withdrawn: bool,
+    pub state: InviteState,
+}
+
+/// Whether an invite admits further people. Of several states that apply, the last one counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InviteState {
+    Open,
+    Expired,
+    UsedUp,
+    /// The key or the admin grant that issued it has been cancelled.
+    IssuerRevoked,
+    Withdrawn,
 }
 
 /// The progress of a request to join a feed with an invite.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "state", rename_all = "snake_case")]
 pub enum JoinState {
-    /// The inviter's device has not answered yet. The request is repeated, also after a restart.
+    /// No admin's device has answered yet. The request is repeated, also after a restart.
     Pending,
     Joined {
         role: Role,
     },
-    /// The invite was used up, withdrawn or expired, as `reason` says.
     Refused {
-        reason: String,
+        reason: crate::JoinRefusal,
     },
 }
 
@@ -238,6 +252,8 @@ pub struct JoinStatus {
     pub feed_name: String,
     #[serde(flatten)]
     pub state: JoinState,
+    /// Why no relay is reachable, if that holds up a pending request.
+    pub relay_error: Option<String>,
 }
 
 /// The result of an export.

@@ -34,7 +34,7 @@ pub async fn create_invite(
     Ok(Json(caller.device.invite_to_feed(caller.resolve_feed(&feed).await?, options).await?.into()))
 }
 
-/// Lists the invites to a feed that this device issued.
+/// Lists the invites to a feed: all for an admin, and otherwise the person's own.
 #[utoipa::path(
     get,
     path = "/v1/feeds/{feed}/invites",
@@ -58,7 +58,7 @@ pub async fn withdraw_invite(caller: Caller, Path((feed, id)): Path<(String, Str
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Follows an invite's feed and asks the inviter for the role. A refusal within `timeout_s` is a 409.
+/// Follows an invite's feed and asks its admins for the role. A refusal within `timeout_s` is a 409.
 #[utoipa::path(post, path = "/v1/joins", request_body = TicketRequest, responses((status = 200, body = Join)))]
 pub async fn join_feed(caller: Caller, JsonBody(request): JsonBody<TicketRequest>) -> ApiResult<Json<Join>> {
     Ok(Json(caller.device.join_feed(&request.ticket, request.get_timeout()).await?.into()))
@@ -68,6 +68,15 @@ pub async fn join_feed(caller: Caller, JsonBody(request): JsonBody<TicketRequest
 #[utoipa::path(get, path = "/v1/joins", responses((status = 200, body = JoinList)))]
 pub async fn list_joins(caller: Caller) -> ApiResult<Json<JoinList>> {
     Ok(Json(JoinList { joins: convert_all(caller.device.list_joins().await?) }))
+}
+
+/// Forgets a request to join that has ended, given its feed's ID.
+#[utoipa::path(delete, path = "/v1/joins/{feed}", params(("feed" = String, Path)), responses((status = 204)))]
+pub async fn dismiss_join(caller: Caller, Path(feed): Path<String>) -> ApiResult<StatusCode> {
+    let feed =
+        feed.parse().map_err(|error| ApiError::invalid_input(format!("`feed` is not the ID of a feed: {error}")))?;
+    caller.device.dismiss_join(feed).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Encodes a ticket as a QR code.

@@ -63,6 +63,7 @@ pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(invites::list_invites, invites::create_invite))
         .routes(routes!(invites::withdraw_invite))
         .routes(routes!(invites::list_joins, invites::join_feed))
+        .routes(routes!(invites::dismiss_join))
         .routes(routes!(invites::create_qr_code))
         .routes(routes!(devices::list_devices))
         .routes(routes!(devices::invite_device))

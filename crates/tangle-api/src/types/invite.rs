@@ -22,18 +22,35 @@ pub struct CreateInviteRequest {
     pub expires_in_s: Option<u64>,
 }
 
-/// An invite that this device issued. `DELETE /v1/feeds/{feed}/invites/{id}` withdraws it and returns 204.
+/// An invite to a feed. `DELETE /v1/feeds/{feed}/invites/{id}` withdraws it and returns 204.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Invite {
     pub id: String,
     pub feed: String,
-    pub ticket: String,
+    /// Only the issuing device has it.
+    pub ticket: Option<String>,
+    /// The identity of the admin who issued it.
+    pub issuer: String,
     pub role: Role,
+    /// The people that it has admitted. Admins who cannot reach each other can together exceed `max_use_count`.
     pub use_count: u32,
     pub max_use_count: u32,
     /// Unix milliseconds.
     pub expires_at: u64,
     pub is_withdrawn: bool,
+    pub state: InviteState,
+}
+
+/// Whether an invite admits further people.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum InviteState {
+    Open,
+    Expired,
+    UsedUp,
+    /// The key or the admin role that issued it has been revoked.
+    IssuerRevoked,
+    Withdrawn,
 }
 
 /// The response of `GET /v1/feeds/{feed}/invites`.
@@ -59,15 +76,18 @@ pub struct Join {
     pub feed: String,
     pub feed_name: String,
     pub state: JoinState,
-    /// Why the inviter refused.
+    /// Why the request was refused, as text and as a stable code such as `invite_expired`.
     pub detail: Option<String>,
+    pub cause: Option<String>,
+    /// Why no relay is reachable, if that holds up a pending request.
+    pub relay_error: Option<String>,
 }
 
 /// The progress of a request to join.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum JoinState {
-    /// The inviter's device has not answered yet.
+    /// No admin's device has answered yet.
     Pending,
     Joined,
     Refused,

@@ -19,8 +19,21 @@ impl Composer<'_> {
         subject_posts: &[VerifiedPost],
         body: Bytes,
     ) -> Result<Composition, ComposeError> {
+        self.compose_grant_after(feed, identities, role, subject_posts, body, &[])
+    }
+
+    /// Like [`Composer::compose_grant`], with the distinct entries `required_parents` in the grant's past.
+    pub fn compose_grant_after(
+        &mut self,
+        feed: &Graph,
+        identities: Vec<IdentityId>,
+        role: Role,
+        subject_posts: &[VerifiedPost],
+        body: Bytes,
+        required_parents: &[u32],
+    ) -> Result<Composition, ComposeError> {
         let subject_logs = build_identity_logs(identities.iter(), subject_posts);
-        self.compose_sequence(feed, draft_grant(feed, identities, role, body), &subject_logs, &[])
+        self.compose_sequence(feed, draft_grant(feed, identities, role, body), &subject_logs, required_parents)
     }
 
     /// Like [`Composer::compose_grant`], with as many posts as the roles and the limit on subjects require.

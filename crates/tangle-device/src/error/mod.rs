@@ -11,6 +11,7 @@ mod app;
 mod archive;
 mod disk;
 mod feed;
+mod invite;
 mod network;
 mod phrase;
 mod view;
@@ -25,6 +26,7 @@ pub use self::archive::ArchiveError;
 pub use self::definition::{ErrorKind, ErrorParameters};
 pub use self::disk::DiskError;
 pub use self::feed::FeedError;
+pub use self::invite::{InviteError, JoinRefusal};
 pub use self::network::NetworkError;
 pub use self::phrase::PhraseError;
 pub use self::view::ViewError;
@@ -100,6 +102,8 @@ macro_rules! combine_errors {
 combine_errors! {
     Access(AccessError),
     App(AppError),
+    Invite(InviteError),
+    Join(JoinRefusal),
     View(ViewError),
     Archive(ArchiveError),
     Disk(DiskError),

@@ -43,8 +43,13 @@ impl Device {
         self.call_and_commit(move |node, now| node.publish(now, feed, request)).await
     }
 
-    /// Issues an invite to `feed`. This device signs the grants, when it is online and sees the requests.
+    /// Issues an invite to `feed`. Any admin's device signs the grants, when it is online and sees the requests.
+    ///
+    /// When online, it first fetches the feed's revocations, the relays' time and the admins' device keys.
     pub async fn invite_to_feed(&self, feed: TangleId, options: InviteOptions) -> Result<FeedInvite> {
+        self.catch_up_on_feed(feed).await?;
+        let admins = self.call(move |node, now| node.look_up_admins(now, feed)).await?;
+        self.catch_up(move |node| admins.iter().all(|admin| node.is_tangle_synced(admin))).await?;
         let addresses = self.list_listen_addresses();
         self.call_and_commit(move |node, now| {
             node.set_listen_addresses(addresses);
@@ -53,31 +58,41 @@ impl Device {
         .await
     }
 
-    pub async fn list_feed_invites(&self, feed: TangleId) -> Result<Vec<FeedInvite>> {
-        self.call(move |node, _| node.list_feed_invites(feed)).await
+    /// Lists the invites of all admins. Only those of this device have their tickets.
+    pub async fn list_feed_invites(&self, feed: TangleId) -> Result<Vec<FeedInvite<Option<String>>>> {
+        self.call(move |node, now| node.list_feed_invites(now, feed)).await
     }
 
     /// Withdraws the invite with the ID or ticket `invite`.
     pub async fn withdraw_feed_invite(&self, feed: TangleId, invite: String) -> Result<()> {
-        self.call_and_commit(move |node, _| node.withdraw_feed_invite(feed, &invite)).await
+        self.catch_up_on_feed(feed).await?;
+        self.call_and_commit(move |node, now| node.withdraw_feed_invite(now, feed, &invite)).await
     }
 
     /// Adopts the invite's network if the device has none, follows its feed and asks for the role. Waits up to
-    /// `timeout` for the answer, and returns a refusal as [`Error::Conflict`].
+    /// `timeout` for the answer, and returns a refusal as [`Error::Join`].
     pub async fn join_feed(&self, ticket: &str, timeout: Duration) -> Result<JoinStatus> {
         let ticket = ticket.to_owned();
         let feed = self.call_and_commit(move |node, now| node.start_join(now, &ticket)).await?;
         let has_outcome =
             move |node: &mut DeviceNode| node.get_join(&feed).is_none_or(|join| join.state != JoinState::Pending);
         self.wait_while(timeout, |_| true, has_outcome).await?;
-        let join = self.call_and_commit(move |node, _| Ok(node.get_join(&feed))).await?;
-        match join.expect("a join is never deleted") {
-            JoinStatus { state: JoinState::Refused { reason }, .. } => Err(Error::Conflict(reason)),
-            join => Ok(join),
+        match self.call_and_commit(move |node, _| Ok(node.get_join(&feed))).await? {
+            Some(JoinStatus { state: JoinState::Refused { reason }, .. }) => Err(Error::Join(reason)),
+            join => join.ok_or(crate::InviteError::UnknownJoin { feed }.into()),
         }
+    }
+
+    /// Forgets the join of `feed`, which must have ended.
+    pub async fn dismiss_join(&self, feed: TangleId) -> Result<()> {
+        self.call_and_commit(move |node, _| node.dismiss_join(feed)).await
     }
 
     pub async fn list_joins(&self) -> Result<Vec<JoinStatus>> {
         self.call(|node, _| Ok(node.list_joins())).await
+    }
+
+    async fn catch_up_on_feed(&self, feed: TangleId) -> Result<()> {
+        self.catch_up(move |node| !node.is_feed_followed(&feed) || node.is_tangle_synced(&feed)).await.map(drop)
     }
 }

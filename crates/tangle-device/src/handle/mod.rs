@@ -215,11 +215,6 @@ impl Device {
     }
 }
 
-/// Returns the network of the feed invite `ticket`, or why the ticket is mistyped or has expired.
-pub fn get_invite_network(ticket: &str) -> Result<Option<NetworkTicket>> {
-    crate::node::check_feed_invite(ticket, tangle_net::get_time().unix_ms)
-}
-
 fn check_writes(node: &DeviceNode) -> Result<()> {
     node.get_store()
         .get_write_error()

@@ -1,5 +1,7 @@
 //! The time for timestamps and expiries: the wall clock, unless it is far from the time that most relays agree on.
 
+use std::time::Duration;
+
 use tangle_store::Store;
 use tangle_sync::limits::CLOCK_TOLERANCE;
 use tangle_sync::{ClockBounds, NetworkTime, Time, is_clock_wrong};
@@ -43,8 +45,16 @@ impl Clock {
         self.offset_ms
     }
 
-    pub fn record_relay_time(&mut self, store: &mut Store, now: Time, bounds: ClockBounds) {
-        self.network_time = Some(NetworkTime { bounds, measurement_time: now.monotonic });
+    /// The relay sent `bounds` at some point after the monotonic `hello_time`: the device may have been suspended since.
+    pub fn record_relay_time(&mut self, store: &mut Store, now: Time, hello_time: Duration, bounds: ClockBounds) {
+        let latest_ms = NetworkTime { bounds, measurement_time: hello_time }.get_bounds(now).latest_ms;
+        let reported = ClockBounds { latest_ms, ..bounds };
+        // A report of uncertain age does not replace earlier bounds that it agrees with.
+        let is_uncertain = now.monotonic >= hello_time + CLOCK_TOLERANCE;
+        let previous = self.network_time.map(|time| time.get_bounds(now)).filter(|previous| {
+            is_uncertain && reported.earliest_ms <= previous.latest_ms && previous.earliest_ms <= reported.latest_ms
+        });
+        self.network_time = Some(NetworkTime { bounds: previous.unwrap_or(reported), measurement_time: now.monotonic });
         self.offset_ms = None;
         self.update_offset(store, now);
     }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use tangle_core::{Graph, Receipt, TangleId};
 use tangle_store::StoreEvent;
-use tangle_sync::{ControlMessage, EngineEvent, Event, Frame, FrameError, Io, Node, Time, admit_all};
+use tangle_sync::{ControlMessage, EngineEvent, Event, Frame, FrameError, Io, MailboxId, Node, Time, admit_all};
 
 use super::context::IdentityChange;
 use super::damage::restore_identity_log;
 use super::gateway::GatewayEvent;
-use super::invite::Route;
+use super::invite::{Connectivity, Route};
 use super::subscriptions::Purpose;
 use super::{DeviceNode, IMPORT_SOURCE, LOCAL_SOURCE};
 use crate::error::log_failure;
@@ -40,7 +40,7 @@ impl Node for DeviceNode {
             Event::Discovered { address } => self.peers.addresses.add_discovered(now, address),
             Event::Drained { .. } | Event::Silent { .. } => {}
         }
-        self.handle_gateway_events(now);
+        self.handle_gateway_events();
     }
 
     fn flush(&mut self, now: Time, io: &mut dyn Io) {
@@ -55,7 +55,13 @@ impl Node for DeviceNode {
             self.propagate_changes(now);
             self.flush_gateway(now, io);
             self.update_peers(now, io);
-            self.update_mailboxes(now, io);
+            let change_count = self.context.change_count;
+            let has_lookups = self.flush_invites(now, io);
+            if has_lookups || self.context.change_count != change_count {
+                // The mailboxes come after the first flight, and their answers may need further channels.
+                self.propagate_changes(now);
+                self.flush_gateway(now, io);
+            }
             self.propagate_changes(now);
             self.context.engine.flush(now, io);
             if !self.handle_engine_events(now, io) {
@@ -75,7 +81,7 @@ impl Node for DeviceNode {
             self.outbox.get_next_timeout(),
             self.audit.get_next_timeout(),
             self.peers.get_next_timeout(),
-            self.invites.refresh_time,
+            self.invites.get_next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -85,7 +91,7 @@ impl DeviceNode {
     /// Passes what the context and the components have changed on to the components that depend on it. It runs before
     /// each commit starts, so that what follows from a post is stored together with it.
     pub(crate) fn propagate_changes(&mut self, now: Time) {
-        self.handle_gateway_events(now);
+        self.handle_gateway_events();
         while let Some(change) = self.context.identity_change.take() {
             log_failure("read the feed list", self.feed_list.refresh(&mut self.context));
             if change != IdentityChange::Other {
@@ -102,6 +108,7 @@ impl DeviceNode {
             && !appends.is_empty()
         {
             for (tangle, range) in appends {
+                log_failure("update the invites", self.invites.handle_append(&mut self.context, tangle, range.clone()));
                 self.outbox.handle_append(&mut self.context, tangle, range.clone());
                 log_failure("track revocations", self.access.handle_append(&mut self.context, tangle, range.clone()));
                 let result = self.get_store_mut().copy_linked_revocations(tangle, range, IMPORT_SOURCE);
@@ -109,6 +116,7 @@ impl DeviceNode {
             }
         }
         while let Some(tangle) = self.feed_list.poll_changed_tangle() {
+            self.invites.handle_following_change(&mut self.context, tangle);
             self.access.notices.schedule_if_unchecked(&self.context, tangle, now.monotonic);
             self.update_subscription(tangle);
         }
@@ -129,7 +137,10 @@ impl DeviceNode {
         let purpose = if is_followed {
             Some(if self.feed_list.is_followed(&tangle) { Purpose::Feed } else { Purpose::Account })
         } else {
-            let is_needed = has_unsaved_posts || self.audit.is_uploading(&tangle) || self.access.needs_tangle(&tangle);
+            let is_needed = has_unsaved_posts
+                || self.audit.is_uploading(&tangle)
+                || self.access.needs_tangle(&tangle)
+                || self.invites.lookups.contains(&tangle);
             is_needed.then_some(Purpose::Temporary)
         };
         self.subscriptions.set_purpose(tangle, purpose);
@@ -164,14 +175,31 @@ impl DeviceNode {
         self.access.deliveries.flush(&mut self.context, now, io, connection.zip(self.gateway.get_salt()), is_refused);
     }
 
-    fn handle_gateway_events(&mut self, now: Time) {
+    /// Returns whether the lookup of an identity log started or ended.
+    fn flush_invites(&mut self, now: Time, io: &mut dyn Io) -> bool {
+        let Self { context, gateway, subscriptions, peers, invites, feed_list, .. } = self;
+        invites.flush(context, now, io, &Connectivity { gateway, subscriptions, peers }, feed_list);
+        let (addresses, lookups) = (invites.take_addresses(), invites.lookups.take_changes(now));
+        if !addresses.is_empty() {
+            addresses.into_iter().for_each(|address| peers.addresses.add_discovered(now, address));
+            self.update_peers(now, io);
+        }
+        lookups.iter().for_each(|&identity| self.update_subscription(identity));
+        !lookups.is_empty()
+    }
+
+    pub(super) fn handle_mailbox_message(&mut self, now: Time, route: Route, mailbox: &MailboxId, message: &[u8]) {
+        let Self { context, gateway, subscriptions, peers, invites, .. } = self;
+        invites.handle_message(context, now, &Connectivity { gateway, subscriptions, peers }, route, mailbox, message);
+    }
+
+    fn handle_gateway_events(&mut self) {
         while let Some(event) = self.gateway.poll_event() {
             self.audit.restart();
             self.access.deliveries.restart();
             match event {
-                GatewayEvent::Connected => self.invites.refresh_time = Some(now.monotonic),
                 GatewayEvent::Disconnected { last_input_time } => self.subscriptions.handle_disconnect(last_input_time),
-                GatewayEvent::RosterChanged => {}
+                GatewayEvent::Connected | GatewayEvent::RosterChanged => {}
             }
         }
     }
@@ -296,6 +324,7 @@ impl DeviceNode {
                 if tangle == self.context.identity.id {
                     log_failure("restore the identity log", restore_identity_log(self.get_store_mut(), tangle));
                 }
+                self.invites.handle_damage(&mut self.context, tangle);
                 self.outbox.handle_repair(&mut self.context, tangle);
                 log_failure("read the feed list", self.feed_list.refresh(&mut self.context));
             }
@@ -333,6 +362,6 @@ impl DeviceNode {
         if self.is_tangle_followed(&tangle) {
             self.access.notices.handle_control_posts(&mut self.context, now, tangle)?;
         }
-        self.complete_join(tangle)
+        self.invites.handle_control_posts(&mut self.context, tangle)
     }
 }

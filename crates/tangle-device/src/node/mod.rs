@@ -39,7 +39,7 @@ pub(crate) use self::access::check_identity_count;
 pub use self::access::{AccessChange, AccessChangeId, AccessReport, AccessWarning, Membership, RecoveredLog, Subjects};
 pub use self::commit::ImportId;
 pub(crate) use self::context::Context;
-pub use self::invite::{LinkGrant, LinkNode, check_feed_invite};
+pub use self::invite::{LinkGrant, LinkNode, get_invite_network};
 pub use self::peer::SyncId;
 
 /// Posts that a key on this device signed.

@@ -78,12 +78,6 @@ impl DeviceNode {
         self.propagate_changes(now);
         result
     }
-
-    pub(super) fn post_to_identity_log(&mut self, now: Time, kind: Kind, body: Bytes) -> Result<PostId> {
-        let result = self.context.post_to_identity_log(now, kind, body);
-        self.propagate_changes(now);
-        result
-    }
 }
 
 fn check_bodies(request: &PublishRequest) -> Result<(), FeedError> {

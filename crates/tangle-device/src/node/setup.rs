@@ -131,7 +131,7 @@ impl DeviceNode {
             rename: super::rename::Rename::load(context.get_store()),
             gateway: gateway::Gateway::load(&mut context, options.is_online),
             peers: peer::Peers::new(&context.secret_key, options.listen_addresses),
-            invites: invite::Invites::load(context.get_store()),
+            invites: invite::Invites::load(&mut context),
             view: Default::default(),
             context,
         };

@@ -77,3 +77,20 @@ fn a_gateway_with_a_wrong_clock_is_outvoted_and_reports_its_offset() {
         assert_timestamp_is_correct(&mut world, phone, feed);
     }
 }
+
+#[test]
+fn a_report_that_is_in_flight_during_a_suspension_does_not_set_the_time_back() {
+    for connection_age_ms in (0..200).step_by(10) {
+        let mut world = World::start();
+        let phone = world.add_person();
+        let feed = world.create_feed(phone);
+        world.set_online(phone, false);
+        world.set_online(phone, true);
+        world.network.run_for(Duration::from_millis(connection_age_ms));
+        world.network.skip_time(Duration::from_millis(MONTH_MS as u64));
+        for _ in 0..10 {
+            world.network.run_for(Duration::from_millis(10));
+            assert_timestamp_is_correct(&mut world, phone, feed);
+        }
+    }
+}

@@ -25,7 +25,7 @@ pub struct World {
     pub relays: Vec<HostId>,
     roster: SignedRoster,
     pub devices: BTreeMap<HostId, (SecretKey, Arc<MemoryDisk>)>,
-    seed_count: u8,
+    seed_count: u16,
 }
 
 pub fn open_store(disk: &Arc<MemoryDisk>) -> Store {
@@ -88,7 +88,8 @@ impl World {
 
     pub fn draw_seed(&mut self) -> [u8; 32] {
         self.seed_count += 1;
-        [self.seed_count; 32]
+        let [low_byte, high_byte] = self.seed_count.to_le_bytes();
+        std::array::from_fn(|index| if index == 0 { low_byte ^ high_byte } else { low_byte })
     }
 
     /// Starts the node that `create` returns on a new host.

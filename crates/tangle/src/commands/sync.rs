@@ -69,6 +69,8 @@ async fn sync_with_relays(session: &Session) -> anyhow::Result<()> {
         && device.call(|node, now| Ok(node.count_open_invites(now))).await? > 0
     {
         tokio::time::sleep(MAILBOX_DELAY).await;
+        let are_answered = async |_: &Status| Ok(!device.call(|node, _| Ok(node.is_answering_invites())).await?);
+        session.get_relay_wait().wait_until(Duration::MAX, are_answered).await?;
         status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
     }
     if status.is_revoked {

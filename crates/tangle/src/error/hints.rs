@@ -20,6 +20,10 @@ const HINTS: &[(&str, &str)] = &[
     ("kept_app_without_device", "pass --keep for that device too, or add the app again after the recovery"),
     // Applications
     ("unknown_app_key", "`tangle app list` shows the applications of this device"),
+    // Invites
+    ("unreachable_inviter", "start `tangle daemon` first, or join a network with `tangle connect TICKET`"),
+    ("unknown_invite", "`tangle feed invites FEED` shows the IDs"),
+    ("too_many_invites", "`tangle feed withdraw FEED ID` withdraws one, and `--uses` admits several people"),
 ];
 
 pub fn find_hint(cause: &str) -> Option<&'static str> {

@@ -279,7 +279,7 @@ impl Gateway {
                 context.record_change();
             }
             ControlMessage::Clock(bounds) if session.is_trusted => {
-                context.clock.record_relay_time(context.engine.get_store_mut(), now, bounds);
+                context.clock.record_relay_time(context.engine.get_store_mut(), now, session.hello_time, bounds);
             }
             ControlMessage::Clock(_) => {}
             ControlMessage::Roster(roster) => match self.adopt_roster(context, roster) {

@@ -104,8 +104,4 @@ impl DeviceNode {
     pub fn uses_relays(&self) -> bool {
         self.gateway.uses_relays()
     }
-
-    pub(in crate::node) fn check_same_network(&self, network: &NetworkTicket) -> Result<()> {
-        self.gateway.check_same_network(network)
-    }
 }

@@ -1,167 +1,313 @@
-//! The newcomer's end of a feed invite. The request is repeated, across restarts, until it has an outcome.
+//! The newcomer's end of a feed invite. The request is repeated, across restarts, until it ends in a role or a reason.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use rand::Rng;
 use serde::{Deserialize, Serialize};
-use tangle_core::{Role, TangleId};
+use tangle_core::{KeyProof, PostId, Role, SecretKey, TangleId};
 use tangle_store::Store;
 use tangle_sync::{ConnectionId, ControlMessage, Io, MailboxId, Time, send_control_message};
 
-use super::Invites;
-use super::ticket::{FeedTicket, InviteMessage};
+use super::Connectivity;
+use super::mailbox::RepeatTimer;
+use super::message::{Answer, JoinRequest, NoticeSecret};
+use super::policy::list_departures;
+use super::ticket::FeedTicket;
 use crate::error::log_failure;
-use crate::node::DeviceNode;
+use crate::node::Context;
+use crate::node::feed_list::FeedList;
 use crate::node::values::Table;
-use crate::{Error, JoinState, JoinStatus, Result};
+use crate::{JoinRefusal, JoinState, JoinStatus, Result};
 
 /// By feed.
-const JOINS: Table<Join> = Table::new("join/1/");
+pub(super) const JOINS: Table<Join> = Table::new("join/2/");
+/// With this size, 2,000 requests fit a mailbox. The admin fetches a longer identity log from the relays.
+const MAX_RELAYED_EXCERPT_BYTES: usize = 3 << 10;
+/// How long a request is tried although the device's own clock, which no relay has confirmed, is past the expiry.
+const UNCONFIRMED_EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Join {
-    ticket: FeedTicket,
+    pub ticket: FeedTicket,
+    pub reply_key: SecretKey,
     /// Whether only this join made the person follow the feed, so that a refusal undoes that.
-    is_new_feed: bool,
-    outcome: Option<Result<Role, String>>,
+    pub is_new_feed: bool,
+    /// Whether the device's copy of the feed had the role from the start. It may lack the post that ended the role.
+    pub had_role: bool,
+    /// Whether the feed was followed after the feed list had caught up. Only a later unfollowing cancels the join.
+    pub is_follow_confirmed: bool,
+    pub outcome: Option<Result<Role, JoinRefusal>>,
 }
 
-pub(super) fn load_joins(store: &Store) -> BTreeMap<TangleId, Join> {
-    JOINS.list(store).into_iter().map(|(_, join)| (join.ticket.feed, join)).collect()
+/// The state of a pending join in this run.
+struct Attempt {
+    notice_key: SecretKey,
+    start_time: Option<Duration>,
+    repeat_timer: RepeatTimer,
+    /// The connections that have got the request in this interval.
+    informed_connections: BTreeSet<ConnectionId>,
+    departures: BTreeSet<PostId>,
+    /// It takes effect once the device has caught up on the feed, where a grant may be waiting.
+    answer: Option<Answer>,
 }
 
-impl Invites {
-    /// Returns the name that an invite gave for a feed whose root may not have arrived.
-    pub fn get_invited_feed_name(&self, feed: &TangleId) -> Option<String> {
-        self.joins.get(feed).map(|join| join.ticket.feed_name.clone())
+impl Attempt {
+    fn new(ticket: &FeedTicket) -> Self {
+        Self {
+            notice_key: NoticeSecret::from_ticket(ticket).derive_key(),
+            start_time: None,
+            repeat_timer: RepeatTimer::default(),
+            informed_connections: BTreeSet::new(),
+            departures: BTreeSet::new(),
+            answer: None,
+        }
     }
 }
 
-impl DeviceNode {
-    /// Adopts the invite's network if the device has none, follows its feed and asks for the role. Returns the feed.
-    pub fn start_join(&mut self, now: Time, ticket: &str) -> Result<TangleId> {
-        let ticket = FeedTicket::decode(ticket)?;
-        ticket.rendezvous.check_expiry(self.context.clock.get_time_ms(now))?;
-        if !self.context.identity.is_live_device() {
-            return Err(Error::Forbidden(
-                "joining a feed requires a key of level `standard` that has not been revoked".into(),
-            ));
-        }
-        let feed = ticket.feed;
-        let previous = self.invites.joins.get(&feed);
-        let was_admitted = previous.is_some_and(|join| {
-            join.ticket.rendezvous.secret == ticket.rendezvous.secret && matches!(join.outcome, Some(Ok(_)))
-        });
-        let is_new_feed =
-            previous.is_some_and(|join| join.is_new_feed && join.outcome.is_none()) || !self.is_feed_followed(&feed);
-        if was_admitted && self.context.find_role(feed)? < Some(ticket.role) {
-            return Err(Error::Conflict("the invite has already been used by this person; ask for a new one".into()));
-        }
-        match ticket.rendezvous.network.clone() {
-            Some(network) if self.gateway.network.is_none() => self.set_network(network)?,
-            Some(network) => self.check_same_network(&network)?,
-            None => {}
-        }
-        self.follow_feed(now, feed)?;
-        let join = Join { ticket, is_new_feed, outcome: None };
-        JOINS.put(self.get_store_mut(), feed.as_bytes(), &join);
-        self.invites.joins.insert(feed, join);
-        self.invites.refresh_time = Some(now.monotonic);
-        self.complete_join(feed)?;
-        Ok(feed)
+pub(super) struct Joins {
+    joins: BTreeMap<TangleId, Join>,
+    attempts: BTreeMap<TangleId, Attempt>,
+    next_timeout: Option<Duration>,
+    /// Whether `attempts` has changed since the mailboxes were last updated.
+    pub has_changed: bool,
+    /// The inviters' addresses that the node should connect to.
+    pub addresses: Vec<String>,
+}
+
+impl Joins {
+    pub fn load(store: &Store) -> Self {
+        let joins: BTreeMap<_, _> =
+            JOINS.list(store).into_iter().map(|(_, join)| (join.ticket.offer.feed, join)).collect();
+        let pending = joins.iter().filter(|(_, join)| join.outcome.is_none());
+        let attempts = pending.map(|(feed, join)| (*feed, Attempt::new(&join.ticket))).collect();
+        Self { joins, attempts, next_timeout: None, has_changed: true, addresses: Vec::new() }
     }
 
-    /// Lists the latest join of each feed.
-    pub fn list_joins(&self) -> Vec<JoinStatus> {
-        self.invites.joins.keys().filter_map(|feed| self.get_join(feed)).collect()
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.next_timeout
     }
 
-    pub fn get_join(&self, feed: &TangleId) -> Option<JoinStatus> {
-        let join = self.invites.joins.get(feed)?;
-        let state = match join.outcome.clone() {
+    pub fn iterate_feeds(&self) -> impl Iterator<Item = &TangleId> {
+        self.joins.keys()
+    }
+
+    pub fn get_status(&self, feed: &TangleId) -> Option<JoinStatus> {
+        let join = self.joins.get(feed)?;
+        let state = match join.outcome {
             None => JoinState::Pending,
             Some(Ok(role)) => JoinState::Joined { role },
             Some(Err(reason)) => JoinState::Refused { reason },
         };
-        Some(JoinStatus { feed: *feed, feed_name: join.ticket.feed_name.clone(), state })
+        Some(JoinStatus { feed: *feed, feed_name: join.ticket.offer.feed_name.clone(), state, relay_error: None })
     }
 
-    /// Ends the join of `feed` if the role has arrived.
-    pub(in crate::node) fn complete_join(&mut self, feed: TangleId) -> Result<()> {
-        let Some(join) = self.invites.joins.get(&feed).filter(|join| !matches!(join.outcome, Some(Ok(_)))) else {
-            return Ok(());
-        };
-        let invited_role = join.ticket.role;
-        if let Some(role) = self.context.find_role(feed)?.filter(|role| *role >= invited_role) {
-            self.set_join_outcome(feed, Ok(role));
+    pub fn iterate_mailboxes(&self) -> impl Iterator<Item = MailboxId> {
+        let keys = self.attempts.iter().flat_map(|(feed, attempt)| [&self.joins[feed].reply_key, &attempt.notice_key]);
+        keys.map(|key| key.public_key().0)
+    }
+
+    /// Follows the feed, and replaces any earlier join of it.
+    pub fn start_join(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        feed_list: &mut FeedList,
+        ticket: FeedTicket,
+    ) -> Result<()> {
+        let feed = ticket.offer.feed;
+        let is_new_feed = !feed_list.is_followed(&feed)
+            || self.joins.get(&feed).is_some_and(|join| join.is_new_feed && join.outcome.is_none());
+        let had_role = context.find_role(feed)? >= Some(ticket.offer.role);
+        feed_list.follow(context, now, feed)?;
+        self.attempts.insert(feed, Attempt::new(&ticket));
+        let reply_key = SecretKey::from_bytes(context.rng.random());
+        let join = Join { ticket, reply_key, is_new_feed, had_role, is_follow_confirmed: false, outcome: None };
+        JOINS.put(context.get_store_mut(), feed.as_bytes(), &join);
+        self.joins.insert(feed, join);
+        self.has_changed = true;
+        context.record_change();
+        Ok(())
+    }
+
+    /// Forgets the join of `feed` if it has ended. Returns whether it had.
+    pub fn dismiss_join(&mut self, context: &mut Context, feed: TangleId) -> bool {
+        let has_ended = !self.attempts.contains_key(&feed) && self.joins.remove(&feed).is_some();
+        if has_ended {
+            JOINS.delete(context.get_store_mut(), feed.as_bytes());
+            context.record_change();
+        }
+        has_ended
+    }
+
+    /// Ends the join of `feed` if its role has arrived. That also replaces a refusal.
+    pub fn handle_control_posts(&mut self, context: &mut Context, feed: TangleId) -> Result<()> {
+        let is_awaiting_role = |join: &&Join| join.outcome.map_or(!join.had_role, |outcome| outcome.is_err());
+        if let Some(join) = self.joins.get(&feed).filter(is_awaiting_role)
+            && let Some(role) = context.find_role(feed)?.filter(|role| *role >= join.ticket.offer.role)
+        {
+            self.set_outcome(context, feed, Ok(role));
         }
         Ok(())
     }
 
-    fn set_join_outcome(&mut self, feed: TangleId, outcome: Result<Role, String>) {
-        if let Some(join) = self.invites.joins.get_mut(&feed) {
+    pub fn handle_message(&mut self, context: &Context, mailbox: &MailboxId, message: &[u8]) {
+        for (feed, attempt) in &mut self.attempts {
+            let Join { ticket, reply_key, .. } = &self.joins[feed];
+            let key = [reply_key, &attempt.notice_key].into_iter().find(|key| key.public_key().0 == *mailbox);
+            let compute_tag = || NoticeSecret::from_ticket(ticket).compute_identity_tag(&context.identity.id);
+            match key.and_then(|key| Answer::open_message(&ticket.answer_key, key, message)) {
+                None => {}
+                Some(Answer::Refused { exempt, .. }) if exempt.contains(&compute_tag()) => {}
+                Some(Answer::Outdated { departures }) => attempt.add_departures(departures),
+                answer => attempt.answer = answer,
+            }
+        }
+    }
+
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        io: &mut dyn Io,
+        connectivity: &Connectivity,
+        feed_list: &mut FeedList,
+    ) {
+        self.next_timeout = None;
+        for feed in Vec::from_iter(self.attempts.keys().copied()) {
+            let (Some(join), Some(attempt)) = (self.joins.get_mut(&feed), self.attempts.get_mut(&feed)) else {
+                continue;
+            };
+            if attempt.repeat_timer.take_due(now) {
+                attempt.informed_connections.clear();
+                self.addresses.extend_from_slice(&join.ticket.offer.rendezvous.addresses);
+            }
+            let result = attempt.advance_join(context, now, io, connectivity, feed_list, join);
+            let Some(outcome) = log_failure("continue a request to join", result).flatten() else {
+                let remaining_ms =
+                    join.ticket.offer.rendezvous.expires_ms.saturating_sub(context.clock.get_time_ms(now));
+                let expiry_time = (remaining_ms > 0).then(|| now.monotonic + Duration::from_millis(remaining_ms));
+                self.next_timeout =
+                    [self.next_timeout, expiry_time, Some(attempt.repeat_timer.due_time)].into_iter().flatten().min();
+                continue;
+            };
+            if outcome.is_err()
+                && join.is_new_feed
+                && feed_list.is_followed(&feed)
+                && context.find_role(feed) == Ok(None)
+            {
+                log_failure("stop following a feed", feed_list.unfollow(context, now, feed));
+            }
+            self.set_outcome(context, feed, outcome);
+        }
+    }
+
+    fn set_outcome(&mut self, context: &mut Context, feed: TangleId, outcome: Result<Role, JoinRefusal>) {
+        if let Some(join) = self.joins.get_mut(&feed) {
             join.outcome = Some(outcome);
-            JOINS.put(self.context.engine.get_store_mut(), feed.as_bytes(), join);
-            self.context.record_change();
+            JOINS.put(context.get_store_mut(), feed.as_bytes(), join);
+            self.attempts.remove(&feed);
+            self.has_changed = true;
+            context.record_change();
+        }
+    }
+}
+
+impl Attempt {
+    fn add_departures(&mut self, departures: Vec<PostId>) {
+        if departures.iter().any(|post| !self.departures.contains(post)) {
+            self.departures.extend(departures);
+            self.informed_connections.clear();
         }
     }
 
-    fn refuse_join(&mut self, now: Time, feed: TangleId, reason: String) {
-        self.set_join_outcome(feed, Err(reason));
-        if self.invites.joins[&feed].is_new_feed && self.get_role(feed) == Ok(None) {
-            log_failure("stop following a feed", self.unfollow_feed(now, feed));
+    /// Returns the outcome if there is one, and otherwise sends the request where it is due.
+    fn advance_join(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        io: &mut dyn Io,
+        connectivity: &Connectivity,
+        feed_list: &mut FeedList,
+        join: &mut Join,
+    ) -> Result<Option<Result<Role, JoinRefusal>>> {
+        let (feed, identity) = (join.ticket.offer.feed, context.identity.id);
+        if !context.identity.is_live_device() {
+            return Ok(Some(Err(JoinRefusal::KeyNotAllowed)));
         }
+        let is_list_caught_up = feed_list.lists.iter().all(|list| connectivity.is_caught_up(list));
+        if !join.is_follow_confirmed {
+            feed_list.follow(context, now, feed)?;
+            if feed_list.lists.iter().all(|list| connectivity.has_source(list)) {
+                join.is_follow_confirmed = true;
+                JOINS.put(context.get_store_mut(), feed.as_bytes(), join);
+            }
+        } else if !feed_list.is_followed(&feed) {
+            return Ok(Some(Err(JoinRefusal::Cancelled)));
+        }
+        if let Some(outcome) = self.find_outcome(context, now, connectivity, join)? {
+            return Ok(Some(outcome));
+        }
+        // Another device of the person may have been admitted, and have left again.
+        if is_list_caught_up {
+            self.add_departures(context.get_store_mut().read_graph(&feed, |graph| list_departures(graph, &identity))?);
+            self.send_request(context, io, connectivity, join);
+        }
+        Ok(None)
     }
 
-    pub(super) fn handle_join_reply(&mut self, now: Time, mailbox: &MailboxId, bytes: &[u8]) {
-        let mut tickets = self.invites.joins.values().filter(|join| join.outcome.is_none()).map(|join| &join.ticket);
-        let Some(ticket) = tickets.find(|ticket| ticket.rendezvous.get_reply_mailbox() == *mailbox) else { return };
-        let Some(InviteMessage::Closed { reason, admitted }) = ticket.rendezvous.open_message(bytes) else { return };
-        if !admitted.contains(&ticket.rendezvous.compute_identity_tag(&self.context.identity.id)) {
-            self.refuse_join(now, ticket.feed, reason);
+    fn find_outcome(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        connectivity: &Connectivity,
+        join: &Join,
+    ) -> Result<Option<Result<Role, JoinRefusal>>> {
+        let offer = &join.ticket.offer;
+        let is_synced = connectivity.subscriptions.is_synced(&offer.feed);
+        let is_role_reliable = !join.had_role || is_synced || self.answer == Some(Answer::Accepted);
+        if let Some(role) = context.find_role(offer.feed)?.filter(|role| is_role_reliable && *role >= offer.role) {
+            return Ok(Some(Ok(role)));
         }
+        // A relay refuses the channel of a feed that the person may not read.
+        if !connectivity.is_caught_up(&offer.feed) && connectivity.subscriptions.get_refusal(&offer.feed).is_none() {
+            return Ok(None);
+        }
+        if let Some(Answer::Refused { reason, .. }) = self.answer {
+            return Ok(Some(Err(reason)));
+        }
+        // The grant may have been signed in time, and be waiting at a relay.
+        if offer.rendezvous.network.is_some() && !connectivity.gateway.is_connected() {
+            return Ok(None);
+        }
+        let is_timed_out = now.monotonic >= *self.start_time.get_or_insert(now.monotonic) + UNCONFIRMED_EXPIRY_TIMEOUT;
+        let is_expired = context.clock.has_passed(now, offer.rendezvous.expires_ms)
+            || is_timed_out && context.clock.get_time_ms(now) >= offer.rendezvous.expires_ms;
+        Ok(is_expired.then_some(Err(JoinRefusal::Expired)))
     }
 
-    /// Sends the pending requests, and returns whether there are any.
-    pub(super) fn refresh_joins(&mut self, now: Time, io: &mut dyn Io, gateway: Option<ConnectionId>) -> bool {
-        let pending = self.invites.joins.values().filter(|join| join.outcome.is_none());
-        let tickets: Vec<_> = pending.map(|join| join.ticket.clone()).collect();
-        for FeedTicket { rendezvous, feed, .. } in &tickets {
-            if !self.is_feed_followed(feed) {
-                self.set_join_outcome(*feed, Err("the feed was left before the inviter answered".into()));
-                continue;
-            }
-            // The grant may have been signed in time, while this device was offline.
-            let has_caught_up = self.is_tangle_current(feed) || rendezvous.network.is_none();
-            if has_caught_up && rendezvous.check_expiry(self.context.clock.get_time_ms(now)).is_err() {
-                self.refuse_join(
-                    now,
-                    *feed,
-                    "the invite expired before the inviter's device answered; ask for a new one".into(),
-                );
-                continue;
-            }
-            let request = InviteMessage::JoinRequest {
-                identity: self.context.identity.id,
-                identity_log: self.context.identity.encoded_log.clone(),
-            };
-            let request = ControlMessage::MailboxPut {
-                mailbox: rendezvous.get_request_mailbox(),
-                message: rendezvous.seal_message(&request),
-            };
-            if let Some(gateway) = gateway {
-                send_control_message(
-                    io,
-                    gateway,
-                    &ControlMessage::MailboxWatch { mailbox: rendezvous.get_reply_mailbox() },
-                );
-            }
-            for connection in gateway.into_iter().chain(self.peers.list_live_connections()) {
-                send_control_message(io, connection, &request);
-            }
-            for address in &rendezvous.addresses {
-                self.peers.addresses.add_discovered(now, address.clone());
-            }
+    fn send_request(&mut self, context: &Context, io: &mut dyn Io, connectivity: &Connectivity, join: &Join) {
+        let gateway = connectivity.gateway.get_trusted_connection();
+        let connections = gateway.into_iter().chain(connectivity.peers.list_live_connections());
+        let connections: Vec<_> =
+            connections.filter(|connection| self.informed_connections.insert(*connection)).collect();
+        if connections.is_empty() {
+            return;
         }
-        !tickets.is_empty()
+        let excerpt = &context.identity.encoded_log;
+        let is_too_large = excerpt.len() > MAX_RELAYED_EXCERPT_BYTES && gateway.is_some();
+        let proof = is_too_large.then(|| KeyProof::from_log(&context.identity.log, &context.key)).flatten();
+        let request = JoinRequest {
+            feed: join.ticket.offer.feed,
+            key: context.key,
+            identity_excerpt: proof.map_or_else(|| excerpt.clone(), |proof| proof.encode()),
+            identity_post_count: context.identity.log.len(),
+            departures: self.departures.iter().copied().collect(),
+            reply_key: join.reply_key.public_key(),
+        };
+        if let Some(message) = request.seal_message(&join.ticket, &context.secret_key) {
+            let message = ControlMessage::MailboxPut { mailbox: join.ticket.answer_key.0, message };
+            connections.into_iter().for_each(|connection| send_control_message(io, connection, &message));
+        }
     }
 }

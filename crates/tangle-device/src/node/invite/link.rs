@@ -6,15 +6,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use tangle_core::{Graph, NetworkTicket, PublicKey, SecretKey, SignedRoster, VerifiedPost, sign_consent};
+use tangle_core::{Graph, KeyProof, NetworkTicket, PublicKey, SecretKey, SignedRoster, VerifiedPost, sign_consent};
 use tangle_sync::limits::DEVICE_KEEPALIVE;
-use tangle_sync::{ConnectionId, ControlMessage, Event, Frame, Io, Node, Time, send_control_message};
+use tangle_sync::{ConnectionId, ControlMessage, Event, Frame, Io, NetworkTime, Node, Time, send_control_message};
 
-use super::ticket::{DeviceTicket, InviteMessage};
+use super::message::PairingMessage;
+use super::ticket::DeviceTicket;
 use crate::limits::PEER_KEEPALIVE;
 use crate::node::gateway::Dialer;
 use crate::node::take_due_timer;
-use crate::{Contact, Error, Result};
+use crate::{Contact, Error, JoinRefusal, Result};
 
 /// The interval at which the request is repeated and the inviter's addresses are tried again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -47,7 +48,6 @@ impl LinkNode {
     /// The driver must authenticate the node's connections with `secret_key`, the new device's key.
     pub fn new(now: Time, ticket: &str, secret_key: &SecretKey, rng_seed: [u8; 32]) -> Result<Self> {
         let ticket = DeviceTicket::decode(ticket)?;
-        ticket.rendezvous.check_expiry(now.unix_ms)?;
         let key = secret_key.public_key();
         let consent = sign_consent(secret_key, &ticket.identity, &ticket.issuer_key, ticket.level, &ticket.scope);
         let (mut rng, mut dialer) = (ChaCha20Rng::from_seed(rng_seed), Dialer::default());
@@ -55,7 +55,7 @@ impl LinkNode {
             dialer.set_addresses(network.addresses.clone(), &[], &mut rng);
         }
         Ok(Self {
-            request: ticket.rendezvous.seal_message(&InviteMessage::LinkRequest { key, consent }),
+            request: ticket.rendezvous.seal_message(&PairingMessage::Request { key, consent }),
             ticket,
             key,
             rng,
@@ -101,12 +101,16 @@ impl LinkNode {
 
     fn read_reply(&self, message: &[u8]) -> Option<Result<LinkGrant>> {
         match self.ticket.rendezvous.open_message(message)? {
-            InviteMessage::LinkRefused { key, reason } if key == self.key => Some(Err(Error::Conflict(reason))),
-            InviteMessage::LinkAccepted { key, identity_log, roster, peer_ticket } if key == self.key => {
+            PairingMessage::Refused { key, reason } if key == self.key => Some(Err(Error::Conflict(reason))),
+            PairingMessage::Accepted { key, identity_log, roster, peer_ticket } if key == self.key => {
                 let mut log = Graph::new(self.ticket.identity);
-                let identity_posts = log.insert(Contact::from_encoded_log(identity_log).ok()?.posts).appended;
+                let identity_posts = Contact::decode_excerpt(identity_log).ok()?;
+                log.insert(identity_posts.clone());
+                let posts: Vec<_> = identity_posts.iter().cloned().map(VerifiedPost::into_post).collect();
+                let proof =
+                    KeyProof::from_posts(&posts, &key).filter(|proof| proof.identity() == self.ticket.identity)?;
                 let network = self.ticket.rendezvous.network.clone();
-                Some(match log.get_principal(&key) {
+                Some(match proof.authenticate(Some(&log)) {
                     Ok(_) => Ok(LinkGrant {
                         identity_posts,
                         network,
@@ -136,12 +140,15 @@ impl Node for LinkNode {
                 self.send_through_relay(io);
             }
             Event::Frame { connection, frame } => {
-                if self.result.is_none()
-                    && let Ok(Frame::Control(ControlMessage::MailboxMessage { message, .. })) =
-                        Frame::decode(connection, &frame)
-                {
-                    self.result = self.read_reply(&message);
-                }
+                let result = match Frame::decode(connection, &frame) {
+                    Ok(Frame::Control(ControlMessage::MailboxMessage { message, .. })) => self.read_reply(&message),
+                    Ok(Frame::Control(ControlMessage::Clock(bounds))) => {
+                        let now_ms = NetworkTime { bounds, measurement_time: now.monotonic }.get_time_ms(now);
+                        (now_ms >= self.ticket.rendezvous.expires_ms).then(|| Err(JoinRefusal::Expired.into()))
+                    }
+                    _ => None,
+                };
+                self.result = self.result.take().or(result);
             }
             Event::Closed { connection, reason } => {
                 if let Some((_, address)) = self.relay.take_if(|(relay, _)| *relay == connection) {

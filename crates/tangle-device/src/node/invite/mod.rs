@@ -1,190 +1,265 @@
 //! Invites, for a new device of the person or for a newcomer to a feed.
 //!
-//! The invitee puts a request in the invite's mailbox at the relays, or sends it to the inviter directly. The inviting
-//! device signs the `add_key` or `grant` when it sees the request, so the two need not be online together.
+//! The invitee puts a request in the invite's mailbox at the relays, or sends it to a device directly. Whoever may
+//! answer signs the `add_key` or `grant` when it sees the request, so the two need not be online together.
+//!
+//! `pairing` answers device invites. Feed invites are posts of their feed: `ledger` reads them, `sharing` gives their
+//! keys to the admins, `answer` and `batch` handle requests, and `join` makes them.
 
-mod device;
-mod feed;
+mod answer;
+mod batch;
+mod body;
 mod join;
+mod ledger;
 mod link;
+mod lookups;
+mod mailbox;
+mod message;
+mod migration;
+mod operations;
+mod pairing;
+mod policy;
+mod record;
+mod sharing;
 mod ticket;
 #[cfg(test)]
 mod vectors;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
-use rand::Rng;
-use serde::{Deserialize, Serialize};
-use tangle_core::TangleId;
-use tangle_store::{BarrierId, Store};
-use tangle_sync::{ConnectionId, ControlMessage, Io, MailboxId, Time, send_control_message};
+use tangle_core::{Role, TangleId};
+use tangle_sync::{Io, MailboxId, Time};
 
+use self::answer::Answerer;
+use self::join::Joins;
+use self::ledger::Ledger;
 pub use self::link::{LinkGrant, LinkNode};
-pub use self::ticket::check_feed_invite;
-use self::ticket::{InviteMessage, Rendezvous};
-use super::values::Table;
-use super::{DeviceNode, take_due_timer};
+use self::lookups::Lookups;
+use self::mailbox::Mailboxes;
+pub(super) use self::mailbox::Route;
+use self::message::Answer;
+use self::pairing::DeviceInvites;
+use self::record::InviteRecord;
+use self::sharing::KeySharing;
+pub use self::ticket::get_invite_network;
+use super::Context;
+use super::feed_list::FeedList;
+use super::gateway::Gateway;
+use super::peer::Peers;
+use super::subscriptions::Subscriptions;
 use crate::error::log_failure;
-use crate::limits::MAX_OPEN_INVITES;
-use crate::{Error, Result};
+use crate::{InviteState, Result};
 
-/// By request mailbox.
-const ISSUED_INVITES: Table<IssuedInvite> = Table::new("invite/1/");
-/// Watches and requests are repeated at this interval, since homes keep mailboxes only in memory.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 /// An invite's record is deleted this long after it has expired.
 const RETENTION_MS: u64 = 7 * 24 * 3600 * 1000;
+/// The notice of a closed invite is put in its mailbox again after this long, before the relays delete it.
+const NOTICE_INTERVAL_MS: u64 = 7 * 24 * 3600 * 1000;
 
-/// The connection that a message came from or goes to.
-#[derive(Clone, Copy)]
-pub(super) enum Route {
-    Gateway,
-    Peer(ConnectionId),
+/// What invites read of the device's connections.
+pub(super) struct Connectivity<'a> {
+    pub gateway: &'a Gateway,
+    pub subscriptions: &'a Subscriptions,
+    pub peers: &'a Peers,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-enum IssuedInvite {
-    Device(device::DeviceInvite),
-    Feed(feed::FeedInviteRecord),
-}
+impl Connectivity<'_> {
+    /// Tells whether waiting for a relay would bring no more of `tangle`.
+    fn is_caught_up(&self, tangle: &TangleId) -> bool {
+        self.subscriptions.is_synced(tangle) || !self.gateway.is_relay_expected()
+    }
 
-impl IssuedInvite {
-    fn get_rendezvous(&self) -> &Rendezvous {
-        match self {
-            Self::Device(invite) => &invite.ticket.rendezvous,
-            Self::Feed(invite) => &invite.ticket.rendezvous,
-        }
+    /// Like `is_caught_up`, but false for a device that is connected to nobody.
+    fn has_source(&self, tangle: &TangleId) -> bool {
+        self.subscriptions.is_synced(tangle)
+            || !self.gateway.is_relay_expected() && self.peers.list_live_connections().next().is_some()
     }
 }
 
-struct Reply {
-    /// The reply waits until the decision that it reports is on disk.
-    barrier: BarrierId,
-    route: Route,
-    mailbox: MailboxId,
-    message: Bytes,
+fn is_admin_device(context: &mut Context, feed: TangleId) -> Result<bool> {
+    Ok(context.identity.is_live_device() && context.find_role(feed)? >= Some(Role::Admin))
 }
 
 pub(super) struct Invites {
-    issued: BTreeMap<MailboxId, IssuedInvite>,
-    joins: BTreeMap<TangleId, join::Join>,
-    replies: VecDeque<Reply>,
-    pub refresh_time: Option<Duration>,
+    device_invites: DeviceInvites,
+    ledger: Ledger,
+    sharing: KeySharing,
+    answerer: Answerer,
+    joins: Joins,
+    mailboxes: Mailboxes,
+    pub lookups: Lookups,
 }
 
 impl Invites {
-    pub fn load(store: &Store) -> Self {
+    pub fn load(context: &mut Context) -> Self {
+        let mut ledger = Ledger::load(context.get_store());
+        migration::migrate_records(context, &mut ledger);
+        let mut sharing = KeySharing::default();
+        ledger.iterate_records().for_each(|(_, record)| sharing.schedule_feed(record.feed, false));
         Self {
-            issued: ISSUED_INVITES.list(store).into_iter().collect(),
-            joins: join::load_joins(store),
-            replies: VecDeque::new(),
-            refresh_time: Some(Duration::ZERO),
+            device_invites: DeviceInvites::load(context.get_store()),
+            ledger,
+            sharing,
+            answerer: Answerer::default(),
+            joins: Joins::load(context.get_store()),
+            mailboxes: Mailboxes::default(),
+            lookups: Lookups::default(),
         }
     }
-}
 
-impl DeviceNode {
-    /// Counts the unexpired invites, whose mailboxes this device watches.
-    pub fn count_open_invites(&self, now: Time) -> usize {
-        let now_ms = self.context.clock.get_time_ms(now);
-        self.invites.issued.values().filter(|invite| invite.get_rendezvous().expires_ms > now_ms).count()
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        let timeouts = [
+            self.sharing.get_next_timeout(),
+            self.answerer.get_next_timeout(),
+            self.joins.get_next_timeout(),
+            self.mailboxes.get_next_timeout(),
+            self.lookups.get_next_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
     }
 
-    fn create_rendezvous(&mut self, now: Time, lifetime: Duration) -> Result<Rendezvous> {
-        let now_ms = self.context.clock.get_time_ms(now);
-        if self.count_open_invites(now) >= MAX_OPEN_INVITES {
-            return Err(Error::TooLarge(format!(
-                "this device has {MAX_OPEN_INVITES} unexpired invites, which is the limit; use one invite for several people"
-            )));
+    /// Returns the name that an invite gave for a feed whose root may not have arrived.
+    pub fn get_invited_feed_name(&self, feed: &TangleId) -> Option<String> {
+        self.joins.get_status(feed).map(|join| join.feed_name)
+    }
+
+    /// Returns the addresses of inviters that the node should connect to.
+    pub fn take_addresses(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.joins.addresses)
+    }
+
+    /// Takes in the entries `range` of `tangle`, before their commit.
+    pub fn handle_append(&mut self, context: &mut Context, tangle: TangleId, range: Range<u32>) -> Result<()> {
+        self.ledger.handle_append(context.get_store_mut(), tangle, range.clone());
+        let feeds: BTreeSet<_> = match tangle == context.identity.id {
+            true => self.ledger.iterate_records().map(|(_, record)| record.feed).collect(),
+            false => self.ledger.iterate_feed_records(tangle).take(1).map(|_| tangle).collect(),
+        };
+        if feeds.is_empty() {
+            return Ok(());
         }
-        let (network, addresses) = (self.gateway.get_network_ticket(), self.peers.listen_addresses.clone());
-        if network.is_none() && addresses.is_empty() {
-            return Err(Error::Unavailable(
-                "nobody could reach this device, which has no relay network and does not listen; start `tangle daemon` first".into(),
-            ));
+        let signers: BTreeSet<_> = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
+            graph.iterate_control_posts(range).map(|post| post.header().key).collect()
+        })?;
+        if !signers.is_empty() {
+            feeds.into_iter().for_each(|feed| self.sharing.schedule_feed(feed, signers.contains(&context.key)));
         }
-        self.invites.refresh_time = Some(now.monotonic);
-        Ok(Rendezvous {
-            secret: self.context.rng.random(),
-            expires_ms: now_ms + lifetime.as_millis() as u64,
-            network,
-            addresses,
+        Ok(())
+    }
+
+    /// Acts on committed control posts of `feed` from other devices.
+    pub fn handle_control_posts(&mut self, context: &mut Context, feed: TangleId) -> Result<()> {
+        self.joins.handle_control_posts(context, feed)
+    }
+
+    pub fn handle_damage(&mut self, context: &mut Context, tangle: TangleId) {
+        self.ledger.handle_renumbering(context.get_store_mut(), tangle);
+    }
+
+    pub fn handle_following_change(&mut self, context: &mut Context, feed: TangleId) {
+        if self.ledger.iterate_feed_records(feed).next().is_some() {
+            // The store may drop a feed that is not followed.
+            self.ledger.handle_renumbering(context.get_store_mut(), feed);
+            self.ledger.has_changed = true;
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        connectivity: &Connectivity,
+        route: Route,
+        mailbox: &MailboxId,
+        message: &[u8],
+    ) {
+        if let Some(id) = self.ledger.find_by_mailbox(mailbox) {
+            return self.answerer.add_request(now, id, route, message);
+        }
+        self.joins.handle_message(context, mailbox, message);
+        let result = self.device_invites.handle_message(context, now, connectivity, route, mailbox, message);
+        if let Some((mailbox, reply)) = log_failure("answer a new device", result).flatten() {
+            self.mailboxes.queue_reply(context, route, mailbox, reply);
+        }
+    }
+
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        io: &mut dyn Io,
+        connectivity: &Connectivity,
+        feed_list: &mut FeedList,
+    ) {
+        self.ledger.read_posts(context).into_iter().for_each(|feed| self.sharing.schedule_feed(feed, false));
+        self.answerer.discard_requests(|id| {
+            self.ledger.get_record(id).is_none_or(|record| !feed_list.is_followed(&record.feed))
+        });
+        self.answerer.flush(context, now, connectivity, &mut self.ledger, &mut self.mailboxes, &mut self.lookups);
+        self.sharing.flush(context, now, connectivity, &mut self.ledger);
+        self.joins.flush(context, now, io, connectivity, feed_list);
+        let gateway = connectivity.gateway.get_trusted_connection();
+        let changes = [&mut self.device_invites.has_changed, &mut self.ledger.has_changed, &mut self.joins.has_changed];
+        if changes.map(std::mem::take).contains(&true) || self.mailboxes.are_watches_due(now, gateway) {
+            if gateway.is_some() {
+                self.delete_expired_records(context, now);
+                log_failure("announce that an invite is closed", self.queue_notices(context, now, feed_list));
+            }
+            self.mailboxes.set_watches(now, io, gateway, self.list_mailboxes(context, now, feed_list));
+        }
+        self.mailboxes.send_messages(context, io, gateway);
+    }
+
+    /// Iterates over the invites that this device can answer and that have not expired for certain.
+    fn iterate_answerable<'a>(
+        &'a self,
+        context: &Context,
+        now: Time,
+        feed_list: &FeedList,
+    ) -> impl Iterator<Item = &'a InviteRecord> {
+        self.ledger.iterate_records().map(|(_, record)| record).filter(move |record| {
+            record.keys.is_some()
+                && feed_list.is_followed(&record.feed)
+                && !context.clock.has_passed(now, record.terms.expires_ms)
         })
     }
 
-    fn store_invite(&mut self, invite: IssuedInvite) {
-        let mailbox = invite.get_rendezvous().get_request_mailbox();
-        ISSUED_INVITES.put(self.get_store_mut(), &mailbox, &invite);
-        self.invites.issued.insert(mailbox, invite);
-        self.context.record_change();
+    /// Lists the mailboxes to watch. Those that no other device is sure to watch come first.
+    fn list_mailboxes(&self, context: &Context, now: Time, feed_list: &FeedList) -> Vec<MailboxId> {
+        let mut records: Vec<_> = self.iterate_answerable(context, now, feed_list).collect();
+        records.sort_by_key(|record| (record.state, record.issuer_key != context.key));
+        let request_mailboxes =
+            records.into_iter().filter_map(|record| Some(record.keys.as_ref()?.get_request_mailbox()));
+        let own_mailboxes = self.device_invites.iterate_mailboxes(context, now).chain(self.joins.iterate_mailboxes());
+        own_mailboxes.chain(request_mailboxes).collect()
     }
 
-    fn queue_reply(&mut self, route: Route, rendezvous: &Rendezvous, message: &InviteMessage) {
-        let (mailbox, message) = (rendezvous.get_reply_mailbox(), rendezvous.seal_message(message));
-        let barrier = self.request_barrier();
-        self.invites.replies.push_back(Reply { barrier, route, mailbox, message });
+    /// Leaves the reason why each invite is closed, for those who use it while no admin is online.
+    fn queue_notices(&mut self, context: &mut Context, now: Time, feed_list: &FeedList) -> Result<()> {
+        let now_ms = context.clock.get_time_ms(now);
+        let records = self.iterate_answerable(context, now, feed_list).filter(|record| {
+            record.state != InviteState::Open
+                && record.notice_time_ms.is_none_or(|time| time.abs_diff(now_ms) >= NOTICE_INTERVAL_MS)
+        });
+        for id in Vec::from_iter(records.map(InviteRecord::compute_id)) {
+            let record = self.ledger.refresh_record(context, id)?;
+            let (Some(keys), Some(reason)) = (&record.keys, record.get_refusal(now_ms)) else { continue };
+            let exempt = record.admitted.iter().filter(|_| record.state == InviteState::UsedUp);
+            let exempt = exempt.map(|identity| keys.notice_secret.compute_identity_tag(identity)).collect();
+            let notice_key = keys.notice_secret.derive_key().public_key();
+            if let Some(message) = (Answer::Refused { reason, exempt }).seal_message(keys, &notice_key) {
+                self.mailboxes.queue_reply(context, Route::Gateway, notice_key.0, message);
+            }
+            self.ledger.update_record(context, id, |record| record.notice_time_ms = Some(now_ms));
+        }
+        Ok(())
     }
 
-    pub(super) fn handle_mailbox_message(&mut self, now: Time, route: Route, mailbox: &MailboxId, bytes: &[u8]) {
-        let Some(invite) = self.invites.issued.get(mailbox) else { return self.handle_join_reply(now, mailbox, bytes) };
-        let result = match (invite, invite.get_rendezvous().open_message(bytes)) {
-            (IssuedInvite::Device(invite), Some(InviteMessage::LinkRequest { key, consent })) => {
-                self.handle_link_request(now, route, invite.clone(), key, consent)
-            }
-            (IssuedInvite::Feed(invite), Some(InviteMessage::JoinRequest { identity, identity_log }))
-                if !invite.has_admitted(&identity) =>
-            {
-                self.handle_join_request(now, route, invite.clone(), identity, identity_log)
-            }
-            _ => Ok(()),
-        };
-        log_failure("answer a request with an invite", result);
-    }
-
-    pub(super) fn update_mailboxes(&mut self, now: Time, io: &mut dyn Io) {
-        let gateway = self.gateway.get_trusted_connection();
-        while self.invites.replies.front().is_some_and(|reply| self.is_barrier_reached(reply.barrier))
-            && let Some(Reply { route, mailbox, message, .. }) = self.invites.replies.pop_front()
-        {
-            match (route, gateway) {
-                (Route::Peer(peer), _) => {
-                    send_control_message(io, peer, &ControlMessage::MailboxMessage { mailbox, message })
-                }
-                (Route::Gateway, Some(gateway)) => {
-                    send_control_message(io, gateway, &ControlMessage::MailboxPut { mailbox, message })
-                }
-                // The next connection's watch delivers the request again.
-                (Route::Gateway, None) => {}
-            }
-        }
-        if take_due_timer(&mut self.invites.refresh_time, now) {
-            let has_open_invites = self.refresh_issued_invites(now, io, gateway);
-            if self.refresh_joins(now, io, gateway) || has_open_invites {
-                self.invites.refresh_time = Some(now.monotonic + REFRESH_INTERVAL);
-            }
-        }
-    }
-
-    /// Watches the mailboxes of the unexpired invites, and returns whether there are any.
-    fn refresh_issued_invites(&mut self, now: Time, io: &mut dyn Io, gateway: Option<ConnectionId>) -> bool {
-        let now_ms = self.context.clock.get_time_ms(now);
-        let is_obsolete = |invite: &IssuedInvite| {
-            self.context.clock.has_passed(now, invite.get_rendezvous().expires_ms + RETENTION_MS)
-        };
-        for (mailbox, _) in self.invites.issued.extract_if(.., |_, invite| is_obsolete(invite)) {
-            ISSUED_INVITES.delete(self.context.engine.get_store_mut(), &mailbox);
-            device::ACCEPTANCES.delete(self.context.engine.get_store_mut(), &mailbox);
-        }
-        let Some(gateway) = gateway else { return false };
-        let mut has_open_invites = false;
-        for (&mailbox, _) in
-            self.invites.issued.iter().filter(|(_, invite)| invite.get_rendezvous().expires_ms > now_ms)
-        {
-            has_open_invites = true;
-            send_control_message(io, gateway, &ControlMessage::MailboxWatch { mailbox });
-        }
-        has_open_invites
+    fn delete_expired_records(&mut self, context: &mut Context, now: Time) {
+        let Context { engine, clock, .. } = context;
+        let is_obsolete = |expires_ms: u64| clock.has_passed(now, expires_ms.saturating_add(RETENTION_MS));
+        self.ledger.delete_records(engine.get_store_mut(), |record| is_obsolete(record.terms.expires_ms));
+        self.device_invites.delete_records(engine.get_store_mut(), is_obsolete);
     }
 }

@@ -1,16 +1,13 @@
-//! Invite tickets, and the messages that inviter and invitee exchange through two mailboxes.
+//! The tickets of device invites and feed invites.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{
-    IdentityId, KeyLevel, NetworkTicket, PublicKey, Role, Signature, SignedRoster, TangleId, decode_ticket,
+    IdentityId, KeyLevel, NetworkTicket, PublicKey, Role, SecretKey, TangleId, TicketError, decode_ticket,
     encode_ticket,
 };
 use tangle_sync::MailboxId;
 
-use crate::node::peer::PeerTicket;
-use crate::node::values::encode_record;
-use crate::{Error, Result};
+use crate::Result;
 
 const DEVICE_INVITE_PREFIX: &str = "link";
 const FEED_INVITE_PREFIX: &str = "invite";
@@ -18,7 +15,7 @@ const FEED_INVITE_PREFIX: &str = "invite";
 /// What both kinds of invite have.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Rendezvous {
-    /// Names the mailboxes and authenticates their messages. It is not a signing key.
+    /// Whoever has it can use the invite. It is in no post and in no message.
     pub secret: [u8; 16],
     pub expires_ms: u64,
     pub network: Option<NetworkTicket>,
@@ -35,42 +32,25 @@ pub(super) struct DeviceTicket {
     pub scope: Vec<TangleId>,
 }
 
+/// The whole of a feed ticket of version 0.1.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct FeedTicket {
+pub(super) struct FeedOffer {
     pub rendezvous: Rendezvous,
     pub feed: TangleId,
     pub feed_name: String,
     pub role: Role,
 }
 
-/// Tells an invitee whether a closed invite has admitted it, without listing identities.
-pub(super) type IdentityTag = [u8; 8];
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct FeedTicket {
+    pub offer: FeedOffer,
+    /// Names the request mailbox. Only admins have its secret key, which opens requests and signs answers.
+    pub answer_key: PublicKey,
+}
 
-#[derive(Serialize, Deserialize)]
-pub(super) enum InviteMessage {
-    LinkRequest {
-        key: PublicKey,
-        consent: Signature,
-    },
-    LinkAccepted {
-        key: PublicKey,
-        identity_log: Bytes,
-        roster: Option<SignedRoster>,
-        peer_ticket: Option<PeerTicket>,
-    },
-    LinkRefused {
-        key: PublicKey,
-        reason: String,
-    },
-    JoinRequest {
-        identity: IdentityId,
-        identity_log: Bytes,
-    },
-    /// A feed invite admits nobody else. Acceptance needs no message, since the grant arrives in the feed.
-    Closed {
-        reason: String,
-        admitted: Vec<IdentityTag>,
-    },
+/// Returns the first `LENGTH` bytes of `bytes`.
+pub(super) fn truncate_bytes<const LENGTH: usize>(bytes: &[u8; 32]) -> [u8; LENGTH] {
+    std::array::from_fn(|index| bytes[index])
 }
 
 impl Rendezvous {
@@ -82,35 +62,8 @@ impl Rendezvous {
         blake3::derive_key("tangle v1 invite reply mailbox", &self.secret)
     }
 
-    pub fn compute_identity_tag(&self, identity: &IdentityId) -> IdentityTag {
-        let code = self.compute_code(identity.as_bytes());
-        std::array::from_fn(|index| code.as_bytes()[index])
-    }
-
-    /// Appends an authentication code, so that a relay can read the message but not forge one.
-    pub fn seal_message(&self, message: &InviteMessage) -> Bytes {
-        let mut bytes = encode_record(message);
-        bytes.extend(self.compute_code(&bytes).as_bytes());
-        bytes.into()
-    }
-
-    pub fn open_message(&self, bytes: &[u8]) -> Option<InviteMessage> {
-        let (content, code) = bytes.split_last_chunk::<32>()?;
-        (self.compute_code(content) == *code).then(|| postcard::from_bytes(content).ok())?
-    }
-
-    pub fn check_expiry(&self, unix_ms: u64) -> Result<()> {
-        match unix_ms.checked_sub(self.expires_ms) {
-            None => Ok(()),
-            Some(age_ms) => Err(Error::Conflict(format!(
-                "the invite expired {} min ago by this device's clock; ask for a new one",
-                age_ms.div_ceil(60_000)
-            ))),
-        }
-    }
-
-    fn compute_code(&self, content: &[u8]) -> blake3::Hash {
-        blake3::keyed_hash(&blake3::derive_key("tangle v1 invite authentication", &self.secret), content)
+    pub fn derive_key(&self, context: &str) -> SecretKey {
+        SecretKey::from_bytes(blake3::derive_key(context, &self.secret))
     }
 }
 
@@ -124,19 +77,46 @@ impl DeviceTicket {
     }
 }
 
-impl FeedTicket {
-    pub fn encode(&self) -> String {
-        encode_ticket(FEED_INVITE_PREFIX, self)
-    }
-
-    pub fn decode(text: &str) -> Result<Self> {
-        Ok(decode_ticket(FEED_INVITE_PREFIX, text)?)
+impl FeedOffer {
+    /// Returns the answer key of a ticket that names none.
+    pub fn derive_answer_key(&self) -> SecretKey {
+        self.rendezvous.derive_key("tangle v2 invite answer key")
     }
 }
 
-/// Returns the network of the feed invite `ticket`, or why the ticket is mistyped or has expired at `unix_ms`.
-pub fn check_feed_invite(ticket: &str, unix_ms: u64) -> Result<Option<NetworkTicket>> {
-    let rendezvous = FeedTicket::decode(ticket)?.rendezvous;
-    rendezvous.check_expiry(unix_ms)?;
-    Ok(rendezvous.network)
+impl From<FeedOffer> for FeedTicket {
+    fn from(offer: FeedOffer) -> Self {
+        Self { answer_key: offer.derive_answer_key().public_key(), offer }
+    }
+}
+
+impl FeedTicket {
+    pub fn encode(&self) -> String {
+        match self.answer_key == self.offer.derive_answer_key().public_key() {
+            true => encode_ticket(FEED_INVITE_PREFIX, &self.offer),
+            false => encode_ticket(FEED_INVITE_PREFIX, self),
+        }
+    }
+
+    pub fn decode(text: &str) -> Result<Self> {
+        match decode_ticket(FEED_INVITE_PREFIX, text) {
+            Err(TicketError::Malformed) => Ok(decode_ticket::<FeedOffer>(FEED_INVITE_PREFIX, text)?.into()),
+            result => Ok(result?),
+        }
+    }
+
+    /// Returns the key that signs requests. The feed has only its public key.
+    pub fn derive_request_key(&self) -> SecretKey {
+        self.offer.rendezvous.derive_key("tangle v2 invite request key")
+    }
+
+    /// Returns the bytes of the ID that users see.
+    pub fn derive_short_id(&self) -> [u8; 7] {
+        truncate_bytes(&self.offer.rendezvous.get_request_mailbox())
+    }
+}
+
+/// Returns the network of the feed invite `ticket`, or why the ticket is mistyped.
+pub fn get_invite_network(ticket: &str) -> Result<Option<NetworkTicket>> {
+    Ok(FeedTicket::decode(ticket)?.offer.rendezvous.network)
 }

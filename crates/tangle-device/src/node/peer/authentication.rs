@@ -39,7 +39,6 @@ impl DeviceNode {
         peer.handshake_deadline = None;
         if let Mode::Live(live) = &mut peer.mode {
             live.refresh_time = Some(now.monotonic);
-            self.invites.refresh_time = Some(now.monotonic);
         }
         if is_log_synced {
             self.start_syncing_peer_log(now, connection);

@@ -143,15 +143,17 @@ impl DirectSync {
     }
 }
 
+impl super::Peers {
+    pub fn create_ticket(&self, key: PublicKey) -> Option<PeerTicket> {
+        let addresses = self.listen_addresses.clone();
+        (!addresses.is_empty()).then_some(PeerTicket { key, token: self.token, addresses })
+    }
+}
+
 impl DeviceNode {
     /// Returns the ticket with which another device syncs with this one, if it listens.
     pub fn get_peer_ticket(&self) -> Option<String> {
-        self.create_peer_ticket().map(|ticket| ticket.encode())
-    }
-
-    pub(in crate::node) fn create_peer_ticket(&self) -> Option<PeerTicket> {
-        let addresses = self.peers.listen_addresses.clone();
-        (!addresses.is_empty()).then_some(PeerTicket { key: self.context.key, token: self.peers.token, addresses })
+        self.peers.create_ticket(self.context.key).map(|ticket| ticket.encode())
     }
 
     /// Replaces the addresses that new tickets carry.

@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tangle_core::{IdentityId, Kind, Post, PostId, PublicKey, Role, TangleId};
-use tangle_device::{DeviceNode, InviteOptions, JoinState};
+use tangle_device::{DeviceNode, InviteOptions, JoinRefusal, JoinState};
 use tangle_virtual::HostId;
 
 use super::Workload;
@@ -127,7 +127,7 @@ fn withdraw_invite(world: &mut World) -> Result<()> {
     };
     let Invite { feed, ref ticket, .. } = world.state.invites.invites[index];
     let ticket = ticket.clone();
-    let withdraw = |node: &mut DeviceNode, _| node.withdraw_feed_invite(feed, &ticket).map(|_| index);
+    let withdraw = |node: &mut DeviceNode, now| node.withdraw_feed_invite(now, feed, &ticket).map(|_| index);
     if world.call_device("withdraw_invite", host, withdraw).is_some() && world.wait_for_commit(host)? {
         world.state.invites.invites[index].withdrawn_on.insert((host, world.machines[host.0].disk_generation));
     }
@@ -233,7 +233,7 @@ fn check_requests(world: &mut World) -> Result<()> {
             JoinState::Refused { reason } => {
                 let is_unexpired = invite.expires_ms.is_some_and(|expires_ms| world.get_true_unix_ms() < expires_ms);
                 ensure!(
-                    !(reason.contains("expired")
+                    !(reason == JoinRefusal::Expired
                         && is_unexpired
                         && world.has_reliable_time(host)
                         && !world.has_relay_lied),

@@ -11,12 +11,15 @@ use crate::commands::ticket::print_ticket;
 use crate::error::create_error;
 use crate::input::join_ticket;
 use crate::output::escape_line;
-use crate::output::format::{format_count, format_table, format_time, format_variant};
-use crate::session::{BRIEF_TIMEOUT, Session, encode_component};
+use crate::output::format::{format_count, format_table, format_time, format_variant, shorten_id};
+use crate::session::{Session, encode_component};
+
+/// Covers the standby delay of the last of the admins' devices.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(5500);
 
 /// Print a code with which a newcomer joins the network and the feed
 ///
-/// This device signs the newcomer's grant when it is next online; the two need not be online together.
+/// Any admin's device admits the newcomer when it is next online; the two need not be online together.
 #[derive(clap::Args)]
 pub struct InviteArgs {
     feed: String,
@@ -50,18 +53,20 @@ pub async fn create_invite(session: &Session, args: InviteArgs) -> anyhow::Resul
         format_count(invite.max_use_count.into(), &format_variant(invite.role)),
         format_time(invite.expires_at)
     );
-    print_ticket(session, &invite, &invite.ticket, &instructions).await
+    print_ticket(session, &invite, invite.ticket.as_deref().unwrap_or_default(), &instructions).await
 }
 
 pub async fn list_invites(session: &Session, feed: &str) -> anyhow::Result<()> {
+    session.catch_up().await?;
     let list: InviteList = session.client.get(&format!("{}/invites", get_feed_path(feed))).await?;
     session.output.print_result(&list, || {
         let rows = list.invites.iter().map(|invite| {
-            let expiry = if invite.is_withdrawn { "withdrawn".to_owned() } else { format_time(invite.expires_at) };
+            let (issuer, state) =
+                (shorten_id(&invite.issuer).to_owned(), format_variant(invite.state).replace('_', " "));
             let uses = format!("{} of {}", invite.use_count, invite.max_use_count);
-            [invite.id.clone(), format_variant(invite.role), uses, expiry]
+            [invite.id.clone(), format_variant(invite.role), uses, format_time(invite.expires_at), issuer, state]
         });
-        format_table(["ID", "ROLE", "USES", "EXPIRES"], rows)
+        format_table(["ID", "ROLE", "USES", "EXPIRES", "ISSUER", "STATE"], rows)
     })
 }
 
@@ -78,7 +83,7 @@ pub async fn run_join(session: &Session, args: JoinArgs) -> anyhow::Result<()> {
     session.output.print_result(&join, || format_join(&join))
 }
 
-/// Asks to join, and waits briefly for the inviter's answer. A refusal is an error.
+/// Asks to join, and waits briefly for an admin's answer. A refusal is an error.
 pub async fn join_feed(session: &Session, ticket: &str) -> anyhow::Result<Join> {
     let mut join: Join =
         session.client.post("/v1/joins", &TicketRequest { ticket: ticket.to_owned(), timeout_s: None }).await?;
@@ -89,7 +94,7 @@ pub async fn join_feed(session: &Session, ticket: &str) -> anyhow::Result<Join> 
         }
         Ok(join.state != JoinState::Pending)
     };
-    session.get_relay_wait().wait_until(BRIEF_TIMEOUT, check_answered).await?;
+    session.get_relay_wait().wait_until(ANSWER_TIMEOUT, check_answered).await?;
     match join.state {
         JoinState::Refused => {
             return Err(create_error(format_join(&join), "ask an admin of the feed for a new invite"));
@@ -104,9 +109,15 @@ pub fn format_join(join: &Join) -> String {
     let name = escape_line(&join.feed_name);
     match join.state {
         JoinState::Joined => format!("Joined {name}."),
-        JoinState::Pending => {
-            format!("Asked to join {name}. You become a member when the inviter's device is next online.")
-        }
+        JoinState::Pending => match &join.relay_error {
+            None => format!("Asked to join {name}. You become a member when an admin's device is next online."),
+            Some(error) => format!(
+                "The request to join {name} waits, because no relay is reachable ({}). If this device is online, the \
+                 invite's relays may have been replaced: ask for a new invite, or run `tangle connect TICKET` with the \
+                 network ticket from a member's `tangle status`.",
+                escape_line(error)
+            ),
+        },
         JoinState::Refused => {
             format!("Could not join {name}: {}", escape_line(join.detail.as_deref().unwrap_or("refused")))
         }

@@ -77,7 +77,7 @@ enum Command {
     Restore(restore::RestoreArgs),
     Dismiss(restore::DismissArgs),
     Invite(invites::InviteArgs),
-    /// List the invites that this device made for a feed
+    /// List the invites of all of a feed's admins
     Invites {
         feed: String,
     },

@@ -1,0 +1,183 @@
+//! When an admin's device answers the requests that it has received.
+//!
+//! Every admin's device that is online gets each request. The issuing device answers at once, and the others in turn
+//! after a standby delay, by when the first one's grant has normally reached them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tangle_core::{IdentityId, PublicKey};
+use tangle_store::BarrierId;
+use tangle_sync::{Time, hash_mailbox_message};
+
+use super::Connectivity;
+use super::batch::answer_batch;
+use super::body::InviteId;
+use super::ledger::Ledger;
+use super::lookups::Lookups;
+use super::mailbox::{Mailboxes, Route};
+use super::record::InviteRecord;
+use super::ticket::truncate_bytes;
+use crate::error::log_failure;
+use crate::limits::MAX_JOIN_REQUEST_QUEUE_BYTES;
+use crate::node::Context;
+
+const FIRST_STANDBY_DELAY: Duration = Duration::from_millis(750);
+const STANDBY_STEP: Duration = Duration::from_millis(500);
+/// The steps of all standby devices together.
+const MAX_STANDBY_SPAN: Duration = Duration::from_secs(4);
+/// How long a request waits for the identity logs that it needs.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// The requests of one grant and one commit. Each takes about five signature checks on the node's thread.
+const MAX_BATCH_REQUESTS: usize = 64;
+/// What a request counts against the queue's limit beyond its bytes.
+const REQUEST_OVERHEAD_BYTES: usize = 256;
+
+pub(super) struct QueuedRequest {
+    pub route: Route,
+    pub message: Bytes,
+    pub hash: [u8; 32],
+    /// The requester, if the request lacks part of its identity log.
+    pub looked_up_identity: Option<IdentityId>,
+    arrival_time: Duration,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// In arrival order, which is much the same on all devices.
+    requests: Vec<QueuedRequest>,
+    keys: BTreeSet<(Route, [u8; 32])>,
+    /// When the device had caught up, or last saw another device admit someone. `None` while it is behind.
+    standby_start_time: Option<Duration>,
+    /// The invite's uses after this device's last turn.
+    use_count: Option<u32>,
+}
+
+#[derive(Default)]
+pub(super) struct Answerer {
+    queues: BTreeMap<InviteId, Queue>,
+    queued_bytes: usize,
+    /// The commit of the previous batch.
+    barrier: Option<BarrierId>,
+    next_timeout: Option<Duration>,
+}
+
+pub(super) fn get_standby_delay(record: &InviteRecord, key: &PublicKey) -> Duration {
+    if record.issuer_key == *key {
+        return Duration::ZERO;
+    }
+    let rank = record.recipients.range(..truncate_bytes(&key.0)).count() as u32;
+    FIRST_STANDBY_DELAY + STANDBY_STEP.min(MAX_STANDBY_SPAN / record.recipients.len().max(1) as u32) * rank
+}
+
+impl Answerer {
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.next_timeout
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.queues.is_empty()
+    }
+
+    /// A request that exceeds the queue's limit stays in its mailbox, and its sender repeats it.
+    pub fn add_request(&mut self, now: Time, id: InviteId, route: Route, message: &[u8]) {
+        let (size, hash) = (message.len() + REQUEST_OVERHEAD_BYTES, hash_mailbox_message(message));
+        if self.queued_bytes + size > MAX_JOIN_REQUEST_QUEUE_BYTES {
+            return;
+        }
+        let queue = self.queues.entry(id).or_default();
+        if queue.keys.insert((route, hash)) {
+            let (message, arrival_time) = (Bytes::copy_from_slice(message), now.monotonic);
+            queue.requests.push(QueuedRequest { route, message, hash, looked_up_identity: None, arrival_time });
+            self.queued_bytes += size;
+        }
+    }
+
+    /// The requests stay in their mailboxes.
+    pub fn discard_requests(&mut self, is_obsolete: impl Fn(&InviteId) -> bool) {
+        for request in self.queues.extract_if(.., |id, _| is_obsolete(id)).flat_map(|(_, queue)| queue.requests) {
+            self.queued_bytes -= request.message.len() + REQUEST_OVERHEAD_BYTES;
+        }
+    }
+
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        connectivity: &Connectivity,
+        ledger: &mut Ledger,
+        mailboxes: &mut Mailboxes,
+        lookups: &mut Lookups,
+    ) {
+        self.next_timeout = None;
+        if self.barrier.is_some_and(|barrier| !context.is_barrier_reached(barrier)) {
+            return;
+        }
+        for (id, mut queue) in std::mem::take(&mut self.queues) {
+            if let Some(record) = ledger.get_record(&id).filter(|record| record.issuer != context.identity.id) {
+                // The issuer's key may have been revoked without a notice in the feed.
+                lookups.look_up_identity(now, record.issuer);
+            }
+            let requests = self.take_due_requests(context, now, connectivity, ledger, id, &mut queue);
+            if !requests.is_empty() {
+                // The requests of a batch that fails stay in their mailbox.
+                let result = answer_batch(context, now, ledger, mailboxes, id, &requests);
+                let incomplete_logs = log_failure("answer requests to join", result).unwrap_or_default();
+                for (index, request) in requests.into_iter().enumerate() {
+                    if let Some(&identity) = incomplete_logs.get(&index) {
+                        lookups.look_up_identity(now, identity);
+                        let (looked_up_identity, arrival_time) = (Some(identity), now.monotonic);
+                        queue.requests.push(QueuedRequest { looked_up_identity, arrival_time, ..request });
+                    } else {
+                        queue.keys.remove(&(request.route, request.hash));
+                        self.queued_bytes -= request.message.len() + REQUEST_OVERHEAD_BYTES;
+                    }
+                }
+                queue.use_count = ledger.get_record(&id).map(InviteRecord::count_uses);
+                self.barrier = Some(context.request_barrier());
+            }
+            if !queue.requests.is_empty() {
+                self.queues.insert(id, queue);
+            }
+        }
+    }
+
+    fn take_due_requests(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        connectivity: &Connectivity,
+        ledger: &mut Ledger,
+        id: InviteId,
+        queue: &mut Queue,
+    ) -> Vec<QueuedRequest> {
+        let Some(record @ &InviteRecord { feed, issuer, .. }) = ledger.get_record(&id) else {
+            return Vec::new();
+        };
+        let is_caught_up = connectivity.is_caught_up(&feed) && connectivity.is_caught_up(&context.identity.id);
+        if !is_caught_up {
+            queue.standby_start_time = None;
+        }
+        if !is_caught_up || ledger.has_unread_posts(&feed) {
+            return Vec::new();
+        }
+        let delay = get_standby_delay(record, &context.key);
+        let use_count = ledger.refresh_record(context, id).ok().map(InviteRecord::count_uses);
+        if std::mem::replace(&mut queue.use_count, use_count) != use_count {
+            queue.standby_start_time = None;
+        }
+        let start_time = *queue.standby_start_time.get_or_insert(now.monotonic);
+        let has_issuer_log = connectivity.is_caught_up(&issuer);
+        let get_due_time = |request: &QueuedRequest| {
+            let has_logs =
+                has_issuer_log && request.looked_up_identity.is_none_or(|log| connectivity.is_caught_up(&log));
+            start_time.max(request.arrival_time) + if has_logs { delay } else { delay + LOOKUP_TIMEOUT }
+        };
+        let due_requests = queue.requests.extract_if(.., |request| get_due_time(request) <= now.monotonic);
+        let due_requests = due_requests.take(MAX_BATCH_REQUESTS).collect();
+        let later_times = queue.requests.iter().map(get_due_time).filter(|time| *time > now.monotonic);
+        self.next_timeout = later_times.chain(self.next_timeout).min();
+        due_requests
+    }
+}

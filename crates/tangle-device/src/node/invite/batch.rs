@@ -1,0 +1,138 @@
+//! Answers several requests for one invite, with one grant.
+
+use std::collections::BTreeMap;
+
+use tangle_core::{Graph, IdentityId, KeyLevel, KeyProof, VerifiedPost};
+use tangle_sync::{ControlMessage, MailboxRemoval, Time};
+
+use super::answer::QueuedRequest;
+use super::body::{InviteBody, InviteId};
+use super::is_admin_device;
+use super::ledger::Ledger;
+use super::mailbox::{Mailboxes, Route};
+use super::message::{AdminKeys, Answer, JoinRequest};
+use super::policy::{is_excluded, list_departures};
+use super::record::InviteRecord;
+use crate::node::Context;
+use crate::{Contact, InviteState, JoinRefusal, Result};
+
+/// A request that a holder of the ticket signed.
+struct VerifiedRequest {
+    request: JoinRequest,
+    identity: IdentityId,
+    /// All that the request and this device have of the identity log, ancestors first.
+    identity_posts: Vec<VerifiedPost>,
+    is_live_device: bool,
+}
+
+/// Returns, by their indexes in `requests`, the requesters whose identity logs must be fetched first. All other requests
+/// have been answered, or are not for this device to answer.
+pub(super) fn answer_batch(
+    context: &mut Context,
+    now: Time,
+    ledger: &mut Ledger,
+    mailboxes: &mut Mailboxes,
+    id: InviteId,
+    requests: &[QueuedRequest],
+) -> Result<BTreeMap<usize, IdentityId>> {
+    let mut lookups = BTreeMap::new();
+    let Some(keys) = ledger.get_record(&id).and_then(|record| record.keys.clone()) else { return Ok(lookups) };
+    let record = ledger.refresh_record(context, id)?;
+    // A former admin can still tell that an invite has ended.
+    if record.state <= InviteState::UsedUp && !is_admin_device(context, record.feed)? {
+        return Ok(lookups);
+    }
+    let (mut admitted, mut answers, mut hashes) = (BTreeMap::new(), Vec::new(), Vec::new());
+    for (index, queued) in requests.iter().enumerate() {
+        if let Some(verified) = verify_request(context, record, &keys, &queued.message)? {
+            let has_whole_log = verified.identity_posts.len() >= verified.request.identity_post_count as usize;
+            if !has_whole_log && queued.looked_up_identity.is_none() {
+                lookups.insert(index, verified.identity);
+                continue;
+            }
+            let reply_key = verified.request.reply_key;
+            answers.push((queued.route, reply_key, decide_request(context, now, record, verified, &mut admitted)?));
+        }
+        hashes.push(queued.hash);
+    }
+    if !admitted.is_empty() {
+        let identities = admitted.keys().copied().collect();
+        let posts: Vec<_> = admitted.into_values().flatten().collect();
+        context.sign_posts(now, record.feed, None, |composer, graph| {
+            let (announcement, body) =
+                (record.post.and_then(|post| graph.get_index(&post)), InviteBody::Use(id).encode());
+            composer.compose_grant_after(graph, identities, record.terms.role, &posts, body, announcement.as_slice())
+        })?;
+        ledger.refresh_record(context, id)?;
+    }
+    // Through the relays, the grant itself tells of an acceptance.
+    answers.retain(|(route, _, answer)| (*route, answer) != (Route::Gateway, &Answer::Accepted));
+    for (route, reply_key, answer) in answers {
+        if let Some(message) = answer.seal_message(&keys, &reply_key) {
+            mailboxes.queue_reply(context, route, reply_key.0, message);
+        }
+    }
+    if !hashes.is_empty() {
+        let removal = MailboxRemoval::sign(&keys.answer_key, hashes);
+        mailboxes.queue_message(context, Route::Gateway, ControlMessage::MailboxRemove(removal));
+    }
+    Ok(lookups)
+}
+
+fn verify_request(
+    context: &mut Context,
+    record: &InviteRecord,
+    keys: &AdminKeys,
+    message: &[u8],
+) -> Result<Option<VerifiedRequest>> {
+    let opened = JoinRequest::open_message(keys, &record.terms.request_key, message);
+    let Some(request) = opened.filter(|request| request.feed == record.feed) else { return Ok(None) };
+    let presented_posts = Contact::decode_excerpt(request.identity_excerpt.clone()).unwrap_or_default();
+    let unverified_posts: Vec<_> = presented_posts.iter().cloned().map(VerifiedPost::into_post).collect();
+    let Some(proof) = KeyProof::from_posts(&unverified_posts, &request.key) else { return Ok(None) };
+    let (identity, mut posts) = (proof.identity(), Vec::new());
+    for tangle in [identity, record.feed] {
+        let list_posts = |graph: &Graph| graph.list_identity_posts(&identity);
+        posts.extend(context.get_store_mut().read_uncommitted_graph(&tangle, list_posts)?);
+    }
+    let mut log = Graph::new(identity);
+    let identity_posts = log.insert([posts, presented_posts].concat()).appended;
+    let level = proof.authenticate(Some(&log)).map(|principal| principal.level);
+    let is_live_device = matches!(level, Ok(KeyLevel::Standard | KeyLevel::Manage));
+    Ok(Some(VerifiedRequest { request, identity, identity_posts, is_live_device }))
+}
+
+/// Adds the requester to `admitted`, the subjects of the next grant, if it needs and may have the role.
+fn decide_request(
+    context: &mut Context,
+    now: Time,
+    record: &InviteRecord,
+    verified: VerifiedRequest,
+    admitted: &mut BTreeMap<IdentityId, Vec<VerifiedPost>>,
+) -> Result<Answer> {
+    let VerifiedRequest { request, identity, identity_posts, is_live_device } = verified;
+    let (role, is_excluded, departures) = context.get_store_mut().read_uncommitted_graph(&record.feed, |graph| {
+        (graph.get_role(&identity), is_excluded(graph, record, &identity), list_departures(graph, &identity))
+    })?;
+    // A use is a person, so one who returns takes none.
+    let new_use_count = admitted.keys().filter(|identity| !record.admitted.contains(identity)).count() as u32;
+    let has_use = record.admitted.contains(&identity)
+        || record.count_uses().saturating_add(new_use_count) < record.terms.max_use_count;
+    let refusal = match record.state {
+        _ if !is_live_device => JoinRefusal::KeyNotAllowed,
+        _ if role >= Some(record.terms.role) || admitted.contains_key(&identity) => return Ok(Answer::Accepted),
+        InviteState::Withdrawn => JoinRefusal::Withdrawn,
+        InviteState::IssuerRevoked => JoinRefusal::IssuerRevoked,
+        _ if is_excluded => JoinRefusal::Removed,
+        _ if !has_use => JoinRefusal::UsedUp,
+        _ if context.clock.get_time_ms(now) >= record.terms.expires_ms => JoinRefusal::Expired,
+        _ if !departures.iter().all(|post| request.departures.contains(post)) => {
+            return Ok(Answer::Outdated { departures });
+        }
+        _ => {
+            admitted.insert(identity, identity_posts);
+            return Ok(Answer::Accepted);
+        }
+    };
+    Ok(refusal.into())
+}

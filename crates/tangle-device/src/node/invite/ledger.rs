@@ -1,0 +1,244 @@
+//! The invites of all feeds, as their posts state them. The records are stored, so a start reads no feed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use tangle_core::{Graph, KeyLevel, Kind, Role, TangleId};
+use tangle_store::Store;
+use tangle_sync::{MailboxId, Time};
+
+use super::body::{InviteBody, InviteId};
+use super::message::AdminKeys;
+use super::policy::is_author_revoked;
+use super::record::InviteRecord;
+use super::ticket::truncate_bytes;
+use crate::error::log_failure;
+use crate::node::Context;
+use crate::node::values::Table;
+use crate::{InviteState, Result};
+
+const RECORDS: Table<InviteRecord> = Table::new("feed-invite/1/");
+/// By feed: the first entry that may be an invite's post and has not been applied.
+const UNREAD_INDEXES: Table<u32> = Table::new("feed-invite-unread/1/");
+
+pub(super) struct Ledger {
+    records: BTreeMap<InviteId, InviteRecord>,
+    ids_by_feed: BTreeSet<(TangleId, InviteId)>,
+    ids_by_mailbox: BTreeMap<MailboxId, InviteId>,
+    unread_indexes: BTreeMap<TangleId, u32>,
+    /// Whether a record has changed since the mailboxes were last updated.
+    pub has_changed: bool,
+}
+
+/// Iterates over the `merge` posts in `range` whose proofs are those of an admin's device.
+fn iterate_admin_merges(graph: &Graph, range: Range<u32>) -> impl Iterator<Item = u32> {
+    graph.iterate_non_content_indexes(range).filter(|&index| !graph.is_control(index)).filter(|&index| {
+        let (level, role) = graph.get_proven_rights(index);
+        level > KeyLevel::App && role >= Role::Admin
+    })
+}
+
+impl Ledger {
+    pub fn load(store: &Store) -> Self {
+        let unread_indexes = UNREAD_INDEXES.list(store).into_iter();
+        let mut ledger = Self {
+            records: RECORDS.list(store).into_iter().collect(),
+            ids_by_feed: BTreeSet::new(),
+            ids_by_mailbox: BTreeMap::new(),
+            unread_indexes: unread_indexes.map(|(feed, index)| (TangleId::from_bytes(feed), index)).collect(),
+            has_changed: true,
+        };
+        Vec::from_iter(ledger.records.keys().copied()).into_iter().for_each(|id| ledger.index_record(id));
+        ledger
+    }
+
+    pub fn get_record(&self, id: &InviteId) -> Option<&InviteRecord> {
+        self.records.get(id)
+    }
+
+    pub fn find_by_mailbox(&self, mailbox: &MailboxId) -> Option<InviteId> {
+        self.ids_by_mailbox.get(mailbox).copied()
+    }
+
+    pub fn iterate_records(&self) -> impl Iterator<Item = (InviteId, &InviteRecord)> {
+        self.records.iter().map(|(id, record)| (*id, record))
+    }
+
+    pub fn iterate_feed_records(&self, feed: TangleId) -> impl Iterator<Item = (InviteId, &InviteRecord)> {
+        self.ids_by_feed.range((feed, [0; 32])..=(feed, [u8::MAX; 32])).map(|(_, id)| (*id, &self.records[id]))
+    }
+
+    pub fn insert_record(&mut self, context: &mut Context, record: InviteRecord) {
+        let id = record.compute_id();
+        self.records.insert(id, record);
+        self.save_record(context, id);
+    }
+
+    pub fn update_record(&mut self, context: &mut Context, id: InviteId, update: impl FnOnce(&mut InviteRecord)) {
+        if self.records.get_mut(&id).map(update).is_some() {
+            self.save_record(context, id);
+        }
+    }
+
+    /// Returns the record `id`, which must exist, with its uses and its state up to date.
+    pub fn refresh_record(&mut self, context: &mut Context, id: InviteId) -> Result<&InviteRecord> {
+        let record = self.records.get_mut(&id).expect("the ID is from this ledger");
+        let previous_state = record.state;
+        record.refresh_state(context.get_store_mut())?;
+        if record.state != previous_state {
+            self.save_record(context, id);
+        }
+        Ok(&self.records[&id])
+    }
+
+    pub fn delete_records(&mut self, store: &mut Store, is_obsolete: impl Fn(&InviteRecord) -> bool) {
+        for (id, record) in self.records.extract_if(.., |_, record| is_obsolete(record)) {
+            RECORDS.delete(store, &id);
+            self.ids_by_feed.remove(&(record.feed, id));
+        }
+        self.ids_by_mailbox.retain(|_, id| self.records.contains_key(id));
+    }
+
+    /// Posts the announcement of `record`, and stores it.
+    pub fn announce_invite(&mut self, context: &mut Context, now: Time, mut record: InviteRecord) -> Result<()> {
+        let body = InviteBody::Announcement(record.terms.clone()).encode();
+        let ids = context.sign_posts(now, record.feed, None, |composer, graph| {
+            composer.compose_feed_post(graph, Kind::Merge, body)
+        })?;
+        record.post = Some(ids[0]);
+        self.insert_record(context, record);
+        Ok(())
+    }
+
+    /// Posts `body` after the announcement of the invite `id`, if it has one, and applies it.
+    pub fn post_body(&mut self, context: &mut Context, now: Time, id: InviteId, body: InviteBody) -> Result<()> {
+        if let Some(&InviteRecord { feed, post: Some(post), .. }) = self.records.get(&id) {
+            context.sign_posts(now, feed, None, |composer, graph| {
+                composer.compose_merge(graph, body.encode(), graph.get_index(&post).as_slice())
+            })?;
+        }
+        self.apply_body(context, body);
+        Ok(())
+    }
+
+    /// Notes, in the commit of the entries `range`, that they must be read once they are on disk.
+    pub fn handle_append(&mut self, store: &mut Store, feed: TangleId, range: Range<u32>) {
+        let result = store.read_uncommitted_graph(&feed, |graph| iterate_admin_merges(graph, range.clone()).next());
+        if let Some(index) = result.unwrap_or(Some(range.start)) {
+            self.mark_unread(store, feed, index);
+        }
+    }
+
+    /// Forgets the log indexes of `feed`, which has lost entries.
+    pub fn handle_renumbering(&mut self, store: &mut Store, feed: TangleId) {
+        self.records.values_mut().filter(|record| record.feed == feed).for_each(|record| record.scanned_count = 0);
+        if self.unread_indexes.contains_key(&feed) {
+            self.mark_unread(store, feed, 0);
+        }
+    }
+
+    pub fn has_unread_posts(&self, feed: &TangleId) -> bool {
+        self.unread_indexes.contains_key(feed)
+    }
+
+    /// Applies the unread posts that are on disk. Returns the feeds in which one concerned an invite.
+    pub fn read_posts(&mut self, context: &mut Context) -> Vec<TangleId> {
+        let unread_indexes = self.unread_indexes.clone();
+        let read_feed = |(feed, first_index)| {
+            log_failure("read the invites of a feed", self.read_feed(context, feed, first_index))?.then_some(feed)
+        };
+        unread_indexes.into_iter().filter_map(read_feed).collect()
+    }
+
+    fn mark_unread(&mut self, store: &mut Store, feed: TangleId, index: u32) {
+        if self.unread_indexes.get(&feed).is_none_or(|first_index| index < *first_index) {
+            self.unread_indexes.insert(feed, index);
+            UNREAD_INDEXES.put(store, feed.as_bytes(), &index);
+        }
+    }
+
+    fn read_feed(&mut self, context: &mut Context, feed: TangleId, first_index: u32) -> Result<bool> {
+        let store = context.get_store_mut();
+        let (indexes, committed_count) = store.read_graph(&feed, |graph| {
+            (Vec::from_iter(iterate_admin_merges(graph, first_index.min(graph.len())..graph.len())), graph.len())
+        })?;
+        let bodies = store.read_bodies(&feed, &indexes)?;
+        let mut has_invite_posts = false;
+        for (index, body) in indexes.into_iter().zip(bodies) {
+            if let Some(body) = InviteBody::decode(&body) {
+                self.apply_post(context, feed, index, body)?;
+                has_invite_posts = true;
+            }
+        }
+        let store = context.get_store_mut();
+        let find_next = |graph: &Graph| iterate_admin_merges(graph, committed_count..graph.len()).next();
+        if let Some(next_index) = store.read_uncommitted_graph(&feed, find_next)? {
+            self.unread_indexes.insert(feed, next_index);
+        } else {
+            self.unread_indexes.remove(&feed);
+            UNREAD_INDEXES.delete(store, feed.as_bytes());
+        }
+        Ok(has_invite_posts)
+    }
+
+    fn apply_post(&mut self, context: &mut Context, feed: TangleId, index: u32, body: InviteBody) -> Result<()> {
+        let store = context.get_store_mut();
+        match body {
+            InviteBody::Announcement(terms) if terms.role < Role::Owner => {
+                let (post, author) = store.read_graph(&feed, |graph| (graph.get_id(index), graph.get_author(index)))?;
+                let id = terms.compute_id(&feed, &author.1);
+                let record = self.records.entry(id).or_insert_with(|| InviteRecord::new(feed, author, terms));
+                if record.post.is_none() {
+                    self.update_record(context, id, |record| record.post = Some(post));
+                }
+            }
+            InviteBody::Envelopes(id, _) | InviteBody::Withdrawal(id) => {
+                let Some(post) = self.records.get(&id).and_then(|record| record.post) else { return Ok(()) };
+                // An admin or key that was revoked before the invite cannot affect it by a backdated post.
+                let is_authorized = |graph: &Graph| {
+                    graph.get_index(&post).is_some_and(|observer| !is_author_revoked(graph, index, Some(observer)))
+                };
+                if store.read_graph(&feed, is_authorized)? {
+                    self.apply_body(context, body);
+                }
+            }
+            InviteBody::Announcement(_) | InviteBody::Use(_) => {}
+        }
+        Ok(())
+    }
+
+    fn apply_body(&mut self, context: &mut Context, body: InviteBody) {
+        match body {
+            InviteBody::Withdrawal(id) => {
+                self.update_record(context, id, |record| record.advance_state(InviteState::Withdrawn));
+            }
+            InviteBody::Envelopes(id, envelopes) => {
+                let Some(record) = self.records.get_mut(&id) else { return };
+                for (recipient, envelope) in envelopes {
+                    record.recipients.insert(recipient);
+                    if record.keys.is_none() && recipient == truncate_bytes(&context.key.0) {
+                        record.keys =
+                            AdminKeys::open_envelope(&context.secret_key, &envelope, &record.terms.commitment);
+                    }
+                }
+                self.save_record(context, id);
+            }
+            InviteBody::Announcement(_) | InviteBody::Use(_) => {}
+        }
+    }
+
+    fn save_record(&mut self, context: &mut Context, id: InviteId) {
+        RECORDS.put(context.get_store_mut(), &id, &self.records[&id]);
+        self.index_record(id);
+        self.has_changed = true;
+        context.record_change();
+    }
+
+    fn index_record(&mut self, id: InviteId) {
+        let record = &self.records[&id];
+        self.ids_by_feed.insert((record.feed, id));
+        if let Some(keys) = &record.keys {
+            self.ids_by_mailbox.entry(keys.get_request_mailbox()).or_insert(id);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Gives the admin keys of each invite to every device of the feed's admins.
+//!
+//! The device that issues an invite, promotes an admin or adds a key seals the missing envelopes in the same commit.
+//! Any other device that has the keys does so if they are still missing after its standby delay.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tangle_core::{Graph, KeyLevel, Kind, Member, PublicKey, TangleId};
+use tangle_store::Store;
+use tangle_sync::Time;
+
+use super::answer::get_standby_delay;
+use super::body::{ENVELOPES_PER_POST, InviteBody, InviteId};
+use super::ledger::Ledger;
+use super::ticket::truncate_bytes;
+use super::{Connectivity, is_admin_device};
+use crate::error::log_failure;
+use crate::node::Context;
+use crate::{InviteState, Result};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Schedule {
+    Immediate,
+    /// The device must first catch up, so that it seals nothing to a key that was revoked meanwhile.
+    AfterSync,
+    At(Duration),
+}
+
+#[derive(Default)]
+pub(super) struct KeySharing {
+    /// The feeds whose admins or invites may have changed.
+    schedules: BTreeMap<TangleId, Schedule>,
+}
+
+impl KeySharing {
+    /// `is_local` tells whether this device made the change.
+    pub fn schedule_feed(&mut self, feed: TangleId, is_local: bool) {
+        let schedule = self.schedules.entry(feed).or_insert(Schedule::AfterSync);
+        if is_local {
+            *schedule = Schedule::Immediate;
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        let get_time = |schedule: &Schedule| if let Schedule::At(time) = schedule { Some(*time) } else { None };
+        self.schedules.values().filter_map(get_time).min()
+    }
+
+    pub fn flush(&mut self, context: &mut Context, now: Time, connectivity: &Connectivity, ledger: &mut Ledger) {
+        self.schedules.retain(|&feed, schedule| {
+            if *schedule != Schedule::Immediate && (!connectivity.has_source(&feed) || ledger.has_unread_posts(&feed)) {
+                *schedule = Schedule::AfterSync;
+                return true;
+            }
+            if *schedule == Schedule::AfterSync {
+                let delays =
+                    ledger.iterate_feed_records(feed).map(|(_, record)| get_standby_delay(record, &context.key));
+                *schedule = Schedule::At(now.monotonic + delays.min().unwrap_or_default());
+            }
+            if matches!(*schedule, Schedule::At(time) if time > now.monotonic) {
+                return true;
+            }
+            log_failure("share the keys of an invite", share_feed_keys(context, now, ledger, feed));
+            false
+        });
+    }
+}
+
+fn share_feed_keys(context: &mut Context, now: Time, ledger: &mut Ledger, feed: TangleId) -> Result<()> {
+    let mut ids = Vec::new();
+    let is_unexpired = |expires_ms| !context.clock.has_passed(now, expires_ms);
+    let records = ledger.iterate_feed_records(feed).filter(|(_, record)| is_unexpired(record.terms.expires_ms));
+    for id in Vec::from_iter(records.filter(|(_, record)| record.state <= InviteState::UsedUp).map(|(id, _)| id)) {
+        if ledger.refresh_record(context, id)?.state <= InviteState::UsedUp {
+            ids.push(id);
+        }
+    }
+    if ids.is_empty() || !is_admin_device(context, feed)? {
+        return Ok(());
+    }
+    let admin_keys = list_admin_keys(context.get_store_mut(), feed)?;
+    ids.into_iter().try_for_each(|id| share_invite_keys(context, now, ledger, id, &admin_keys))
+}
+
+fn share_invite_keys(
+    context: &mut Context,
+    now: Time,
+    ledger: &mut Ledger,
+    id: InviteId,
+    admin_keys: &BTreeSet<PublicKey>,
+) -> Result<()> {
+    let Some(record) = ledger.get_record(&id) else { return Ok(()) };
+    let Some(keys) = &record.keys else { return link_own_key(context, now, record.feed) };
+    let envelopes: Vec<_> = (admin_keys.iter())
+        .filter(|key| **key != record.issuer_key && !record.recipients.contains(&truncate_bytes(&key.0)))
+        .filter_map(|key| Some((truncate_bytes(&key.0), keys.seal_envelope(key)?)))
+        .collect();
+    if record.post.is_none() {
+        ledger.announce_invite(context, now, record.clone())?;
+    }
+    let mut bodies = envelopes.chunks(ENVELOPES_PER_POST).map(|chunk| InviteBody::Envelopes(id, chunk.to_vec()));
+    bodies.try_for_each(|body| ledger.post_body(context, now, id, body))
+}
+
+/// Lists the admins' device keys that the feed or a stored identity log adds, and that neither revokes.
+fn list_admin_keys(store: &mut Store, feed: TangleId) -> Result<BTreeSet<PublicKey>> {
+    let mut keys = Vec::new();
+    for Member { identity: admin, .. } in store.read_uncommitted_graph(&feed, Graph::list_admins)? {
+        for tangle in [feed, admin] {
+            keys.extend(store.read_uncommitted_graph(&tangle, |graph| graph.list_keys(&admin))?);
+        }
+    }
+    let revoked_keys: BTreeSet<_> = keys.iter().filter(|info| info.revoked_by.is_some()).map(|info| info.key).collect();
+    let device_keys = keys.iter().filter(|info| matches!(info.level, KeyLevel::Standard | KeyLevel::Manage));
+    Ok(device_keys.map(|info| info.key).filter(|key| !revoked_keys.contains(key)).collect())
+}
+
+/// Makes this device's key known in `feed`, so that other admins seal to it.
+fn link_own_key(context: &mut Context, now: Time, feed: TangleId) -> Result<()> {
+    let (identity, key) = (context.identity.id, context.key);
+    let is_linked = |graph: &Graph| graph.list_keys(&identity).iter().any(|info| info.key == key);
+    if !context.get_store_mut().read_uncommitted_graph(&feed, is_linked)? {
+        context.sign_posts(now, feed, None, |composer, graph| {
+            composer.compose_feed_post(graph, Kind::Merge, Bytes::new())
+        })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,153 @@
+//! Every admin's device lists, answers and withdraws invites.
+
+use tangle_device::InviteState;
+
+use super::*;
+
+#[test]
+fn the_issuers_other_device_and_another_admin_each_answer() {
+    let (mut world, issuer, feed) = start_feed();
+    let laptop = add_synced_device(&mut world, issuer);
+    let admin = add_synced_member(&mut world, issuer, feed, Role::Admin);
+    let ticket = issue_invite(&mut world, issuer, feed, 3);
+    world.set_online(issuer, false);
+    assert_eq!(add_newcomer(&mut world, &ticket).1, JOINED);
+    for (online, offline) in [(laptop, admin), (admin, laptop)] {
+        world.set_online(offline, false);
+        world.restart_device(online, true);
+        assert_eq!(add_newcomer(&mut world, &ticket).1, JOINED);
+    }
+    assert_eq!(add_newcomer(&mut world, &ticket).1, create_refusal(JoinRefusal::UsedUp));
+    for host in [issuer, laptop, admin] {
+        reconnect_device(&mut world, host);
+        let invite = world.call(host, |node, now| node.list_feed_invites(now, feed)).unwrap().remove(0);
+        assert_eq!((invite.use_count, invite.state), (3, InviteState::UsedUp));
+        assert_eq!(invite.ticket, (host == issuer).then(|| ticket.clone()));
+    }
+}
+
+#[test]
+fn an_admin_and_a_device_that_are_added_later_answer_too() {
+    let (mut world, issuer, feed) = start_feed();
+    let ticket = issue_invite(&mut world, issuer, feed, 5);
+    let admin = add_synced_member(&mut world, issuer, feed, Role::Admin);
+    world.set_online(issuer, false);
+    let laptop = world.link_device(admin);
+    world.set_online(laptop, false);
+    world.wait_until_settled(admin);
+    world.set_online(admin, false);
+    world.set_online(laptop, true);
+    assert_eq!(add_newcomer(&mut world, &ticket).1, JOINED);
+}
+
+#[test]
+fn a_device_that_the_feed_did_not_know_gets_the_keys_from_any_admin() {
+    let (mut world, issuer, feed) = start_feed();
+    let admin = add_synced_member(&mut world, issuer, feed, Role::Admin);
+    let laptop = add_synced_device(&mut world, admin);
+    world.set_online(admin, false);
+    let ticket = issue_invite(&mut world, issuer, feed, 1);
+    world.set_online(issuer, false);
+    assert_eq!(add_newcomer(&mut world, &ticket).1, JOINED);
+    assert_eq!(world.get_node(laptop).list_members(feed).unwrap().len(), 3);
+}
+
+#[test]
+fn another_admin_withdraws_an_invite_and_a_writer_cannot() {
+    let (mut world, issuer, feed) = start_feed();
+    let admin = add_synced_member(&mut world, issuer, feed, Role::Admin);
+    let writer = add_synced_member(&mut world, issuer, feed, Role::Writer);
+    let ticket = issue_invite(&mut world, issuer, feed, 5);
+    world.set_online(issuer, false);
+    assert_eq!(world.call(writer, |node, now| node.list_feed_invites(now, feed)), Ok(Vec::new()));
+    assert_eq!(world.call(writer, |node, now| node.count_open_invites(now)), 0);
+    assert!(world.call(writer, |node, now| node.withdraw_feed_invite(now, feed, &ticket)).is_err());
+
+    let id = world.call(admin, |node, now| node.list_feed_invites(now, feed)).unwrap().remove(0).id;
+    world.call(admin, |node, now| node.withdraw_feed_invite(now, feed, &id)).unwrap();
+    world.wait_until_settled(admin);
+    world.set_online(admin, false);
+    let (newcomer, state) = add_newcomer(&mut world, &ticket);
+    assert_eq!(state, create_refusal(JoinRefusal::Withdrawn));
+    reconnect_device(&mut world, issuer);
+    assert_eq!(find_role(&mut world, issuer, feed, newcomer), None);
+}
+
+#[test]
+fn an_invite_ends_for_good_with_its_issuers_admin_grant() {
+    let (mut world, owner, feed) = start_feed();
+    let issuer = add_synced_member(&mut world, owner, feed, Role::Admin);
+    let ticket = issue_invite(&mut world, issuer, feed, 5);
+    for role in [Role::Writer, Role::Admin] {
+        world.add_member(owner, feed, issuer, role);
+        assert_eq!(add_newcomer(&mut world, &ticket).1, create_refusal(JoinRefusal::IssuerRevoked));
+    }
+    assert_eq!(world.get_node(owner).list_members(feed).unwrap().len(), 2);
+}
+
+#[test]
+fn an_invite_ends_with_its_issuers_key() {
+    let (mut world, phone, feed) = start_feed();
+    let laptop = add_synced_device(&mut world, phone);
+    let admin = add_synced_member(&mut world, phone, feed, Role::Admin);
+    let ticket = issue_invite(&mut world, laptop, feed, 5);
+    world.set_online(admin, false);
+    let key = world.get_node(laptop).get_key();
+    world.call(phone, |node, now| node.revoke_keys(now, &[key])).unwrap();
+    world.network.run_for(TIMEOUT);
+    world.set_online(phone, false);
+    let (newcomer, state) = add_newcomer(&mut world, &ticket);
+    assert_eq!(state, create_refusal(JoinRefusal::IssuerRevoked));
+    reconnect_device(&mut world, admin);
+    assert_eq!(find_role(&mut world, admin, feed, newcomer), None);
+}
+
+#[test]
+fn connected_admins_admit_one_of_several_simultaneous_requests_for_the_last_use() {
+    for is_issuer_online in [true, false] {
+        let (mut world, issuer, feed) = start_feed();
+        let admins = [(); 3].map(|()| add_synced_member(&mut world, issuer, feed, Role::Admin));
+        let ticket = issue_invite(&mut world, issuer, feed, 1);
+        world.set_online(issuer, is_issuer_online);
+        let newcomers = [(); 4].map(|()| world.add_person());
+        newcomers.iter().for_each(|&host| _ = world.call(host, |node, now| node.start_join(now, &ticket)).unwrap());
+        world.network.run_for(TIMEOUT);
+        let states = newcomers.map(|host| get_join_state(&mut world, host));
+        let count_states = |expected| states.iter().filter(|state| **state == expected).count();
+        assert_eq!((count_states(JOINED), count_states(create_refusal(JoinRefusal::UsedUp))), (1, 3));
+        let count_grants = |graph: &tangle_core::Graph| {
+            graph.iterate_control_posts(0..graph.len()).filter(|post| post.kind().name() == "grant").count()
+        };
+        assert_eq!(
+            world.get_node(admins[0]).get_store_mut().read_graph(&feed, count_grants).unwrap(),
+            admins.len() + 1
+        );
+    }
+}
+
+#[test]
+fn two_offline_admins_that_both_admit_the_last_use_keep_both_members() {
+    // invite ─┬─ grant by the issuer
+    //         └─ grant by the other admin
+    let (mut world, issuer, feed) = start_feed();
+    let admins = [issuer, add_synced_member(&mut world, issuer, feed, Role::Admin)];
+    let ticket = issue_invite(&mut world, issuer, feed, 1);
+    admins.into_iter().for_each(|admin| world.set_online(admin, false));
+    for admin in admins {
+        let newcomer = world.add_person();
+        world.set_online(newcomer, false);
+        world.call(newcomer, |node, now| node.start_join(now, &ticket)).unwrap();
+        let event = tangle_sync::Event::Discovered { address: crate::support::get_address(admin) };
+        world.network.call_node(newcomer, |node: &mut tangle_device::DeviceNode, now, io| {
+            tangle_sync::Node::handle_event(node, now, event, io)
+        });
+        world.network.run_for(TIMEOUT);
+        assert_eq!(get_join_state(&mut world, newcomer), JOINED);
+    }
+    admins.into_iter().for_each(|admin| reconnect_device(&mut world, admin));
+    for admin in admins {
+        let invite = world.call(admin, |node, now| node.list_feed_invites(now, feed)).unwrap().remove(0);
+        assert_eq!((invite.use_count, invite.max_use_count, invite.state), (2, 1, InviteState::UsedUp));
+        assert_eq!(world.get_node(admin).list_members(feed).unwrap().len(), 4);
+    }
+}

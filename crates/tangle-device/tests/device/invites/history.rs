@@ -1,0 +1,86 @@
+//! Invites and people who were removed, were demoted or left.
+
+use super::*;
+
+fn leave_feed(world: &mut World, host: HostId, feed: TangleId) {
+    world.call(host, |node, now| node.leave_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+}
+
+#[test]
+fn a_waiting_request_undoes_neither_a_later_removal_nor_a_later_departure() {
+    for is_removal in [true, false] {
+        let (mut world, phone, feed) = start_feed();
+        let laptop = add_synced_device(&mut world, phone);
+        world.set_online(laptop, false);
+        let ticket = issue_invite(&mut world, laptop, feed, 5);
+        let (member, state) = add_newcomer(&mut world, &ticket);
+        assert_eq!(state, JoinState::Pending);
+        world.add_member(phone, feed, member, Role::Writer);
+        world.network.run_for(TIMEOUT);
+        match is_removal {
+            true => remove_member(&mut world, phone, feed, member),
+            false => leave_feed(&mut world, member, feed),
+        }
+        reconnect_device(&mut world, laptop);
+        assert_eq!(find_role(&mut world, laptop, feed, member), None);
+        assert_eq!(world.call(phone, |node, now| node.list_feed_invites(now, feed)).unwrap()[0].use_count, 0);
+    }
+}
+
+#[test]
+fn a_removed_or_demoted_member_needs_an_invite_from_after_the_revocation() {
+    for kept_role in [None, Some(Role::Reader)] {
+        let (mut world, owner, feed) = start_feed();
+        let [used_ticket, other_ticket] = [(); 2].map(|()| issue_invite(&mut world, owner, feed, 5));
+        let (member, _) = add_newcomer(&mut world, &used_ticket);
+        let laptop = add_synced_device(&mut world, owner);
+        world.set_online(laptop, false);
+        match kept_role {
+            None => remove_member(&mut world, owner, feed, member),
+            Some(role) => world.add_member(owner, feed, member, role),
+        }
+        // grant ─┬─ revoke
+        //        └─ invite, with a later timestamp
+        let concurrent_ticket = issue_invite(&mut world, laptop, feed, 5);
+        reconnect_device(&mut world, laptop);
+        for ticket in [used_ticket, other_ticket, concurrent_ticket] {
+            assert_eq!(use_invite(&mut world, member, &ticket), Ok(create_refusal(JoinRefusal::Removed)));
+            assert_eq!(find_role(&mut world, owner, feed, member), kept_role);
+        }
+        let new_ticket = issue_invite(&mut world, owner, feed, 1);
+        assert_eq!(use_invite(&mut world, member, &new_ticket), Ok(JOINED));
+    }
+}
+
+#[test]
+fn leaving_does_not_clear_a_demotion() {
+    let (mut world, owner, feed) = start_feed();
+    let writer_ticket = issue_invite(&mut world, owner, feed, 5);
+    let reader_ticket =
+        issue_invite_with(&mut world, owner, feed, InviteOptions { role: Role::Reader, ..Default::default() });
+    let (member, _) = add_newcomer(&mut world, &writer_ticket);
+    world.add_member(owner, feed, member, Role::Reader);
+    world.network.run_for(TIMEOUT);
+    leave_feed(&mut world, member, feed);
+    assert_eq!(use_invite(&mut world, member, &writer_ticket), Ok(create_refusal(JoinRefusal::Removed)));
+    assert_eq!(use_invite(&mut world, member, &reader_ticket), Ok(JoinState::Joined { role: Role::Reader }));
+}
+
+#[test]
+fn a_person_who_left_on_one_device_joins_again_on_another_with_any_invite() {
+    let (mut world, owner, feed) = start_feed();
+    let first_ticket = issue_invite(&mut world, owner, feed, 1);
+    let (phone, _) = add_newcomer(&mut world, &first_ticket);
+    let laptop = add_synced_device(&mut world, phone);
+    for (is_laptop_online, is_ticket_new) in [(true, true), (false, true), (true, false), (false, false)] {
+        world.set_online(laptop, is_laptop_online);
+        leave_feed(&mut world, phone, feed);
+        let ticket = if is_ticket_new { issue_invite(&mut world, owner, feed, 1) } else { first_ticket.clone() };
+        world.set_online(laptop, true);
+        assert_eq!(use_invite(&mut world, laptop, &ticket), Ok(JOINED));
+        for observer in [owner, phone, laptop] {
+            assert_eq!(find_role(&mut world, observer, feed, phone), Some(Role::Writer));
+        }
+    }
+}
