@@ -58,7 +58,7 @@ impl World {
         for &host in hosts.iter().filter(|host| self.machines[host.0].is_damaged) {
             for (tangle, _) in self.ledger.list_logs(host) {
                 match self.machines[host.0].get_store(&mut self.network).read_graph(tangle, |_| ()) {
-                    Err(StoreError::Damaged { .. }) => {
+                    Err(StoreError::Damaged { .. } | StoreError::Io(_)) => {
                         self.network.request_flush(host);
                         needs_repair = true;
                     }

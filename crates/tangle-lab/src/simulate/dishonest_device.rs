@@ -136,7 +136,8 @@ impl World {
             .entry(if is_valid { "dishonest_valid_posts" } else { "dishonest_rejected_posts" })
             .or_default() += 1;
         if self.submit_posts(host, tangle, posts) && !self.machines[host.0].is_relay() {
-            let expected = ExpectedVerdict { tangle, id, is_valid, may_be_held: withheld.is_some(), is_durable: false };
+            let may_be_held = withheld.is_some() || self.machines[host.0].is_damaged;
+            let expected = ExpectedVerdict { tangle, id, is_valid, may_be_held, is_durable: false };
             self.machines[host.0].expected_verdicts.push(expected);
         }
     }

@@ -1,18 +1,18 @@
 //! The faults of networks, machines, disks and clocks, roster changes, and the healing at the end of a round.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
 use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IndexedRandom;
 use tangle_core::{Roster, SignedRoster};
 use tangle_device::DeviceNode;
 use tangle_relay::RelayNode;
-use tangle_store::{Disk, FileName, MemoryDisk};
+use tangle_store::MemoryDisk;
 use tangle_virtual::{HostId, Stop};
 
 use super::actions::Weighted;
+use super::damage::Damage;
 use super::machine::Machine;
 use super::world::World;
 
@@ -200,42 +200,21 @@ impl World {
         self.restart_sometimes(host)
     }
 
-    /// Inverts a byte of a relay's log, and reads everything, so that the damage does not outlast the round unseen.
+    /// Damages a relay's store, and reads everything, so that the damage does not outlast the round unseen.
     /// A relay that is killed first finds the damage at its start, where it may look like an interrupted write.
     fn damage_disk(&mut self) -> Result<()> {
         let Some(host) = self.choose_loss("damage", Machine::is_awake_relay) else { return Ok(()) };
         if self.rng.random_ratio(1, 3) {
             self.stop_machine(host, Stop::Kill);
         }
-        self.corrupt_log(host)?;
+        let damage = if self.rng.random() { Damage::InvertedByte } else { Damage::ZeroedRange };
+        self.inject_damage(host, damage)?;
         self.round.has_stale_relay_disk = true;
         if !self.network.is_running(host) {
             return self.start_machine(host);
         }
         self.network.request_flush(host);
         self.observe_machine(host, true)
-    }
-
-    /// Inverts a random byte of the log, and finds the posts whose record it can be in by their signatures.
-    pub fn corrupt_log(&mut self, host: HostId) -> Result<()> {
-        let machine = &mut self.machines[host.0];
-        machine.repair_disk();
-        let mut segments = machine.disk.list_files()?;
-        segments.retain(|name| matches!(name, FileName::Segment(_)));
-        let Some(&segment) = segments.choose(&mut self.rng) else { return Ok(()) };
-        let bytes = machine.disk.read_to_end(segment, 0)?;
-        let Some(offset) = (0..bytes.len()).choose(&mut self.rng) else { return Ok(()) };
-        machine.disk.corrupt_byte(segment, offset as u64)?;
-        (machine.is_damaged, machine.has_lost_posts) = (true, true);
-        self.replicated_posts.remove_holder(host);
-
-        let ids: BTreeMap<_, _> =
-            self.ledger.model.iterate_valid_posts().map(|post| (post.signature().0, post.id())).collect();
-        let find_id = |start: usize| bytes[start..].first_chunk().and_then(|signature| ids.get(signature));
-        let neighbors = [(0..=offset).rev().find_map(find_id), (offset..bytes.len()).find_map(find_id)];
-        machine.posts_near_damage = neighbors.into_iter().flatten().copied().collect();
-        tracing::info!("inverted byte {offset} of {segment}, near {:?}", machine.posts_near_damage);
-        Ok(())
     }
 
     fn fill_disk(&mut self) -> Result<()> {

@@ -168,7 +168,7 @@ impl Ledger {
     }
 }
 
-/// Returns `None` if the tangle awaits the repair of injected damage.
+/// Returns `None` if the tangle or its index awaits the repair of injected damage.
 fn read_log(
     store: &mut Store,
     tangle: &TangleId,
@@ -178,7 +178,7 @@ fn read_log(
     let mut read_posts = || store.read_posts(tangle, first_index as u32..u32::MAX, usize::MAX);
     // An injected I/O failure affects one call.
     match read_posts().or_else(|_| read_posts()) {
-        Err(StoreError::Damaged { .. }) if retention == Retention::Damaged => Ok(None),
+        Err(StoreError::Damaged { .. } | StoreError::Io(_)) if retention == Retention::Damaged => Ok(None),
         result => Ok(Some(result?)),
     }
 }

@@ -3,6 +3,7 @@
 mod actions;
 mod convergence;
 mod currentness;
+mod damage;
 mod dishonest_device;
 mod faults;
 mod grace_periods;

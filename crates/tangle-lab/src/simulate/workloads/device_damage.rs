@@ -1,14 +1,16 @@
-//! One byte of a device's log is inverted. That may cost one post, and hold back its descendants until it returns.
+//! A byte or a signature in a device's store is damaged. That may cost one post, and hold back its descendants until it
+//! returns.
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use rand::Rng;
 use tangle_core::{PostId, TangleId};
 use tangle_virtual::{HostId, Stop};
 
 use super::Workload;
 use crate::reference::History;
+use crate::simulate::damage::Damage;
 use crate::simulate::machine::Machine;
 use crate::simulate::world::World;
 
@@ -36,7 +38,8 @@ fn damage_device(world: &mut World) -> Result<()> {
     let logs = world.ledger.list_logs(host).map(|(tangle, log)| (*tangle, log.ids.clone())).collect();
     world.state.device_damage.0.insert((host, world.machines[host.0].disk_generation), logs);
     world.stop_machine(host, Stop::Kill);
-    world.corrupt_log(host)?;
+    let damage = if world.rng.random() { Damage::InvertedByte } else { Damage::ZeroedSignature };
+    world.inject_damage(host, damage)?;
     world.machines[host.0].expected_verdicts.clear();
     world.start_machine(host)
 }
@@ -52,14 +55,20 @@ fn check_losses(world: &mut World) -> Result<()> {
             let is_held_back = |id: &PostId| missing.iter().any(|other| world.ledger.model.is_ancestor(other, id));
             lost_posts.extend(missing.iter().filter(|id| !is_held_back(id)).map(|id| (*tangle, **id)));
         }
-        let address = &world.machines[host.0].address;
-        ensure!(lost_posts.len() <= 1, "one damaged byte cost {address} the posts {lost_posts:?}");
-        for (tangle, id) in lost_posts {
-            ensure!(
-                world.machines[host.0].posts_near_damage.contains(&id),
-                "{address} lost post {id} of tangle {tangle}, whose record is intact and whose ancestors it has"
-            );
+        let machine = &world.machines[host.0];
+        let is_damaged_record =
+            |(_, id): &(_, PostId)| *id == lost_posts[0].1 && machine.posts_near_damage.contains(id);
+        if lost_posts.iter().all(is_damaged_record) {
+            continue;
         }
+        let describe = |(tangle, id): &(TangleId, PostId)| {
+            let verdict =
+                machine.get_store(&mut world.network).read_uncommitted_graph(tangle, |graph| graph.get_verdict(id));
+            let kind = world.ledger.model.get_valid_post(id).map(|post| post.kind().name());
+            format!("{} {id} of tangle {tangle}, now {verdict:?}", kind.unwrap_or_default())
+        };
+        let descriptions: Vec<_> = lost_posts.iter().map(describe).collect();
+        bail!("the damage near {:?} cost {} {descriptions:?}", machine.posts_near_damage, machine.address);
     }
     Ok(())
 }
