@@ -21,7 +21,7 @@ mod verify;
 pub use authorization::{Action, Rejection};
 pub use base32::ParseError;
 pub use codec::{DecodeError, Dictionary, PostDecoder, PostEncoder, UnsupportedPost, decode_posts, encode_posts};
-pub use compose::{ComposeError, Composer, Composition};
+pub use compose::{ComposeError, Composer, Composition, prefetch_composition};
 pub use envelope::{open_envelope, seal_envelope};
 pub use graph::*;
 pub use id::{IdPrefix, IdentityId, PostId, TangleId};

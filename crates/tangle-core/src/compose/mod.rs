@@ -13,7 +13,9 @@ use rand::{Rng, RngCore};
 use self::ancestors::{Ancestors, sample_parents};
 use self::signer::Signer;
 use crate::limits::{MAX_LINKS, SAMPLED_PARENT_COUNT};
-use crate::{FormatError, Graph, IdentityId, Kind, PostId, Rejection, Role, SecretKey, TangleId, VerifiedPost};
+use crate::{
+    FormatError, Graph, IdentityId, Kind, PostId, PublicKey, Rejection, Role, SecretKey, TangleId, VerifiedPost,
+};
 
 /// Signs posts for one key. It changes no graph: insert each [`Composition`] before composing the next one.
 pub struct Composer<'a> {
@@ -58,6 +60,20 @@ fn select_role_grant(feed: &Graph, identity: &IdentityId) -> Option<u32> {
             && authority.get_grant(issuer).get_role() == Role::Owner
     });
     authority.find_live_grant(owner_grants, feed.history).or(Some(first))
+}
+
+/// Reads the pages of `feed` that composing a `content` post with `key` of `identity_log` needs, if the feed has few heads.
+pub fn prefetch_composition(feed: &Graph, identity_log: &Graph, key: &PublicKey) {
+    let identity = identity_log.tangle();
+    let mut parents = feed.list_heads();
+    parents.drain(..parents.len().saturating_sub(SAMPLED_PARENT_COUNT));
+    let steps: [&dyn Fn(); 4] = [
+        &|| Ancestors::new(feed, &parents).link_identity_log(feed, identity_log),
+        &|| _ = select_role_grant(feed, &identity).map(|grant| feed.authority.get_grant_control(grant)),
+        &|| _ = feed.get_latest_post(&identity, key),
+        &|| _ = feed.list_identity_controls(&identity),
+    ];
+    crate::visit_past_faults(steps, |step| step());
 }
 
 fn list_head_ids(graph: &Graph) -> Vec<PostId> {
@@ -155,10 +171,12 @@ impl<'a> Composer<'a> {
     ) -> Result<Option<Signer<'a>>, ComposeError> {
         let key_grant = self.find_live_key_grant(identity_log)?;
         let actor = identity_log.authority.get_actor(key_grant);
-        let root = feed.get_root().ok_or(ComposeError::EmptyTangle(feed.tangle()))?;
+        if !feed.is_feed() && !feed.is_identity_log() {
+            return Err(ComposeError::EmptyTangle(feed.tangle()));
+        }
         let role_grant = select_role_grant(feed, &actor.identity);
         for (kind, _) in drafts {
-            if kind.is_root() || kind.is_in_identity_log() || root.kind().is_in_identity_log() {
+            if kind.is_root() || kind.is_in_identity_log() || feed.is_identity_log() {
                 return Err(ComposeError::WrongKind { kind: kind.name(), tangle: feed.tangle() });
             }
             let role_grant = role_grant.ok_or_else(|| Rejection::for_missing_role(kind, actor.identity))?;

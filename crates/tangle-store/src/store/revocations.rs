@@ -12,12 +12,12 @@ impl Store {
     /// Copies the `revoke_key` posts among a feed's entries `range`, with their pasts, to their identity logs, by which
     /// peers are authenticated. The feed alone cannot refuse a key that a revoked key adds later.
     pub fn copy_linked_revocations(&mut self, feed: TangleId, range: Range<u32>, source: Source) -> Result<()> {
-        let Some(graph) = self.get_graph(&feed)? else { return Ok(()) };
-        let control_posts = graph.iterate_control_posts(range);
-        let revocations = control_posts.filter(|post| matches!(post.kind(), Kind::RevokeKey { .. }) && graph.is_feed());
-        let identities: BTreeSet<_> = revocations.map(|post| post.tangle()).collect();
-        let logs: Vec<_> =
-            identities.into_iter().map(|identity| (identity, graph.list_identity_posts(&identity))).collect();
+        let logs = self.read_uncommitted_graph(&feed, |graph| {
+            let revocations =
+                graph.iterate_control_posts(range).filter(|post| matches!(post.kind(), Kind::RevokeKey { .. }));
+            let identities: BTreeSet<_> = revocations.filter(|_| graph.is_feed()).map(|post| post.tangle()).collect();
+            Vec::from_iter(identities.into_iter().map(|identity| (identity, graph.list_identity_posts(&identity))))
+        })?;
         for (identity, posts) in logs {
             self.insert_verified(identity, posts, source)?;
         }
