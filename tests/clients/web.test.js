@@ -162,6 +162,66 @@ test("two people with three devices share a feed, and one device is revoked", as
   checkNoFaults();
 });
 
+test("warnings outlast an offline revocation, and a restoration names its role", async (context) => {
+  const { openPage, checkNoFaults } = await startBrowser(context);
+  const harness = new Harness(context);
+  const phone = await harness.startDevice("--name", "Wu Lin", "--network", await harness.startNetwork());
+  const feed = (await phone.callApi("POST", "/feeds", { name: "Garden" })).id;
+  /** @type {(admin: Device, person: Device, role: string) => Promise<unknown>} */
+  const grantRole = async (admin, person, role) =>
+    admin.callApi("POST", `/feeds/${feed}/grants`, {
+      identities: [(await person.callApi("GET", "/status")).contact],
+      role,
+    });
+  const writer = await harness.startDevice("--name", "Li Na");
+  await grantRole(phone, writer, "writer");
+  const { ticket } = await phone.callApi("POST", "/devices/invites", { name: "Old laptop" });
+  const laptop = await harness.startDevice("--link", ticket);
+  await laptop.callApi("GET", "/status?wait=current");
+  await phone.callApi("PUT", "/network", { is_online: false });
+
+  const page = await openPage(phone, DESKTOP);
+  await clickButton(page, "Devices");
+  await clickButton(page, "This device was stolen");
+  await clickButton(page, "Revoke");
+  const report = page.getByRole("dialog", { name: "Revocation signed" });
+  await report.waitFor();
+
+  // A grant of the thief arrives before the notice, and another one after it.
+  await grantRole(laptop, await harness.startDevice("--name", "Stranger"), "writer");
+  const archive = join(harness.directory, "archive");
+  await laptop.runCommand("export", archive);
+  await phone.runCommand("import", archive);
+  await grantRole(laptop, writer, "admin");
+  await report.getByRole("button", { name: "Do not wait" }).click();
+  await report.getByRole("button", { name: "Do not wait" }).waitFor({ state: "detached" });
+  await report.getByText("The device still works").waitFor();
+  await closeDialogs(page);
+  await page.reload();
+  await page.getByText("can still read and post in 2 feeds").waitFor();
+  await takeScreenshot(page, "warnings");
+  await clickButton(page, "Go online");
+  await page.getByText("can still read and post").waitFor({ state: "detached" });
+
+  const suspects = page.locator(".banner", { hasText: "Stranger" });
+  await suspects.getByRole("button", { name: "Remove" }).click();
+  await page.getByRole("dialog").getByRole("button", { name: "Remove" }).click();
+  await suspects.waitFor({ state: "detached" });
+
+  await clickButton(page, "Review");
+  await clickButton(page, "Restore");
+  const confirmation = page.getByRole("dialog", { name: "Restore as Admin" });
+  await confirmation.getByText("Admin, granted by Wu Lin on a revoked device").waitFor();
+  await takeScreenshot(page, "restore");
+  const listRoles = async () =>
+    (await phone.callApi("GET", `/feeds/${feed}/members`)).members.map((/** @type {any} */ member) => member.role);
+  assert.deepEqual(await listRoles(), ["owner", "writer"]);
+  await clickButton(page, "Restore as Admin");
+  await confirmation.waitFor({ state: "detached" });
+  assert.deepEqual(await listRoles(), ["owner", "admin"]);
+  checkNoFaults();
+});
+
 test("markup in posts, names and feed titles is displayed as text", async (context) => {
   const { openPage, checkNoFaults } = await startBrowser(context);
   const markup = "<img src=/x onerror=x()><b>&amp;</b>";

@@ -46,7 +46,10 @@ export function getDeviceName(device) {
 function renderDevice(device, canManage) {
   const name = getDeviceName(device);
   const details = `${messages.levels[device.level]} · ${messages.addedAt(formatTime(device.added_at))}`;
-  const revokeDevice = async () => openRevocationReport(await callApi("DELETE", `/devices/${device.key}`));
+  const revokeDevice = async () => {
+    const report = await callApi("DELETE", `/devices/${device.key}`);
+    openRevocationReport(report, (await callApi("GET", `/revoked-changes?key=${device.key}`)).changes);
+  };
   const confirmRevocation = () => confirmAction(messages.revoke, messages.stolenWarning(name), revokeDevice);
   return html(
     "div",
@@ -61,8 +64,8 @@ function renderDevice(device, canManage) {
   );
 }
 
-/** @param {KeyRevocation} report */
-function openRevocationReport(report) {
+/** @type {(report: KeyRevocation, changes: {id: string}[]) => void} */
+function openRevocationReport(report, changes) {
   const additions = [
     ...report.added_keys
       .filter((device) => !device.is_this_device)
@@ -79,8 +82,23 @@ function openRevocationReport(report) {
     report.is_confirmed ? messages.revokedDevice : messages.revocationSigned,
     html("p", {}, additions.length > 0 ? messages.additions : messages.addedNothing),
     ...additions,
+    changes.length > 0 && renderChanges(changes.map(({ id }) => id)),
     !report.is_confirmed && renderDeliveryState(),
   );
+}
+
+/** @param {string[]} ids The revoked device's recent edits, deletions and hidings. */
+function renderChanges(ids) {
+  const undoChanges = async () => {
+    await callApi("POST", "/reversals", { ids });
+    row.remove();
+  };
+  const text = messages.recentChanges(ids.length);
+  const button = renderButton(messages.undoChanges, () =>
+    confirmAction(messages.undoChanges, `${text} ${messages.undoWarning}`, undoChanges),
+  );
+  const row = html("div", { class: "row entry" }, html("span", { class: "grow" }, text), button);
+  return row;
 }
 
 function renderDeliveryState() {

@@ -40,15 +40,12 @@ export function openMembers(feed, ownIdentity) {
   };
   const dialog = openDialog(
     messages.members,
-    renderLiveSection(
-      listMembers,
-      (members) => members.map(renderPresentMember),
-    ),
+    renderLiveSection(listMembers, (members) => members.map(renderPresentMember)),
     isAdmin(feed.role) &&
-      renderLiveSection(
-        listLapsedMembers,
-        (members) => [members.length > 0 && html("h3", {}, messages.lapsedMembers), ...members.map((member) => renderLapsedMember(path, member))],
-      ),
+      renderLiveSection(listLapsedMembers, (members) => [
+        members.length > 0 && html("h3", {}, messages.lapsedMembers),
+        ...members.map((member) => renderLapsedMember(path, member)),
+      ]),
     feed.role !== "owner" &&
       renderButton(messages.leave, () => confirmAction(messages.leave, messages.leaveWarning, leaveFeed), "danger"),
   );

@@ -161,6 +161,10 @@ export const english = {
   revokedDevice: "Device revoked",
   addedNothing: "It had added no device and no member.",
   additions: "It had added the following. Revoke any that you do not recognize.",
+  /** @type {(count: number) => string} */
+  recentChanges: (count) => `Recent edits, deletions and hidings on that device: ${count}.`,
+  undoChanges: "Undo them",
+  undoWarning: "Undoing also shows the posts again that you deleted there yourself.",
   revocationSigned: "Revocation signed",
   revocationPending: "The device still works until the relays have the revocation. Keep this device online.",
   revocationConfirmed: "The relays now have the revocation.",

@@ -25,7 +25,9 @@ export function renderAccessWarning(warning, status, feeds) {
     html("span", { class: "grow" }, text),
     warning.pending_notice_count > 0 &&
       renderButton(messages.postNotices, () => runAction(() => callApi("POST", "/key-notices"))),
-    warning.code === "lapsed_members" && feed && renderButton(messages.review, () => openMembers(feed, status.identity)),
+    warning.code === "lapsed_members" &&
+      feed &&
+      renderButton(messages.review, () => openMembers(feed, status.identity)),
     warning.code === "suspect_members" &&
       renderButton(messages.remove, () => confirmAction(messages.remove, removalWarning, removeMembers), "danger"),
     warning.code === "suspect_members" && renderButton(messages.keep, () => runAction(dismissWarning)),

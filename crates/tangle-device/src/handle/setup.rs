@@ -185,15 +185,5 @@ async fn fetch_identity_log(phrase: &RecoveryPhrase, network: Option<NetworkTick
     let store = Store::open(Arc::new(MemoryDisk::new()), StoreOptions::for_device())?;
     let driver =
         Driver::start(transport, DeviceNode::start_recovery(get_time(), store, phrase, network, options)?, false)?;
-    // A thief may have made the log long, so the timeout starts again for as long as posts arrive.
-    let count_posts = |node: &DeviceNode| node.get_store().get_durable_count(&node.get_identity());
-    loop {
-        let post_count = driver.call(move |node, _| Ok(count_posts(node))).await?;
-        let poll_progress = move |node: &mut DeviceNode| {
-            Ok(Some(node.has_recovered_log()).filter(|is_done| *is_done || count_posts(node) != post_count))
-        };
-        if driver.wait_until(SETUP_TIMEOUT, poll_progress).await? != Some(false) {
-            return driver.call(|node, _| node.get_recovered_log()).await;
-        }
-    }
+    driver.wait_for(|node| node.has_recovered_log().then(|| node.get_recovered_log()).transpose()).await
 }

@@ -11,7 +11,7 @@ use tangle_device::limits::DEVICE_INVITE_LIFETIME;
 use tangle_device::view::matches_prefix;
 
 use super::ticket::print_ticket;
-use super::warnings::print_access_warnings;
+use super::warnings::{print_access_warnings, print_revoked_changes};
 use crate::context::Context;
 use crate::error::create_error;
 use crate::output::escape_line;
@@ -188,6 +188,7 @@ async fn revoke_device(session: &Session, key: &str, is_cascading: bool) -> anyh
         }
         text
     })?;
+    print_revoked_changes(session, "key", &revocation.key).await?;
     print_access_warnings(session).await
 }
 

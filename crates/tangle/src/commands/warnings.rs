@@ -1,15 +1,32 @@
 //! The status's access warnings, each with the command that resolves it.
 
-use tangle_api::types::{AccessWarning, AccessWarningCode};
+use tangle_api::types::{AccessWarning, AccessWarningCode, RevokedChangeList};
 
 use crate::output::escape_line;
-use crate::output::format::shorten_id;
-use crate::session::Session;
+use crate::output::format::{format_count, quote_argument, shorten_id};
+use crate::session::{Session, encode_component};
 
 /// Prints the warnings to stderr.
 pub async fn print_access_warnings(session: &Session) -> anyhow::Result<()> {
     for warning in &session.get_status().await?.access_warnings {
         session.output.print_note(&format_access_warning(warning));
+    }
+    Ok(())
+}
+
+/// Mentions the edits, deletions and hidings that `tangle undo` lists with `--OPTION VALUE`.
+pub async fn print_revoked_changes(session: &Session, option: &str, value: &str) -> anyhow::Result<()> {
+    if session.output.is_json {
+        return Ok(());
+    }
+    let list: RevokedChangeList =
+        session.client.get(&format!("/v1/revoked-changes?{option}={}", encode_component(value))).await?;
+    if !list.changes.is_empty() {
+        session.output.print_note(&format!(
+            "A revocation does not undo edits, deletions and hidings. To review {}: tangle undo --{option} {}",
+            format_count(list.changes.len() as u64, "recent one"),
+            quote_argument(value)
+        ));
     }
     Ok(())
 }

@@ -57,10 +57,15 @@ impl Access {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        [self.changes.get_next_timeout(), self.notices.get_next_timeout(), self.deliveries.get_next_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.changes.get_next_timeout(),
+            self.notices.get_next_timeout(),
+            self.deliveries.get_next_timeout(),
+            self.recovery.fetch_deadline,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn list_warnings(&self, context: &Context, feed_list: &FeedList) -> Vec<AccessWarning> {

@@ -6,6 +6,7 @@ use tangle_sync::Time;
 
 use super::recovery::check_kept_keys;
 use crate::error::AccessError;
+use crate::limits::SETUP_TIMEOUT;
 use crate::node::{DeviceNode, NodeOptions};
 use crate::view::find_key;
 use crate::{KeyInfo, RecoveryPhrase, Result};
@@ -41,11 +42,13 @@ impl DeviceNode {
         let root = create_identity_root(&recovery_key);
         let mut node = Self::initialize(store, recovery_key, vec![root], network, None, options)?;
         node.commit_blocking(now)?;
+        node.access.recovery.fetch_deadline = Some(now.monotonic + SETUP_TIMEOUT);
         Ok(node)
     }
 
+    /// Tells whether the fetch has ended: with a current log, for lack of a network, or by its timeout.
     pub fn has_recovered_log(&self) -> bool {
-        self.is_current() || !self.uses_relays()
+        self.is_current() || !self.uses_relays() || self.access.recovery.fetch_deadline.is_none()
     }
 
     /// Fails if the log is not current, or if the network has nothing of the identity, since no key could be revoked.
@@ -63,9 +66,9 @@ impl DeviceNode {
         Ok(RecoveredLog { posts, network, roster, keys: self.list_keys(), grants })
     }
 
-    /// Tells whether the device's key is revoked, or within the reach of an earlier key after an incomplete recovery.
+    /// Tells whether the device's key is not live, or within the reach of an earlier key after an incomplete recovery.
     pub fn needs_recovery(&self) -> bool {
-        self.is_revoked() || self.access.recovery.is_incomplete()
+        self.context.identity.principal.is_err() || self.access.recovery.is_incomplete()
     }
 
     /// The recovery key revokes every live key but `kept_keys`, then adds `secret_key`. `store` is empty, or that of
@@ -84,6 +87,8 @@ impl DeviceNode {
             check_kept_keys(&log.grants, kept_keys)?;
         }
         let mut node = Self::initialize_or_replace(store, secret_key, log.posts, log.network, log.roster, options)?;
+        // A long log fills the write queue. After a crash here the new key is not live, so the recovery can be repeated.
+        node.commit_blocking(now)?;
         node.access.recovery.revoke_earlier_keys(&mut node.context, now, &recovery_key, kept_keys, is_log_current)?;
         node.add_own_key(now, &recovery_key)?;
         if node.context.identity.feed_lists.is_empty() {
