@@ -85,6 +85,7 @@ pub struct Counters {
     pub rollback_count: u64,
     /// Visits of a tangle after changes of the fleet.
     pub scanned_tangle_count: u64,
+    pub offer_count: u64,
 }
 
 impl Counters {

@@ -98,6 +98,7 @@ impl Replication {
             let create_offer = |(tangle, kind)| self.create_offer(context, relay, &tangle, kind);
             let offers: Vec<_> = tangles.into_iter().filter_map(create_offer).collect();
             if !offers.is_empty() {
+                context.counters.offer_count += offers.len() as u64;
                 context.send_repair_message(relay, RepairMessage::Offers(offers));
             }
             if let Some(number) = queue.inventory_end.take_if(|_| queue.inventory.is_empty()) {

@@ -83,14 +83,48 @@ fn a_relay_drains_with_a_full_disk_and_while_another_is_absent() {
     }
 }
 
-#[test]
-fn a_restart_makes_each_relay_visit_only_the_tangles_that_it_shares_with_that_one() {
-    let mut fleet = Fleet::start(20);
-    fleet.fill_relays(2000);
+/// Checks the cost of a lost relay and of an added one, in a fleet whose relays hold `share_count` tangles each.
+fn check_cost_of_changes(relay_count: usize, share_count: usize) {
+    let mut fleet = Fleet::start(relay_count);
+    fleet.fill_relays(relay_count * share_count / 3);
     let shared_count = 2 * fleet.get_status(0).tangle_count;
-    fleet.kill_relay(0);
-    let earlier_count = fleet.sum_statuses(|status| status.counters.scanned_tangle_count);
-    fleet.network.run_for(Duration::from_secs(5));
-    let visit_count = fleet.sum_statuses(|status| status.counters.scanned_tangle_count) - earlier_count;
-    assert!((shared_count..=2 * shared_count).contains(&visit_count), "{visit_count} of {shared_count}");
+    let mut measure_change = |name: &str, change: fn(&mut Fleet)| {
+        let read_counts = |fleet: &mut Fleet| {
+            let counters: Vec<_> = (1..relay_count).map(|index| fleet.get_status(index).counters).collect();
+            let visit_count = counters.iter().map(|found| found.scanned_tangle_count).sum();
+            [visit_count, counters.iter().map(|found| found.offer_count).sum(), fleet.network.get_step_count()]
+        };
+        let before = read_counts(&mut fleet);
+        change(&mut fleet);
+        fleet.network.run_for(Duration::from_secs(8));
+        let after = read_counts(&mut fleet);
+        let counts = [0, 1, 2].map(|index| after[index] - before[index]);
+        eprintln!("{name} of one of {relay_count} relays: visits, offers and simulated events are {counts:?}");
+        counts
+    };
+    measure_change("no change", |_| {});
+    let [visit_count, offer_count, _] = measure_change("loss", |fleet| fleet.kill_relay(0));
+    assert!((shared_count..=2 * shared_count).contains(&visit_count) && offer_count == 0);
+    let [visit_count, offer_count, _] = measure_change("return", |fleet| fleet.start_relay(0));
+    assert!(visit_count <= 3 * shared_count && (shared_count..=2 * shared_count).contains(&offer_count));
+    let [_, offer_count, _] = measure_change("addition", |fleet| _ = fleet.add_relay());
+    let moved_count = fleet.get_status(relay_count).tangle_count;
+    assert!((moved_count..=8 * moved_count).contains(&offer_count), "{moved_count} tangles moved");
+}
+
+#[test]
+fn a_change_of_one_relay_costs_in_proportion_to_its_share() {
+    check_cost_of_changes(20, 300);
+}
+
+#[test]
+#[ignore = "a measurement that takes minutes"]
+fn measure_changes_among_200_relays() {
+    check_cost_of_changes(200, 300);
+}
+
+#[test]
+#[ignore = "a measurement that takes minutes and several gigabytes"]
+fn measure_changes_among_1000_relays() {
+    check_cost_of_changes(1000, 30);
 }
