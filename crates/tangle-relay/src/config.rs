@@ -14,7 +14,7 @@ use crate::options::RelayOptions;
 
 /// The version of the configuration file and of the operator's files.
 pub(crate) const FILE_FORMAT_VERSION: u32 = 1;
-const MIN_LINK_TIMEOUT_MS: u64 = 200;
+const MIN_PEER_TIMEOUT_MS: u64 = 200;
 
 const TEMPLATE_HEAD: &str = "\
 # The configuration of one tangle relay; see docs/operations.md. It contains the relay's secret key.
@@ -92,8 +92,8 @@ impl RelayConfig {
         if roster.find_relay(&key).is_none() {
             return Err(format!("signed_roster does not list the relay's key {key}"));
         }
-        if self.link_timeout_ms.is_some_and(|timeout| timeout < MIN_LINK_TIMEOUT_MS) {
-            return Err(format!("link_timeout_ms must be at least {MIN_LINK_TIMEOUT_MS}"));
+        if self.link_timeout_ms.is_some_and(|timeout| timeout < MIN_PEER_TIMEOUT_MS) {
+            return Err(format!("link_timeout_ms must be at least {MIN_PEER_TIMEOUT_MS}"));
         }
         if self.anti_entropy_interval_seconds == Some(0) {
             return Err("anti_entropy_interval_seconds must be at least 1".to_owned());
@@ -108,7 +108,7 @@ impl RelayConfig {
             limits: self.limits.clone(),
             allowed_identities: self.allowed_identities.clone(),
             peer_addresses: self.peer_addresses.clone(),
-            link_timeout: self.link_timeout_ms.map_or(defaults.link_timeout, Duration::from_millis),
+            peer_timeout: self.link_timeout_ms.map_or(defaults.peer_timeout, Duration::from_millis),
             anti_entropy_interval: self
                 .anti_entropy_interval_seconds
                 .map_or(defaults.anti_entropy_interval, to_duration),

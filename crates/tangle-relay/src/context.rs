@@ -26,10 +26,10 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
-    /// Sends `message` if there is a link to `relay`.
+    /// Sends `message` if there is a peer connection to `relay`.
     pub fn send_to_relay(&mut self, relay: RelayId, message: &RelayMessage) {
-        if let Some(link) = self.mesh.get_link(relay) {
-            send_relay_message(self.io, link.connection, message);
+        if let Some(peer_connection) = self.mesh.get_connection(relay) {
+            send_relay_message(self.io, peer_connection.id, message);
         }
     }
 

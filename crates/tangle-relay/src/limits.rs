@@ -52,7 +52,7 @@ pub const QUORUM_COUNT: usize = 2;
 
 /// The period of a relay's housekeeping. No request waits for it.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(250);
-/// A connection is closed if it is neither a link nor a device's session after this long.
+/// A connection is closed if it is neither a peer connection nor a device's session after this long.
 pub const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The first and the longest delay before a relay dials another again. A relay that starts dials all others at once,
@@ -63,8 +63,8 @@ pub const MAX_DIAL_DELAY: Duration = Duration::from_millis(1500);
 pub const SECONDARY_DIAL_DELAY: Duration = Duration::from_secs(6);
 /// A relay has at most this many attempts at a time, or a quarter of the roster if that is more.
 pub const MIN_CONCURRENT_DIALS: usize = 32;
-/// The send queue size of a link from which a gateway refuses new channels and uploads.
-pub const MAX_LINK_QUEUE_BYTES: usize = 16 << 20;
+/// The send queue size of a peer connection from which a gateway refuses new channels and uploads.
+pub const MAX_PEER_QUEUE_BYTES: usize = 16 << 20;
 
 /// A relay probes this many others in each tick, until it has had no device traffic for the timeout.
 pub const PROBES_PER_TICK: usize = 12;
@@ -90,7 +90,7 @@ pub const ROSTER_BYTES_PER_TICK: usize = 128 << 10;
 
 /// The largest frame of a device, which leaves room for the gateway's own headers.
 pub const MAX_DEVICE_FRAME_BYTES: usize = MAX_FRAME_BYTES - (32 << 10);
-/// A starting gateway waits at most this long for its links before it routes devices.
+/// A starting gateway waits at most this long for its peer connections before it routes devices.
 pub const GATEWAY_START_TIMEOUT: Duration = Duration::from_millis(500);
 pub const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// The most sessions that await their authentication. Further devices are told to retry.
@@ -174,7 +174,7 @@ pub const MAX_MAILBOX_BYTES: usize = 8 << 20;
 pub const MAILBOX_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
 /// The least time between the starts of two passes that offer all mailbox messages.
 pub const MAILBOX_OFFER_INTERVAL: Duration = Duration::from_secs(1);
-/// The send queue size of a link from which copies of mailbox messages wait for the next pass.
+/// The send queue size of a peer connection from which copies of mailbox messages wait for the next pass.
 pub const MAX_MAILBOX_REPAIR_QUEUE_BYTES: usize = 1 << 20;
 /// The period at which a home deletes expired mailbox messages and unused counters.
 pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
@@ -242,5 +242,5 @@ pub const BATCH_TANGLES: usize = 1024;
 /// reconciled. It bounds their share of a core.
 pub const SCAN_INTERVAL_PER_TANGLE: Duration = Duration::from_micros(3);
 pub const SCAN_INTERVAL_PER_RECONCILIATION: Duration = Duration::from_micros(50);
-/// The send queue size of a link from which offers wait. It exceeds the size at which posts wait.
+/// The send queue size of a peer connection from which offers wait. It exceeds the size at which posts wait.
 pub const OFFER_QUEUE_BYTES: usize = 4 * SEND_QUEUE_BYTES;

@@ -1,4 +1,4 @@
-//! A relay's link to itself, so that its gateway treats the local home like any other.
+//! A relay's peer connection to itself, so that its gateway treats the local home like any other.
 
 use std::collections::VecDeque;
 
@@ -38,7 +38,7 @@ impl LoopbackQueue {
     }
 }
 
-/// The driver's [`Io`], extended by the loopback link.
+/// The driver's [`Io`], extended by the loopback connection.
 pub(crate) struct LoopbackIo<'a> {
     pub driver: &'a mut dyn Io,
     pub queue: &'a mut LoopbackQueue,

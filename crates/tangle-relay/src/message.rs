@@ -16,8 +16,8 @@ pub(crate) type SessionId = u64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum RelayMessage {
-    /// The first message of a link, in both directions. `incarnation` changes when the sender restarts.
-    LinkHello {
+    /// The first message of a peer connection, in both directions. `incarnation` changes when the sender restarts.
+    PeerHello {
         features: Features,
         incarnation: u64,
         roster_version: u64,

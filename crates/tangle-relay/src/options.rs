@@ -14,8 +14,8 @@ pub struct RelayOptions {
     pub allowed_identities: Option<BTreeSet<IdentityId>>,
     /// Addresses at which this relay dials other relays instead of those in the roster.
     pub peer_addresses: BTreeMap<PublicKey, String>,
-    /// A link is lost after this long without a frame or heartbeat. Heartbeats take a quarter of it.
-    pub link_timeout: Duration,
+    /// A peer connection is lost after this long without a frame or heartbeat. Heartbeats take a quarter of it.
+    pub peer_timeout: Duration,
     /// The period at which the relay compares everything that it stores with the other homes.
     pub anti_entropy_interval: Duration,
     /// All tangles of another relay get substitutes once it has been absent for this long in a day.
@@ -28,7 +28,7 @@ impl Default for RelayOptions {
             limits: RelayLimits::default(),
             allowed_identities: None,
             peer_addresses: BTreeMap::new(),
-            link_timeout: Duration::from_secs(2),
+            peer_timeout: Duration::from_secs(2),
             anti_entropy_interval: Duration::from_secs(600),
             substitute_delay: Duration::from_secs(900),
         }

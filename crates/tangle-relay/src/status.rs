@@ -27,7 +27,7 @@ pub struct RelayStatus {
     pub is_store_complete: bool,
     /// Whether the unreachable relays can be all homes of a tangle. No relay could count such a tangle.
     pub may_have_unreachable_tangles: bool,
-    /// The relays of the roster that this one has a link to, including itself.
+    /// The relays of the roster that this one has a peer connection to, including itself.
     pub linked_relay_count: u64,
     pub roster_relay_count: u64,
     pub connection_count: u64,

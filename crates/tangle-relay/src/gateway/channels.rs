@@ -12,7 +12,7 @@ use super::Gateway;
 use super::rate_limit::Traffic;
 use super::routes::{Delivery, Route, RouteId};
 use crate::context::Context;
-use crate::limits::{MAX_LINK_QUEUE_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, REQUEST_COST_BYTES};
+use crate::limits::{MAX_PEER_QUEUE_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, REQUEST_COST_BYTES};
 
 /// The retry time for a key whose `add_key` may be on its way.
 const UNKNOWN_KEY_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -91,9 +91,9 @@ impl Gateway {
             let reason = format!("the relay has {} subscriptions, which is the limit", limits.max_subscriptions);
             return Err(context.create_refusal(RefusalCode::SubscriptionLimit, reason, POLICY_RETRY_DELAY));
         }
-        let allocate_number = |link| context.engine.allocate_channel(link).number;
+        let allocate_number = |peer_connection| context.engine.allocate_channel(peer_connection).number;
         let route = self.routes.add_route(context.mesh, device, open.tangle, allocate_number);
-        if let Err(refusal) = check_link_queue(context, route.link) {
+        if let Err(refusal) = check_peer_queue(context, route.peer_connection) {
             self.routes.remove_route(route);
             return Err(refusal);
         }
@@ -112,12 +112,12 @@ impl Gateway {
 
     fn forward_upload(&mut self, context: &mut Context, id: RouteId, body: &[u8], data_bytes: usize) {
         let Some(&mut Route { device, traffic, is_refusing: false, .. }) = self.routes.get_route(id) else { return };
-        let result = check_link_queue(context, id.link)
+        let result = check_peer_queue(context, id.peer_connection)
             .and_then(|()| self.charge_session(context, device.connection, body.len() as u64, traffic));
         match (result, self.routes.get_route(id)) {
             (Ok(()), Some(route)) => {
                 route.uploaded_bytes = route.uploaded_bytes.wrapping_add(data_bytes as u32);
-                self.forward_receipts(context, device.connection, id.link);
+                self.forward_receipts(context, device.connection, id.peer_connection);
                 send_channel_body(context.io, id.to_channel(), body);
             }
             (Err(refusal), Some(route)) => {
@@ -145,7 +145,7 @@ impl Gateway {
 
     /// Passes a home's message to the device. Returns false if the channel is not a proxied one.
     pub fn forward_to_device(&mut self, context: &mut Context, channel: ChannelId, body: &Bytes) -> bool {
-        let id = RouteId { link: channel.connection, number: channel.number };
+        let id = RouteId { peer_connection: channel.connection, number: channel.number };
         let Some(&mut Route { device, is_speculative, .. }) = self.routes.get_route(id) else { return false };
         if is_speculative {
             self.hold_message(context, id, body);
@@ -191,12 +191,13 @@ impl Gateway {
     }
 }
 
-fn check_link_queue(context: &mut Context, link: ConnectionId) -> Result<(), Refusal> {
+fn check_peer_queue(context: &mut Context, peer_connection: ConnectionId) -> Result<(), Refusal> {
     // The loopback queue is emptied in every flush, so its size says nothing about load.
-    if link != ConnectionId::LOOPBACK && context.io.get_queued_bytes(link) > MAX_LINK_QUEUE_BYTES {
+    if peer_connection != ConnectionId::LOOPBACK && context.io.get_queued_bytes(peer_connection) > MAX_PEER_QUEUE_BYTES
+    {
         return Err(context.create_refusal(
             RefusalCode::Overloaded,
-            "the link to the feed's home is overloaded",
+            "the peer connection to the feed's home is overloaded",
             OVERLOAD_RETRY_DELAY,
         ));
     }

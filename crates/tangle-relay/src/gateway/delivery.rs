@@ -13,12 +13,12 @@ impl Gateway {
     pub fn handle_broadcast(
         &mut self,
         context: &mut Context,
-        link: ConnectionId,
+        peer_connection: ConnectionId,
         tangle: &TangleId,
         origin: Option<u64>,
         body: &Bytes,
     ) {
-        let Some(subscription) = self.routes.find_subscription(link, tangle) else { return };
+        let Some(subscription) = self.routes.find_subscription(peer_connection, tangle) else { return };
         let is_bulk = subscription.record_broadcast(context.now.monotonic, body.len());
         self.fan_out.push_broadcast(subscription.iterate_live_channels(origin), body, is_bulk);
         for route in subscription.list_held_routes() {

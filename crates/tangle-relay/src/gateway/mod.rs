@@ -1,7 +1,7 @@
 //! The gateway role: one connection for each device, proxied to the homes of its tangles.
 //!
 //! A gateway stores and verifies nothing. It has the identity's home authenticate a device (`session`,
-//! `speculation`), maps the device's channels to channels on links (`channels`, `routes`), copies broadcasts
+//! `speculation`), maps the device's channels to channels on peer connections (`channels`, `routes`), copies broadcasts
 //! (`delivery`, `fan_out`) and passes on receipt and mailbox requests (`requests`).
 
 mod channels;
@@ -43,7 +43,7 @@ pub(crate) struct Gateway {
     routes: RouteTable,
     fan_out: FanOut,
     vote_requests: VoteRequests,
-    /// While set, sessions wait for the first links, so that they are not routed to substitutes.
+    /// While set, sessions wait for the first peer connections, so that they are not routed to substitutes.
     start_timeout: Option<Duration>,
     changes: FleetChanges,
     is_shedding: bool,
@@ -82,8 +82,8 @@ impl Gateway {
         self.start_timeout.into_iter().chain(self.fan_out.get_next_timeout()).min()
     }
 
-    /// Makes sessions wait until the links are up, as after a start.
-    pub fn await_links(&mut self, now: Duration) {
+    /// Makes sessions wait until the peer connections are up, as after a start.
+    pub fn await_peers(&mut self, now: Duration) {
         self.start_timeout = Some(now + GATEWAY_START_TIMEOUT);
     }
 

@@ -73,17 +73,22 @@ impl Gateway {
         }
     }
 
-    /// Tells the home behind `link` of the receipts that the device has presented, ahead of an upload. A receipt
+    /// Tells the home behind `peer_connection` of the receipts that the device has presented, ahead of an upload. A receipt
     /// names no tangle, so the gateway cannot know earlier which home needs it.
-    pub(super) fn forward_receipts(&mut self, context: &mut Context, connection: ConnectionId, link: ConnectionId) {
+    pub(super) fn forward_receipts(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        peer_connection: ConnectionId,
+    ) {
         let Some(session) = self.sessions.get_mut(&connection).filter(|found| !found.receipted_posts.is_empty()) else {
             return;
         };
-        let forwarded_count = session.forwarded_receipt_counts.entry(link).or_default();
+        let forwarded_count = session.forwarded_receipt_counts.entry(peer_connection).or_default();
         if *forwarded_count < session.receipted_posts.len() {
             let posts = session.receipted_posts[*forwarded_count..].to_vec();
             let request = SessionRequest::AdmitPosts { key: session.key, posts };
-            send_relay_message(context.io, link, &RelayMessage::Request { session: connection.0, request });
+            send_relay_message(context.io, peer_connection, &RelayMessage::Request { session: connection.0, request });
             *forwarded_count = session.receipted_posts.len();
         }
     }

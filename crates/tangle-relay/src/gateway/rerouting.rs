@@ -21,9 +21,9 @@ pub(super) struct FleetChanges {
 
 impl Gateway {
     /// Ends the channels that ran over a lost connection. Their devices open them again, and reach another home.
-    pub fn handle_link_down(&mut self, context: &mut Context, relay: RelayId, link: ConnectionId) {
+    pub fn handle_disconnected(&mut self, context: &mut Context, relay: RelayId, peer_connection: ConnectionId) {
         self.changes.lost_relays.insert(relay);
-        for route in self.routes.list_routes_on(link) {
+        for route in self.routes.list_routes_on(peer_connection) {
             self.close_route(context, route, Some(CloseReason::Resync), false);
         }
     }

@@ -12,16 +12,16 @@ use crate::limits::{LIVE_BURST_BYTES, LIVE_BYTES_PER_SECOND};
 use crate::mesh::{CachedHomes, Mesh};
 use crate::placement::RelayId;
 
-/// Names a route by its channel on the link to the home.
+/// Names a route by its channel on the peer connection to the home.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct RouteId {
-    pub link: ConnectionId,
+    pub peer_connection: ConnectionId,
     pub number: u64,
 }
 
 impl RouteId {
     pub fn to_channel(self) -> ChannelId {
-        ChannelId { connection: self.link, is_opener: true, number: self.number }
+        ChannelId { connection: self.peer_connection, is_opener: true, number: self.number }
     }
 }
 
@@ -58,10 +58,10 @@ struct Follower {
     delivery: Delivery,
 }
 
-/// The routes of one tangle. They all use one home, so that each post crosses one link once.
+/// The routes of one tangle. They all use one home, so that each post crosses one peer connection once.
 pub(super) struct Subscription {
     server: RelayId,
-    link: ConnectionId,
+    peer_connection: ConnectionId,
     homes: CachedHomes,
     followers: Vec<Follower>,
     /// The time at which the bucket that tells live posts from a flood is full again.
@@ -97,7 +97,9 @@ impl Subscription {
     }
 
     fn list_routes(&self) -> impl Iterator<Item = RouteId> {
-        self.followers.iter().map(|follower| RouteId { link: self.link, number: follower.route_number })
+        self.followers
+            .iter()
+            .map(|follower| RouteId { peer_connection: self.peer_connection, number: follower.route_number })
     }
 }
 
@@ -117,10 +119,10 @@ impl RouteTable {
     }
 
     pub fn get_route(&mut self, id: RouteId) -> Option<&mut Route> {
-        self.routes.get_mut(&id.link)?.get_mut(&id.number)
+        self.routes.get_mut(&id.peer_connection)?.get_mut(&id.number)
     }
 
-    /// Adds a route for `device`. `allocate_number` names its channel on the chosen link.
+    /// Adds a route for `device`. `allocate_number` names its channel on the chosen peer connection.
     pub fn add_route(
         &mut self,
         mesh: &Mesh,
@@ -131,10 +133,13 @@ impl RouteTable {
         let subscription = self.subscriptions.entry(tangle).or_insert_with(|| {
             let mut homes = CachedHomes::default();
             let server = mesh.choose_server(&tangle.0, &mut homes);
-            let link = mesh.get_link(server).expect("only linked relays are chosen").connection;
-            Subscription { server, link, homes, followers: Vec::with_capacity(1), full_time: Duration::ZERO }
+            let peer_connection = mesh.get_connection(server).expect("only connected relays are chosen").id;
+            Subscription { server, peer_connection, homes, followers: Vec::with_capacity(1), full_time: Duration::ZERO }
         });
-        let id = RouteId { link: subscription.link, number: allocate_number(subscription.link) };
+        let id = RouteId {
+            peer_connection: subscription.peer_connection,
+            number: allocate_number(subscription.peer_connection),
+        };
         let follower_index = subscription.followers.len() as u32;
         let (connection, device_number) = (device.connection, device.number);
         subscription.followers.push(Follower {
@@ -147,7 +152,7 @@ impl RouteTable {
             self.provisional_tangles.insert(tangle);
         }
         self.route_count += 1;
-        self.routes.entry(id.link).or_default().insert(
+        self.routes.entry(id.peer_connection).or_default().insert(
             id.number,
             Route {
                 device,
@@ -169,7 +174,7 @@ impl RouteTable {
     }
 
     pub fn remove_route(&mut self, id: RouteId) -> Option<Route> {
-        let routes = self.routes.get_mut(&id.link)?;
+        let routes = self.routes.get_mut(&id.peer_connection)?;
         let route = routes.remove(&id.number)?;
         self.route_count -= 1;
         let followers = &mut self.subscriptions.get_mut(&route.tangle)?.followers;
@@ -181,28 +186,28 @@ impl RouteTable {
             self.provisional_tangles.remove(&route.tangle);
         }
         if routes.is_empty() {
-            self.routes.remove(&id.link);
+            self.routes.remove(&id.peer_connection);
         }
         Some(route)
     }
 
     pub fn set_delivery(&mut self, id: RouteId, delivery: Delivery) {
-        if let Some(route) = self.routes.get(&id.link).and_then(|routes| routes.get(&id.number))
+        if let Some(route) = self.routes.get(&id.peer_connection).and_then(|routes| routes.get(&id.number))
             && let Some(subscription) = self.subscriptions.get_mut(&route.tangle)
         {
             subscription.followers[route.follower_index as usize].delivery = delivery;
         }
     }
 
-    /// Returns the subscription that a broadcast of `tangle` on `link` applies to.
-    pub fn find_subscription(&mut self, link: ConnectionId, tangle: &TangleId) -> Option<&mut Subscription> {
-        self.subscriptions.get_mut(tangle).filter(|found| found.link == link)
+    /// Returns the subscription that a broadcast of `tangle` on `peer_connection` applies to.
+    pub fn find_subscription(&mut self, peer_connection: ConnectionId, tangle: &TangleId) -> Option<&mut Subscription> {
+        self.subscriptions.get_mut(tangle).filter(|found| found.peer_connection == peer_connection)
     }
 
-    /// Lists the routes over `link` in a deterministic order.
-    pub fn list_routes_on(&self, link: ConnectionId) -> Vec<RouteId> {
-        let numbers = self.routes.get(&link).into_iter().flat_map(HashMap::keys);
-        let mut routes: Vec<_> = numbers.map(|&number| RouteId { link, number }).collect();
+    /// Lists the routes over `peer_connection` in a deterministic order.
+    pub fn list_routes_on(&self, peer_connection: ConnectionId) -> Vec<RouteId> {
+        let numbers = self.routes.get(&peer_connection).into_iter().flat_map(HashMap::keys);
+        let mut routes: Vec<_> = numbers.map(|&number| RouteId { peer_connection, number }).collect();
         routes.sort_unstable();
         routes
     }
@@ -217,7 +222,7 @@ impl RouteTable {
         let mut tangles = std::mem::take(&mut self.provisional_tangles);
         match changed_relays {
             Some(relays) => {
-                let routes = relays.iter().filter_map(|&relay| self.routes.get(&mesh.get_link(relay)?.connection));
+                let routes = relays.iter().filter_map(|&relay| self.routes.get(&mesh.get_connection(relay)?.id));
                 tangles.extend(routes.flat_map(HashMap::values).map(|route| route.tangle));
             }
             None => tangles.extend(self.subscriptions.keys()),

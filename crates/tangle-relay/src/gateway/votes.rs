@@ -23,8 +23,8 @@ impl VoteRequests {
         (tangle, homes): (&TangleId, &[RelayId]),
         (server, channel_number): (RelayId, u64),
     ) {
-        let Some(link) = mesh.get_link(server) else { return };
-        let request = (mesh.get_key(server), *tangle, Ballot::Read(link.get_read_id(channel_number)));
+        let Some(peer_connection) = mesh.get_connection(server) else { return };
+        let request = (mesh.get_key(server), *tangle, Ballot::Read(peer_connection.get_read_id(channel_number)));
         let voters = || homes.iter().copied().filter(|&home| home != server);
         let is_fast = |home| mesh.is_available(home) && mesh.get_health(home).is_caught_up && !mesh.is_avoided(home);
         let has_fast_voter = voters().any(is_fast);

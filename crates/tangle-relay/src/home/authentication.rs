@@ -58,8 +58,8 @@ impl Authenticator {
         }
     }
 
-    pub fn remove_link(&mut self, replication: &mut Replication, link: ConnectionId) {
-        for client in list_clients_on(&self.watches, link) {
+    pub fn remove_gateway(&mut self, replication: &mut Replication, peer_connection: ConnectionId) {
+        for client in list_clients_on(&self.watches, peer_connection) {
             self.remove_client(replication, client);
         }
     }

@@ -11,7 +11,7 @@ use super::mailbox_repair::MailboxScan;
 use super::{Client, decode_number, list_clients_on};
 use crate::context::Context;
 use crate::limits::{
-    MAILBOX_RETENTION, MAX_LINK_QUEUE_BYTES, MAX_MAILBOX_BYTES, MAX_MAILBOX_MESSAGE_BYTES, MAX_MAILBOX_MESSAGES,
+    MAILBOX_RETENTION, MAX_MAILBOX_BYTES, MAX_MAILBOX_MESSAGE_BYTES, MAX_MAILBOX_MESSAGES, MAX_PEER_QUEUE_BYTES,
     OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY,
 };
 use crate::message::{MessageName, SessionResponse};
@@ -83,16 +83,16 @@ impl Mailboxes {
     }
 
     pub fn add_watcher(&mut self, context: &mut Context, client: Client, mailbox: MailboxId) {
-        if context.io.get_queued_bytes(client.link) > MAX_LINK_QUEUE_BYTES {
+        if context.io.get_queued_bytes(client.peer_connection) > MAX_PEER_QUEUE_BYTES {
             let refusal = context.create_refusal(
                 RefusalCode::Overloaded,
-                "the link from the mailbox's home is overloaded",
+                "the peer connection from the mailbox's home is overloaded",
                 OVERLOAD_RETRY_DELAY,
             );
             return client.send_response(context, SessionResponse::Refused(refusal));
         }
         self.watchers.entry(mailbox).or_default().insert(client);
-        // The present messages go out once, so that repeating a watch cannot fill the link.
+        // The present messages go out once, so that repeating a watch cannot fill the peer connection.
         if !self.watched.entry(client).or_default().insert(mailbox) {
             return;
         }
@@ -113,8 +113,8 @@ impl Mailboxes {
         }
     }
 
-    pub fn remove_link(&mut self, link: ConnectionId) {
-        for client in list_clients_on(&self.watched, link) {
+    pub fn remove_gateway(&mut self, peer_connection: ConnectionId) {
+        for client in list_clients_on(&self.watched, peer_connection) {
             self.remove_watcher(client);
         }
     }

@@ -68,9 +68,11 @@ impl Mailboxes {
     }
 
     fn send_copies(&mut self, context: &mut Context, relay: RelayId, names: &[MessageName]) {
-        let Some(link) = context.mesh.get_link(relay).map(|link| link.connection) else { return };
+        let Some(peer_connection) = context.mesh.get_connection(relay).map(|peer_connection| peer_connection.id) else {
+            return;
+        };
         for name in names {
-            if context.io.get_queued_bytes(link) > MAX_MAILBOX_REPAIR_QUEUE_BYTES {
+            if context.io.get_queued_bytes(peer_connection) > MAX_MAILBOX_REPAIR_QUEUE_BYTES {
                 // The next pass offers the rest again.
                 self.scan.is_due = true;
                 return;

@@ -29,22 +29,26 @@ use crate::replication::Replication;
 /// The store's source of the posts that the home submits outside a channel.
 pub(crate) const HOME_SOURCE: Source = Source(0);
 
-/// A device's session at the gateway behind `link`.
+/// A device's session at the gateway behind `peer_connection`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Client {
-    link: ConnectionId,
+    peer_connection: ConnectionId,
     session: SessionId,
 }
 
 impl Client {
     fn send_response(self, context: &mut Context, response: SessionResponse) {
-        send_relay_message(context.io, self.link, &RelayMessage::Response { session: self.session, response });
+        send_relay_message(
+            context.io,
+            self.peer_connection,
+            &RelayMessage::Response { session: self.session, response },
+        );
     }
 }
 
-/// Lists the keys of `clients` that belong to `link`.
-fn list_clients_on<T>(clients: &BTreeMap<Client, T>, link: ConnectionId) -> Vec<Client> {
-    let range = Client { link, session: 0 }..=Client { link, session: SessionId::MAX };
+/// Lists the keys of `clients` that belong to `peer_connection`.
+fn list_clients_on<T>(clients: &BTreeMap<Client, T>, peer_connection: ConnectionId) -> Vec<Client> {
+    let range = Client { peer_connection, session: 0 }..=Client { peer_connection, session: SessionId::MAX };
     clients.range(range).map(|(client, _)| *client).collect()
 }
 
@@ -61,10 +65,10 @@ impl Home {
         &mut self,
         context: &mut Context,
         replication: &mut Replication,
-        (link, session): (ConnectionId, SessionId),
+        (peer_connection, session): (ConnectionId, SessionId),
         request: SessionRequest,
     ) {
-        let client = Client { link, session };
+        let client = Client { peer_connection, session };
         match request {
             SessionRequest::Authenticate { identity, key, key_proof } => {
                 let hello = (identity, key, key_proof);
@@ -100,9 +104,9 @@ impl Home {
         self.mailboxes.scan.is_due = true;
     }
 
-    pub fn handle_link_down(&mut self, replication: &mut Replication, link: ConnectionId) {
-        self.authenticator.remove_link(replication, link);
-        self.mailboxes.remove_link(link);
+    pub fn handle_disconnected(&mut self, replication: &mut Replication, peer_connection: ConnectionId) {
+        self.authenticator.remove_gateway(replication, peer_connection);
+        self.mailboxes.remove_gateway(peer_connection);
     }
 
     pub fn handle_store_event(&mut self, context: &mut Context, replication: &Replication, event: &StoreEvent) {

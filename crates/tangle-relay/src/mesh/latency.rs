@@ -37,7 +37,7 @@ pub(super) struct LocalLatency {
 impl Mesh {
     /// Runs once a tick. It probes the same few relays for a second, and those whose answers are overdue.
     pub fn probe_relays(&mut self, now: Duration, io: &mut dyn Io) {
-        let relays: Vec<_> = self.list_peers().filter(|&relay| self.get_link(relay).is_some()).collect();
+        let relays: Vec<_> = self.list_peers().filter(|&relay| self.get_connection(relay).is_some()).collect();
         let offset = self.incarnation.wrapping_add(now.as_secs() * PROBES_PER_TICK as u64) % relays.len().max(1) as u64;
         for (index, &relay) in relays.iter().enumerate() {
             let latency = &mut self.peers[relay.to_index()].latency;
@@ -58,9 +58,11 @@ impl Mesh {
 
     fn send_probe(&mut self, now: Duration, io: &mut dyn Io, relay: RelayId) {
         let peer = &mut self.peers[relay.to_index()];
-        if let Some(link) = peer.link.filter(|_| peer.latency.probe_times.len() < MAX_UNANSWERED_PROBES) {
+        if let Some(peer_connection) =
+            peer.peer_connection.filter(|_| peer.latency.probe_times.len() < MAX_UNANSWERED_PROBES)
+        {
             peer.latency.probe_times.push_back(now);
-            send_relay_message(io, link.connection, &RelayMessage::Probe);
+            send_relay_message(io, peer_connection.id, &RelayMessage::Probe);
         }
     }
 
@@ -100,7 +102,7 @@ impl Mesh {
 
     /// Avoids the slow relays. No further one is avoided while over a third are slow, since the rest would follow.
     pub fn update_avoided_relays(&mut self, now: Duration) {
-        let connected = self.peers.iter().filter(|peer| peer.link.is_some());
+        let connected = self.peers.iter().filter(|peer| peer.peer_connection.is_some());
         let mut round_trips: Vec<_> = connected.filter_map(|peer| peer.latency.round_trip).collect();
         let median_index = round_trips.len().checked_sub(1).map(|last_index| last_index / 2);
         self.latency.typical_round_trip = median_index.map(|index| *round_trips.select_nth_unstable(index).1);
@@ -109,7 +111,8 @@ impl Mesh {
             self.peers.iter_mut().for_each(|peer| peer.latency.detector = SlownessDetector::default());
         }
         let is_slow = |peer: &super::Peer| {
-            peer.link.is_some() && (peer.health.slow_resource.is_some() || peer.latency.detector.is_slow(now))
+            peer.peer_connection.is_some()
+                && (peer.health.slow_resource.is_some() || peer.latency.detector.is_slow(now))
         };
         self.latency.slow_relay_count = self.peers.iter().filter(|peer| is_slow(peer)).count();
         let has_spare_capacity = self.has_spare_capacity();
@@ -123,7 +126,7 @@ impl Mesh {
     }
 
     fn has_spare_capacity(&self) -> bool {
-        3 * self.latency.slow_relay_count <= self.get_link_count()
+        3 * self.latency.slow_relay_count <= self.get_connected_count()
     }
 
     pub fn is_avoided(&self, relay: RelayId) -> bool {

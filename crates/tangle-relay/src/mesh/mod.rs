@@ -1,9 +1,9 @@
-//! The roster, and the links to the relays in it: one relay's view of the fleet.
+//! The roster, and the peer connections to the relays in it: one relay's view of the fleet.
 
 mod absence;
+mod connections;
 mod duplicates;
 mod latency;
-mod links;
 mod selection;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,10 +23,10 @@ use crate::limits::{HOME_COUNT, JOINT_SILENCE_WINDOW};
 use crate::message::{Health, RelayMessage};
 use crate::placement::{Placement, RelayId};
 
-/// An established connection to another relay, or the loopback link.
+/// An established connection to another relay, or the loopback connection.
 #[derive(Clone, Copy)]
-pub(crate) struct Link {
-    pub connection: ConnectionId,
+pub(crate) struct PeerConnection {
+    pub id: ConnectionId,
     pub salt: Salt,
     incarnation: u64,
     is_outbound: bool,
@@ -34,10 +34,10 @@ pub(crate) struct Link {
     first_read_id: u64,
 }
 
-impl Link {
-    fn new(connection: ConnectionId, salt: Salt, incarnation: u64, is_outbound: bool) -> Self {
+impl PeerConnection {
+    fn new(id: ConnectionId, salt: Salt, incarnation: u64, is_outbound: bool) -> Self {
         let first_read_id = u64::from_le_bytes(blake3::keyed_hash(&salt, b"read ID").as_bytes().as_chunks().0[0]);
-        Self { connection, salt, incarnation, is_outbound, first_read_id }
+        Self { id, salt, incarnation, is_outbound, first_read_id }
     }
 
     /// Names a proxied channel to third relays. Both ends compute the same ID, and no other connection has it.
@@ -48,8 +48,8 @@ impl Link {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum MeshEvent {
-    LinkUp(RelayId),
-    LinkDown(RelayId, ConnectionId),
+    Connected(RelayId),
+    Disconnected(RelayId, ConnectionId),
     /// The relay's availability or the stage of its absence changed in another way.
     Changed(RelayId),
     /// The relay is slow, so the gateway should move its work to other homes.
@@ -61,10 +61,10 @@ struct Peer {
     /// `None` once the roster no longer lists the relay.
     address: Option<String>,
     is_draining: bool,
-    link: Option<Link>,
+    peer_connection: Option<PeerConnection>,
     health: Health,
     attempt: Option<ConnectionId>,
-    /// Whether `attempt` has carried a `LinkHello`, so that the other end may already use it.
+    /// Whether `attempt` has carried a `PeerHello`, so that the other end may already use it.
     has_sent_hello: bool,
     /// The timeout of `attempt` or, without one, the time of the next.
     dial_time: Duration,
@@ -92,7 +92,7 @@ pub(crate) struct Mesh {
     /// Indexed by [`RelayId`]. Relays that leave the roster keep their entry.
     peers: Vec<Peer>,
     ids: BTreeMap<PublicKey, RelayId>,
-    /// Links and outbound attempts.
+    /// Peer connections and outbound attempts.
     connections: HashMap<ConnectionId, RelayId>,
     incarnation: u64,
     latency: LocalLatency,
@@ -109,7 +109,7 @@ impl Peer {
             key,
             address: None,
             is_draining: false,
-            link: None,
+            peer_connection: None,
             health: Health::default(),
             attempt: None,
             has_sent_hello: false,
@@ -128,9 +128,14 @@ impl Peer {
 
 impl Mesh {
     pub fn new(key: PublicKey, roster: SignedRoster, mut rng: ChaCha8Rng) -> Self {
-        let link = Link::new(ConnectionId::LOOPBACK, rng.random(), 0, true);
+        let peer_connection = PeerConnection::new(ConnectionId::LOOPBACK, rng.random(), 0, true);
         let health = Health { is_writable: true, ..Health::default() };
-        let local = Peer { link: Some(link), health, is_resolved: true, ..Peer::new(key, Duration::ZERO) };
+        let local = Peer {
+            peer_connection: Some(peer_connection),
+            health,
+            is_resolved: true,
+            ..Peer::new(key, Duration::ZERO)
+        };
         let mut mesh = Self {
             roster,
             placement: Placement::default(),
@@ -234,18 +239,18 @@ impl Mesh {
         self.is_listed(relay) && !self.get_peer(relay).is_draining
     }
 
-    pub fn get_link(&self, relay: RelayId) -> Option<&Link> {
-        self.get_peer(relay).link.as_ref()
+    pub fn get_connection(&self, relay: RelayId) -> Option<&PeerConnection> {
+        self.get_peer(relay).peer_connection.as_ref()
     }
 
-    /// Returns the relay at the other end of an established link.
-    pub fn find_linked_relay(&self, connection: ConnectionId) -> Option<RelayId> {
+    /// Returns the relay at the other end of an established peer connection.
+    pub fn find_connected_relay(&self, connection: ConnectionId) -> Option<RelayId> {
         let relay = *self.connections.get(&connection)?;
-        self.get_link(relay).is_some_and(|link| link.connection == connection).then_some(relay)
+        self.get_connection(relay).is_some_and(|peer_connection| peer_connection.id == connection).then_some(relay)
     }
 
-    pub fn get_link_count(&self) -> usize {
-        self.peers.iter().filter(|peer| peer.link.is_some()).count()
+    pub fn get_connected_count(&self) -> usize {
+        self.peers.iter().filter(|peer| peer.peer_connection.is_some()).count()
     }
 
     pub fn get_health(&self, relay: RelayId) -> Health {
@@ -265,15 +270,15 @@ impl Mesh {
     }
 
     fn send_to_all(&self, io: &mut dyn Io, message: &RelayMessage) {
-        for link in self.peers[1..].iter().filter_map(|peer| peer.link) {
-            send_relay_message(io, link.connection, message);
+        for peer_connection in self.peers[1..].iter().filter_map(|peer| peer.peer_connection) {
+            send_relay_message(io, peer_connection.id, message);
         }
     }
 
     /// Tells whether `relay` is reachable and can store posts.
     pub fn is_available(&self, relay: RelayId) -> bool {
         let peer = self.get_peer(relay);
-        peer.link.is_some() && peer.health.is_writable
+        peer.peer_connection.is_some() && peer.health.is_writable
     }
 
     fn get_absence(&self, relay: RelayId) -> AbsenceStage {
@@ -297,7 +302,7 @@ impl Mesh {
     pub fn are_silent_together(&self, now: Duration, first: RelayId, second: RelayId) -> bool {
         let times = self.get_peer(first).silence_time.zip(self.get_peer(second).silence_time);
         first != second
-            && self.get_link(second).is_none()
+            && self.get_connection(second).is_none()
             && times.is_some_and(|(first, second)| {
                 first.max(second) <= now && first.abs_diff(second) <= JOINT_SILENCE_WINDOW
             })

@@ -92,7 +92,7 @@ impl Mesh {
     pub fn choose_server(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelayId {
         let mut candidates = self.list_active(name, cache);
         if candidates.is_empty() {
-            candidates = self.placement.select_relays(name, |relay| self.get_link(relay).is_some());
+            candidates = self.placement.select_relays(name, |relay| self.get_connection(relay).is_some());
         }
         let homes = self.get_homes(name, cache);
         let get_penalty = |&relay: &RelayId| {

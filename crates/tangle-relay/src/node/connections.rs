@@ -1,4 +1,4 @@
-//! The connections that are not links: how many there are, and those that have not said what they are for.
+//! The connections that are not peer connections: how many there are, and those that have not said what they are for.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -13,7 +13,7 @@ use crate::limits::{HELLO_TIMEOUT, POLICY_RETRY_DELAY};
 
 #[derive(Default)]
 pub(super) struct ConnectionTable {
-    /// The connections without a `Hello` or `LinkHello`, with their timeouts. An operator's stays here.
+    /// The connections without a `Hello` or `PeerHello`, with their timeouts. An operator's stays here.
     unassigned: BTreeMap<ConnectionId, (ConnectionInfo, Duration)>,
     /// The connections that count against the limits.
     addresses: HashMap<ConnectionId, IpAddr>,

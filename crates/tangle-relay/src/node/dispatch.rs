@@ -49,8 +49,8 @@ impl Roles {
 
     pub(super) fn handle_frame(&mut self, context: &mut Context, connection: ConnectionId, bytes: &Bytes) {
         let result = Frame::decode(connection, bytes).map_err(Violation::from).and_then(|frame| {
-            if let Some(relay) = context.mesh.find_linked_relay(connection) {
-                self.handle_link_frame(context, relay, connection, frame)
+            if let Some(relay) = context.mesh.find_connected_relay(connection) {
+                self.handle_peer_frame(context, relay, connection, frame)
             } else if self.gateway.has_session(connection) {
                 self.gateway.handle_device_frame(context, connection, frame, bytes.len());
                 Ok(())
@@ -67,7 +67,7 @@ impl Roles {
         }
     }
 
-    /// Handles a frame on a connection that is neither a link nor a session yet.
+    /// Handles a frame on a connection that is neither a peer connection nor a session yet.
     fn handle_first_frame(
         &mut self,
         context: &mut Context,
@@ -87,12 +87,12 @@ impl Roles {
         };
         let is_operator = info.peer_key == context.mesh.get_roster().operator_key;
         match message {
-            RelayMessage::LinkHello { features: _, incarnation, roster_version, health } => {
+            RelayMessage::PeerHello { features: _, incarnation, roster_version, health } => {
                 // An unlisted key stays unassigned: it may be a new relay, which is about to send a newer roster.
                 let relay = context.mesh.find_listed_relay(&info.peer_key).filter(|&id| id != RelayId::LOCAL);
                 let (io, options, hello) = (&mut *context.io, context.options, (incarnation, health));
                 if relay.is_some_and(|relay| {
-                    context.mesh.accept_link(context.now.monotonic, io, options, relay, (connection, &info), hello)
+                    context.mesh.accept_peer(context.now.monotonic, io, options, relay, (connection, &info), hello)
                 }) {
                     self.connections.remove_connection(connection);
                 }
@@ -101,7 +101,7 @@ impl Roles {
             RelayMessage::Unknown => {}
             RelayMessage::RosterVersion(version) => compare_roster_versions(context, connection, version),
             RelayMessage::Roster(roster) => {
-                // The new relay's `LinkHello` came too early, so it must dial again.
+                // The new relay's `PeerHello` came too early, so it must dial again.
                 if self.offer_roster(context, roster)?
                     && !info.is_outbound
                     && context.mesh.find_listed_relay(&info.peer_key).is_some()
@@ -129,16 +129,16 @@ impl Roles {
         Ok(())
     }
 
-    fn handle_link_frame(
+    fn handle_peer_frame(
         &mut self,
         context: &mut Context,
         relay: RelayId,
-        link: ConnectionId,
+        peer_connection: ConnectionId,
         frame: Frame,
     ) -> Result<(), Violation> {
         let payload = match frame {
             Frame::Broadcast { tangle, origin, body } => {
-                self.gateway.handle_broadcast(context, link, &tangle, origin, &body);
+                self.gateway.handle_broadcast(context, peer_connection, &tangle, origin, &body);
                 return Ok(());
             }
             Frame::Channel { channel, body } => {
@@ -153,7 +153,7 @@ impl Roles {
         };
         match postcard::from_bytes(&payload)? {
             RelayMessage::Request { session, request } => {
-                self.home.handle_request(context, &mut self.replication, (link, session), request);
+                self.home.handle_request(context, &mut self.replication, (peer_connection, session), request);
             }
             RelayMessage::Response { session, response } => {
                 self.gateway.handle_response(context, relay, ConnectionId(session), response);
@@ -172,9 +172,9 @@ impl Roles {
                 self.replication.apply_health(context.mesh, relay);
             }
             RelayMessage::Unknown => {}
-            RelayMessage::RosterVersion(version) => compare_roster_versions(context, link, version),
+            RelayMessage::RosterVersion(version) => compare_roster_versions(context, peer_connection, version),
             RelayMessage::Roster(roster) => drop(self.offer_roster(context, roster)?),
-            RelayMessage::LinkHello { .. }
+            RelayMessage::PeerHello { .. }
             | RelayMessage::StatusRequest
             | RelayMessage::Status(_)
             | RelayMessage::ReserveRoster { .. }
@@ -237,16 +237,16 @@ impl Roles {
     pub(super) fn handle_mesh_events(&mut self, context: &mut Context) {
         while let Some(event) = context.mesh.poll_event() {
             let relay = match event {
-                MeshEvent::LinkUp(relay) => {
+                MeshEvent::Connected(relay) => {
                     FleetClock::send_report(context, relay);
-                    self.replication.handle_link_up(context, relay);
+                    self.replication.handle_connected(context, relay);
                     relay
                 }
-                MeshEvent::LinkDown(relay, link) => {
+                MeshEvent::Disconnected(relay, peer_connection) => {
                     context.counters.lost_link_count += 1;
-                    self.gateway.handle_link_down(context, relay, link);
-                    self.home.handle_link_down(&mut self.replication, link);
-                    self.replication.handle_link_down(context, relay, link);
+                    self.gateway.handle_disconnected(context, relay, peer_connection);
+                    self.home.handle_disconnected(&mut self.replication, peer_connection);
+                    self.replication.handle_disconnected(context, relay, peer_connection);
                     relay
                 }
                 MeshEvent::Changed(relay) => relay,

@@ -143,9 +143,9 @@ impl RelayNode {
         self.roles.replication.is_current(&self.mesh, tangle)
     }
 
-    /// Returns the number of relays that this one has a link to, including itself.
+    /// Returns the number of relays that this one has a peer connection to, including itself.
     pub fn get_linked_relay_count(&self) -> usize {
-        self.mesh.get_link_count()
+        self.mesh.get_connected_count()
     }
 
     /// Returns the relay's gauges and counters. It visits every stored tangle.
@@ -249,7 +249,7 @@ impl Roles {
     fn detect_pause(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
         let previous = self.call_time.replace(now);
-        if previous.is_none_or(|time| now > time + TICK_INTERVAL + context.options.link_timeout) {
+        if previous.is_none_or(|time| now > time + TICK_INTERVAL + context.options.peer_timeout) {
             self.restart(context, previous);
         }
     }
@@ -260,10 +260,10 @@ impl Roles {
         if let Some(time) = previous_call_time {
             tracing::warn!(duration = ?(now - time), "the relay was paused; catching up before it calls anything current");
         }
-        context.mesh.restart_links(now, context.io);
+        context.mesh.restart_connections(now, context.io);
         self.monitor.restart();
         self.tick_time = now;
-        self.gateway.await_links(now);
+        self.gateway.await_peers(now);
         self.replication.forget_currentness(context);
         self.handle_mesh_events(context);
     }

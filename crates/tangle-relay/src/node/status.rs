@@ -102,9 +102,9 @@ impl Roles {
             roster_reservation_id: self.roster_reservation.map(|(id, _)| id),
             commit_delay_ms: self.monitor.get_commit_delay(now).as_millis() as u64,
             may_have_unreachable_tangles: can_hold_all_copies(&mesh.get_roster().roster, |relay| {
-                mesh.find_listed_relay(&relay.key).is_none_or(|id| mesh.get_link(id).is_none())
+                mesh.find_listed_relay(&relay.key).is_none_or(|id| mesh.get_connection(id).is_none())
             }),
-            linked_relay_count: mesh.get_link_count() as u64,
+            linked_relay_count: mesh.get_connected_count() as u64,
             roster_relay_count: mesh.get_relay_count() as u64,
             connection_count: self.gateway.get_session_count() as u64,
             subscription_count: self.gateway.get_subscription_count() as u64,

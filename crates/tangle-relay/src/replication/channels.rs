@@ -65,11 +65,11 @@ impl Replication {
         let state = self.tangles.get_or_add_state(tangle);
         let is_needed =
             relay != RelayId::LOCAL && state.get_channel(relay).is_none() && context.now.monotonic >= state.retry_time;
-        let link = *context.mesh.get_link(relay).filter(|_| is_needed)?;
+        let peer_connection = *context.mesh.get_connection(relay).filter(|_| is_needed)?;
         let options = OpenOptions {
             tangle: *tangle,
             reader: Reader::Relay,
-            salt: link.salt,
+            salt: peer_connection.salt,
             is_blinded: false,
             first_unconfirmed_index,
             batch_size: MAX_BACKGROUND_TRANSFERS,
@@ -77,14 +77,16 @@ impl Replication {
             always_sends_synced: true,
             readiness: self.get_replica_readiness(context, tangle),
         };
-        let channel = context.engine.open_channel(context.io, link.connection, options);
+        let channel = context.engine.open_channel(context.io, peer_connection.id, options);
         self.record_channel(context, tangle, relay, channel, sends_posts);
         Some(channel)
     }
 
     /// Answers another relay's `Open`.
     pub fn accept_channel(&mut self, context: &mut Context, relay: RelayId, channel: ChannelId, open: &Open) {
-        let Some(&link) = context.mesh.get_link(relay).filter(|_| relay != RelayId::LOCAL) else { return };
+        let Some(&peer_connection) = context.mesh.get_connection(relay).filter(|_| relay != RelayId::LOCAL) else {
+            return;
+        };
         let tangle = open.tangle;
         let state = self.tangles.get_or_add_state(&tangle);
         state.demand_time = context.now.monotonic;
@@ -98,8 +100,13 @@ impl Replication {
             return send_channel_message(context.io, channel, &ChannelMessage::Close(CloseReason::Finished));
         }
         let readiness = self.get_replica_readiness(context, &tangle);
-        let options =
-            AcceptOptions { tangle, reader: Reader::Relay, salt: link.salt, gateway_features: None, readiness };
+        let options = AcceptOptions {
+            tangle,
+            reader: Reader::Relay,
+            salt: peer_connection.salt,
+            gateway_features: None,
+            readiness,
+        };
         if context.engine.accept_channel(context.io, channel, open, options) {
             if let Some(existing) = existing {
                 context.engine.close_channel(context.io, existing, CloseReason::Finished);

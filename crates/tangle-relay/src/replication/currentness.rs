@@ -70,7 +70,7 @@ impl Replication {
             return false;
         }
         let homes = mesh.get_homes(&tangle.0, &mut self.tangles.get_or_add_state(tangle).homes);
-        homes.iter().filter(|&&home| mesh.get_link(home).is_some()).count() >= QUORUM_COUNT.min(homes.len())
+        homes.iter().filter(|&&home| mesh.get_connection(home).is_some()).count() >= QUORUM_COUNT.min(homes.len())
     }
 
     pub(super) fn is_copy_current(&mut self, mesh: &Mesh, tangle: &TangleId) -> bool {

@@ -79,7 +79,7 @@ impl LocalClaim {
 
     pub fn announce_claim(&mut self, context: &mut Context) {
         let mesh = &*context.mesh;
-        if std::mem::take(&mut self.has_grown) && mesh.list_peers().any(|relay| mesh.get_link(relay).is_none()) {
+        if std::mem::take(&mut self.has_grown) && mesh.list_peers().any(|relay| mesh.get_connection(relay).is_none()) {
             let message =
                 RepairMessage::Claim { roster_version: mesh.get_roster_version(), claim: self.encode_claim(mesh) };
             mesh.list_other_relays().for_each(|relay| context.send_repair_message(relay, message.clone()));

@@ -100,8 +100,9 @@ impl Replication {
         }
         let (mesh, store) = (&*context.mesh, context.engine.get_store_mut());
         let get_peer = |relay: RelayId| &self.peers[relay.to_index()];
-        let is_awaited =
-            |relay| !mesh.is_resolved(relay) || (mesh.get_link(relay).is_some() && !get_peer(relay).has_inventory());
+        let is_awaited = |relay| {
+            !mesh.is_resolved(relay) || (mesh.get_connection(relay).is_some() && !get_peer(relay).has_inventory())
+        };
         if !self.epoch.is_settled() && !is_overdue && mesh.list_peers().any(is_awaited) {
             return;
         }

@@ -1,6 +1,6 @@
 //! Detecting a disk that was rolled back, such as by restoring a VM snapshot.
 //!
-//! A relay tells the others how many posts it has committed, and they remember that. When it links to them again, its
+//! A relay tells the others how many posts it has committed, and they remember that. When it connects to them again, its
 //! disk must account for what they remember. A count alone would not do, since a disk that was rolled back grows again,
 //! so each count names the run of the process that reached it.
 
@@ -120,7 +120,8 @@ impl DiskHistory {
     /// Runs once a tick. Reports new commits to the next relays, and saves the reports of lost relays.
     pub fn exchange_progress(&mut self, context: &mut Context) {
         let mesh = &*context.mesh;
-        let is_lost = |key: &PublicKey| mesh.find_listed_relay(key).is_none_or(|relay| mesh.get_link(relay).is_none());
+        let is_lost =
+            |key: &PublicKey| mesh.find_listed_relay(key).is_none_or(|relay| mesh.get_connection(relay).is_none());
         self.save_reports(context.engine.get_store_mut(), is_lost);
         if self.rollback_barrier.is_some() {
             return;

@@ -87,8 +87,8 @@ impl Replication {
         let mut budget = 4 * BATCH_TANGLES;
         let due_queues: Vec<_> = self.outbox.offer_queues.extract_if(.., |_, queue| queue.send_time <= now).collect();
         for (relay, mut queue) in due_queues {
-            let Some(link) = context.mesh.get_link(relay) else { continue };
-            if context.io.get_queued_bytes(link.connection) > OFFER_QUEUE_BYTES {
+            let Some(peer_connection) = context.mesh.get_connection(relay) else { continue };
+            if context.io.get_queued_bytes(peer_connection.id) > OFFER_QUEUE_BYTES {
                 queue.send_time = now + CONGESTION_DELAY;
                 self.outbox.offer_queues.insert(relay, queue);
                 continue;

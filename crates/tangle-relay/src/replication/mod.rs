@@ -99,13 +99,13 @@ impl Replication {
         }
     }
 
-    pub fn handle_link_up(&mut self, context: &mut Context, relay: RelayId) {
+    pub fn handle_connected(&mut self, context: &mut Context, relay: RelayId) {
         self.handle_joint_silence(context, relay);
         self.request_inventory(context, relay, None);
     }
 
-    pub fn handle_link_down(&mut self, context: &mut Context, relay: RelayId, link: ConnectionId) {
-        for (channel, tangle) in context.engine.remove_connection(link) {
+    pub fn handle_disconnected(&mut self, context: &mut Context, relay: RelayId, peer_connection: ConnectionId) {
+        for (channel, tangle) in context.engine.remove_connection(peer_connection) {
             self.remove_channel(&tangle, channel);
         }
         // A new connection starts with inventories.

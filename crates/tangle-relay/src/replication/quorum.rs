@@ -23,7 +23,11 @@ impl Replication {
         open: &Open,
         (reader, salt, gateway_features): (Reader, Salt, Features),
     ) {
-        let Some(id) = context.mesh.get_link(relay).map(|link| link.get_read_id(channel.number)) else { return };
+        let Some(id) =
+            context.mesh.get_connection(relay).map(|peer_connection| peer_connection.get_read_id(channel.number))
+        else {
+            return;
+        };
         let (tangle, local_readiness) = (open.tangle, self.prepare_to_serve(context, &open.tangle));
         let readiness = local_readiness.min(match local_readiness {
             Readiness::Current => Readiness::Unconfirmed,
@@ -130,7 +134,7 @@ impl Replication {
         let Some(read) = self.reads.find_reads(tangle).and_then(|found| found.reads.get(&channel)) else { return };
         let (mesh, mut uncached_homes) = (&*context.mesh, CachedHomes::default());
         let cache = self.tangles.find_state_mut(tangle).map_or(&mut uncached_homes, |state| &mut state.homes);
-        let is_reachable = |relay| mesh.get_link(relay).is_some();
+        let is_reachable = |relay| mesh.get_connection(relay).is_some();
         let readiness = read.evaluate(mesh.get_homes(&tangle.0, cache), is_reachable, context.now.monotonic);
         context.engine.raise_readiness(context.io, channel, readiness);
         if readiness == Readiness::Current {
@@ -155,7 +159,7 @@ impl Replication {
         let Some(reads) = self.reads.find_reads(tangle).map(|found| &found.reads) else { return };
         let homes = context.mesh.get_homes(&tangle.0, &mut self.tangles.get_or_add_state(tangle).homes);
         let mut needs_timer = reads.values().any(|read| now < read.start_time + SYNCING_TIMEOUT);
-        for &home in homes.iter().filter(|&&home| context.mesh.get_link(home).is_some()) {
+        for &home in homes.iter().filter(|&&home| context.mesh.get_connection(home).is_some()) {
             if reads.values().any(|read| !read.has_voter(home) && now >= read.start_time + VOTE_RETRY_DELAY) {
                 self.outbox.get_batch(home).vote_requests.push((*tangle, ballot));
                 needs_timer = true;

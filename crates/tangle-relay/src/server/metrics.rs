@@ -99,7 +99,7 @@ fn format_metrics(status: &RelayStatus, traffic: &TrafficCounters) -> String {
         ("refusals_total", "Requests refused at a limit", counters.refusal_count + traffic.get_refused_count()),
         ("slow_consumers_total", "Channels and connections closed for a full send queue", counters.slow_consumer_count),
         ("shed_sessions_total", "Devices sent to other relays because this one was slow", counters.shed_session_count),
-        ("lost_links_total", "Links to other relays that ended", counters.lost_link_count),
+        ("lost_links_total", "Connections to other relays that ended", counters.lost_link_count),
         ("repairs_total", "Background fetches of a tangle", counters.repair_count),
         ("handoffs_total", "Copies dropped after three other relays confirmed them", counters.handoff_count),
         ("rollbacks_total", "Times that another relay showed this disk to be rolled back", counters.rollback_count),

@@ -17,7 +17,7 @@ pub use self::directory::record_run;
 use crate::replication::mark_disk_as_replaced;
 use crate::{RelayConfig, RelayLimits, RelayNode};
 
-/// The connections that the transport takes beyond the node's limits: links, and those that are told why they are refused.
+/// The connections that the transport takes beyond the node's limits: peer connections, and those that are told why they are refused.
 const CONNECTION_HEADROOM: usize = 4096;
 
 #[derive(Debug, thiserror::Error)]

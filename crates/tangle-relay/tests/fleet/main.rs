@@ -1,10 +1,10 @@
 //! Fleets of relays on a virtual network, for the rules that need exact timing or long periods.
 
+mod connections;
 mod currentness;
 mod devices;
 mod disks;
 mod fleet;
-mod links;
 mod reads;
 mod repair;
 mod repair_cost;

@@ -136,7 +136,7 @@ fn a_short_partition_copies_few_idle_tangles_and_delays_no_new_post() {
 }
 
 /// Each side writes to every tangle. After healing, only the homes have a use for the other side's posts. Substitutes
-/// still get some while the links heal one by one.
+/// still get some while the peer connections heal one by one.
 #[test]
 fn substitutes_store_little_more_after_a_partition_heals() {
     const TANGLE_COUNT: usize = 400;

@@ -1,4 +1,4 @@
-//! Links between relays: events in the middle of a handshake, and frames that no honest relay sends.
+//! Peer connections between relays: events in the middle of a handshake, and frames that no honest relay sends.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use tangle_sync::{ChannelMessage, ConnectionId, Event, Open};
 
 use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet, create_posts, get_tangle};
 
-/// More steps than a relay needs to establish its links to two others.
+/// More steps than a relay needs to establish its peer connections to two others.
 const HANDSHAKE_STEP_COUNT: usize = 60;
 
 /// Restarts one of three relays, in every position of the key order, and calls `check` after each number of steps.
@@ -27,7 +27,7 @@ fn check_during_handshakes(prepare: impl Fn(&mut Fleet, usize), check: impl Fn(&
 
 /// A pause ends all attempts. The first event after it may be the answer on one of them, which is then closed.
 #[test]
-fn a_relay_that_is_paused_during_a_handshake_links_again() {
+fn a_relay_that_is_paused_during_a_handshake_connects_again() {
     check_during_handshakes(
         |_, _| {},
         |fleet, index| {
@@ -40,7 +40,7 @@ fn a_relay_that_is_paused_during_a_handshake_links_again() {
     );
 }
 
-/// The `LinkHello` says that the relay cannot write, and that ends before the answer establishes the link.
+/// The `PeerHello` says that the relay cannot write, and that ends before the answer establishes the peer connection.
 #[test]
 fn a_relay_whose_disk_recovers_during_a_handshake_gets_its_posts() {
     check_during_handshakes(
@@ -62,7 +62,7 @@ fn a_relay_whose_disk_recovers_during_a_handshake_gets_its_posts() {
 fn an_open_with_a_number_in_use_does_not_block_later_repairs() {
     const OPENER_TAG: u8 = 2;
     let mut fleet = Fleet::start(3);
-    // The relay ignores the frames on every connection but its two links.
+    // The relay ignores the frames on every connection but its two peer connections.
     for (connection, index) in (2..100).map(ConnectionId).flat_map(|id| [(id, 0), (id, 2)]) {
         let open = Open {
             tangle: get_tangle(index),

@@ -1,4 +1,4 @@
-//! Dialling, accepting and losing links. Both ends dial, and each pair keeps one connection.
+//! Dialling, accepting and losing peer connections. Both ends dial, and each pair keeps one connection.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Features, Io, Keepalive, send_relay_message};
 
 use super::duplicates::Verdict;
-use super::{Link, Mesh, MeshEvent, Peer};
+use super::{Mesh, MeshEvent, Peer, PeerConnection};
 use crate::limits::{MAX_DIAL_DELAY, MIN_CONCURRENT_DIALS, MIN_DIAL_DELAY, SECONDARY_DIAL_DELAY};
 use crate::message::{Health, RelayMessage};
 use crate::options::RelayOptions;
@@ -19,8 +19,8 @@ impl Mesh {
         self.next_timeout
     }
 
-    /// Drops all links and dials every relay, as after a start.
-    pub fn restart_links(&mut self, now: Duration, io: &mut dyn Io) {
+    /// Drops all peer connections and dials every relay, as after a start.
+    pub fn restart_connections(&mut self, now: Duration, io: &mut dyn Io) {
         self.incarnation = self.rng.random();
         for relay in self.list_other_relays() {
             self.disconnect_relay(now, io, relay);
@@ -48,7 +48,8 @@ impl Mesh {
         // Handshakes cost far more than heartbeats, so without a bound they keep an overloaded fleet overloaded.
         let attempt_count = self.peers.iter().filter(|peer| peer.attempt.is_some()).count();
         let free_count = MIN_CONCURRENT_DIALS.max(self.roster.roster.relays.len() / 4).saturating_sub(attempt_count);
-        let is_waiting = |peer: &Peer| peer.link.is_none() && peer.attempt.is_none() && peer.address.is_some();
+        let is_waiting =
+            |peer: &Peer| peer.peer_connection.is_none() && peer.attempt.is_none() && peer.address.is_some();
         let waiting = self.list_other_relays().filter(|&relay| is_waiting(self.get_peer(relay)));
         let mut due: Vec<_> = waiting.filter(|&relay| self.get_peer(relay).dial_time <= now).collect();
         // The shuffle keeps relays that start together from all dialling the same ones first.
@@ -63,8 +64,8 @@ impl Mesh {
             self.connections.insert(connection, relay);
         }
         // A relay that is due and waits for a free attempt needs no timer: the end of each attempt calls this again.
-        let unlinked = self.peers.iter().filter(|peer| peer.link.is_none() && peer.address.is_some());
-        let times = unlinked.map(|peer| peer.dial_time).chain(absence_time);
+        let unconnected = self.peers.iter().filter(|peer| peer.peer_connection.is_none() && peer.address.is_some());
+        let times = unconnected.map(|peer| peer.dial_time).chain(absence_time);
         let times = times.chain(self.peers.iter().filter_map(|peer| peer.rejoin_time));
         self.next_timeout = times.filter(|time| *time > now).min();
     }
@@ -85,7 +86,7 @@ impl Mesh {
         next_time
     }
 
-    /// Sends the `LinkHello` if `connection` is an attempt to reach a relay.
+    /// Sends the `PeerHello` if `connection` is an attempt to reach a relay.
     pub fn handle_connected(
         &mut self,
         now: Duration,
@@ -103,7 +104,7 @@ impl Mesh {
 
     fn send_hello(&self, io: &mut dyn Io, connection: ConnectionId) {
         let (roster_version, health) = (self.get_roster_version(), self.get_health(RelayId::LOCAL));
-        let hello = RelayMessage::LinkHello {
+        let hello = RelayMessage::PeerHello {
             features: Features::SUPPORTED,
             incarnation: self.incarnation,
             roster_version,
@@ -112,9 +113,9 @@ impl Mesh {
         send_relay_message(io, connection, &hello);
     }
 
-    /// Makes `connection`, on which `relay` sent its `LinkHello`, the link to that relay, unless it is a duplicate.
+    /// Makes `connection`, on which `relay` sent its `PeerHello`, the peer connection to that relay, unless it is a duplicate.
     /// Returns whether it did.
-    pub fn accept_link(
+    pub fn accept_peer(
         &mut self,
         now: Duration,
         io: &mut dyn Io,
@@ -125,14 +126,15 @@ impl Mesh {
     ) -> bool {
         let is_local_key_lower = self.get_key(RelayId::LOCAL) < self.get_key(relay);
         let peer = &mut self.peers[relay.to_index()];
-        // A frame may be in hand when its attempt is closed, and no event would ever end a link on that connection.
+        // A frame may be in hand when its attempt is closed, and no event would ever end a peer connection on that connection.
         if peer.attempt.take_if(|attempt| *attempt == connection).is_none() && info.is_outbound {
             return false;
         }
         if info.is_outbound {
             peer.duplicates.record_outbound(incarnation);
         } else {
-            let (times, connected) = ((now, options.link_timeout), peer.link.map(|link| link.incarnation));
+            let (times, connected) =
+                ((now, options.peer_timeout), peer.peer_connection.map(|peer_connection| peer_connection.incarnation));
             let verdict = peer.duplicates.check_inbound(times, (incarnation, info.remote_ip), connected);
             if verdict != Verdict::Accept {
                 io.close(connection);
@@ -144,18 +146,20 @@ impl Mesh {
         }
         // When both ends have dialled, both keep the connection of the lower key, and the higher key closes its own.
         let is_own_in_use = (peer.attempt.is_some() && peer.has_sent_hello)
-            || peer.link.is_some_and(|link| link.is_outbound && link.incarnation == incarnation);
+            || peer.peer_connection.is_some_and(|peer_connection| {
+                peer_connection.is_outbound && peer_connection.incarnation == incarnation
+            });
         if is_local_key_lower && !info.is_outbound && is_own_in_use {
             return false;
         }
-        if let Some(previous) = peer.link {
-            io.close(previous.connection);
-            self.connections.remove(&previous.connection);
-            self.events.push_back(MeshEvent::LinkDown(relay, previous.connection));
+        if let Some(previous) = peer.peer_connection {
+            io.close(previous.id);
+            self.connections.remove(&previous.id);
+            self.events.push_back(MeshEvent::Disconnected(relay, previous.id));
         } else {
-            tracing::info!(relay = %peer.key, address = peer.address, "link established");
+            tracing::info!(relay = %peer.key, address = peer.address, "peer connection established");
         }
-        peer.link = Some(Link::new(connection, info.salt, incarnation, info.is_outbound));
+        peer.peer_connection = Some(PeerConnection::new(connection, info.salt, incarnation, info.is_outbound));
         (peer.health, peer.failure_count) = (health, 0);
         if peer.is_silent {
             peer.rejoin_time = Some(now + get_attempt_timeout(options));
@@ -166,16 +170,16 @@ impl Mesh {
             self.connections.remove(&attempt);
         }
         self.connections.insert(connection, relay);
-        io.set_keepalive(connection, Keepalive { interval: options.link_timeout / 4, timeout: options.link_timeout });
+        io.set_keepalive(connection, Keepalive { interval: options.peer_timeout / 4, timeout: options.peer_timeout });
         if info.is_outbound {
-            // Changes go only to links, so the health in this end's `LinkHello` may be outdated.
+            // Changes go only to peer connections, so the health in this end's `PeerHello` may be outdated.
             send_relay_message(io, connection, &RelayMessage::Health(self.get_health(RelayId::LOCAL)));
         } else {
             self.send_hello(io, connection);
         }
         self.next_timeout = Some(Duration::ZERO);
         self.restart_probes(now, io, relay);
-        self.events.push_back(MeshEvent::LinkUp(relay));
+        self.events.push_back(MeshEvent::Connected(relay));
         true
     }
 
@@ -185,14 +189,14 @@ impl Mesh {
         self.peers.iter().filter_map(find_duplicate).collect()
     }
 
-    /// Handles the end of a link or an attempt. Other connections are ignored.
+    /// Handles the end of a peer connection or an attempt. Other connections are ignored.
     pub fn handle_closed(&mut self, now: Duration, connection: ConnectionId, reason: &DisconnectReason) {
         let Some(relay) = self.connections.remove(&connection) else { return };
         let is_local_key_lower = self.get_key(RelayId::LOCAL) < self.get_key(relay);
         let peer = &mut self.peers[relay.to_index()];
         let is_timeout = *reason == DisconnectReason::TimedOut;
         if peer.attempt.take_if(|attempt| *attempt == connection).is_some() {
-            if peer.link.is_some() {
+            if peer.peer_connection.is_some() {
                 return;
             }
             if peer.failure_count == 0 {
@@ -205,11 +209,11 @@ impl Mesh {
                 self.events.push_back(MeshEvent::Changed(relay));
             }
         } else {
-            tracing::info!(relay = %peer.key, address = peer.address, %reason, "link lost");
+            tracing::info!(relay = %peer.key, address = peer.address, %reason, "peer connection lost");
             // After a close, the next attempt tells whether the relay has stopped.
             let silence_time = if is_timeout { now } else { now + 3 * MIN_DIAL_DELAY };
-            (peer.link, peer.silence_time) = (None, Some(silence_time));
-            self.events.push_back(MeshEvent::LinkDown(relay, connection));
+            (peer.peer_connection, peer.silence_time) = (None, Some(silence_time));
+            self.events.push_back(MeshEvent::Disconnected(relay, connection));
         }
         peer.is_silent |= is_timeout;
         if peer.attempt.is_none() {
@@ -223,10 +227,12 @@ impl Mesh {
         self.next_timeout = Some(now);
     }
 
-    /// Closes the link to `relay` and any attempt to reach it.
+    /// Closes the peer connection to `relay` and any attempt to reach it.
     pub fn disconnect_relay(&mut self, now: Duration, io: &mut dyn Io, relay: RelayId) {
         let peer = self.get_peer(relay);
-        for connection in [peer.attempt, peer.link.map(|link| link.connection)].into_iter().flatten() {
+        for connection in
+            [peer.attempt, peer.peer_connection.map(|peer_connection| peer_connection.id)].into_iter().flatten()
+        {
             io.close(connection);
             self.handle_closed(now, connection, &DisconnectReason::Failed("closed by this relay".to_owned()));
         }
@@ -234,5 +240,5 @@ impl Mesh {
 }
 
 fn get_attempt_timeout(options: &RelayOptions) -> Duration {
-    options.link_timeout * 3 / 2
+    options.peer_timeout * 3 / 2
 }
