@@ -166,6 +166,11 @@ impl Network {
         self.transport.get_access_link(host).bytes_per_second = Some(bytes_per_second);
     }
 
+    /// Replaces [`NetworkOptions::queue_scale`].
+    pub fn set_queue_scale(&mut self, queue_scale: usize) {
+        self.transport.options.queue_scale = queue_scale;
+    }
+
     /// Makes each disk job of `host` take at least `delay`, also those that have started.
     pub fn set_disk_delay(&mut self, host: HostId, delay: Duration) {
         self.hosts[host.0].conditions.disk_delay = delay;

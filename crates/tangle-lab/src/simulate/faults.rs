@@ -133,7 +133,9 @@ impl World {
         self.record_action("restart_all_relays", HostId(0), ());
         let hosts = self.list_hosts(Machine::is_awake_relay);
         hosts.iter().for_each(|host| self.stop_machine(*host, Stop::Kill));
-        hosts.into_iter().try_for_each(|host| self.start_machine(host))
+        hosts.into_iter().try_for_each(|host| self.start_machine(host))?;
+        // The only relay with the newest roster may not have committed it.
+        self.announce_roster()
     }
 
     fn cut_all_power(&mut self) -> Result<()> {
@@ -231,6 +233,7 @@ impl World {
         let disk = &self.machines[host.0].disk;
         let call = disk.get_call_count() + self.rng.random_range(0..8);
         disk.set_failing_calls(call..call + 1);
+        self.machines[host.0].has_failing_calls = true;
         Ok(())
     }
 

@@ -30,6 +30,8 @@ pub struct Machine {
     pub disk: Arc<MemoryDisk>,
     /// The numbers of the reads that fail.
     failing_reads: Range<u64>,
+    /// Whether a read or another call was made to fail in this run of the node.
+    pub has_failing_calls: bool,
     pub backup: Option<MemoryDisk>,
     pub store_options: StoreOptions,
     /// Whether a damaged record may still remove posts.
@@ -69,7 +71,7 @@ impl Machine {
     }
 
     fn create(network: &mut Network, address: String, mut store_options: StoreOptions, rng: &mut ChaCha8Rng) -> Self {
-        // Small limits make a few posts exercise snapshots, compaction, eviction and backpressure.
+        // Small limits make a few posts exercise index flushes, compaction, eviction and backpressure.
         store_options.preallocated_bytes = 4096;
         if rng.random_ratio(1, 3) {
             (store_options.segment_bytes, store_options.flush_interval_bytes) = (8192, 4096);
@@ -80,6 +82,9 @@ impl Machine {
         // Half of the machines keep no page of an idle graph, and read each one in a job.
         if address.bytes().map(usize::from).sum::<usize>().is_multiple_of(2) {
             store_options = store_options.with_minimal_graph_cache();
+        }
+        if rng.random_ratio(1, 4) {
+            (store_options.index_cache_bytes, store_options.max_memtable_bytes) = (0, 2048);
         }
         if rng.random_ratio(1, 8) {
             store_options.max_pending_bytes = 10_000;
@@ -93,6 +98,7 @@ impl Machine {
             zone: String::new(),
             disk: Arc::default(),
             failing_reads: 0..0,
+            has_failing_calls: false,
             backup: None,
             store_options,
             is_damaged: false,
@@ -183,6 +189,7 @@ impl World {
         let machine = &mut self.machines[host.0];
         let Some(secret_key) = machine.secret_key.clone().filter(|_| !machine.is_absent) else { return Ok(()) };
         machine.repair_disk();
+        machine.has_failing_calls = !failing_reads.is_empty();
         machine.replace_failing_reads(failing_reads);
         let (key, store) = (secret_key.public_key(), Store::open(machine.disk.clone(), machine.store_options.clone())?);
         if let Some(roster) = machine.configured_roster.clone() {
@@ -217,7 +224,7 @@ impl World {
         let machine = &mut self.machines[host.0];
         machine.is_dishonest_device = false;
         machine.expected_verdicts.retain(|expected| expected.is_durable);
-        for job in self.network.stop_node(host, stop).into_iter().filter(|job| job.lane() == Lane::Disk) {
+        for job in self.network.stop_node(host, stop).into_iter().filter(|job| job.lane() != Lane::Compute) {
             machine.disk.set_failing_calls(machine.disk.get_call_count() + self.rng.random_range(0..6)..u64::MAX);
             drop(job.run());
             machine.disk.set_failing_calls(0..0);

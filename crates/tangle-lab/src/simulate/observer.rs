@@ -6,6 +6,7 @@ use tangle_device::DeviceNode;
 use tangle_virtual::HostId;
 
 use super::ledger::{Entry, Retention};
+use super::machine::Machine;
 use super::world::World;
 
 impl World {
@@ -114,7 +115,7 @@ impl World {
     /// Checks promises 3 and 4 for the posts of dishonest devices, once the store has nothing pending.
     fn check_verdicts(&mut self, host: HostId) -> Result<()> {
         let store = self.network.get_node::<DeviceNode>(host).get_store_mut();
-        let expected_verdicts = &mut self.machines[host.0].expected_verdicts;
+        let Machine { expected_verdicts, has_failing_calls, .. } = &mut self.machines[host.0];
         if expected_verdicts.is_empty() || store.get_statistics().pending_bytes > 0 {
             return Ok(());
         }
@@ -124,7 +125,8 @@ impl World {
                 continue;
             };
             let is_correct = match verdict {
-                None => false,
+                // A store that cannot read the post's ancestors refuses the submission.
+                None => *has_failing_calls && !expected.is_durable,
                 Some(Verdict::Held) => expected.may_be_held,
                 Some(Verdict::Valid) => expected.is_valid,
                 Some(Verdict::Rejected(_)) => !expected.is_valid,

@@ -37,7 +37,7 @@ pub(crate) struct AccessLink {
 
 pub(crate) struct Transport {
     pub schedule: Schedule,
-    options: NetworkOptions,
+    pub options: NetworkOptions,
     rng: ChaCha8Rng,
     /// Is separate, so that a change to the number of maintenance jobs leaves the rest of a run as it was.
     maintenance_rng: ChaCha8Rng,

@@ -19,7 +19,11 @@ pub const WORKLOAD: Workload = Workload {
     name: "identity-flood",
     probability: 0.02,
     faults: &[(40, flood_identity_log)],
-    set_up: World::link_device,
+    set_up: |world| {
+        // Scaled, the log alone would exceed the limit of a send queue.
+        world.network.set_queue_scale(1);
+        world.link_device()
+    },
     after_convergence: recover_victim,
     ..Workload::DEFAULT
 };

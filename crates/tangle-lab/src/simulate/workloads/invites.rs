@@ -221,7 +221,17 @@ fn check_requests(world: &mut World) -> Result<()> {
         let (request, model) = (&world.state.invites.requests[&key], &world.ledger.model);
         let (address, invite) = (&world.machines[host.0].address, &world.state.invites.invites[request.invite_index]);
         match join.state {
-            JoinState::Pending => bail!("the request of {address} with invite {} has no answer", request.invite_index),
+            JoinState::Pending => {
+                // No admin can know an invite whose issuer lost it before uploading it.
+                let is_issuers = |id: &&PostId| {
+                    model
+                        .get_valid_post(id)
+                        .is_some_and(|post| post.header().key == invite.issuer.1 && post.tangle() == feed)
+                };
+                let home_ids = world.ledger.get_ids(world.list_home_hosts(&feed)[0], &feed);
+                let is_lost = invite.known_posts.iter().filter(is_issuers).any(|id| !home_ids.contains(id));
+                ensure!(is_lost, "the request of {address} with invite {} has no answer", request.invite_index);
+            }
             JoinState::Joined { .. } => {
                 let mut revocations = model.list_revocations().iter().filter(|post| post.tangle() == feed);
                 let may_be_revoked_since = revocations.any(|post| !request.settled_posts.contains(&post.id()));
