@@ -21,7 +21,7 @@ pub use export_file::{ExportReader, ExportWriter};
 pub use handle::{Device, create_export_file, parse_contacts};
 pub use node::{
     AccessChange, AccessChangeId, AccessReport, AccessWarning, DeviceNode, ImportId, LinkGrant, LinkNode, Membership,
-    NodeOptions, RecoveredLog, Subjects, SyncId, get_invite_network,
+    NodeOptions, ParkedRead, RecoveredLog, Subjects, SyncId, get_invite_network,
 };
 pub use phrase::RecoveryPhrase;
 pub use types::*;

@@ -30,7 +30,7 @@ pub async fn create_post(
     headers: HeaderMap,
     JsonBody(request): JsonBody<CreatePostRequest>,
 ) -> ApiResult<Json<Post>> {
-    let feed = caller.load_feed(&feed).await?;
+    let feed = caller.resolve_feed(&feed).await?;
     let ids = publish_posts(&caller, feed, &query, &headers, vec![request]).await?;
     Ok(Json(read_post(&caller, feed, ids[0]).await?.post))
 }
@@ -50,7 +50,7 @@ pub async fn create_post_batch(
     headers: HeaderMap,
     JsonBody(request): JsonBody<CreatePostBatchRequest>,
 ) -> ApiResult<Json<IdsResponse>> {
-    let feed = caller.load_feed(&feed).await?;
+    let feed = caller.resolve_feed(&feed).await?;
     let post_count = request.posts.len();
     if post_count > MAX_BATCH_POST_COUNT {
         return Err(ApiError::too_large(format!(
@@ -72,7 +72,7 @@ pub async fn list_posts(
     Path(feed): Path<String>,
     Query(query): Query<PostPageQuery>,
 ) -> ApiResult<Json<PostPage>> {
-    let feed = caller.load_feed(&feed).await?;
+    let feed = caller.resolve_feed(&feed).await?;
     let cursor = parse_cursor(&query)?;
     let limit = query.limit.unwrap_or(DEFAULT_PAGE_POST_COUNT) as usize;
     let page = caller.device.read_committed(move |node| node.list_posts(feed, cursor, limit)).await?;

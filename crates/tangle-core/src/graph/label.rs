@@ -15,10 +15,6 @@ impl Graph {
         self.find_concurrent_revocation(index, required_role).is_some()
     }
 
-    pub fn is_late(&self, index: u32) -> bool {
-        self.is_concurrent_with_loss_of_role(index, Role::Writer)
-    }
-
     /// Returns the control index of a revocation that causes the label.
     pub(super) fn find_concurrent_revocation(&self, index: u32, required_role: Role) -> Option<u32> {
         let (authority, proofs) = (&self.authority, self.log.get_entry(index).proofs);

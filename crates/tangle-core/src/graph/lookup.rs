@@ -22,11 +22,6 @@ impl Graph {
         self.get_held_post(id).is_some() || self.get_index(id).is_some()
     }
 
-    /// Makes the next lookups of the IDs of `posts` faster.
-    pub fn prefetch_ids(&self, posts: &[Post]) {
-        std::hint::black_box(posts.iter().filter_map(|post| self.log.find_recent_index(&post.id())).count());
-    }
-
     /// Returns whether `id` is a control post in the log.
     pub(crate) fn contains_control(&self, id: &PostId) -> bool {
         self.authority

@@ -206,11 +206,6 @@ impl Graph {
 
     /// Iterates over the control and `merge` posts among the entries `range`, without visiting the others.
     pub fn iterate_non_content_indexes(&self, range: Range<u32>) -> impl DoubleEndedIterator<Item = u32> {
-        self.log.iterate_non_content_indexes(range.start..range.end.min(self.len())).copied()
-    }
-
-    /// Like [`Graph::iterate_non_content_indexes`], by reference.
-    pub fn list_non_content_indexes(&self, range: Range<u32>) -> impl Iterator<Item = &u32> {
         self.log.iterate_non_content_indexes(range.start..range.end.min(self.len()))
     }
 

@@ -14,11 +14,20 @@ use crate::{DeviceNode, Error, LinkNode, Result};
 /// A node whose observable state changes only when its change count does.
 pub(super) trait ObservableNode: Node + Send + 'static {
     fn get_change_count(&self) -> u64;
+
+    /// Tells whether a waiter has caused work since the last flush.
+    fn needs_flush(&self) -> bool {
+        false
+    }
 }
 
 impl ObservableNode for DeviceNode {
     fn get_change_count(&self) -> u64 {
         DeviceNode::get_change_count(self)
+    }
+
+    fn needs_flush(&self) -> bool {
+        self.get_store().has_queued_loads()
     }
 }
 
@@ -59,7 +68,7 @@ impl<N: ObservableNode> Node for Observer<N> {
     }
 
     fn get_next_timeout(&self) -> Option<Duration> {
-        self.node.get_next_timeout()
+        if self.node.needs_flush() { Some(Duration::ZERO) } else { self.node.get_next_timeout() }
     }
 }
 

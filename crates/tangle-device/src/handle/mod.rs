@@ -17,7 +17,6 @@ use std::time::Duration;
 
 use tangle_core::{IdentityId, NetworkTicket, PostId, PublicKey, TangleId};
 use tangle_net::TrafficCounters;
-use tangle_store::BarrierId;
 use tangle_sync::Time;
 use tokio::sync::watch;
 
@@ -26,6 +25,7 @@ use self::driver::{Driver, run_blocking};
 pub use self::transfer::create_export_file;
 use crate::error::{DiskError, log_failure};
 use crate::limits::CATCH_UP_TIMEOUT;
+use crate::node::ParkedRead;
 use crate::{DeviceNode, ErrorKind, Result, Status, SyncReport};
 
 /// A running device. Clones share it. The methods need a Tokio runtime with timers; by default the device has its own threads.
@@ -95,35 +95,31 @@ impl Device {
         Ok(result.await?.0)
     }
 
-    /// Runs the read-only `operation`, and returns once everything that it may have seen is on disk.
+    /// Runs the read-only `operation`, which sees only the posts that are on disk. Whenever it needs the disk, a job
+    /// reads what is missing, and it is repeated.
     ///
-    /// Graphs run ahead of the disk, so a role or a label can stem from a post that is not shown yet. A post that has
-    /// just stopped being held is in neither state until its commit, so [`ErrorKind::NotFound`] is checked again after it.
-    /// While the disk cannot be written, the call does not wait, and fails in these two cases.
+    /// A post that has just stopped being held is in neither state until its commit, so [`ErrorKind::NotFound`] is checked
+    /// again after that.
     pub async fn read_committed<T: Send + 'static>(
         &self,
         operation: impl Fn(&mut DeviceNode) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
-        let read_once = |operation: _| {
-            let read = move |node: &mut DeviceNode, _| Ok(PendingRead::start(node, operation));
-            self.0.driver.call_and_wait(read, |node, read| read.check_completion(node))
+        let read = |operation: _| {
+            let mut read = ParkedRead::default();
+            self.0.driver.wait_for(move |node| read.try_run(node, &operation).transpose())
         };
-        match read_once(operation.clone()).await? {
-            PendingRead { result: Err(error), barrier: Some(_), .. } if error.get_kind() == ErrorKind::NotFound => {
-                read_once(operation).await?.result
-            }
-            read => read.result,
+        match read(operation.clone()).await {
+            Err(error) if error.get_kind() == ErrorKind::NotFound => match self.call_and_commit(|_, _| Ok(())).await {
+                Ok(()) => read(operation).await,
+                Err(_) => Err(error),
+            },
+            result => result,
         }
     }
 
-    /// Waits until the graph of a large `feed` is in memory. A call that needs it earlier blocks the device's thread.
+    /// Waits until signing a post in `feed` needs no read from the disk.
     pub async fn load_feed(&self, feed: TangleId) -> Result<()> {
-        let request_graph = move |node: &mut DeviceNode| Ok(node.get_store_mut().request_graph(&feed));
-        self.0
-            .driver
-            .call_and_wait(move |node, _| request_graph(node), move |node, _| request_graph(node))
-            .await
-            .map(drop)
+        self.read_committed(move |node| node.context.prefetch_composition(feed)).await
     }
 
     /// Returns a receiver that changes after every commit, receipt and change of [`Status`]. It closes at shutdown.
@@ -219,30 +215,4 @@ fn check_writes(node: &DeviceNode) -> Result<()> {
     node.get_store()
         .get_write_error()
         .map_or(Ok(()), |error| Err(DiskError::WriteFailed { detail: error.to_owned() }.into()))
-}
-
-/// A read that may have seen uncommitted state.
-struct PendingRead<T> {
-    result: Result<T>,
-    barrier: Option<BarrierId>,
-    /// The store's count of graph uses before the read.
-    use_count: u64,
-}
-
-impl<T> PendingRead<T> {
-    fn start(node: &mut DeviceNode, read: impl Fn(&mut DeviceNode) -> Result<T>) -> Self {
-        let (use_count, result) = (node.get_store().get_graph_use_count(), read(node));
-        Self { result, barrier: node.get_store().has_uncommitted_writes().then(|| node.request_barrier()), use_count }
-    }
-
-    /// Returns whether `result` may be returned, or the write error if it depends on a commit that has failed.
-    fn check_completion(&self, node: &DeviceNode) -> Result<bool> {
-        if self.barrier.is_none_or(|barrier| node.is_barrier_reached(barrier)) {
-            return Ok(true);
-        }
-        let Err(error) = check_writes(node) else { return Ok(false) };
-        let is_unconfirmed = self.result.as_ref().is_err_and(|error| error.get_kind() == ErrorKind::NotFound)
-            || node.get_store().has_used_uncommitted_control(self.use_count);
-        if is_unconfirmed { Err(error) } else { Ok(true) }
-    }
 }

@@ -7,6 +7,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use tangle_core::{
     ComposeError, Composer, Composition, Graph, IdentityId, Kind, PostId, PublicKey, Role, SecretKey, TangleId,
+    prefetch_composition,
 };
 use tangle_store::{BarrierId, Store};
 use tangle_sync::{Engine, Time};
@@ -45,7 +46,7 @@ impl Context {
     pub fn new(mut store: Store, identity: IdentityId, secret_key: SecretKey, rng_seed: [u8; 32]) -> Result<Self> {
         let key = secret_key.public_key();
         // A log that damage has emptied is fetched again like any other tangle.
-        let log = store.get_graph(&identity)?.cloned().unwrap_or_else(|| Graph::new(identity));
+        let log = store.read_uncommitted_graph(&identity, Graph::clone)?;
         Ok(Self {
             identity: IdentityState::new(log, &key),
             clock: Clock::load(&store),
@@ -99,7 +100,19 @@ impl Context {
 
     /// Returns the person's role in `feed`.
     pub fn find_role(&mut self, feed: TangleId) -> Result<Option<Role>> {
-        Ok(self.engine.get_store_mut().get_graph(&feed)?.and_then(|graph| graph.get_role(&self.identity.id)))
+        Ok(self.engine.get_store_mut().read_uncommitted_graph(&feed, |graph| graph.get_role(&self.identity.id))?)
+    }
+
+    /// Reads the pages that signing a post in `feed` needs.
+    pub fn prefetch_composition(&mut self, feed: TangleId) -> Result<()> {
+        let prefetch = |graph: &Graph| prefetch_composition(graph, &self.identity.log, &self.key);
+        Ok(self.engine.get_store_mut().read_uncommitted_graph(&feed, prefetch)?)
+    }
+
+    /// Returns false if signing a post in `feed` would wait for the disk. A job then reads what is missing.
+    pub fn is_ready_to_compose(&mut self, feed: TangleId) -> bool {
+        let prefetch = |graph: &Graph| prefetch_composition(graph, &self.identity.log, &self.key);
+        self.engine.get_store_mut().try_read(|store| store.read_uncommitted_graph(&feed, prefetch)).is_ready()
     }
 
     /// Composes posts on the graph of `tangle` with `signer` or the device's key, and puts them in the store. Returns
@@ -155,11 +168,10 @@ impl Context {
 
     /// Takes in the identity log's new posts.
     pub fn refresh_identity(&mut self) -> Result<()> {
-        let Some(log) = self.engine.get_store_mut().get_graph(&self.identity.id)? else { return Ok(()) };
-        if log.len() <= self.identity.log.len() {
-            return Ok(());
-        }
-        let previous = std::mem::replace(&mut self.identity, IdentityState::new(log.clone(), &self.key));
+        let clone_if_longer = |log: &Graph| (log.len() > self.identity.log.len()).then(|| log.clone());
+        let store = self.engine.get_store_mut();
+        let Some(log) = store.read_uncommitted_graph(&self.identity.id, clone_if_longer)? else { return Ok(()) };
+        let previous = std::mem::replace(&mut self.identity, IdentityState::new(log, &self.key));
         if self.identity.is_revoked() && !previous.is_revoked() {
             tracing::warn!(key = %self.key, "this device's key has been revoked; it signs no more posts");
         }

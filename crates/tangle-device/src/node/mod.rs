@@ -21,6 +21,7 @@ mod identity;
 mod invite;
 mod outbox;
 pub(crate) mod overview;
+mod parked_read;
 mod peer;
 mod publish;
 mod rename;
@@ -40,6 +41,7 @@ pub use self::access::{AccessChange, AccessChangeId, AccessReport, AccessWarning
 pub use self::commit::ImportId;
 pub(crate) use self::context::Context;
 pub use self::invite::{LinkGrant, LinkNode, get_invite_network};
+pub use self::parked_read::ParkedRead;
 pub use self::peer::SyncId;
 
 /// Posts that a key on this device signed.

@@ -47,9 +47,9 @@ impl Rename {
         }
         let mut feeds = feeds.range(next_feed..).copied().peekable();
         let mut linked_count = 0;
-        // The end of a large graph's load causes the next flush.
+        // The end of a load causes the next flush.
         while linked_count < FEEDS_PER_COMMIT
-            && let Some(feed) = feeds.next_if(|feed| context.get_store_mut().request_graph(feed))
+            && let Some(feed) = feeds.next_if(|feed| context.is_ready_to_compose(*feed))
         {
             log_failure("link the display name", link_name(context, now, feed));
             linked_count += 1;
@@ -104,7 +104,7 @@ mod tests {
         let id = rename.start(&mut context, now, "new name", &feeds).unwrap();
         let count_linked_feeds = |context: &mut Context| {
             let store = context.get_store_mut();
-            feeds.iter().filter(|feed| store.get_graph(feed).unwrap().unwrap().contains(&id)).count()
+            feeds.iter().filter(|feed| store.read_uncommitted_graph(feed, |graph| graph.contains(&id)).unwrap()).count()
         };
 
         rename.link_next_batch(&mut context, now, &feeds);

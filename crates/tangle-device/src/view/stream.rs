@@ -6,7 +6,7 @@ use tangle_core::TangleId;
 use tokio::sync::watch;
 
 use super::{EventBatch, PostEvent};
-use crate::{Device, DeviceNode, Error, Result};
+use crate::{Device, DeviceNode, Error, ParkedRead, Result};
 
 /// The messages of a [`Device`] in arrival order. It holds one batch at most, so a slow consumer costs no more memory.
 ///
@@ -26,6 +26,7 @@ struct Cursor {
     batch: Option<Result<EventBatch>>,
     /// Whether the device's thread has skipped a read because `batch` was occupied.
     is_behind: bool,
+    read: ParkedRead,
 }
 
 impl Cursor {
@@ -36,7 +37,10 @@ impl Cursor {
         if !has_arrivals || self.batch.is_some() {
             return false;
         }
-        let batch = node.list_events(self.sequence, self.feeds.as_deref());
+        let Some(batch) = self.read.try_run(node, |node| node.list_events(self.sequence, self.feeds.as_deref())) else {
+            self.is_behind = false;
+            return false;
+        };
         if let Ok(batch) = &batch {
             self.is_behind = batch.has_more;
             self.sequence = if batch.has_more { batch.sequence } else { node.get_store().get_last_sequence() };
@@ -53,7 +57,13 @@ fn lock_cursor(cursor: &Mutex<Cursor>) -> MutexGuard<'_, Cursor> {
 impl PostStream {
     /// Starts after the event with `after_sequence`, or with 0 at the start of the history. `None` selects all feeds.
     pub fn new(device: Device, after_sequence: u64, feeds: Option<Vec<TangleId>>) -> Self {
-        let cursor = Arc::new(Mutex::new(Cursor { feeds, sequence: after_sequence, batch: None, is_behind: false }));
+        let cursor = Arc::new(Mutex::new(Cursor {
+            feeds,
+            sequence: after_sequence,
+            batch: None,
+            is_behind: false,
+            read: ParkedRead::default(),
+        }));
         let (sender, wake_ups) = watch::channel(());
         let weak_cursor = Arc::downgrade(&cursor);
         device.observe_changes(move |node| {

@@ -177,7 +177,7 @@ fn a_large_clock_offset_corrects_timestamps_also_offline_after_a_restart() {
     world.restart_device(phone, false);
     let id = world.publish(phone, feed, 1).unwrap()[0];
     let expected_ms = world.network.get_time(world.relays[0]).unix_ms;
-    let graph = world.get_node(phone).get_store_mut().get_graph(&feed).unwrap().unwrap();
+    let graph = world.get_node(phone).get_store_mut().read_uncommitted_graph(&feed, tangle_core::Graph::clone).unwrap();
     assert!(graph.get_timestamp(graph.get_index(&id).unwrap()).abs_diff(expected_ms) < 1000);
 }
 

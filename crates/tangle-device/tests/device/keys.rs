@@ -9,7 +9,7 @@ use tangle_virtual::HostId;
 use crate::support::{TIMEOUT, World};
 
 fn count_notices(world: &mut World, host: HostId, feed: TangleId) -> usize {
-    let graph = world.get_node(host).get_store_mut().get_graph(&feed).unwrap().unwrap();
+    let graph = world.get_node(host).get_store_mut().read_uncommitted_graph(&feed, tangle_core::Graph::clone).unwrap();
     (0..graph.len())
         .filter_map(|index| graph.get_control_post(index))
         .filter(|post| *post.kind() == Kind::KeyNotice)

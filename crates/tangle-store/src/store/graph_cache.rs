@@ -34,7 +34,7 @@ pub(super) struct LoadedGraph {
     pub prefetched_read: Option<ReadName>,
     /// The commits with entries that are in no page. Each is a record that the next opening would have to read.
     unwritten_commit_count: u32,
-    pub last_use: u64,
+    last_use: u64,
     /// The reads since `resident_bytes` was measured.
     read_count: u32,
     /// The memory that only closing the graph or writing its changes frees.
@@ -89,7 +89,7 @@ pub(super) struct GraphCache {
     closing_candidates: Vec<(u64, TangleId)>,
     /// The graphs that got posts in this turn.
     changed_tangles: BTreeSet<TangleId>,
-    pub use_count: u64,
+    use_count: u64,
     turn: u64,
 }
 

@@ -2,7 +2,7 @@
 
 use std::task::Poll;
 
-use tangle_core::{Checkpoint, Graph, IdentityId, Kind, PageFault, PostId, Principal, ReadAccess, TangleId};
+use tangle_core::{Checkpoint, Graph, PageFault, TangleId};
 
 use super::Store;
 use super::graph_cache::LoadedGraph;
@@ -113,55 +113,11 @@ impl Store {
 
 /// Access to graphs outside the scope of a page fault, which callers are moving away from.
 impl Store {
-    pub fn get_graph(&mut self, tangle: &TangleId) -> Result<Option<&Graph>> {
-        if !self.contains_tangle(tangle) {
-            return Ok(None);
-        }
-        self.access_graph(tangle, true, |_| Ok(()))?;
-        Ok(self.get_loaded_graph(tangle))
-    }
-
     pub fn get_loaded_graph(&self, tangle: &TangleId) -> Option<&Graph> {
         Some(&self.get_loaded(tangle)?.graph)
     }
 
-    pub fn prefetch_posts(&self, _: &[(TangleId, PostId)]) {}
-
-    pub fn get_read_access(&mut self, tangle: &TangleId, principal: &Principal) -> Result<ReadAccess> {
-        self.read_uncommitted_graph(tangle, |graph| graph.get_read_access(principal))
-    }
-
-    pub fn was_reader_at_eviction(&self, _: &TangleId, _: &Principal) -> bool {
-        false
-    }
-
-    pub fn is_slow_to_load(&self, tangle: &TangleId) -> bool {
-        self.contains_tangle(tangle) && !self.is_graph_open(tangle)
-    }
-
     pub fn request_graph(&mut self, tangle: &TangleId) -> bool {
         !self.contains_tangle(tangle) || self.try_read(|store| store.open_graph(tangle, false)).is_ready()
-    }
-
-    pub fn may_contain_post(&mut self, tangle: &TangleId, _: &std::ops::RangeInclusive<PostId>) -> Result<bool> {
-        Ok(self.contains_tangle(tangle))
-    }
-
-    pub fn get_graph_use_count(&self) -> u64 {
-        self.graph_cache.use_count
-    }
-
-    pub fn has_used_uncommitted_control(&self, use_count: u64) -> bool {
-        self.graph_cache.tangles.iter().any(|tangle| {
-            self.tangles[tangle].loaded.as_ref().filter(|loaded| loaded.last_use > use_count).is_some_and(|loaded| {
-                loaded.graph.iterate_control_posts(self.get_durable_count(tangle)..loaded.graph.len()).next().is_some()
-            })
-        })
-    }
-
-    pub fn has_uncommitted_grant(&self, tangle: &TangleId, identity: &IdentityId) -> bool {
-        let Some(graph) = self.get_loaded_graph(tangle) else { return false };
-        let mut posts = graph.iterate_control_posts(self.get_durable_count(tangle)..graph.len());
-        posts.any(|post| matches!(post.kind(), Kind::Grant { identities, .. } if identities.contains(identity)))
     }
 }

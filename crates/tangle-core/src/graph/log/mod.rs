@@ -169,9 +169,9 @@ impl Log {
         }
     }
 
-    pub fn iterate_non_content_indexes(&self, range: Range<u32>) -> impl DoubleEndedIterator<Item = &u32> {
+    pub fn iterate_non_content_indexes(&self, range: Range<u32>) -> impl DoubleEndedIterator<Item = u32> {
         let rows = self.count_non_content(range.start)..self.count_non_content(range.end);
-        rows.map(|row| &self.non_content_entries.get(row).index)
+        rows.map(|row| self.non_content_entries.get(row).index)
     }
 
     /// Returns the control posts among the first `count` entries, or `None` if only `content` posts follow them.
