@@ -3,18 +3,12 @@
 //! Each command is a module with a clap `Args` type and `run(Args, Output)`.
 
 pub mod bench;
-pub mod chaos;
-pub mod check;
+pub mod correctness;
 pub mod histogram;
 pub mod history;
 pub mod load;
 pub mod mobile_link;
 pub mod output;
-pub mod power_loss;
 pub mod process_usage;
 pub mod processes;
-pub mod recording;
-pub mod reference;
-pub mod replay;
-pub mod simulate;
 pub mod statistics;

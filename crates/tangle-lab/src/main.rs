@@ -25,16 +25,16 @@ enum Command {
     #[command(hide = true)]
     BareServer(tangle_lab::load::bare_server::Args),
     /// Run real relays and devices in network namespaces under load and faults, and check the clients' history.
-    Chaos(tangle_lab::chaos::Args),
+    Chaos(tangle_lab::correctness::chaos::Args),
     /// Check recorded client histories against the promises.
-    Check(tangle_lab::check::Args),
+    Check(tangle_lab::correctness::check::Args),
     /// Record the histories of a fault run on separate machines.
     #[command(subcommand)]
-    PowerLoss(tangle_lab::power_loss::Command),
+    PowerLoss(tangle_lab::correctness::power_loss::Command),
     /// Sign the posts of test scenarios, ingest them, and print their verdicts and display order.
-    Replay(tangle_lab::replay::Args),
+    Replay(tangle_lab::correctness::replay::Args),
     /// Run the shipped relays and devices in a deterministic simulation with faults, and check the promises.
-    Simulate(tangle_lab::simulate::Args),
+    Simulate(tangle_lab::correctness::simulate::Args),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -52,10 +52,10 @@ fn main() -> anyhow::Result<()> {
     match arguments.command {
         Command::Bench(benchmark) => tangle_lab::bench::run(benchmark, output),
         Command::BareServer(args) => tangle_lab::load::bare_server::run(args, output),
-        Command::Chaos(args) => tangle_lab::chaos::run(args, output),
-        Command::Check(args) => tangle_lab::check::run(args, output),
-        Command::PowerLoss(command) => tangle_lab::power_loss::run(command, output),
-        Command::Replay(args) => tangle_lab::replay::run(args, output),
-        Command::Simulate(args) => tangle_lab::simulate::run(args, output),
+        Command::Chaos(args) => tangle_lab::correctness::chaos::run(args, output),
+        Command::Check(args) => tangle_lab::correctness::check::run(args, output),
+        Command::PowerLoss(command) => tangle_lab::correctness::power_loss::run(command, output),
+        Command::Replay(args) => tangle_lab::correctness::replay::run(args, output),
+        Command::Simulate(args) => tangle_lab::correctness::simulate::run(args, output),
     }
 }

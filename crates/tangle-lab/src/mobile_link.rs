@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
-use crate::chaos::namespaces::Router;
+use crate::correctness::chaos::namespaces::Router;
 use crate::processes::run_program;
 
 /// The router's address that hosts reach through their mobile links. They reach its others directly.

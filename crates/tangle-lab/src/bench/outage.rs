@@ -10,8 +10,10 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use tangle_harness::{Device, Harness, Network};
 
-use crate::chaos::namespaces::{Cuts, Router, find_unshare_options, get_host_ip, restart_in_new_namespace};
-use crate::chaos::setup::map_in_parallel;
+use crate::correctness::chaos::namespaces::{
+    Cuts, Router, find_unshare_options, get_host_ip, restart_in_new_namespace,
+};
+use crate::correctness::chaos::setup::map_in_parallel;
 use crate::output::Output;
 use crate::processes::create_harness;
 

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use tangle_lab::replay::{Scenario, Verdicts, replay_scenario};
+use tangle_lab::correctness::replay::{Scenario, Verdicts, replay_scenario};
 
 const NAMED_SCENARIOS: &str = include_str!("../fixtures/named-scenarios.jsonl");
 const GENERATED_SCENARIOS: &str = include_str!("../fixtures/generated-scenarios.jsonl");

@@ -29,7 +29,7 @@ impl LoadClock {
     }
 
     pub fn get_start_unix_us(self) -> u64 {
-        crate::recording::get_unix_time_us().saturating_add_signed((-self.get_time_s() * 1e6) as i64)
+        crate::correctness::recording::get_unix_time_us().saturating_add_signed((-self.get_time_s() * 1e6) as i64)
     }
 
     pub fn sleep_until(self, time_s: f64) {

@@ -9,8 +9,8 @@ use tangle_harness::{Harness, Relay};
 
 use super::operator::Replacement;
 use super::workload::FaultKind;
-use crate::chaos::disk_faults::FsyncStall;
-use crate::chaos::starvation::Starvation;
+use crate::correctness::chaos::disk_faults::FsyncStall;
+use crate::correctness::chaos::starvation::Starvation;
 use crate::process_usage::read_process_usage;
 
 pub struct CityRelay {

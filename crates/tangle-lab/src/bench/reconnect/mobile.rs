@@ -10,7 +10,7 @@ use serde::Serialize;
 use tangle_harness::Device;
 
 use super::{Rounds, Workload, check_post_count, wait_until_current};
-use crate::chaos::namespaces::{Router, find_unshare_options, get_host_ip, restart_in_new_namespace};
+use crate::correctness::chaos::namespaces::{Router, find_unshare_options, get_host_ip, restart_in_new_namespace};
 use crate::load::BODY_BYTES;
 use crate::mobile_link::{LinkConditions, LinkProfile, MobileLink, SERVER_IP};
 use crate::output::Output;

@@ -16,7 +16,7 @@ use crate::bench::city::founder::Founder;
 use crate::bench::city::measurements::Measurements;
 use crate::bench::city::phases::get_fault_name;
 use crate::bench::city::plan::Plan;
-use crate::check::record::{Operation, Record};
+use crate::correctness::check::record::{Operation, Record};
 
 /// The founder's records precede everything that a host records by this much.
 const SETUP_LEAD_S: f64 = 3600.0;

@@ -13,7 +13,7 @@ use tangle_device::DeviceNode;
 use super::sample::Sample;
 use crate::bench::city::founder::{Founder, derive_device_seed, derive_member_identity};
 use crate::bench::city::plan::Plan;
-use crate::check::record::{Operation, Record};
+use crate::correctness::check::record::{Operation, Record};
 
 const NAME_PREFIX: char = '#';
 const COMPRESSION_LEVEL: i32 = 17;

@@ -14,9 +14,9 @@ use crate::bench::city::devices::CityDevice;
 use crate::bench::city::founder::Founder;
 use crate::bench::city::phases::CONVERGENCE_S;
 use crate::bench::city::plan::Plan;
-use crate::check::history::History;
-use crate::check::record::{Operation, abbreviate_id};
-use crate::recording::{Recorder, RecordingClient, get_unix_time_us};
+use crate::correctness::check::history::History;
+use crate::correctness::check::record::{Operation, abbreviate_id};
+use crate::correctness::recording::{Recorder, RecordingClient, get_unix_time_us};
 
 /// Keeps a read after the convergence limit despite the rounding of the clocks.
 const READ_DELAY_S: f64 = 0.02;
