@@ -128,6 +128,15 @@ impl Connection {
         }
     }
 
+    /// Tells whether input that is noticed at `now` shows a live peer. After a pause of this process it does only while
+    /// the peer cannot have missed enough heartbeats to give the connection up.
+    pub fn accepts_input_at(&self, now: Duration) -> bool {
+        const MISSED_HEARTBEAT_COUNT: u32 = 3;
+        let peer_timeout = self.keepalive.interval.saturating_mul(MISSED_HEARTBEAT_COUNT);
+        now <= self.get_deadline()
+            || (self.phase == Phase::Open && now < self.last_write_time.saturating_add(peer_timeout))
+    }
+
     /// Makes one `write` call, and returns false if the socket is full.
     pub fn write_once(
         &mut self,

@@ -58,7 +58,8 @@ pub enum DisconnectReason {
     #[error("the peer did not respond before the timeout")]
     TimedOut,
     #[error(
-        "the peer uses protocol version {peer_version} and this program uses version {local_version}; upgrade the older one"
+        "the peer uses protocol version {peer_version} and this program uses version {local_version}; upgrade {}",
+        if peer_version > local_version { "this program" } else { "the peer" }
     )]
     VersionMismatch { local_version: u32, peer_version: u32 },
     #[error("{0}")]

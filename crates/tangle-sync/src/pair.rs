@@ -19,12 +19,14 @@ pub const CONNECTION: ConnectionId = ConnectionId(0);
 pub struct RecordingIo {
     pub frames: Vec<Bytes>,
     pub jobs: Vec<Job>,
+    pub connect_count: usize,
     /// Added to the reported queue size, to imitate a peer that does not read.
     pub backlog_bytes: usize,
 }
 
 impl Io for RecordingIo {
     fn connect(&mut self, _: &str, _: Option<PublicKey>) -> ConnectionId {
+        self.connect_count += 1;
         CONNECTION
     }
 

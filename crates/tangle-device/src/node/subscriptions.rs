@@ -276,7 +276,7 @@ impl Subscriptions {
                 readiness: Readiness::Current,
             };
             state.session.channel = Some(context.engine.open_channel(io, connection, options));
-            outbox.request_receipt(tangle);
+            outbox.handle_new_channel(tangle);
         }
     }
 

@@ -14,3 +14,4 @@ mod outbox;
 mod peer_limits;
 mod peers;
 mod revocations;
+mod slow_links;

@@ -53,6 +53,7 @@ pub(crate) struct Network {
     resolver_pool: ThreadPool,
     connections: HashMap<ConnectionId, Box<Connection>>,
     next_id: u64,
+    version_mismatch_count: u64,
     timers: BinaryHeap<Reverse<(Duration, ConnectionId)>>,
     /// Readable connections in round-robin order, indexed by [`ReadQueue`].
     read_queues: [VecDeque<ConnectionId>; 2],
@@ -86,6 +87,7 @@ impl Network {
             resolver_pool: ThreadPool::new("tangle-resolver", MAX_RESOLVER_THREADS, 0),
             connections: HashMap::default(),
             next_id: 0,
+            version_mismatch_count: 0,
             timers: BinaryHeap::new(),
             read_queues: Default::default(),
             scheduled_writes: Vec::new(),
@@ -138,7 +140,12 @@ impl Network {
         if !connection.is_inbound || connection.session.is_authenticated() {
             self.events.push_back(Event::Closed { connection: id, reason });
         } else if matches!(reason, DisconnectReason::VersionMismatch { .. }) {
-            tracing::warn!(remote_ip = %connection.remote_ip, %reason, "refused a connection");
+            // Old devices retry, so only a logarithmic sample reaches the default log level.
+            self.version_mismatch_count += 1;
+            if self.version_mismatch_count.is_power_of_two() {
+                let count = self.version_mismatch_count;
+                tracing::warn!(remote_ip = %connection.remote_ip, %reason, count, "refused a connection");
+            }
         }
     }
 

@@ -29,7 +29,7 @@ impl Network {
         connection.is_read_closed |= event.is_read_closed() || event.is_error();
         let is_readable = event.is_readable() || connection.is_read_closed;
         // Input that waits for its turn in the read queue proves that the peer is alive.
-        if is_readable && self.now <= connection.get_deadline() {
+        if is_readable && connection.accepts_input_at(self.now) {
             connection.last_receive_time = self.now;
         }
         if is_readable && std::mem::take(&mut connection.is_silent) {
@@ -75,8 +75,8 @@ impl Network {
         let Some(id) = self.read_queues[queue as usize].pop_front() else { return };
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.is_read_scheduled = false;
-        // After a pause of this process, buffered frames are stale: the peer has already given the connection up.
-        if connection.get_deadline() < self.now {
+        // After a long pause of this process, buffered frames are stale: the peer has already given the connection up.
+        if !connection.accepts_input_at(self.now) {
             return self.abort_connection(id, DisconnectReason::TimedOut);
         }
         // An overloaded listener would otherwise spend its time on handshakes whose clients have already timed out.

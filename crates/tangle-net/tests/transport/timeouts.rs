@@ -49,6 +49,19 @@ fn paused_node_times_out_before_it_sees_buffered_frames() {
     assert_eq!(server.expect_closed(), DisconnectReason::TimedOut);
 }
 
+/// The stalled end has a device's keepalive: a short timeout, and rare heartbeats of its own.
+#[test]
+fn stalled_node_keeps_a_peer_that_sent_meanwhile_and_still_waits() {
+    let (device, relay) = (Peer::start(), Peer::start());
+    let (device_connection, relay_connection) = device.connect_to(&relay);
+    device.run_on_loop(move |io| io.set_keepalive(device_connection, Keepalive { interval: TIMEOUT, ..KEEPALIVE }));
+    let pause = device.pause_loop();
+    relay.send_frame(relay_connection, b"posts");
+    std::thread::sleep(KEEPALIVE.timeout + KEEPALIVE.interval);
+    drop(pause);
+    assert_eq!(device.expect_frame(), &b"posts"[..]);
+}
+
 #[test]
 fn abandoned_handshake_gets_no_answer() {
     let client =

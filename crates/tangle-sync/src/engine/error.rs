@@ -22,6 +22,8 @@ pub(super) enum ChannelError {
     /// The step is repeated once the store has room.
     #[error("the store's queue of uncommitted posts is full")]
     StoreBusy,
+    #[error("the store could not read what it needs to take the posts: {0}")]
+    NotStored(String),
     #[error("the log no longer has a queued entry")]
     LogChanged,
     #[error("a reference names no post or several, so the posts must be sent with whole IDs")]
@@ -50,7 +52,9 @@ impl From<ChannelError> for CloseReason {
     fn from(error: ChannelError) -> Self {
         let refuse = |code, retry_after| Self::Refused(Refusal::new(code, error.to_string(), retry_after));
         match error {
-            ChannelError::Store(_) => refuse(RefusalCode::StoreUnavailable, STORE_RETRY_DELAY),
+            ChannelError::Store(_) | ChannelError::NotStored(_) => {
+                refuse(RefusalCode::StoreUnavailable, STORE_RETRY_DELAY)
+            }
             ChannelError::HeldLimit(_) => refuse(RefusalCode::HeldLimit, STORE_RETRY_DELAY),
             ChannelError::InboxLimit(_) | ChannelError::StoreBusy => refuse(RefusalCode::Overloaded, STORE_RETRY_DELAY),
             ChannelError::Reconcile(ReconcileError::Overloaded { retry_after }) => {

@@ -1,4 +1,4 @@
-//! Connects to one of several addresses, with staggered parallel attempts and no long backoff.
+//! Connects to one of several addresses, with staggered parallel attempts and a long backoff only from other versions.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,12 +20,15 @@ const MAX_FAILURE_DELAY: Duration = Duration::from_millis(300);
 const ADDRESS_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Fallback addresses are tried, and the network counts as unreachable, after this many attempts at most.
 const ROUND_LENGTH: usize = 4;
+const MIN_VERSION_BACKOFF: Duration = Duration::from_secs(2);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(300);
 
 struct Candidate {
     address: String,
     is_fallback: bool,
     ready_time: Duration,
+    /// It doubles while the relay has another protocol version.
+    backoff: Duration,
 }
 
 #[derive(Default)]
@@ -33,7 +36,8 @@ pub(in crate::node) struct Dialer {
     /// In random order, which spreads the devices of a failed relay over all others.
     candidates: Vec<Candidate>,
     next_index: usize,
-    attempts: BTreeMap<ConnectionId, String>,
+    /// The address and the start time of each attempt.
+    attempts: BTreeMap<ConnectionId, (String, Duration)>,
     attempt_count: u32,
     failure_count: u32,
     pub next_attempt_time: Option<Duration>,
@@ -56,7 +60,12 @@ impl Dialer {
             .map(|address| (address, false))
             .chain(fallbacks.into_iter().map(|address| (address, true)));
         self.candidates = candidates
-            .map(|(address, is_fallback)| Candidate { address, is_fallback, ready_time: Duration::ZERO })
+            .map(|(address, is_fallback)| Candidate {
+                address,
+                is_fallback,
+                ready_time: Duration::ZERO,
+                backoff: Duration::ZERO,
+            })
             .collect();
         self.candidates.shuffle(rng);
     }
@@ -127,7 +136,7 @@ impl Dialer {
         }
         candidate.ready_time = now.monotonic + PARALLEL_ATTEMPT_INTERVAL;
         // The caller checks the peer's key against the roster, which a relay with a new key can then still supply.
-        self.attempts.insert(io.connect(&candidate.address, None), candidate.address.clone());
+        self.attempts.insert(io.connect(&candidate.address, None), (candidate.address.clone(), now.monotonic));
         self.next_index = index + 1;
         self.attempt_count += 1;
         self.next_attempt_time = Some(now.monotonic + STAGGER * self.attempt_count.min(MAX_STAGGER_STEPS));
@@ -141,9 +150,13 @@ impl Dialer {
         (self.attempt_count, self.failure_count, self.next_attempt_time) = (0, 0, None);
     }
 
+    pub fn get_start_time(&self, connection: ConnectionId) -> Option<Duration> {
+        self.attempts.get(&connection).map(|(_, start_time)| *start_time)
+    }
+
     /// If `connection` is an attempt, abandons the others and returns its address.
     pub fn handle_connected(&mut self, io: &mut dyn Io, connection: ConnectionId) -> Option<String> {
-        let address = self.attempts.remove(&connection)?;
+        let (address, _) = self.attempts.remove(&connection)?;
         self.stop(io);
         Some(address)
     }
@@ -156,8 +169,15 @@ impl Dialer {
         reason: &DisconnectReason,
         rng: &mut impl Rng,
     ) -> bool {
-        let Some(address) = self.attempts.remove(&connection) else { return false };
-        self.record_failure(now, &address, &reason.to_string(), Duration::ZERO, rng);
+        let Some((address, _)) = self.attempts.remove(&connection) else { return false };
+        let mut backoff = Duration::ZERO;
+        if let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.address == address) {
+            if matches!(reason, DisconnectReason::VersionMismatch { .. }) {
+                backoff = (2 * candidate.backoff).clamp(MIN_VERSION_BACKOFF, MAX_AVOIDANCE);
+            }
+            candidate.backoff = backoff;
+        }
+        self.record_failure(now, &address, &reason.to_string(), backoff, rng);
         let retry_time = now.monotonic + (FAILURE_DELAY_STEP * self.failure_count).min(MAX_FAILURE_DELAY);
         self.failure_count += 1;
         self.next_attempt_time = Some(self.next_attempt_time.map_or(retry_time, |time| time.min(retry_time)));

@@ -2,19 +2,20 @@
 
 mod dialer;
 mod network;
+mod timeouts;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
 use tangle_core::{NetworkTicket, PublicKey, SignedRoster};
-use tangle_sync::limits::{DEVICE_KEEPALIVE, GATEWAY_SILENCE};
 use tangle_sync::{
     ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason, Io, KeyStatus, Refusal, RefusalCode, Salt, Time,
     send_control_message,
 };
 
 pub(super) use self::dialer::Dialer;
+use self::timeouts::{Timeouts, Traffic};
 use super::{Context, take_due_timer};
 
 /// A gateway that leaves the device waiting for one to one and a half times this long is replaced, if another relay
@@ -74,6 +75,7 @@ struct Session {
     /// The last control message, if it was a refusal.
     refusal: Option<Refusal>,
     wait: Wait,
+    timeouts: Timeouts,
     /// `None` once the session's lifetime is over, or its relay is slow.
     expiry_time: Option<Duration>,
 }
@@ -82,9 +84,9 @@ struct Session {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Wait {
     None,
-    /// The device looks for another gateway if there is no progress by this time.
-    Until(Duration),
-    Stalled,
+    /// The device looks for another gateway if there is no progress by this time and its stall extension.
+    Until(Duration, Traffic),
+    Stalled(Duration, Traffic),
 }
 
 impl Gateway {
@@ -124,7 +126,8 @@ impl Gateway {
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.replacement_count > 0 || self.session.as_ref().is_some_and(|session| session.wait == Wait::Stalled)
+        self.replacement_count > 0
+            || self.session.as_ref().is_some_and(|session| matches!(session.wait, Wait::Stalled(..)))
     }
 
     pub fn uses_relays(&self) -> bool {
@@ -139,8 +142,8 @@ impl Gateway {
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let session_times = self.session.iter().flat_map(|session| match session.wait {
-            Wait::Until(time) => [session.expiry_time, Some(time)],
-            Wait::None | Wait::Stalled => [session.expiry_time, None],
+            Wait::Until(time, _) => [session.expiry_time, Some(time + session.timeouts.get_stall_extension())],
+            Wait::None | Wait::Stalled(..) => [session.expiry_time, None],
         });
         session_times.chain([self.dialer.next_attempt_time]).flatten().min()
     }
@@ -179,6 +182,15 @@ impl Gateway {
             session.expiry_time = Some(now.monotonic + SESSION_LIFETIME);
         }
         let needs_replacement = io.is_silent(session.connection) || session.expiry_time.is_none();
+        let connection = session.connection;
+        let measure_traffic =
+            || Traffic::measure(io, connection, context.engine.get_statistics(connection).posts_received);
+        if let Wait::Until(time, traffic) = session.wait
+            && time + session.timeouts.get_stall_extension() <= now.monotonic
+        {
+            let is_transferring = measure_traffic().is_transferring_since(&traffic);
+            session.wait = if is_transferring { Wait::None } else { Wait::Stalled(time, traffic) };
+        }
         session.wait = match session.wait {
             _ if !is_waiting || needs_replacement => Wait::None,
             Wait::None => {
@@ -187,12 +199,11 @@ impl Gateway {
                     None => (WELCOME_TIMEOUT, self.unanswered_count),
                 };
                 let timeout = timeout * (1 << count.min(MAX_STALL_DOUBLINGS));
-                Wait::Until(now.monotonic + timeout.mul_f64(context.rng.random_range(1.0..1.5)))
+                Wait::Until(now.monotonic + timeout.mul_f64(context.rng.random_range(1.0..1.5)), measure_traffic())
             }
-            Wait::Until(time) if time > now.monotonic => session.wait,
-            Wait::Until(_) | Wait::Stalled => Wait::Stalled,
+            wait => wait,
         };
-        if needs_replacement || session.wait == Wait::Stalled {
+        if needs_replacement || matches!(session.wait, Wait::Stalled(..)) {
             return self.dialer.dial(now, io, Some(&session.address));
         }
         if !is_waiting {
@@ -211,13 +222,14 @@ impl Gateway {
         connection: ConnectionId,
         info: &ConnectionInfo,
     ) -> bool {
+        let Some(start_time) = self.dialer.get_start_time(connection) else { return false };
+        let timeouts = Timeouts::from_connect_time(now.monotonic.saturating_sub(start_time));
         let Some(address) = self.dialer.handle_connected(io, connection) else { return false };
-        if !self.is_online || !self.end_replaced_session(context, now, io) {
+        if !self.is_online || !self.end_replaced_session(context, now, io, timeouts) {
             io.close(connection);
             return true;
         }
-        io.set_keepalive(connection, DEVICE_KEEPALIVE);
-        io.watch_silence(connection, GATEWAY_SILENCE);
+        timeouts.apply_to_transport(io, connection);
         let (salt, roster_version) =
             (context.rng.random(), self.roster.as_ref().map_or(0, |signed| signed.roster.version));
         send_control_message(io, connection, &context.identity.create_hello(roster_version, salt));
@@ -233,6 +245,7 @@ impl Gateway {
             key_status: None,
             refusal: None,
             wait: Wait::None,
+            timeouts,
             expiry_time: Some(now.monotonic + SESSION_LIFETIME + jitter),
         });
         self.trust_session_if_listed();
@@ -251,7 +264,10 @@ impl Gateway {
         if !self.is_session(connection) {
             return self.dialer.handle_closed(now, connection, reason, &mut context.rng);
         }
-        let silence = if *reason == DisconnectReason::TimedOut { DEVICE_KEEPALIVE.timeout } else { Duration::ZERO };
+        let silence = match (&self.session, reason) {
+            (Some(session), DisconnectReason::TimedOut) => session.timeouts.get_keepalive_timeout(),
+            _ => Duration::ZERO,
+        };
         self.end_session(context, now, &reason.to_string(), silence);
         true
     }
@@ -322,11 +338,17 @@ impl Gateway {
     }
 
     /// Makes room for a new session. Returns false if the present gateway has recovered since the attempt began.
-    fn end_replaced_session(&mut self, context: &mut Context, now: Time, io: &dyn Io) -> bool {
-        let Some(session) = &self.session else { return true };
+    fn end_replaced_session(&mut self, context: &mut Context, now: Time, io: &dyn Io, timeouts: Timeouts) -> bool {
+        let Some(session) = &mut self.session else { return true };
         if io.is_silent(session.connection) {
-            self.end_session(context, now, "the relay is silent", GATEWAY_SILENCE);
-        } else if session.wait == Wait::Stalled {
+            let silence = session.timeouts.get_silence_timeout();
+            self.end_session(context, now, "the relay is silent", silence);
+        } else if let Wait::Stalled(time, traffic) = session.wait {
+            // A slow handshake with another relay shows that the device's own link has become slower.
+            if time + timeouts.get_stall_extension() > now.monotonic {
+                (session.wait, session.timeouts) = (Wait::Until(time, traffic), timeouts);
+                return false;
+            }
             // A missing `Welcome` says nothing about the homes of the feeds.
             match session.key_status {
                 Some(_) => self.replacement_count += 1,

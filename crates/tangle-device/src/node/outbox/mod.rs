@@ -136,6 +136,13 @@ impl Outbox {
         }
     }
 
+    pub fn handle_new_channel(&mut self, tangle: TangleId) {
+        if let Some(outbox) = self.tangles.get_mut(&tangle) {
+            outbox.handle_new_channel();
+            self.due_tangles.insert(tangle);
+        }
+    }
+
     /// Adds the own posts among the new log entries `range`, before their commit starts. They also come from peers, to
     /// a device that was restored from a backup.
     pub fn handle_append(&mut self, context: &mut Context, tangle: TangleId, range: Range<u32>) {
@@ -338,6 +345,7 @@ impl Outbox {
             if is_at_index { outbox.list_confirmed_indexes(graph, index, receipt.relay_key) } else { Vec::new() }
         })?;
         for &index in &confirmed {
+            outbox.attempt_count = 0;
             if let Some(saved) = outbox.add_receipt(index, receipt.relay_key) {
                 self.locations.remove(&saved);
             }

@@ -7,6 +7,8 @@ use tangle_core::{Graph, PostId, PublicKey};
 
 /// The entries that an `Open` may send although the relay probably has them. Beyond that it reconciles.
 const MAX_RESENT_ENTRIES: usize = 256;
+/// After this many channels without a receipt, the next ones reconcile before they send anything.
+const MAX_EARLY_ATTEMPTS: u32 = 2;
 
 pub(super) struct UnsavedPost {
     pub id: PostId,
@@ -23,6 +25,9 @@ pub(super) struct TangleOutbox {
     pub held_posts: BTreeMap<PostId, Option<u64>>,
     /// Asked for again until it is saved, so that a long upload under constant publishing still yields receipts.
     oldest_requested_index: Option<u32>,
+    /// The channels that were opened since the last receipt.
+    pub attempt_count: u32,
+    are_milestones_due: bool,
 }
 
 impl TangleOutbox {
@@ -49,12 +54,24 @@ impl TangleOutbox {
         });
         let ((&index, _), own_count) = own_entries.last()?;
         let was_offered = self.oldest_requested_index.is_some();
-        (own_count <= MAX_RESENT_ENTRIES || !was_offered).then_some(index)
+        // Short connections could otherwise spend all their time on posts that the relay has, or cannot take yet.
+        ((own_count <= MAX_RESENT_ENTRIES || !was_offered) && self.attempt_count < MAX_EARLY_ATTEMPTS).then_some(index)
+    }
+
+    pub fn handle_new_channel(&mut self) {
+        (self.attempt_count, self.are_milestones_due) = (self.attempt_count + 1, true);
     }
 
     /// Returns the posts below `committed_count` to request receipts for.
     pub fn select_requests(&mut self, committed_count: u32, is_repeat: bool) -> Vec<PostId> {
         let Some((&newest_index, newest)) = self.posts.range(..committed_count).next_back() else { return Vec::new() };
+        if std::mem::take(&mut self.are_milestones_due) {
+            // Their receipts record how far an interrupted upload has come.
+            let mut older = self.posts.range(..newest_index).map(|(_, post)| post.id);
+            let gaps = std::iter::successors(Some(0), |gap| Some(gap + gap / 3 + 1));
+            self.oldest_requested_index = Some(newest_index);
+            return gaps.map_while(|gap| older.nth(gap)).chain([newest.id]).collect();
+        }
         match self.oldest_requested_index.and_then(|index| self.posts.get(&index)) {
             Some(oldest) if is_repeat && oldest.id != newest.id => return vec![oldest.id, newest.id],
             Some(_) => {}

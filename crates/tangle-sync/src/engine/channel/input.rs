@@ -60,6 +60,9 @@ impl Channel {
         if report.invalid_count > 0 {
             return Err(Violation::BadSignature.into());
         }
+        if let Some(error) = &report.read_error {
+            return Err(ChannelError::NotStored(error.to_string()));
+        }
         // Before `Synced`, ancestors may be on their way, and the sender repeats the posts that went ahead of them.
         if matches!(self.receiver.state, ReceiveState::FetchDue | ReceiveState::Synced) {
             // No new channel would release the descendants of a post that this release cannot read.

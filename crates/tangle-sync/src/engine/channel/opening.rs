@@ -135,7 +135,10 @@ impl Channel {
         let Phase::Unopened(options) = &self.phase else { return Ok(()) };
         let (store, tangle, salt) = (&mut *context.store, &self.tangle, &options.salt);
         let log_length = store.get_durable_count(tangle);
-        let count = options.first_unconfirmed_index.map_or(log_length, |index| index.min(log_length));
+        let count = match options.first_unconfirmed_index.filter(|&index| index < log_length) {
+            Some(index) => store.read_graph(tangle, |graph| index - count_preceding_links(graph, index))?,
+            None => log_length,
+        };
         let snapshot = Snapshot { count, salt: *salt };
         let digest = get_short_digest(store, tangle, snapshot)?;
         let hint = match options.has_hint && count > 0 {
@@ -266,6 +269,12 @@ fn get_short_digest(store: &mut Store, tangle: &TangleId, prefix: Snapshot) -> R
 fn read_prefix<T>(store: &mut Store, tangle: &TangleId, count: u32, read: impl FnOnce(LogPrefix) -> T) -> Result<T> {
     // Damage may have shortened the log. The store then reports `Damaged`, which closes the channel.
     Ok(store.read_graph(tangle, |graph| read(LogPrefix { graph, count: count.min(graph.len()) }))?)
+}
+
+/// Counts the identity posts that entered a feed's log together with entry `index`. A peer has them only with that entry.
+fn count_preceding_links(graph: &Graph, index: u32) -> u32 {
+    let is_linked = |index: &u32| graph.get_control_post(*index).is_some_and(|post| post.tangle() != graph.tangle());
+    (0..index.min(graph.len())).rev().take_while(is_linked).count() as u32
 }
 
 /// Tells whether an opener's `unconfirmed` entries should wait for the answer to its `Open`. Before it they can use no
