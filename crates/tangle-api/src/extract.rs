@@ -4,9 +4,39 @@ use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use serde::de::DeserializeOwned;
+use serde::de::{self, Deserialize, DeserializeOwned, Deserializer, SeqAccess, Visitor};
 
 use crate::error::{ApiError, ApiResult};
+use crate::limits::MAX_LIST_LENGTH;
+
+const LONG_LIST_MESSAGE: &str = "a list exceeds the limit";
+
+/// Stops at [`MAX_LIST_LENGTH`] entries, since a short entry takes many times its text in memory.
+pub(crate) fn deserialize_list<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    struct ListVisitor<T>(Vec<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for ListVisitor<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            formatter.write_str("a list")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(mut self, mut entries: A) -> Result<Vec<T>, A::Error> {
+            while let Some(entry) = entries.next_element()? {
+                if self.0.len() == MAX_LIST_LENGTH {
+                    return Err(de::Error::custom(format!("{LONG_LIST_MESSAGE} of {MAX_LIST_LENGTH} entries")));
+                }
+                self.0.push(entry);
+            }
+            Ok(self.0)
+        }
+    }
+
+    deserializer.deserialize_seq(ListVisitor(Vec::new()))
+}
 
 /// A JSON object in the request body. It needs no `Content-Type`, so that `curl -d` works, and no body is `{}`.
 pub(crate) struct JsonBody<T>(pub T);
@@ -24,9 +54,10 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
             json @ [b'{', ..] => json,
             _ => return Err(ApiError::invalid_input("the request body must be a JSON object in UTF-8")),
         };
-        serde_json::from_slice(json)
-            .map(Self)
-            .map_err(|error| ApiError::invalid_input(format!("the request body is invalid: {error}")))
+        serde_json::from_slice(json).map(Self).map_err(|error| match error.to_string() {
+            message if message.starts_with(LONG_LIST_MESSAGE) => ApiError::too_large(message),
+            message => ApiError::invalid_input(format!("the request body is invalid: {message}")),
+        })
     }
 }
 

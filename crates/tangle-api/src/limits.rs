@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const MAX_BATCH_POST_COUNT: usize = 1000;
 /// The JSON body of a request with a token. A full batch of the longest texts fits.
 pub const MAX_BODY_BYTES: usize = 96 << 20;
+/// The entries of a list in a request. Each list has a lower limit of its own; this one bounds the memory for parsing.
+pub const MAX_LIST_LENGTH: usize = 100_000;
 /// The JSON body of a request without a token.
 pub const MAX_PUBLIC_BODY_BYTES: usize = 1024;
 /// A body up to this size is received before its request is handled.

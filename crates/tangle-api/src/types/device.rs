@@ -91,6 +91,7 @@ pub struct FeedMembers {
 pub struct CreateAppRequest {
     pub name: String,
     /// The feeds of the app key's scope.
+    #[serde(deserialize_with = "crate::extract::deserialize_list")]
     pub feeds: Vec<String>,
 }
 

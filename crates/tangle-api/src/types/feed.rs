@@ -63,6 +63,7 @@ pub struct Member {
 #[serde(deny_unknown_fields)]
 pub struct GrantRequest {
     /// Identity IDs, `contact` tickets, or names or ID prefixes of people known in the feed.
+    #[serde(deserialize_with = "crate::extract::deserialize_list")]
     pub identities: Vec<String>,
     pub role: Role,
 }
@@ -72,6 +73,7 @@ pub struct GrantRequest {
 #[serde(deny_unknown_fields)]
 pub struct RevocationRequest {
     /// The same forms as in a grant.
+    #[serde(deserialize_with = "crate::extract::deserialize_list")]
     pub identities: Vec<String>,
     /// Also revokes the members that these identities added, directly or transitively.
     #[serde(default)]

@@ -76,6 +76,7 @@ pub enum WaitCondition {
 #[serde(deny_unknown_fields)]
 pub struct CreatePostBatchRequest {
     /// At most 1,000 posts.
+    #[serde(deserialize_with = "crate::extract::deserialize_list")]
     pub posts: Vec<CreatePostRequest>,
 }
 

@@ -34,3 +34,11 @@ fn every_route_refuses_an_unknown_field_and_an_unknown_parameter() -> Result<()>
     );
     Ok(())
 }
+
+#[test]
+fn parsing_stops_at_an_overlong_list() -> Result<()> {
+    let (_harness, owner, _) = start_owner()?;
+    let body = json!({"identities": vec!["x"; 100_001], "role": "writer"});
+    assert_contains(&assert_problem(send_json(&owner.api, "POST", "/v1/feeds/Garden/grants", body)?, 413), "100000");
+    Ok(())
+}
