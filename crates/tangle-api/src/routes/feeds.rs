@@ -4,7 +4,6 @@ use axum::Json;
 use axum::http::StatusCode;
 use tangle_core::TangleId;
 use tangle_device::DeviceNode;
-use tangle_device::view::FeedOverview;
 
 use crate::caller::{Caller, list_visible_feeds};
 use crate::error::ApiResult;
@@ -30,10 +29,7 @@ pub async fn create_feed(
 pub async fn list_feeds(caller: Caller) -> ApiResult<Json<FeedList>> {
     let scope = caller.get_scope();
     let describe_feeds = move |node: &mut DeviceNode| {
-        list_visible_feeds(node, scope.as_deref())
-            .into_iter()
-            .map(|feed| node.get_overview(feed).and_then(|overview| describe_feed(node, feed, overview)))
-            .collect()
+        list_visible_feeds(node, scope.as_deref()).into_iter().map(|feed| describe_feed(node, feed)).collect()
     };
     let mut feeds: Vec<Feed> = caller.device.read_committed(describe_feeds).await?;
     feeds.sort_by_cached_key(|feed| feed.name.to_lowercase());
@@ -44,9 +40,7 @@ pub async fn list_feeds(caller: Caller) -> ApiResult<Json<FeedList>> {
 #[utoipa::path(get, path = "/v1/feeds/{feed}", params(("feed" = String, Path)), responses((status = 200, body = Feed)))]
 pub async fn get_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<Feed>> {
     let feed = caller.resolve_feed(&feed).await?;
-    // Programs poll this route, and storing the overview would add a commit to each post.
-    let describe =
-        move |node: &mut DeviceNode| node.read_overview(feed).and_then(|overview| describe_feed(node, feed, overview));
+    let describe = move |node: &mut DeviceNode| describe_feed(node, feed);
     Ok(Json(caller.device.read_committed(describe).await?))
 }
 
@@ -90,19 +84,20 @@ pub async fn mark_read(caller: Caller, Path(feed): Path<String>) -> ApiResult<St
     Ok(StatusCode::NO_CONTENT)
 }
 
-fn describe_feed(node: &mut DeviceNode, feed: TangleId, overview: FeedOverview) -> tangle_device::Result<Feed> {
+fn describe_feed(node: &mut DeviceNode, feed: TangleId) -> tangle_device::Result<Feed> {
+    let status = node.get_feed(feed)?;
     Ok(Feed {
         id: feed.to_string(),
-        name: overview.name.unwrap_or_default(),
-        role: overview.role.map(Into::into),
-        is_removed: overview.role.is_none() && node.get_feed(feed)?.is_removed,
-        is_public: overview.is_public.unwrap_or(false),
+        name: status.name.unwrap_or_default(),
+        role: status.role.map(Into::into),
+        is_removed: status.is_removed,
+        is_public: status.is_public.unwrap_or(false),
         is_followed: node.is_feed_followed(&feed),
-        post_count: overview.post_count,
-        unread_count: overview.unread_count,
-        held_count: node.get_store_mut().get_held_count(&feed)? as u64,
-        head_count: overview.head_count,
-        digest: overview.digest,
-        is_current: node.is_tangle_current(&feed),
+        post_count: status.post_count,
+        unread_count: node.get_unread_count(feed)?,
+        held_count: status.held_count,
+        head_count: status.head_count,
+        digest: status.digest,
+        is_current: status.is_current,
     })
 }

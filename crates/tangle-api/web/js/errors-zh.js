@@ -42,6 +42,11 @@ export const chineseErrors = {
   post_unauthorized: () => "你的角色或此设备的级别不允许此操作。请联系管理员，或换一台设备。",
   unknown_subject: () => "此成员或设备不存在，或已被移除。请刷新列表。",
   malformed_post: () => "请求的内容无效。请刷新页面后重试。",
+  // Other devices
+  own_peer_ticket: () => "这是本设备自己的代码。请使用另一台设备的代码。",
+  no_peer_addresses: () => "此代码不含地址。请向对方索取新的代码。",
+  peer_unreachable: () => "无法连接到对方设备。请确认它正在运行，并索取新的代码。",
+  sync_interrupted: () => "同步中断，已传输的内容已保留。请重试。",
   // Networks
   invalid_ticket: () => "此代码无效。请完整复制后重试。",
   transport_failed: () => "无法使用网络端口。请检查它是否已被占用。",

@@ -13,6 +13,7 @@ mod disk;
 mod feed;
 mod invite;
 mod network;
+mod peer;
 mod phrase;
 mod view;
 
@@ -28,6 +29,7 @@ pub use self::disk::DiskError;
 pub use self::feed::FeedError;
 pub use self::invite::{InviteError, JoinRefusal};
 pub use self::network::NetworkError;
+pub use self::peer::PeerError;
 pub use self::phrase::PhraseError;
 pub use self::view::ViewError;
 
@@ -109,6 +111,7 @@ combine_errors! {
     Disk(DiskError),
     Feed(FeedError),
     Network(NetworkError),
+    Peer(PeerError),
     Phrase(PhraseError),
 }
 

@@ -8,7 +8,7 @@ use tangle_store::{BarrierId, IngestReport, Store, StoreEvent, SubmissionId};
 use tangle_sync::Time;
 
 use super::{Context, DeviceNode, IMPORT_SOURCE, take_due_timer};
-use crate::error::{ArchiveError, log_failure};
+use crate::error::ArchiveError;
 use crate::limits::WRITE_RETRY_INTERVAL;
 use crate::{ImportReport, Result};
 
@@ -102,7 +102,6 @@ impl DeviceNode {
 
     /// Stores what makes the next start fast, commits, and closes the store.
     pub fn close(mut self) -> Result<()> {
-        log_failure("store the overviews of feeds", self.store_overviews());
         for (tangle, range) in self.get_store_mut().take_appends() {
             self.outbox.handle_append(&mut self.context, tangle, range);
         }

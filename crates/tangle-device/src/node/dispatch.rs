@@ -11,6 +11,7 @@ use super::context::IdentityChange;
 use super::damage::restore_identity_log;
 use super::gateway::GatewayEvent;
 use super::invite::{Connectivity, Route};
+use super::peer::{PeerEvent, Peers, Scope};
 use super::subscriptions::Purpose;
 use super::{DeviceNode, IMPORT_SOURCE, LOCAL_SOURCE};
 use crate::error::log_failure;
@@ -21,19 +22,21 @@ impl Node for DeviceNode {
         match event {
             Event::Connected { connection, info } => {
                 if !self.gateway.handle_connected(&mut self.context, now, io, connection, &info) {
-                    self.add_peer(now, io, connection, &info);
+                    self.call_peers(now, io, |peers, scope| peers.handle_connected(scope, connection, &info));
                 }
             }
             Event::Frame { connection, frame } => match Frame::decode(connection, &frame) {
                 frame if self.gateway.is_session(connection) => self.handle_gateway_frame(now, io, frame),
-                frame => self.handle_peer_frame(now, io, connection, frame),
+                frame => self.call_peers(now, io, |peers, scope| peers.handle_frame(scope, connection, frame)),
             },
             Event::Closed { connection, reason } => {
                 self.context.record_change();
                 // The peer may have closed right after the frames that complete a sync.
                 self.handle_engine_events(now, io);
                 if !self.gateway.handle_closed(&mut self.context, now, connection, &reason) {
-                    self.remove_peer(now, connection, &reason.to_string());
+                    self.call_peers(now, io, |peers, scope| {
+                        peers.handle_closed(scope, connection, &reason.to_string())
+                    });
                 }
             }
             Event::JobDone(result) => self.context.engine.complete_job(io, result, &mut admit_all),
@@ -54,7 +57,7 @@ impl Node for DeviceNode {
             self.rename.link_next_batch(&mut self.context, now, &self.feed_list.followed);
             self.propagate_changes(now);
             self.flush_gateway(now, io);
-            self.update_peers(now, io);
+            self.call_peers(now, io, Peers::flush);
             let change_count = self.context.change_count;
             let has_lookups = self.flush_invites(now, io);
             if has_lookups || self.context.change_count != change_count {
@@ -158,6 +161,18 @@ impl DeviceNode {
         self.advance_access_changes(now);
     }
 
+    fn call_peers(&mut self, now: Time, io: &mut dyn Io, call: impl FnOnce(&mut Peers, &mut Scope)) {
+        let Self { context, feed_list, subscriptions, peers, .. } = self;
+        call(peers, &mut Scope { context, feed_list, subscriptions, now, io });
+        while let Some(event) = self.peers.poll_event() {
+            match event {
+                PeerEvent::MailboxMessage { connection, mailbox, message } => {
+                    self.handle_mailbox_message(now, Route::Peer(connection), &mailbox, &message);
+                }
+            }
+        }
+    }
+
     fn flush_gateway(&mut self, now: Time, io: &mut dyn Io) {
         let is_current = self.subscriptions.are_all_current();
         let is_waiting =
@@ -182,7 +197,7 @@ impl DeviceNode {
         let (addresses, lookups) = (invites.take_addresses(), invites.lookups.take_changes(now));
         if !addresses.is_empty() {
             addresses.into_iter().for_each(|address| peers.addresses.add_discovered(now, address));
-            self.update_peers(now, io);
+            self.call_peers(now, io, Peers::flush);
         }
         lookups.iter().for_each(|&identity| self.update_subscription(identity));
         !lookups.is_empty()
@@ -264,7 +279,7 @@ impl DeviceNode {
             match event {
                 EngineEvent::Store(event) => {
                     if let StoreEvent::Committed { tangle, .. } = &event {
-                        self.recheck_peers(now, io, tangle);
+                        self.call_peers(now, io, |peers, scope| peers.handle_commit(scope, tangle));
                     }
                     self.handle_store_event(now, event);
                 }
@@ -275,7 +290,9 @@ impl DeviceNode {
                     if self.gateway.is_session(channel.connection) {
                         self.handle_gateway_channel_event(now, event);
                     } else {
-                        self.handle_peer_channel_event(now, io, channel.connection, event);
+                        self.call_peers(now, io, |peers, scope| {
+                            peers.handle_channel_event(scope, channel.connection, event)
+                        });
                     }
                 }
             }
@@ -320,7 +337,6 @@ impl DeviceNode {
             }
             StoreEvent::Damaged { tangle } => {
                 self.damage_log.record_damage();
-                self.discard_overviews();
                 if tangle == self.context.identity.id {
                     log_failure("restore the identity log", restore_identity_log(self.get_store_mut(), tangle));
                 }

@@ -144,9 +144,7 @@ impl DeviceNode {
         node.propagate_changes(Time::default());
         node.access.notices.schedule_all_feeds(&node.context, Time::default(), &node.feed_list, true);
         node.subscriptions.load_activity(node.context.get_store());
-        if is_damaged {
-            node.discard_overviews();
-        }
+        super::feed_names::delete_overviews(node.get_store_mut());
         Ok(node)
     }
 

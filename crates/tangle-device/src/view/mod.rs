@@ -12,6 +12,7 @@ mod lookup;
 mod names;
 mod page;
 mod reader;
+#[cfg(unix)]
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ mod undo;
 mod write;
 
 pub use lookup::{find_key, matches_prefix, select_unique_match};
+#[cfg(unix)]
 pub use stream::PostStream;
 use tangle_core::{Graph, IdentityId, PostId, TangleId};
 pub use types::*;
@@ -27,7 +29,6 @@ pub use write::encode_message;
 
 pub(crate) use self::index::OutcomeCache;
 use self::reader::FeedReader;
-pub use crate::node::overview::FeedOverview;
 use crate::{DeviceNode, Result};
 
 impl DeviceNode {
@@ -53,7 +54,6 @@ impl DeviceNode {
     /// Marks every message of `feed` as read on this device.
     pub fn mark_read(&mut self, feed: TangleId) -> Result<()> {
         if self.get_unread_count(feed)? > 0 {
-            self.clear_overview_unread_count(feed);
             let read_count = self.get_store_mut().read_graph(&feed, Graph::len)?;
             self.get_store_mut().put_value(&build_marker_key(&feed), read_count.to_le_bytes().to_vec());
         }

@@ -266,35 +266,6 @@ async fn a_read_returns_only_what_is_durable_and_misses_no_post_that_awaits_its_
 }
 
 #[tokio::test]
-async fn an_overview_loads_no_unchanged_graph_and_follows_changes() {
-    let owner = Peer::create("Wu Lin", None).await;
-    owner.publish_body(Body::from_text("first")).await;
-    let member = owner.add_member("Zhao Min", Role::Reader).await;
-    let feed = member.feed;
-    let get_overview = async |device: &Device| {
-        let read = move |node: &mut crate::DeviceNode, _| {
-            let overview = node.get_overview(feed)?;
-            let is_loaded = node.get_store().is_graph_open(&feed);
-            node.get_store_mut().read_graph(&feed, |_| ())?;
-            assert_eq!(overview, node.read_overview(feed)?);
-            Ok((overview.role, overview.unread_count, is_loaded))
-        };
-        device.call_and_commit(read).await.unwrap()
-    };
-    assert_eq!(get_overview(&member.device).await, (Some(Role::Reader), 1, true));
-    member.device.shutdown().await;
-    let device = Device::open(member.device.get_data_directory(), DeviceOptions::offline()).await.unwrap();
-    assert_eq!(get_overview(&device).await, (Some(Role::Reader), 1, false));
-
-    device.call(move |node, _| node.mark_read(feed)).await.unwrap();
-    assert_eq!(get_overview(&device).await, (Some(Role::Reader), 0, true));
-    owner.device.grant_role(feed, vec![device.get_identity().to_string()], Role::Writer).await.unwrap();
-    owner.publish_body(Body::from_text("second")).await;
-    device.import_posts(feed, owner.read_log().await).await.unwrap();
-    assert_eq!(get_overview(&device).await, (Some(Role::Writer), 1, true));
-}
-
-#[tokio::test]
 async fn a_lookup_after_a_restart_searches_the_graphs_that_are_not_open() {
     let owner = Peer::create("Wu Lin", None).await;
     let (feed, id) = (owner.feed, owner.publish_body(Body::from_text("first")).await);

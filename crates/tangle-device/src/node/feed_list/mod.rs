@@ -73,6 +73,11 @@ impl FeedList {
         Ok(self.is_followed(feed).then_some(()).ok_or(FeedError::NotFollowed { feed: *feed })?)
     }
 
+    /// Returns the identity log, the feed lists and the followed feeds.
+    pub fn list_tangles(&self, context: &Context) -> Vec<TangleId> {
+        [&context.identity.id].into_iter().chain(&self.lists).chain(&self.followed).copied().collect()
+    }
+
     pub fn check_capacity(&self) -> Result<()> {
         let limit = MAX_FOLLOWED_FEEDS;
         Ok((self.followed.len() < limit).then_some(()).ok_or(FeedError::TooManyFeeds { limit })?)
@@ -253,11 +258,5 @@ impl DeviceNode {
     /// Tells whether the device keeps `tangle` current and shares it with direct peers.
     pub(super) fn is_tangle_followed(&self, tangle: &TangleId) -> bool {
         *tangle == self.context.identity.id || self.feed_list.is_followed(tangle) || self.feed_list.is_list(tangle)
-    }
-
-    /// Returns the identity log, the feed lists and the followed feeds.
-    pub(super) fn list_followed_tangles(&self) -> Vec<TangleId> {
-        let feeds = self.feed_list.lists.iter().chain(&self.feed_list.followed);
-        [&self.context.identity.id].into_iter().chain(feeds).copied().collect()
     }
 }

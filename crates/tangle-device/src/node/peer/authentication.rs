@@ -5,11 +5,10 @@
 
 use tangle_core::{IdentityId, KeyProof, PublicKey, TangleId};
 use tangle_store::Store;
-use tangle_sync::{ConnectionId, Hello, Io, Reader, Refusal, RefusalCode, Time, decode_key_proof};
+use tangle_sync::{ConnectionId, Hello, Reader, Refusal, RefusalCode, decode_key_proof};
 
-use super::{Mode, create_refusal};
+use super::{Mode, Peers, Scope, create_refusal};
 use crate::error::log_failure;
-use crate::node::DeviceNode;
 
 /// The result of a peer's `Hello`.
 pub(super) struct Authentication {
@@ -20,76 +19,76 @@ pub(super) struct Authentication {
     is_log_synced: bool,
 }
 
-impl DeviceNode {
-    pub(super) fn authenticate_peer(
+impl Peers {
+    pub(super) fn authenticate(
         &mut self,
-        now: Time,
+        scope: &mut Scope,
         connection: ConnectionId,
         hello: &Hello,
     ) -> Result<(), Refusal> {
-        let Some(peer) = self.peers.connections.get_mut(&connection) else { return Ok(()) };
+        let Some(peer) = self.connections.get_mut(&connection) else { return Ok(()) };
         let identity =
             hello.identity.ok_or_else(|| create_refusal(RefusalCode::InvalidIdentity, "`Hello` names no identity"))?;
         let key_proof = decode_key_proof(&hello.key_proof, &identity, &peer.key)
             .map_err(|error| create_refusal(RefusalCode::InvalidIdentity, error))?;
-        let store = self.context.get_store_mut();
+        let store = scope.context.get_store_mut();
         let reader = find_reader(store, identity, peer.key, key_proof.as_ref())?;
         let is_log_synced = matches!(peer.mode, Mode::DirectOpener(_)) || store.get_durable_count(&identity) > 0;
         peer.authentication = Some(Authentication { identity, reader, key_proof, is_log_synced: false });
         peer.handshake_deadline = None;
         if let Mode::Live(live) = &mut peer.mode {
-            live.refresh_time = Some(now.monotonic);
+            live.refresh_time = Some(scope.now.monotonic);
         }
         if is_log_synced {
-            self.start_syncing_peer_log(now, connection);
+            self.start_syncing_log(scope, connection);
         }
-        self.context.record_change();
+        scope.context.record_change();
         Ok(())
     }
 
     /// Starts to sync the peer's identity log if the peer has a role in `tangle`.
-    pub(super) fn check_peer_membership(&mut self, now: Time, connection: ConnectionId, tangle: &TangleId) {
-        let authentication = self.peers.connections.get(&connection).and_then(|peer| peer.authentication.as_ref());
+    pub(super) fn check_membership(&mut self, scope: &mut Scope, connection: ConnectionId, tangle: &TangleId) {
+        let authentication = self.connections.get(&connection).and_then(|peer| peer.authentication.as_ref());
         let Some(Authentication { identity, is_log_synced: false, .. }) = authentication else { return };
-        let role = self.context.get_store_mut().read_graph(tangle, |graph| graph.get_role(identity));
+        let role = scope.context.get_store_mut().read_graph(tangle, |graph| graph.get_role(identity));
         if log_failure("read a peer's role", role.map_err(Into::into)).flatten().is_some() {
-            self.start_syncing_peer_log(now, connection);
+            self.start_syncing_log(scope, connection);
         }
     }
 
-    fn start_syncing_peer_log(&mut self, now: Time, connection: ConnectionId) {
-        let Some(peer) = self.peers.connections.get_mut(&connection) else { return };
+    fn start_syncing_log(&mut self, scope: &mut Scope, connection: ConnectionId) {
+        let Some(peer) = self.connections.get_mut(&connection) else { return };
         let Some(authentication) = &mut peer.authentication else { return };
         authentication.is_log_synced = true;
         peer.blinded_names = None;
         if let Mode::Live(live) = &mut peer.mode {
-            live.invalidate_tags(now);
+            live.invalidate_tags(scope.now);
         }
     }
 
     /// Lists the tangles that this device syncs on `connection`.
-    pub(super) fn list_peer_tangles(&self, connection: ConnectionId) -> Vec<TangleId> {
-        let authentication = self.peers.connections.get(&connection).and_then(|peer| peer.authentication.as_ref());
+    pub(super) fn list_tangles(&self, scope: &Scope, connection: ConnectionId) -> Vec<TangleId> {
+        let authentication = self.connections.get(&connection).and_then(|peer| peer.authentication.as_ref());
         let other_person =
-            authentication.filter(|peer| peer.is_log_synced && peer.identity != self.context.identity.id);
-        self.list_followed_tangles().into_iter().chain(other_person.map(|peer| peer.identity)).collect()
+            authentication.filter(|peer| peer.is_log_synced && peer.identity != scope.context.identity.id);
+        scope.feed_list.list_tangles(scope.context).into_iter().chain(other_person.map(|peer| peer.identity)).collect()
     }
 
     /// Applies a commit to the identity log `tangle` to the rights of that identity's peers.
-    pub(in crate::node) fn recheck_peers(&mut self, now: Time, io: &mut dyn Io, tangle: &TangleId) {
+    pub fn handle_commit(&mut self, scope: &mut Scope, tangle: &TangleId) {
         let mut refusals = Vec::new();
-        for (&connection, peer) in &mut self.peers.connections {
+        for (&connection, peer) in &mut self.connections {
             let Some(state) = peer.authentication.as_mut().filter(|state| state.identity == *tangle) else { continue };
-            match find_reader(self.context.get_store_mut(), *tangle, peer.key, state.key_proof.as_ref()) {
+            match find_reader(scope.context.get_store_mut(), *tangle, peer.key, state.key_proof.as_ref()) {
                 Ok(reader) if reader == state.reader => {}
                 Ok(reader) => {
-                    self.context.engine.set_reader(io, connection, &reader);
+                    scope.context.engine.set_reader(scope.io, connection, &reader);
                     state.reader = reader;
                 }
                 Err(refusal) => refusals.push((connection, refusal)),
             }
         }
-        refusals.into_iter().for_each(|(connection, refusal)| self.refuse_peer(now, io, connection, refusal));
+        refusals.into_iter().for_each(|(connection, refusal)| self.refuse(scope, connection, refusal));
     }
 }
 

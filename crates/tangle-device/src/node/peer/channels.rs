@@ -2,26 +2,25 @@
 
 use tangle_core::TangleId;
 use tangle_sync::{
-    AcceptOptions, ChannelId, ChannelMessage, CloseReason, ConnectionId, EngineEvent, Io, Open, OpenOptions, Readiness,
-    RefusalCode, Time, blind_tangle_id, send_channel_message,
+    AcceptOptions, ChannelId, ChannelMessage, CloseReason, ConnectionId, EngineEvent, Open, OpenOptions, Readiness,
+    RefusalCode, blind_tangle_id, send_channel_message,
 };
 
 use super::authentication::Authentication;
-use super::{Mode, Peer, create_refusal};
+use super::{Mode, Peer, Peers, Scope, create_refusal};
 use crate::limits::MAX_PEER_TANGLE_CHANNELS;
-use crate::node::DeviceNode;
 
-impl DeviceNode {
-    pub(super) fn accept_peer_channel(&mut self, now: Time, io: &mut dyn Io, channel: ChannelId, open: &Open) {
-        let generation = self.feed_list.generation;
-        let Some(peer) = self.peers.connections.get(&channel.connection) else { return };
+impl Peers {
+    pub(super) fn accept_channel(&mut self, scope: &mut Scope, channel: ChannelId, open: &Open) {
+        let generation = scope.feed_list.generation;
+        let Some(peer) = self.connections.get(&channel.connection) else { return };
         let names = peer.blinded_names.as_ref().is_none_or(|(computed, _)| *computed != generation).then(|| {
-            self.list_peer_tangles(channel.connection)
+            self.list_tangles(scope, channel.connection)
                 .into_iter()
                 .map(|tangle| (blind_tangle_id(&tangle, &peer.salt), tangle))
                 .collect()
         });
-        let Some(peer) = self.peers.connections.get_mut(&channel.connection) else { return };
+        let Some(peer) = self.connections.get_mut(&channel.connection) else { return };
         if let Some(names) = names {
             peer.blinded_names = Some((generation, names));
         }
@@ -30,7 +29,7 @@ impl DeviceNode {
             return;
         };
         let has_capacity = |tangle: &&TangleId| {
-            let channels = self.context.engine.list_channels(tangle).into_iter();
+            let channels = scope.context.engine.list_channels(tangle).into_iter();
             channels.filter(|other| other.connection == channel.connection).count() < MAX_PEER_TANGLE_CHANNELS
         };
         match names.get(&open.tangle).filter(has_capacity) {
@@ -42,28 +41,28 @@ impl DeviceNode {
                     gateway_features: None,
                     readiness: Readiness::Current,
                 };
-                self.context.engine.accept_channel(io, channel, open, options);
-                self.check_peer_membership(now, channel.connection, &tangle);
+                scope.context.engine.accept_channel(scope.io, channel, open, options);
+                self.check_membership(scope, channel.connection, &tangle);
             }
-            None => send_channel_message(io, channel, &ChannelMessage::Close(CloseReason::NotFollowed)),
+            None => send_channel_message(scope.io, channel, &ChannelMessage::Close(CloseReason::NotFollowed)),
         }
     }
 
     /// Opens a channel for each of `tangles`, the most recently active first, if the peer is authenticated.
-    pub(super) fn open_peer_channels(
+    pub(super) fn open_channels(
         &mut self,
-        io: &mut dyn Io,
+        scope: &mut Scope,
         connection: ConnectionId,
         mut tangles: Vec<TangleId>,
     ) -> Vec<(TangleId, ChannelId)> {
         let Some(Peer { authentication: Some(Authentication { identity, reader, .. }), salt, .. }) =
-            self.peers.connections.get(&connection)
+            self.connections.get(&connection)
         else {
             return Vec::new();
         };
-        self.subscriptions.sort_by_activity(&mut tangles);
+        scope.subscriptions.sort_by_activity(&mut tangles);
         // Another person takes this identity log only after a feed in which its owner has a role.
-        let own_identity = self.context.identity.id;
+        let own_identity = scope.context.identity.id;
         tangles.sort_by_key(|tangle| (*tangle == own_identity && *identity != own_identity, tangle != identity));
         let batch_size = tangles.len();
         let open_channel = |tangle| {
@@ -78,22 +77,16 @@ impl DeviceNode {
                 always_sends_synced: true,
                 readiness: Readiness::Current,
             };
-            (tangle, self.context.engine.open_channel(io, connection, options))
+            (tangle, scope.context.engine.open_channel(scope.io, connection, options))
         };
         tangles.into_iter().map(open_channel).collect()
     }
 
-    pub(in crate::node) fn handle_peer_channel_event(
-        &mut self,
-        now: Time,
-        io: &mut dyn Io,
-        connection: ConnectionId,
-        event: EngineEvent,
-    ) {
+    pub fn handle_channel_event(&mut self, scope: &mut Scope, connection: ConnectionId, event: EngineEvent) {
         if let EngineEvent::Synced { tangle, .. } = &event {
-            self.check_peer_membership(now, connection, tangle);
+            self.check_membership(scope, connection, tangle);
         }
-        let Some(peer) = self.peers.connections.get_mut(&connection) else { return };
+        let Some(peer) = self.connections.get_mut(&connection) else { return };
         let result = match (&mut peer.mode, event) {
             (
                 _,
@@ -102,17 +95,17 @@ impl DeviceNode {
                     ..
                 },
             ) => {
-                return self.refuse_peer(now, io, connection, create_refusal(RefusalCode::ProtocolViolation, reason));
+                return self.refuse(scope, connection, create_refusal(RefusalCode::ProtocolViolation, reason));
             }
             (Mode::DirectOpener(sync), event) => sync.handle_event(event),
             (Mode::Live(live), EngineEvent::Closed { channel, tangle, .. }) => {
-                live.handle_closed(now, channel, tangle);
+                live.handle_closed(scope.now, channel, tangle);
                 Ok(())
             }
             _ => Ok(()),
         };
         if let Err(cause) = result {
-            self.close_peer(now, io, connection, &cause);
+            self.close(scope, connection, &cause);
         }
     }
 }

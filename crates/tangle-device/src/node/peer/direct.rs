@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tangle_core::{PublicKey, TangleId, decode_ticket, encode_ticket};
-use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, EngineEvent, Io, Time};
+use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, EngineEvent, Io};
 
 use super::authentication::Authentication;
-use super::{Mode, Peer, Token};
+use super::{Mode, Peer, Peers, Scope, Token};
+use crate::error::PeerError;
 use crate::node::DeviceNode;
-use crate::{Error, Result, SyncReport};
+use crate::{Result, SyncReport};
 
 const PEER_TICKET_PREFIX: &str = "peer";
 /// The addresses of a ticket that are tried.
@@ -80,11 +81,7 @@ impl DirectSyncs {
         if let Some((id, _, address)) = self.attempts.remove(&connection)
             && !self.attempts.values().any(|attempt| attempt.0 == id)
         {
-            let message = format!(
-                "cannot connect to the peer at {address}: {cause}; check that its daemon runs, and get a new ticket \
-                 from its status"
-            );
-            self.finish(id, Err(Error::Unavailable(message)));
+            self.finish(id, Err(PeerError::Unreachable { address, detail: cause.to_owned() }.into()));
         }
     }
 
@@ -143,10 +140,81 @@ impl DirectSync {
     }
 }
 
-impl super::Peers {
+impl Peers {
     pub fn create_ticket(&self, key: PublicKey) -> Option<PeerTicket> {
         let addresses = self.listen_addresses.clone();
         (!addresses.is_empty()).then_some(PeerTicket { key, token: self.token, addresses })
+    }
+
+    pub fn start_sync(&mut self, own_key: PublicKey, ticket: &str) -> Result<SyncId> {
+        let ticket: PeerTicket = decode_ticket(PEER_TICKET_PREFIX, ticket)?;
+        if ticket.key == own_key && ticket.addresses == self.listen_addresses {
+            return Err(PeerError::OwnTicket.into());
+        }
+        if ticket.addresses.is_empty() {
+            return Err(PeerError::NoAddresses.into());
+        }
+        let id = SyncId(self.syncs.next_id);
+        self.syncs.next_id += 1;
+        self.syncs.requested.push((id, ticket));
+        Ok(id)
+    }
+
+    /// Starts the next round if the present one is complete, or ends the sync.
+    pub(super) fn advance_direct_sync(&mut self, scope: &mut Scope, connection: ConnectionId) {
+        let Some(Peer {
+            mode: Mode::DirectOpener(sync), authentication: Some(Authentication { identity, .. }), ..
+        }) = self.connections.get(&connection)
+        else {
+            return;
+        };
+        if !sync.unsynced.is_empty()
+            || !sync.channels.values().all(|channel| scope.context.engine.is_delivered(*channel))
+        {
+            return;
+        }
+        let own_identity = scope.context.identity.id;
+        let is_same_person = *identity == own_identity;
+        let statistics = scope.context.engine.get_statistics(connection);
+        let may_retry = statistics.posts_sent > sync.previous_sent_count && sync.round_count < MAX_RETRY_ROUNDS;
+        // Another person's device follows nothing new through this sync, but may learn of a grant.
+        let may_differ = |tangle: &TangleId| {
+            may_retry
+                && sync.declined.contains(tangle)
+                && (is_same_person || *tangle == own_identity || sync.channels.contains_key(tangle))
+        };
+        let mut tangles = match is_same_person {
+            true => scope.feed_list.list_tangles(scope.context),
+            false => [Vec::from_iter(scope.feed_list.followed.iter().copied()), vec![*identity, own_identity]].concat(),
+        };
+        tangles.retain(|tangle| !sync.offered.contains(tangle) || may_differ(tangle));
+        if tangles.is_empty() {
+            let (bytes_sent, bytes_received) = scope.io.get_traffic(connection);
+            let report = SyncReport {
+                posts_sent: statistics.posts_sent,
+                posts_received: statistics.posts_received,
+                bytes_sent,
+                bytes_received,
+                round_trips: statistics.round_trips.max(1) + sync.round_count.saturating_sub(1),
+            };
+            self.syncs.finish(sync.id, Ok(report));
+            return self.close(scope, connection, "the sync is complete");
+        }
+        for channel in tangles.iter().filter_map(|tangle| sync.channels.get(tangle)) {
+            scope.context.engine.close_channel(scope.io, *channel, CloseReason::Finished);
+        }
+        let channels = self.open_channels(scope, connection, tangles);
+        let Some(Peer { mode: Mode::DirectOpener(sync), .. }) = self.connections.get_mut(&connection) else {
+            return;
+        };
+        sync.round_count += 1;
+        sync.previous_sent_count = statistics.posts_sent;
+        for (tangle, channel) in channels {
+            sync.declined.remove(&tangle);
+            sync.offered.insert(tangle);
+            sync.unsynced.insert(tangle);
+            sync.channels.insert(tangle, channel);
+        }
     }
 }
 
@@ -163,81 +231,11 @@ impl DeviceNode {
 
     /// Starts a sync with the device of `peer_ticket`.
     pub fn start_sync(&mut self, peer_ticket: &str) -> Result<SyncId> {
-        let ticket: PeerTicket = decode_ticket(PEER_TICKET_PREFIX, peer_ticket)?;
-        if ticket.key == self.context.key && ticket.addresses == self.peers.listen_addresses {
-            return Err(Error::InvalidInput(
-                "the peer ticket is this device's own; use that of the other device".into(),
-            ));
-        }
-        if ticket.addresses.is_empty() {
-            return Err(Error::InvalidInput("the peer ticket has no addresses".into()));
-        }
-        let syncs = &mut self.peers.syncs;
-        let id = SyncId(syncs.next_id);
-        syncs.next_id += 1;
-        syncs.requested.push((id, ticket));
-        Ok(id)
+        self.peers.start_sync(self.context.key, peer_ticket)
     }
 
     /// Returns the result of a sync once, when it has ended.
     pub fn take_sync_result(&mut self, id: SyncId) -> Option<Result<SyncReport>> {
         self.peers.syncs.results.remove(&id)
-    }
-
-    /// Starts the next round if the present one is complete, or ends the sync.
-    pub(super) fn advance_direct_sync(&mut self, now: Time, io: &mut dyn Io, connection: ConnectionId) {
-        let Some(Peer {
-            mode: Mode::DirectOpener(sync), authentication: Some(Authentication { identity, .. }), ..
-        }) = self.peers.connections.get(&connection)
-        else {
-            return;
-        };
-        if !sync.unsynced.is_empty()
-            || !sync.channels.values().all(|channel| self.context.engine.is_delivered(*channel))
-        {
-            return;
-        }
-        let own_identity = self.context.identity.id;
-        let is_same_person = *identity == own_identity;
-        let statistics = self.context.engine.get_statistics(connection);
-        let may_retry = statistics.posts_sent > sync.previous_sent_count && sync.round_count < MAX_RETRY_ROUNDS;
-        // Another person's device follows nothing new through this sync, but may learn of a grant.
-        let may_differ = |tangle: &TangleId| {
-            may_retry
-                && sync.declined.contains(tangle)
-                && (is_same_person || *tangle == own_identity || sync.channels.contains_key(tangle))
-        };
-        let mut tangles = match is_same_person {
-            true => self.list_followed_tangles(),
-            false => [self.list_followed_feeds(), vec![*identity, own_identity]].concat(),
-        };
-        tangles.retain(|tangle| !sync.offered.contains(tangle) || may_differ(tangle));
-        if tangles.is_empty() {
-            let (bytes_sent, bytes_received) = io.get_traffic(connection);
-            let report = SyncReport {
-                posts_sent: statistics.posts_sent,
-                posts_received: statistics.posts_received,
-                bytes_sent,
-                bytes_received,
-                round_trips: statistics.round_trips.max(1) + sync.round_count.saturating_sub(1),
-            };
-            self.peers.syncs.finish(sync.id, Ok(report));
-            return self.close_peer(now, io, connection, "the sync is complete");
-        }
-        for channel in tangles.iter().filter_map(|tangle| sync.channels.get(tangle)) {
-            self.context.engine.close_channel(io, *channel, CloseReason::Finished);
-        }
-        let channels = self.open_peer_channels(io, connection, tangles);
-        let Some(Peer { mode: Mode::DirectOpener(sync), .. }) = self.peers.connections.get_mut(&connection) else {
-            return;
-        };
-        sync.round_count += 1;
-        sync.previous_sent_count = statistics.posts_sent;
-        for (tangle, channel) in channels {
-            sync.declined.remove(&tangle);
-            sync.offered.insert(tangle);
-            sync.unsynced.insert(tangle);
-            sync.channels.insert(tangle, channel);
-        }
     }
 }

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use rand::Rng;
 use tangle_core::TangleId;
-use tangle_sync::{ChannelId, CloseReason, ConnectionId, Io, Salt, Time};
+use tangle_sync::{ChannelId, CloseReason, ConnectionId, Salt, Time};
 
-use super::{Mode, PeerMessage, send_peer_message};
-use crate::node::{DeviceNode, take_due_timer};
+use super::{Mode, PeerMessage, Peers, Scope, send_peer_message};
+use crate::node::take_due_timer;
 
 pub(super) type Tag = [u8; 8];
 
@@ -46,76 +46,76 @@ impl LivePeer {
     }
 }
 
-impl DeviceNode {
+impl Peers {
     /// Makes `connection` a live one. Of two between the same devices, both ends keep the one that the lower key made.
-    pub(super) fn start_live_peer(&mut self, now: Time, io: &mut dyn Io, connection: ConnectionId) {
-        let Some(peer) = self.peers.connections.get(&connection) else { return };
-        let mut others = self.peers.connections.iter();
+    pub(super) fn start_live_peer(&mut self, scope: &mut Scope, connection: ConnectionId) {
+        let Some(peer) = self.connections.get(&connection) else { return };
+        let mut others = self.connections.iter();
         if let Some((&other, other_peer)) =
             others.find(|(_, other)| other.key == peer.key && matches!(other.mode, Mode::Live(_)))
         {
-            let is_preferred = peer.is_outbound == (self.context.key < peer.key);
+            let is_preferred = peer.is_outbound == (scope.context.key < peer.key);
             let keeps_new = is_preferred && other_peer.is_outbound != peer.is_outbound;
-            self.close_peer(now, io, if keeps_new { other } else { connection }, "the devices are already connected");
+            self.close(scope, if keeps_new { other } else { connection }, "the devices are already connected");
         }
-        if let Some(peer) = self.peers.connections.get_mut(&connection) {
+        if let Some(peer) = self.connections.get_mut(&connection) {
             peer.mode = Mode::Live(LivePeer::default());
-            self.refresh_live_peer(io, connection);
+            self.refresh_live_peer(scope, connection);
         }
     }
 
-    pub(super) fn handle_tags(&mut self, now: Time, io: &mut dyn Io, connection: ConnectionId, tags: Vec<Tag>) {
-        if self.peers.connections.get(&connection).is_some_and(|peer| matches!(peer.mode, Mode::Undecided)) {
-            self.start_live_peer(now, io, connection);
+    pub(super) fn handle_tags(&mut self, scope: &mut Scope, connection: ConnectionId, tags: Vec<Tag>) {
+        if self.connections.get(&connection).is_some_and(|peer| matches!(peer.mode, Mode::Undecided)) {
+            self.start_live_peer(scope, connection);
         }
-        let Some(peer) = self.peers.connections.get_mut(&connection) else { return };
+        let Some(peer) = self.connections.get_mut(&connection) else { return };
         let Mode::Live(live) = &mut peer.mode else { return };
         live.remote_tags = tags.into_iter().collect();
         peer.handshake_deadline = None;
         if peer.is_admitted {
-            live.refresh_time.get_or_insert(now.monotonic + CHANGE_DELAY);
+            live.refresh_time.get_or_insert(scope.now.monotonic + CHANGE_DELAY);
         } else {
             // The peer's `Hello` may be the next frame.
-            self.refresh_live_peer(io, connection);
+            self.refresh_live_peer(scope, connection);
         }
     }
 
-    pub(super) fn update_live_peer(&mut self, now: Time, io: &mut dyn Io, connection: ConnectionId) {
-        let Some(Mode::Live(live)) = self.peers.connections.get_mut(&connection).map(|peer| &mut peer.mode) else {
+    pub(super) fn update_live_peer(&mut self, scope: &mut Scope, connection: ConnectionId) {
+        let Some(Mode::Live(live)) = self.connections.get_mut(&connection).map(|peer| &mut peer.mode) else {
             return;
         };
-        if live.sent_generation != Some(self.feed_list.generation) {
-            live.refresh_time.get_or_insert(now.monotonic + CHANGE_DELAY);
+        if live.sent_generation != Some(scope.feed_list.generation) {
+            live.refresh_time.get_or_insert(scope.now.monotonic + CHANGE_DELAY);
         }
-        if take_due_timer(&mut live.refresh_time, now) {
-            self.refresh_live_peer(io, connection);
+        if take_due_timer(&mut live.refresh_time, scope.now) {
+            self.refresh_live_peer(scope, connection);
         }
     }
 
     /// Sends this end's tags if they have changed, and keeps a channel open for exactly the common tangles.
-    fn refresh_live_peer(&mut self, io: &mut dyn Io, connection: ConnectionId) {
-        let (mut tangles, generation) = (self.list_peer_tangles(connection), self.feed_list.generation);
-        let Some(peer) = self.peers.connections.get_mut(&connection) else { return };
+    fn refresh_live_peer(&mut self, scope: &mut Scope, connection: ConnectionId) {
+        let (mut tangles, generation) = (self.list_tangles(scope, connection), scope.feed_list.generation);
+        let Some(peer) = self.connections.get_mut(&connection) else { return };
         let Mode::Live(live) = &mut peer.mode else { return };
         if live.sent_generation.replace(generation) != Some(generation) {
             let mut tags: Vec<_> =
                 tangles.iter().map(|tangle| compute_tag(tangle, &peer.salt, peer.is_outbound)).collect();
-            tags.resize_with(tags.len().next_multiple_of(TAG_PADDING), || self.context.rng.random());
+            tags.resize_with(tags.len().next_multiple_of(TAG_PADDING), || scope.context.rng.random());
             tags.sort_unstable();
-            send_peer_message(io, connection, &PeerMessage::Tags(tags));
+            send_peer_message(scope.io, connection, &PeerMessage::Tags(tags));
         }
         tangles.retain(|tangle| live.remote_tags.contains(&compute_tag(tangle, &peer.salt, !peer.is_outbound)));
         let mut unopened: BTreeSet<_> = tangles.into_iter().collect();
         let (has_common_tangle, is_opener) = (!unopened.is_empty(), peer.is_outbound);
         for (_, channel) in live.channels.extract_if(.., |tangle, _| !unopened.remove(tangle)) {
-            self.context.engine.close_channel(io, channel, CloseReason::Finished);
+            scope.context.engine.close_channel(scope.io, channel, CloseReason::Finished);
         }
         if has_common_tangle {
-            self.admit_peer(io, connection);
+            self.admit(scope, connection);
         }
         if is_opener {
-            let channels = self.open_peer_channels(io, connection, unopened.into_iter().collect());
-            if let Some(Mode::Live(live)) = self.peers.connections.get_mut(&connection).map(|peer| &mut peer.mode) {
+            let channels = self.open_channels(scope, connection, unopened.into_iter().collect());
+            if let Some(Mode::Live(live)) = self.connections.get_mut(&connection).map(|peer| &mut peer.mode) {
                 live.channels.extend(channels);
             }
         }

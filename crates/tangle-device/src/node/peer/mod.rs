@@ -10,22 +10,23 @@ mod channels;
 mod direct;
 mod live;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tangle_core::{PublicKey, SecretKey, TangleId};
 use tangle_sync::{
-    ChannelMessage, ConnectionId, ConnectionInfo, ControlMessage, Frame, FrameError, Io, Refusal, RefusalCode, Salt,
-    Time, Violation, admit_all, send_control_message,
+    ChannelMessage, ConnectionId, ConnectionInfo, ControlMessage, Frame, FrameError, Io, MailboxId, Refusal,
+    RefusalCode, Salt, Time, Violation, admit_all, send_control_message,
 };
 
 pub(super) use self::direct::PeerTicket;
 pub use self::direct::SyncId;
-use super::DeviceNode;
-use super::invite::Route;
+use super::Context;
+use super::feed_list::FeedList;
+use super::subscriptions::Subscriptions;
 use super::values::encode_record;
-use crate::Error;
+use crate::error::PeerError;
 use crate::limits::{MAX_PEER_QUEUE_BYTES, MAX_PEERS, PEER_KEEPALIVE};
 
 /// A peer must state its purpose, and a direct peer its identity, within this time.
@@ -45,7 +46,22 @@ enum PeerMessage {
     Unknown,
 }
 
+/// What [`Peers`] borrows for one call.
+pub(super) struct Scope<'a> {
+    pub context: &'a mut Context,
+    pub feed_list: &'a FeedList,
+    pub subscriptions: &'a Subscriptions,
+    pub now: Time,
+    pub io: &'a mut dyn Io,
+}
+
+/// What the other components must know of direct connections.
+pub(super) enum PeerEvent {
+    MailboxMessage { connection: ConnectionId, mailbox: MailboxId, message: bytes::Bytes },
+}
+
 pub(super) struct Peers {
+    events: VecDeque<PeerEvent>,
     connections: BTreeMap<ConnectionId, Peer>,
     pub addresses: addresses::AddressBook,
     syncs: direct::DirectSyncs,
@@ -79,12 +95,17 @@ impl Peers {
     pub fn new(secret_key: &SecretKey, listen_addresses: Vec<String>) -> Self {
         let hash = blake3::derive_key("tangle v1 peer ticket token", &secret_key.to_bytes());
         Self {
+            events: VecDeque::new(),
             connections: BTreeMap::new(),
             addresses: Default::default(),
             syncs: Default::default(),
             token: std::array::from_fn(|index| hash[index]),
             listen_addresses,
         }
+    }
+
+    pub fn poll_event(&mut self) -> Option<PeerEvent> {
+        self.events.pop_front()
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -102,17 +123,17 @@ impl Peers {
     }
 }
 
-impl DeviceNode {
-    pub(super) fn add_peer(&mut self, now: Time, io: &mut dyn Io, connection: ConnectionId, info: &ConnectionInfo) {
-        let direct_sync = self.peers.syncs.handle_connected(io, connection);
+impl Peers {
+    pub fn handle_connected(&mut self, scope: &mut Scope, connection: ConnectionId, info: &ConnectionInfo) {
+        let direct_sync = self.syncs.handle_connected(scope.io, connection);
         let token = direct_sync.as_ref().map(|sync| sync.token);
-        self.peers.addresses.handle_connected(connection, info.peer_key);
-        if self.peers.connections.len() >= MAX_PEERS
-            && let Some((&stranger, _)) = self.peers.connections.iter().find(|(_, peer)| !peer.is_admitted)
+        self.addresses.handle_connected(connection, info.peer_key);
+        if self.connections.len() >= MAX_PEERS
+            && let Some((&stranger, _)) = self.connections.iter().find(|(_, peer)| !peer.is_admitted)
         {
-            self.close_peer(now, io, stranger, "the device has too many connections");
+            self.close(scope, stranger, "the device has too many connections");
         }
-        let is_full = self.peers.connections.len() >= MAX_PEERS;
+        let is_full = self.connections.len() >= MAX_PEERS;
         let peer = Peer {
             key: info.peer_key,
             salt: info.salt,
@@ -120,100 +141,90 @@ impl DeviceNode {
             mode: direct_sync.map_or(Mode::Undecided, Mode::DirectOpener),
             is_admitted: false,
             authentication: None,
-            handshake_deadline: Some(now.monotonic + HANDSHAKE_TIMEOUT),
+            handshake_deadline: Some(scope.now.monotonic + HANDSHAKE_TIMEOUT),
             blinded_names: None,
         };
-        self.peers.connections.insert(connection, peer);
-        io.set_keepalive(connection, PEER_KEEPALIVE);
+        self.connections.insert(connection, peer);
+        scope.io.set_keepalive(connection, PEER_KEEPALIVE);
         if let Some(token) = token {
-            send_peer_message(io, connection, &PeerMessage::Token(token));
-            self.admit_peer(io, connection);
+            send_peer_message(scope.io, connection, &PeerMessage::Token(token));
+            self.admit(scope, connection);
         } else if is_full {
             let reason = format!("the device has reached its limit of {MAX_PEERS} direct connections");
-            self.refuse_peer(now, io, connection, create_refusal(RefusalCode::ConnectionLimit, reason));
-        } else if info.peer_key == self.context.key {
+            self.refuse(scope, connection, create_refusal(RefusalCode::ConnectionLimit, reason));
+        } else if info.peer_key == scope.context.key {
             let refusal = create_refusal(RefusalCode::InvalidIdentity, "both ends have the same device key");
-            self.refuse_peer(now, io, connection, refusal);
+            self.refuse(scope, connection, refusal);
         } else if info.is_outbound {
-            self.start_live_peer(now, io, connection);
+            self.start_live_peer(scope, connection);
         }
     }
 
     /// Forgets a connection or an attempt that has ended.
-    pub(super) fn remove_peer(&mut self, now: Time, connection: ConnectionId, cause: &str) {
+    pub fn handle_closed(&mut self, scope: &mut Scope, connection: ConnectionId, cause: &str) {
         tracing::debug!(?connection, cause, "a direct connection ended");
-        self.context.engine.remove_connection(connection);
-        self.peers.addresses.handle_closed(now, connection);
-        self.peers.syncs.handle_failed_attempt(connection, cause);
-        if let Some(Peer { mode: Mode::DirectOpener(sync), .. }) = self.peers.connections.remove(&connection) {
-            let error = Error::Unavailable(format!(
-                "the sync ended early: {cause}; what was transferred is kept, so try again"
-            ));
-            self.peers.syncs.finish(sync.id, Err(error));
+        scope.context.engine.remove_connection(connection);
+        self.addresses.handle_closed(scope.now, connection);
+        self.syncs.handle_failed_attempt(connection, cause);
+        if let Some(Peer { mode: Mode::DirectOpener(sync), .. }) = self.connections.remove(&connection) {
+            self.syncs.finish(sync.id, Err(PeerError::Interrupted { detail: cause.to_owned() }.into()));
         }
-        self.context.record_change();
+        scope.context.record_change();
     }
 
-    fn close_peer(&mut self, now: Time, io: &mut dyn Io, connection: ConnectionId, cause: &str) {
-        io.close(connection);
-        self.remove_peer(now, connection, cause);
+    fn close(&mut self, scope: &mut Scope, connection: ConnectionId, cause: &str) {
+        scope.io.close(connection);
+        self.handle_closed(scope, connection, cause);
     }
 
-    fn refuse_peer(&mut self, now: Time, io: &mut dyn Io, connection: ConnectionId, refusal: Refusal) {
-        send_control_message(io, connection, &ControlMessage::Refused(refusal.clone()));
-        self.close_peer(now, io, connection, &refusal.reason);
+    fn refuse(&mut self, scope: &mut Scope, connection: ConnectionId, refusal: Refusal) {
+        send_control_message(scope.io, connection, &ControlMessage::Refused(refusal.clone()));
+        self.close(scope, connection, &refusal.reason);
     }
 
-    fn admit_peer(&mut self, io: &mut dyn Io, connection: ConnectionId) {
-        if let Some(peer) = self.peers.connections.get_mut(&connection).filter(|peer| !peer.is_admitted) {
+    fn admit(&mut self, scope: &mut Scope, connection: ConnectionId) {
+        if let Some(peer) = self.connections.get_mut(&connection).filter(|peer| !peer.is_admitted) {
             peer.is_admitted = true;
-            send_control_message(io, connection, &self.context.identity.create_hello(0, peer.salt));
+            send_control_message(scope.io, connection, &scope.context.identity.create_hello(0, peer.salt));
         }
     }
 
-    pub(super) fn update_peers(&mut self, now: Time, io: &mut dyn Io) {
-        for connection in self.peers.connections.keys().copied().collect::<Vec<_>>() {
-            let Some(peer) = self.peers.connections.get_mut(&connection) else { continue };
-            if super::take_due_timer(&mut peer.handshake_deadline, now) {
-                self.close_peer(now, io, connection, "the peer did not complete the handshake");
+    pub fn flush(&mut self, scope: &mut Scope) {
+        for connection in self.connections.keys().copied().collect::<Vec<_>>() {
+            let Some(peer) = self.connections.get_mut(&connection) else { continue };
+            if super::take_due_timer(&mut peer.handshake_deadline, scope.now) {
+                self.close(scope, connection, "the peer did not complete the handshake");
                 continue;
             }
             match peer.mode {
-                Mode::DirectOpener(_) => self.advance_direct_sync(now, io, connection),
-                Mode::Live(_) => self.update_live_peer(now, io, connection),
+                Mode::DirectOpener(_) => self.advance_direct_sync(scope, connection),
+                Mode::Live(_) => self.update_live_peer(scope, connection),
                 Mode::Undecided | Mode::DirectAcceptor => {}
             }
         }
-        let peers = &mut self.peers;
         let is_live = |key: &PublicKey| {
-            *key == self.context.key
-                || peers.connections.values().any(|peer| peer.key == *key && matches!(peer.mode, Mode::Live(_)))
+            *key == scope.context.key
+                || self.connections.values().any(|peer| peer.key == *key && matches!(peer.mode, Mode::Live(_)))
         };
-        peers.addresses.dial(now, io, is_live);
-        peers.syncs.dial(io);
+        self.addresses.dial(scope.now, scope.io, is_live);
+        self.syncs.dial(scope.io);
     }
 
-    pub(super) fn handle_peer_frame(
-        &mut self,
-        now: Time,
-        io: &mut dyn Io,
-        connection: ConnectionId,
-        frame: Result<Frame, FrameError>,
-    ) {
-        let Some(peer) = self.peers.connections.get(&connection) else { return };
+    pub fn handle_frame(&mut self, scope: &mut Scope, connection: ConnectionId, frame: Result<Frame, FrameError>) {
+        let Some(peer) = self.connections.get(&connection) else { return };
         let result = match frame {
             // Posts wait for room in the queue, but answers do not.
-            _ if io.get_queued_bytes(connection) > MAX_PEER_QUEUE_BYTES => {
-                return self.close_peer(now, io, connection, "the peer sends requests and does not read the answers");
+            _ if scope.io.get_queued_bytes(connection) > MAX_PEER_QUEUE_BYTES => {
+                return self.close(scope, connection, "the peer sends requests and does not read the answers");
             }
             Ok(Frame::Control(ControlMessage::Refused(refusal))) => {
-                return self.close_peer(now, io, connection, &format!("the peer refused: {}", refusal.reason));
+                return self.close(scope, connection, &format!("the peer refused: {}", refusal.reason));
             }
-            Ok(Frame::Control(message)) => self.handle_peer_message(now, io, connection, message),
+            Ok(Frame::Control(message)) => self.handle_message(scope, connection, message),
             Ok(Frame::Channel { channel, body }) if peer.authentication.is_some() => {
                 match ChannelMessage::decode(&body) {
-                    Ok(ChannelMessage::Open(open)) => self.accept_peer_channel(now, io, channel, &open),
-                    _ => self.context.engine.handle_message(io, channel, &body, &mut admit_all),
+                    Ok(ChannelMessage::Open(open)) => self.accept_channel(scope, channel, &open),
+                    _ => scope.context.engine.handle_message(scope.io, channel, &body, &mut admit_all),
                 }
                 Ok(())
             }
@@ -222,40 +233,39 @@ impl DeviceNode {
             Err(_) => refuse_violation(Violation::MalformedMessage),
         };
         if let Err(refusal) = result {
-            self.refuse_peer(now, io, connection, refusal);
+            self.refuse(scope, connection, refusal);
         }
     }
 
-    fn handle_peer_message(
+    fn handle_message(
         &mut self,
-        now: Time,
-        io: &mut dyn Io,
+        scope: &mut Scope,
         connection: ConnectionId,
         message: ControlMessage,
     ) -> Result<(), Refusal> {
-        let Some(peer) = self.peers.connections.get_mut(&connection) else { return Ok(()) };
+        let Some(peer) = self.connections.get_mut(&connection) else { return Ok(()) };
         match message {
             ControlMessage::Peer(bytes) => match (postcard::from_bytes(&bytes), &peer.mode) {
                 (Ok(PeerMessage::Token(token)), Mode::Undecided) => {
                     // Hashes compare in constant time.
-                    if blake3::hash(&token) != blake3::hash(&self.peers.token) {
+                    if blake3::hash(&token) != blake3::hash(&self.token) {
                         return Err(create_refusal(RefusalCode::InvalidTicket, "the peer ticket is not this device's"));
                     }
                     peer.mode = Mode::DirectAcceptor;
-                    self.admit_peer(io, connection);
+                    self.admit(scope, connection);
                 }
                 (Ok(PeerMessage::Tags(tags)), Mode::Undecided | Mode::Live(_)) => {
-                    self.handle_tags(now, io, connection, tags)
+                    self.handle_tags(scope, connection, tags)
                 }
                 (Ok(PeerMessage::Unknown), _) => {}
                 (Ok(_), _) => return refuse_violation(Violation::UnexpectedMessage),
                 (Err(_), _) => return refuse_violation(Violation::MalformedMessage),
             },
             ControlMessage::Hello(hello) if peer.is_admitted && peer.authentication.is_none() => {
-                self.authenticate_peer(now, connection, &hello)?;
+                self.authenticate(scope, connection, &hello)?;
             }
             ControlMessage::MailboxPut { mailbox, message } | ControlMessage::MailboxMessage { mailbox, message } => {
-                self.handle_mailbox_message(now, Route::Peer(connection), &mailbox, &message);
+                self.events.push_back(PeerEvent::MailboxMessage { connection, mailbox, message });
             }
             _ => return refuse_violation(Violation::UnexpectedMessage),
         }
