@@ -18,6 +18,7 @@ mod maintenance;
 mod migration;
 mod operation;
 mod options;
+#[cfg(unix)]
 mod private_file;
 mod reader;
 mod rows;
@@ -30,13 +31,16 @@ mod verification;
 
 pub use backup::{BackupReport, back_up_store};
 pub use check::{CheckReport, check_store};
-pub use disk::{Disk, FileDisk, FileName, MemoryDisk, TreeName};
+#[cfg(unix)]
+pub use disk::FileDisk;
+pub use disk::{Disk, FileName, MemoryDisk, TreeName};
 pub use error::{Result, StoreError};
 pub use event::{
     Arrival, BarrierId, IngestReport, MissingBody, OpenReport, Source, StoreEvent, StoreStatistics, SubmissionId,
 };
 pub use job::{Job, JobResult, Lane};
 pub use options::StoreOptions;
+#[cfg(unix)]
 pub use private_file::{create_private_directory, write_secret_file};
 pub use rows::RowReader;
 pub use salvage::IncompletePost;

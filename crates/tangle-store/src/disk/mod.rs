@@ -1,12 +1,14 @@
 //! The directory that a store lives in, as a trait, so that tests and the simulator can inject faults.
 
 mod access;
+#[cfg(unix)]
 mod file;
 mod memory;
 
 use std::{fmt, io};
 
 pub(crate) use access::{DiskReader, FileAppender};
+#[cfg(unix)]
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
 
