@@ -71,10 +71,13 @@ fn check_files(disk: &Arc<dyn Disk>, files: &[FileName], depth: CheckDepth) -> R
     };
     for (number, indexed) in index.tangles {
         let Some(reader) = TangleReader::new(index.tree.get_reader(), number, indexed) else { continue };
-        let (id, intact_count, count) = (reader.id, count_intact_posts(&reader, depth)?, reader.indexed.count);
+        let (id, (intact_count, is_intact), count) =
+            (reader.id, count_intact_posts(&reader, depth)?, reader.indexed.count);
         report.post_count += u64::from(intact_count);
         let problem = if intact_count < count {
             format!("tangle {id}: {} of {count} posts are damaged", count - intact_count)
+        } else if !is_intact {
+            format!("tangle {id}: a record has a damaged byte, which a repair can correct")
         } else if reader.read_held()?.is_damaged {
             format!("tangle {id}: a record of held posts is damaged")
         } else {
@@ -86,13 +89,15 @@ fn check_files(disk: &Arc<dyn Disk>, files: &[FileName], depth: CheckDepth) -> R
     Ok(report)
 }
 
-fn count_intact_posts(reader: &TangleReader, depth: CheckDepth) -> Result<u32> {
+/// Returns the number of posts that can be rebuilt, and whether all records are intact.
+fn count_intact_posts(reader: &TangleReader, depth: CheckDepth) -> Result<(u32, bool)> {
     let count_valid = |posts: Vec<Post>| match depth {
         CheckDepth::Ids => posts.len(),
         CheckDepth::Signatures => verify_posts(posts).0.len(),
     };
-    let (mut batch, mut intact_count) = (Vec::new(), 0);
-    reader.scan_posts(|_, entries| {
+    let (mut batch, mut intact_count, mut are_all_intact) = (Vec::new(), 0, true);
+    reader.scan_posts(|_, entries, is_intact| {
+        are_all_intact &= is_intact;
         batch.extend(
             entries
                 .into_iter()
@@ -102,5 +107,5 @@ fn count_intact_posts(reader: &TangleReader, depth: CheckDepth) -> Result<u32> {
             intact_count += count_valid(std::mem::take(&mut batch));
         }
     })?;
-    Ok((intact_count + count_valid(batch)) as u32)
+    Ok(((intact_count + count_valid(batch)) as u32, are_all_intact))
 }

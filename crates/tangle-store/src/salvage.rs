@@ -8,7 +8,7 @@ use std::io;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{Header, IdentityId, Kind, Post, PostBody, PostId, PublicKey, TangleId};
+use tangle_core::{Header, IdentityId, Kind, Post, PostBody, PostId, PublicKey, TangleId, verify_posts};
 
 use crate::entry::*;
 use crate::index::schema::Extent;
@@ -198,10 +198,11 @@ impl ScanResolver {
 }
 
 impl TangleReader {
-    /// Calls `visit` with each extent and what remains of its entries, continuing past damage. It needs no graph.
-    pub fn scan_posts(&self, mut visit: impl FnMut(&Extent, Vec<(u32, Salvaged)>)) -> io::Result<()> {
+    /// Calls `visit` with each extent, what remains of its entries and whether they are all intact on the disk. It
+    /// continues past damage, and needs no graph.
+    pub fn scan_posts(&self, mut visit: impl FnMut(&Extent, Vec<(u32, Salvaged)>, bool)) -> io::Result<()> {
         let mut resolver = ScanResolver::default();
-        self.visit_records(0..self.indexed.count, ReadMode::Whole, |extent, record| {
+        self.visit_records(0..self.indexed.count, ReadMode::Correcting, |extent, record| {
             let mut entries = Vec::new();
             if let Some((record, (_, encoded))) = record.as_ref().zip(record.as_ref().and_then(split_metadata)) {
                 let mut decoder = EntryDecoder::new(encoded);
@@ -211,7 +212,12 @@ impl TangleReader {
                     entries.extend(resolver.add_entry(self.id, index, &entry, payload).map(|entry| (index, entry)));
                 }
             }
-            visit(extent, entries);
+            let is_corrected = record.is_some_and(|record| record.is_corrected);
+            if is_corrected {
+                entries.retain(|(_, entry)| !matches!(entry, Salvaged::Post(post) if verify_posts(vec![post.clone()]).0.is_empty()));
+            }
+            let post_count = entries.iter().filter(|(_, entry)| matches!(entry, Salvaged::Post(_))).count();
+            visit(extent, entries, !is_corrected && post_count == extent.count as usize);
             Ok(true)
         })
     }

@@ -81,12 +81,13 @@ impl Catalog {
             result => result? as u32,
         };
         let mut scanner = RecordScanner::new(LogFile::Catalog, marker, 0..length);
-        let (mut catalog, mut header_count, mut has_gap) = (Self::default(), 0, false);
+        let (mut catalog, mut header_count, mut is_damaged) = (Self::default(), 0, false);
         while let Some(scanned) = scanner.read_next(disk)? {
             let Scanned::Record(record) = scanned else {
-                has_gap = true;
+                is_damaged = true;
                 continue;
             };
+            is_damaged |= record.is_corrected;
             let mut rows = &record.metadata[..];
             while let Some((key, value)) = take_value::<(&[u8], &[u8])>(&mut rows) {
                 match key {
@@ -95,6 +96,6 @@ impl Catalog {
                 }
             }
         }
-        Ok(Self { is_intact: header_count == 2 && !has_gap, ..catalog })
+        Ok(Self { is_intact: header_count == 2 && !is_damaged, ..catalog })
     }
 }

@@ -51,7 +51,10 @@ impl Recovery {
         let file = LogFile::Segment(start.segment);
         let mut scanner = RecordScanner::new(file, self.index.header.marker, start.offset..length);
         let (mut frame, mut end, mut is_torn) = (Vec::new(), start.offset, false);
-        while let Some(scanned) = scanner.read_next(disk)? {
+        while let Some(mut scanned) = scanner.read_next(disk)? {
+            if let Scanned::Record(record) = &mut scanned {
+                record.correct_slots();
+            }
             if let Scanned::Gap(range) = &scanned
                 && is_last
                 && range.end == length
@@ -81,7 +84,13 @@ impl Recovery {
     fn apply_scanned(&mut self, file: LogFile, scanned: Scanned) -> u32 {
         match scanned {
             Scanned::Record(record) => {
-                self.suspect_extents.extend(Extent::from_record(&record).filter(|_| !record.has_intact_slots()));
+                if record.is_corrected {
+                    self.problems
+                        .push(format!("{file} has a damaged byte in the record at offset {}", record.location.offset));
+                    self.index.header.files.entry(file).or_default().is_compaction_forced = true;
+                }
+                let is_suspect = record.is_corrected || !record.has_intact_slots();
+                self.suspect_extents.extend(Extent::from_record(&record).filter(|_| is_suspect));
                 self.index.apply_change(Change::from_record(&record));
                 record.location.get_end()
             }

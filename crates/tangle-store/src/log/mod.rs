@@ -2,6 +2,7 @@
 //!
 //! This layer knows tangles by number and treats posts as opaque bytes.
 
+mod correction;
 pub(crate) mod frame;
 pub(crate) mod reader;
 pub(crate) mod record;

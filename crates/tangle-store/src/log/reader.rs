@@ -15,6 +15,8 @@ const MAX_READ_BYTES: u32 = 256 << 10;
 pub(crate) enum ReadMode {
     Metadata,
     Whole,
+    /// Like `Whole`, and corrects what damage it can.
+    Correcting,
 }
 
 /// Yields the record at each location, or `None` for a damaged one. Adjacent records share a read call.
@@ -32,7 +34,7 @@ impl<'a, I: Iterator<Item = Location> + Clone> RecordReader<'a, I> {
     }
 
     fn get_end(&self, location: Location) -> u32 {
-        location.offset + if self.mode == ReadMode::Whole { location.length } else { location.head_length }
+        location.offset + if self.mode == ReadMode::Metadata { location.head_length } else { location.length }
     }
 
     fn get_buffered(&self, location: Location) -> Option<Bytes> {
@@ -45,6 +47,16 @@ impl<'a, I: Iterator<Item = Location> + Clone> RecordReader<'a, I> {
         self.buffer = self.disk.read_bytes(file.get_name(), offset.into(), (end - offset) as usize)?;
         self.buffer_start = (file, offset);
         Ok(())
+    }
+
+    fn decode_record(&self, bytes: Bytes, Location { file, offset, .. }: Location) -> Option<Record> {
+        if self.mode != ReadMode::Correcting {
+            return Record::decode(bytes, file, offset);
+        }
+        let mut record =
+            Record::decode(bytes.clone(), file, offset).or_else(|| Record::decode_damaged(&bytes, file, offset))?;
+        record.correct_slots();
+        Some(record)
     }
 
     fn read_bytes(&mut self, location: Location) -> io::Result<Option<Bytes>> {
@@ -74,6 +86,6 @@ impl<I: Iterator<Item = Location> + Clone> Iterator for RecordReader<'_, I> {
 
     fn next(&mut self) -> Option<Self::Item> {
         let location = self.locations.next()?;
-        Some(self.read_bytes(location).map(|bytes| Record::decode(bytes?, location.file, location.offset)))
+        Some(self.read_bytes(location).map(|bytes| self.decode_record(bytes?, location)))
     }
 }

@@ -13,8 +13,8 @@ use crate::serialization::{compute_checksum, take_value};
 /// The store's secret random bytes that start each record, by which a scan finds the record after a damaged one.
 pub(crate) type Marker = [u8; 8];
 
-const CHECKSUM_OFFSET: usize = size_of::<Marker>();
-const FLAGS_OFFSET: usize = CHECKSUM_OFFSET + 4;
+pub(super) const CHECKSUM_OFFSET: usize = size_of::<Marker>();
+pub(super) const FLAGS_OFFSET: usize = CHECKSUM_OFFSET + 4;
 /// An upper bound of the bytes before a record's slot table.
 pub(super) const MAX_HEADER_BYTES: usize = 96;
 
@@ -141,7 +141,9 @@ pub(crate) struct Record {
     pub location: Location,
     pub metadata: Bytes,
     pub slots: SmallVec<[Slot; 2]>,
-    bytes: Bytes,
+    /// The bytes on the disk are damaged, and these are their correction.
+    pub is_corrected: bool,
+    pub(super) bytes: Bytes,
 }
 
 impl Record {
@@ -177,7 +179,15 @@ impl Record {
             end = end.checked_add(length)?;
         }
         let location = Location { file, offset, head_length: head_length as u32, length: end - offset };
-        Some(Self { flags, kind, location, metadata: bytes.slice(metadata_offset..head_length), slots, bytes })
+        Some(Self {
+            flags,
+            kind,
+            location,
+            metadata: bytes.slice(metadata_offset..head_length),
+            slots,
+            is_corrected: false,
+            bytes,
+        })
     }
 
     /// Returns `None` if the slot is damaged or erased, or was not read.
@@ -197,7 +207,7 @@ impl Record {
 }
 
 /// Covers the position, so that a stale record from elsewhere on the medium does not pass.
-fn compute_head_checksum(head: &[u8], file: LogFile, offset: u32) -> [u8; 4] {
+pub(super) fn compute_head_checksum(head: &[u8], file: LogFile, offset: u32) -> [u8; 4] {
     let file_code = match file {
         LogFile::Segment(number) => number << 1,
         LogFile::Pack(number) => number << 1 | 1,

@@ -12,7 +12,7 @@ const READ_BYTES: usize = 256 << 10;
 
 pub(crate) enum Scanned {
     Record(Record),
-    /// Bytes that are no record with an intact head.
+    /// Bytes that are no record with an intact or correctable head.
     Gap(Range<u32>),
 }
 
@@ -34,7 +34,8 @@ impl RecordScanner {
         if self.remaining.is_empty() {
             return Ok(None);
         }
-        if let Some(record) = self.decode_record(disk)? {
+        let record = self.decode_record(disk)?;
+        if let Some(record) = if record.is_some() { record } else { self.correct_record(disk)? } {
             self.skip_bytes(record.location.length as usize);
             return Ok(Some(Scanned::Record(record)));
         }
@@ -74,6 +75,17 @@ impl RecordScanner {
             self.buffer = buffer.into();
         }
         Ok(())
+    }
+
+    /// If only one byte is damaged and the head fails its checksum, the marker is intact.
+    fn correct_record(&mut self, disk: &dyn Disk) -> io::Result<Option<Record>> {
+        if !self.buffer.starts_with(&self.marker) {
+            return Ok(None);
+        }
+        self.fill_buffer(disk, READ_BYTES)?;
+        let bytes = &self.buffer[..self.buffer.len().min(READ_BYTES)];
+        let record = Record::decode_damaged(bytes, self.file, self.remaining.start);
+        Ok(record.filter(|record| record.location.length as usize <= bytes.len()))
     }
 
     fn decode_record(&mut self, disk: &dyn Disk) -> io::Result<Option<Record>> {

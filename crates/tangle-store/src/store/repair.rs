@@ -31,9 +31,8 @@ struct Suffix {
 impl Suffix {
     fn scan_tangle(reader: &TangleReader, own_identity: Option<IdentityId>, max_bytes: usize) -> io::Result<Self> {
         let mut suffix = Self::default();
-        reader.scan_posts(|extent, entries| {
-            let intact_count = entries.iter().filter(|(_, entry)| matches!(entry, Salvaged::Post(_))).count();
-            if extent.first_index == suffix.first_index && intact_count == extent.count as usize {
+        reader.scan_posts(|extent, entries, is_intact| {
+            if extent.first_index == suffix.first_index && is_intact {
                 suffix.first_index += extent.count;
                 return;
             }

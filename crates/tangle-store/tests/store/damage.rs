@@ -28,7 +28,7 @@ fn read_with_repair(store: &mut Store, feed: &Feed) -> (Vec<Post>, bool) {
 }
 
 #[test]
-fn any_damaged_byte_is_harmless_or_reported_and_sync_refills_the_feed() {
+fn one_damaged_byte_costs_no_post_and_sync_refills_the_reported_loss_of_two() {
     for (segment_bytes, is_flushed) in [(1 << 20, false), (1 << 20, true), (1000, true)] {
         let options = StoreOptions { segment_bytes, preallocated_bytes: 2048, ..StoreOptions::for_device() };
         let (intact_disk, feed) = (create_disk(), Feed::new(1, 5, 30));
@@ -40,14 +40,16 @@ fn any_damaged_byte_is_harmless_or_reported_and_sync_refills_the_feed() {
             commit_without_flushes(store, &feed);
         }
         for name in intact_disk.list_files().unwrap().into_iter().filter(|name| *name != FileName::Format) {
-            for offset in 0..intact_disk.get_length(name).unwrap() {
+            let length = intact_disk.get_length(name).unwrap();
+            for (offset, byte_count) in (0..length).flat_map(|offset| [(offset, 1), (offset, 2)]) {
                 let disk = Arc::new(intact_disk.copy_contents());
-                disk.corrupt_byte(name, offset).unwrap();
+                (offset..length.min(offset + byte_count)).for_each(|offset| disk.corrupt_byte(name, offset).unwrap());
                 let check = check_store(disk.clone()).unwrap();
                 let mut store = Store::open(disk.clone(), options.clone()).unwrap();
                 let (posts, is_reported) = read_with_repair(&mut store, &feed);
                 assert_eq!(posts, feed.get_posts(..posts.len()), "{name} at {offset}");
                 if posts.len() < feed.posts.len() {
+                    assert!(byte_count > 1, "{name} at {offset}");
                     assert!(
                         (!check.problems.is_empty() && (is_reported || store.get_open_report().is_damaged))
                             || (!is_flushed
@@ -77,7 +79,7 @@ fn torn_tail_is_told_apart_from_damage_in_the_middle() {
     assert!(!store.get_open_report().is_damaged && store.get_open_report().torn_bytes > 0);
     assert_eq!(store.get_durable_count(&feed.id), 5);
 
-    disk.corrupt_byte(SEGMENT, find_offset(&disk, &feed.posts[4].id().0)).unwrap();
+    corrupt_bytes(&disk, &feed.posts[4].id().0);
     let mut store = open_store(&disk);
     assert!(store.get_open_report().is_damaged && store.get_open_report().torn_bytes == 0);
     assert_eq!(
@@ -93,7 +95,7 @@ fn damage_to_the_last_commit_is_reported_until_the_next_commit_is_durable() {
         let options = StoreOptions { segment_bytes, ..StoreOptions::for_device() };
         let (damaged_disk, feed) = (create_disk(), Feed::new(1, 1, 2000));
         commit_without_flushes(Store::open(damaged_disk.clone(), options.clone()).unwrap(), &feed);
-        damaged_disk.corrupt_byte(SEGMENT, find_offset(&damaged_disk, &feed.posts[3].signature().0)).unwrap();
+        corrupt_bytes(&damaged_disk, &feed.posts[3].signature().0);
         for (failing_call, failing_count) in (0..8).flat_map(|call| [(call, 1), (call, 1000)]) {
             let disk = Arc::new(damaged_disk.copy_contents());
             let mut store = Store::open(disk.clone(), options.clone()).unwrap();
@@ -120,7 +122,7 @@ fn intact_posts_after_a_damaged_one_are_kept() {
     feed.posts.push(feed.sign_content(vec![feed.id], vec![]));
     let mut store = open_store(&disk);
     commit_one_by_one(&mut store, &feed);
-    disk.corrupt_byte(SEGMENT, find_offset(&disk, &feed.posts[4].signature().0)).unwrap();
+    corrupt_bytes(&disk, &feed.posts[4].signature().0);
     let expected = [feed.get_posts(..4), feed.get_posts(7..)].concat();
     assert_eq!(read_with_repair(&mut store, &feed), (expected, true));
 
@@ -142,7 +144,7 @@ fn repair_waits_for_the_commit_in_flight_and_resumes_submissions() {
     store.insert_verified(feed.id, feed.posts[5..7].to_vec(), SOURCE).unwrap();
     let commit = store.poll_job().unwrap();
     store.submit(feed.id, feed.get_posts(7..), SOURCE).unwrap();
-    disk.corrupt_byte(SEGMENT, find_offset(&disk, &feed.posts[4].id().0)).unwrap();
+    corrupt_bytes(&disk, &feed.posts[4].id().0);
     assert!(matches!(store.read_posts(&feed.id, 4..5, 1), Err(StoreError::Damaged { .. })));
     assert_eq!((store.poll_event(), store.is_damaged(&feed.id)), (None, true));
 
@@ -169,7 +171,7 @@ fn scrub_finds_damage_that_nobody_reads() {
     let (disk, feeds) = (create_disk(), [Feed::new(1, 30, 100_000), Feed::new(2, 30, 100_000)]);
     let mut store = open_store(&disk);
     feeds.iter().for_each(|feed| commit_one_by_one(&mut store, feed));
-    disk.corrupt_byte(SEGMENT, find_offset(&disk, &feeds[1].posts[30].signature().0)).unwrap();
+    corrupt_bytes(&disk, &feeds[1].posts[30].signature().0);
     let (mut events, mut step_count) = (Vec::new(), 0);
     while store.continue_scrub() {
         events.extend(store.run_until_idle().unwrap());
@@ -184,7 +186,7 @@ fn scrub_finds_damage_that_nobody_reads() {
 fn a_damaged_post_in_the_replayed_log_is_removed_when_the_store_opens() {
     let (disk, feed) = (create_disk(), Feed::new(1, 4, 50));
     commit_without_flushes(open_store(&disk), &feed);
-    disk.corrupt_byte(SEGMENT, find_offset(&disk, &feed.posts[4].signature().0)).unwrap();
+    corrupt_bytes(&disk, &feed.posts[4].signature().0);
     let mut store = open_store(&disk);
     assert_eq!(store.get_durable_count(&feed.id), 4);
     assert!(store.run_until_idle().unwrap().contains(&StoreEvent::Damaged { tangle: feed.id }));

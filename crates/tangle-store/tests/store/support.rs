@@ -149,9 +149,10 @@ pub fn find_bytes(disk: &MemoryDisk, bytes: &[u8]) -> Option<(FileName, u64)> {
     })
 }
 
+/// Damages more of `bytes` than a checksum can correct.
 pub fn corrupt_bytes(disk: &MemoryDisk, bytes: &[u8]) {
     let (name, offset) = find_bytes(disk, bytes).unwrap();
-    disk.corrupt_byte(name, offset).unwrap();
+    (offset..offset + 2).for_each(|offset| disk.corrupt_byte(name, offset).unwrap());
 }
 
 /// Returns a copy of `disk` without the files that can be derived again.
