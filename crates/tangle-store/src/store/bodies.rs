@@ -99,7 +99,9 @@ impl Store {
     /// read returns them, and their bytes leave the disk in the background after the next commit.
     pub fn erase_bodies(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<()> {
         let Some(reader) = self.get_reader(tangle) else { return Ok(()) };
-        if !reader.indexed.held_records.is_empty() {
+        if self.is_damaged(tangle) {
+            return Err(StoreError::Damaged { tangle: *tangle });
+        } else if !reader.indexed.held_records.is_empty() {
             // They may still have the posts from when those were held.
             self.open_graph(tangle, true)?;
             self.rewrite_held(tangle);

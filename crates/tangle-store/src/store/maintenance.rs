@@ -5,6 +5,7 @@ use std::io;
 
 use super::Store;
 use super::reclamation::Reclamation;
+use super::repair::Repair;
 use crate::disk::FileName;
 use crate::index::catalog::Catalog;
 use crate::job::Task;
@@ -45,6 +46,7 @@ pub(super) struct Maintenance {
     /// Whether a compaction gets the next step, if a merge of rows wants it too.
     prefers_compaction: bool,
     pub reclamation: Reclamation,
+    pub repair: Repair,
     scrub_cursor: ScrubCursor,
     scrub_state: ScrubState,
 }
@@ -70,7 +72,7 @@ impl Maintenance {
 
 impl Store {
     pub(super) fn start_maintenance_task(&mut self) -> Option<Task> {
-        if self.maintenance.is_running {
+        if self.maintenance.is_running || self.maintenance.repair.has_scan() {
             return None;
         }
         let task = self.start_removal().or_else(|| self.start_writing_task())?;
@@ -91,6 +93,8 @@ impl Store {
             return None;
         } else if self.index.tree.take_damage_flag() {
             return Some(self.start_index_rebuild());
+        } else if let Some(task) = self.start_repair_scan() {
+            return Some(task);
         } else if self.maintenance.backoff_commit_count > 0 {
             return None;
         }

@@ -8,12 +8,15 @@ use std::io;
 use tangle_core::{Graph, IdentityId, Post, PostId, TangleId, VerifiedPost};
 
 use super::Store;
+use super::maintenance::{MaintenanceTask, create_task};
 use crate::index::schema::{Extent, OWN_IDENTITY_KEY};
 use crate::log::record::TangleNumber;
 use crate::operation::{Operation, estimate_post_bytes};
-use crate::reader::TangleReader;
+use crate::reader::{StoredHeld, TangleReader};
 use crate::salvage::Salvaged;
 use crate::{IncompletePost, StoreError, StoreEvent};
+
+const MAX_BACKOFF_EXPONENT: u32 = 14;
 
 /// What a scan found from the first damaged record of a tangle on.
 #[derive(Default)]
@@ -64,6 +67,39 @@ impl Suffix {
     }
 }
 
+/// Everything that the repair of one tangle reads from its records.
+struct Scan {
+    /// Its count is that of the intact prefix, which `graph` has.
+    reader: TangleReader,
+    last_commit: u64,
+    is_truncated: bool,
+    suffix: Suffix,
+    held: StoredHeld,
+    graph: Graph,
+}
+
+#[derive(Default)]
+pub(super) struct Repair {
+    scan: Option<Box<Scan>>,
+    failure_count: u32,
+    /// The store has no clock, so it backs off for a number of `poll_job` calls.
+    skipped_poll_count: u32,
+}
+
+impl Repair {
+    pub fn has_scan(&self) -> bool {
+        self.scan.is_some()
+    }
+
+    fn record_failure(&mut self, error: &io::Error) {
+        if self.failure_count == 0 {
+            tracing::warn!(%error, "cannot read a damaged tangle; the repair will be retried");
+        }
+        self.skipped_poll_count = 1 << (self.failure_count / 2).min(MAX_BACKOFF_EXPONENT);
+        self.failure_count += 1;
+    }
+}
+
 impl Store {
     /// Returns whether damage was found in `tangle` and awaits repair, so that its durable count may shrink.
     pub fn is_damaged(&self, tangle: &TangleId) -> bool {
@@ -108,33 +144,67 @@ impl Store {
         }
         self.report_damaged_numbers(numbers);
         self.open_report.is_damaged |= !self.damaged_tangles.is_empty();
-        self.damaged_tangles.clone().iter().try_for_each(|tangle| self.repair_tangle(tangle))
+        for tangle in self.damaged_tangles.clone() {
+            let scan = self.prepare_scan(&tangle)()?;
+            self.repair_tangle(scan)?;
+        }
+        Ok(())
     }
 
-    /// Repairs one damaged tangle whose earlier operations are all durable, if there is one.
-    pub(super) fn repair_next_tangle(&mut self) {
+    /// Starts to read one damaged tangle whose earlier operations are all durable, if there is one.
+    pub(super) fn start_repair_scan(&mut self) -> Option<MaintenanceTask> {
         let is_ready = |tangle: &&TangleId| self.commits.is_durable(self.tangles[*tangle].last_commit);
-        if let Some(&tangle) = self.damaged_tangles.iter().find(is_ready)
-            && let Err(error) = self.repair_tangle(&tangle)
-        {
-            tracing::debug!(%tangle, %error, "cannot read a damaged tangle; the repair will be retried");
+        let mut ready_tangles = self.damaged_tangles.iter().filter(is_ready);
+        let repair = &mut self.maintenance.repair;
+        repair.skipped_poll_count = repair.skipped_poll_count.saturating_sub(1);
+        if repair.scan.is_some() || repair.skipped_poll_count > 0 {
+            return None;
+        }
+        // Tangles take turns, so that an unreadable one does not hold up the others.
+        let tangle = *ready_tangles.nth((repair.failure_count as usize).checked_rem(ready_tangles.clone().count())?)?;
+        // Compaction would merge records across the index at which the repair truncates.
+        self.cancel_compaction();
+        Some(create_task(self.prepare_scan(&tangle), |store, scan| {
+            match scan {
+                Ok(scan) => store.maintenance.repair.scan = Some(Box::new(scan)),
+                Err(error) => store.maintenance.repair.record_failure(&error),
+            }
+            Ok(())
+        }))
+    }
+
+    /// Repairs the tangle that has been scanned, if there is one and nothing was written to it since.
+    pub(super) fn repair_next_tangle(&mut self) {
+        let Some(scan) = self.maintenance.repair.scan.take() else { return };
+        if self.is_damaged(&scan.reader.id) && self.tangles[&scan.reader.id].last_commit == scan.last_commit {
+            match self.repair_tangle(*scan) {
+                Ok(()) => self.maintenance.repair.failure_count = 0,
+                Err(error) => self.maintenance.repair.record_failure(&error),
+            }
         }
     }
 
-    /// Changes nothing until it has read everything.
-    fn repair_tangle(&mut self, tangle: &TangleId) -> io::Result<()> {
+    fn prepare_scan(&self, tangle: &TangleId) -> impl FnOnce() -> io::Result<Scan> + use<> {
         let mut reader = self.get_reader(tangle).expect("only a durable tangle can be damaged");
         let own_identity = self.get_value(OWN_IDENTITY_KEY).and_then(|bytes| bytes.try_into().ok()).map(PostId);
-        let mut suffix = Suffix::scan_tangle(&reader, own_identity, self.options.max_held_bytes_per_tangle / 2)?;
-        let mut held = reader.read_held()?;
-        let is_truncated = suffix.first_index < reader.indexed.count || reader.indexed.has_gap;
-        let has_loss = is_truncated || held.is_damaged;
-        reader.indexed.count = suffix.first_index;
-        let mut graph = Graph::new(*tangle);
-        reader.replay_entries(&mut graph, suffix.first_index)?;
-        if graph.len() != suffix.first_index {
-            return Err(io::Error::other("more records became unreadable during the repair"));
+        let (max_bytes, last_commit) = (self.options.max_held_bytes_per_tangle / 2, self.tangles[tangle].last_commit);
+        move || {
+            let (suffix, held) = (Suffix::scan_tangle(&reader, own_identity, max_bytes)?, reader.read_held()?);
+            let is_truncated = suffix.first_index < reader.indexed.count || reader.indexed.has_gap;
+            reader.indexed.count = suffix.first_index;
+            let mut graph = Graph::new(reader.id);
+            reader.replay_entries(&mut graph, suffix.first_index)?;
+            if graph.len() != suffix.first_index {
+                return Err(io::Error::other("more records became unreadable during the repair"));
+            }
+            Ok(Scan { reader, last_commit, is_truncated, suffix, held, graph })
         }
+    }
+
+    /// After an error nothing has changed.
+    fn repair_tangle(&mut self, scan: Scan) -> io::Result<()> {
+        let Scan { reader, is_truncated, mut suffix, mut held, graph, .. } = scan;
+        let (tangle, has_loss) = (&reader.id, is_truncated || held.is_damaged);
         if let Some(loaded) = self.get_loaded(tangle) {
             held.posts.extend(loaded.graph.list_held_posts());
         }
@@ -164,7 +234,6 @@ impl Store {
         let (tangle, id, mut truncations) =
             (self.begin_write(&reader.id), reader.id, reader.indexed.truncations.clone());
         truncations.0.push(reader.indexed.count);
-        self.cancel_compaction();
         self.forget_truncated_erasures(reader);
         self.index.describe_tangle(tangle, id, truncations.clone());
         removed_extents

@@ -21,9 +21,9 @@ fn read_with_repair(store: &mut Store, feed: &Feed) -> (Vec<Post>, bool) {
     let result = store.read_posts(&feed.id, 0..u32::MAX, usize::MAX);
     let is_reported = store.run_until_idle().unwrap().contains(&StoreEvent::Damaged { tangle: feed.id });
     match result {
-        Ok(posts) => (posts, is_reported),
-        Err(StoreError::Damaged { .. }) if is_reported => (read_all_posts(store, feed.id), true),
-        Err(error) => panic!("unexpected error: {error}"),
+        Ok(posts) if !is_reported => (posts, false),
+        Ok(_) | Err(StoreError::Damaged { .. }) if is_reported => (read_all_posts(store, feed.id), true),
+        result => panic!("unexpected result: {result:?}"),
     }
 }
 
@@ -49,7 +49,7 @@ fn one_damaged_byte_costs_no_post_and_sync_refills_the_reported_loss_of_two() {
                 let (posts, is_reported) = read_with_repair(&mut store, &feed);
                 assert_eq!(posts, feed.get_posts(..posts.len()), "{name} at {offset}");
                 if posts.len() < feed.posts.len() {
-                    assert!(byte_count > 1, "{name} at {offset}");
+                    assert!(byte_count > 1, "{name} at {offset}: {check:?}");
                     assert!(
                         (!check.problems.is_empty() && (is_reported || store.get_open_report().is_damaged))
                             || (!is_flushed
@@ -272,6 +272,28 @@ fn descendants_of_a_lost_record_return_with_it_and_keep_their_arrival_numbers() 
             }
         }
     }
+}
+
+#[test]
+fn a_repair_reads_only_in_jobs_and_waits_for_an_unreadable_record() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 10, 20));
+    let mut store = Store::open(disk.clone(), StoreOptions::for_relay()).unwrap();
+    commit_one_by_one(&mut store, &feed);
+    corrupt_bytes(&disk, &feed.posts[5].id().0);
+    assert!(matches!(store.read_posts(&feed.id, 5..6, 1), Err(StoreError::Damaged { .. })));
+    let offset = find_offset(&disk, &feed.posts[9].signature().0);
+    disk.set_unreadable_range(SEGMENT, offset..offset + 1);
+    assert_eq!((store.run_until_idle().unwrap(), store.get_durable_count(&feed.id)), (vec![], 13));
+
+    disk.clear_read_errors();
+    let job = (0..100).find_map(|_| store.poll_job()).unwrap();
+    let result = job.run();
+    disk.set_unreadable_range(SEGMENT, 0..u64::MAX);
+    store.complete_job(result);
+    assert_eq!(store.poll_event(), Some(StoreEvent::Damaged { tangle: feed.id }));
+    disk.clear_read_errors();
+    ingest_posts(&mut store, feed.id, feed.get_posts(5..6));
+    assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
 }
 
 #[test]
