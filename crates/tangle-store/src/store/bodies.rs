@@ -67,6 +67,12 @@ impl Store {
         Ok(entries.map(|(index, id, (_, body))| MissingBody { index, id, digest: body.compute_digest() }).collect())
     }
 
+    /// Returns the index of the first entry that `list_missing_bodies` would list, without reading that entry.
+    pub fn find_newest_missing_body(&self, tangle: &TangleId, end_index: u32) -> Result<Option<u32>> {
+        let reader = self.may_lack_bodies(tangle).then(|| self.get_reader(tangle)).flatten();
+        Ok(reader.and_then(|reader| reader.scan_missing_indexes(end_index).next()).transpose()?)
+    }
+
     /// Counts what `list_missing_bodies` would list. It takes time in proportion to the count.
     pub fn count_missing_bodies(&self, tangle: &TangleId) -> Result<u32> {
         let Some(reader) = self.get_reader(tangle) else { return Ok(0) };
