@@ -27,10 +27,6 @@ use crate::output::Output;
 use crate::processes::create_harness;
 
 const CONVERGENCE_LIMIT: Duration = Duration::from_micros(CONVERGENCE_LIMIT_US);
-/// These find faults that are not fixed yet, so they run only when `--scenario` names them.
-const FAILING_SCENARIOS: &[ScenarioName] = &[ScenarioName::SharedInvites, ScenarioName::Quota];
-/// The promises that only those scenarios exercise.
-const UNREACHED_PROMISES: &[Promise] = &[Promise::JoinsAreAnswered, Promise::RemovalsPassQuotas];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -97,8 +93,7 @@ fn run_parts(args: &Args, outer_namespace: &Path, directory: &Path, output: Outp
     namespaces::enable_loopback(outer_namespace)?;
     let is_complete = args.scenarios.is_empty();
     let scenarios = if is_complete { ScenarioName::value_variants() } else { &args.scenarios };
-    let scenarios = scenarios.iter().filter(|scenario| !is_complete || !FAILING_SCENARIOS.contains(scenario));
-    let parts = is_complete.then_some(None).into_iter().chain(scenarios.copied().map(Some));
+    let parts = is_complete.then_some(None).into_iter().chain(scenarios.iter().copied().map(Some));
     let outcomes = setup::map_in_parallel(parts, |scenario| {
         let name = scenario.and_then(|scenario| scenario.to_possible_value());
         let name = name.map_or_else(|| "rounds".to_owned(), |name| name.get_name().to_owned());
@@ -126,7 +121,6 @@ fn run_parts(args: &Args, outer_namespace: &Path, directory: &Path, output: Outp
     }
     // A crash is an assertion only when it happens.
     let required = Promise::value_variants().iter().filter(|promise| is_complete && **promise != Promise::NoCrash);
-    let required = required.filter(|promise| !UNREACHED_PROMISES.contains(promise));
     report.print_and_conclude(&required.copied().collect::<Vec<_>>(), output)?;
     ensure!(failures.is_empty(), "{failures:?} did not finish");
     Ok(())
