@@ -45,6 +45,8 @@ impl StoreWriter {
             let copy = tempfile::tempdir_in("/dev/shm")?;
             tangle_store::create_private_directory(&directory)?;
             copy_files(&directory, copy.path())?;
+            // Larger caches spare the writer most reads.
+            let options = StoreOptions { max_graph_memory_bytes: 8 << 30, index_cache_bytes: 1 << 30, ..options };
             let mut store = open_store(copy.path(), options)?;
             for arrivals in receiver {
                 for (tangle, posts) in arrivals.iter() {
