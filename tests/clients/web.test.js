@@ -316,3 +316,36 @@ test("a removed member is told so, and errors are translated", async (context) =
   await page.getByText("名称不能为空").waitFor();
   checkNoFaults();
 });
+
+test("a request that is refused after a wait shows the reason until it is dismissed", async (context) => {
+  const { openPage, checkNoFaults } = await startBrowser(context);
+  const harness = new Harness(context);
+  const phone = await harness.startDevice("--name", "Wu Lin", "--network", await harness.startNetwork());
+  const laptop = await harness.startDevice("--link", (await phone.callApi("POST", "/devices/invites", {})).ticket);
+  const { id } = await phone.callApi("POST", "/feeds", { name: "Garden" });
+  const { ticket } = await phone.callApi("POST", `/feeds/${id}/invites`, {});
+  const admin = await openPage(laptop, DESKTOP);
+  await admin.getByRole("link", { name: "Garden" }).click();
+  await clickButton(admin, "Invite");
+  await admin.getByText("The code is on another device").waitFor();
+  await waitUntil("the invite is saved", async () => (await phone.callApi("GET", "/status")).unsaved_count === 0);
+  await phone.kill();
+  await laptop.callApi("PUT", "/network", { is_online: false });
+
+  const newcomer = await openPage(await harness.startDevice("--name", "赵敏"), CHINESE_PHONE);
+  await clickButton(newcomer, "加入");
+  await newcomer.getByLabel("邀请码").fill(ticket);
+  await clickButton(newcomer, "加入");
+  await newcomer.getByText("正在等待管理员").waitFor();
+  await clickButton(admin, "Withdraw");
+  await admin.getByText("The code is on another device").waitFor({ state: "detached" });
+  await laptop.callApi("PUT", "/network", { is_online: true });
+  const banner = newcomer.locator(".banner", { hasText: /Garden.*邀请已被撤回/ });
+  await banner.waitFor();
+  await newcomer.reload();
+  await banner.waitFor();
+  await takeScreenshot(newcomer, "refused-join");
+  await banner.getByRole("button").click();
+  await banner.waitFor({ state: "detached" });
+  checkNoFaults();
+});

@@ -10,7 +10,7 @@ const isChinese = (localStorage.getItem(LANGUAGE_KEY) ?? navigator.language).sta
 export const language = isChinese ? "zh-CN" : "en";
 export const messages = isChinese ? chinese : english;
 
-/** @param {import("./api.js").ApiError} error */
+/** @param {Pick<import("./api.js").ApiError, "causeCode" | "code" | "parameters" | "message">} error */
 export function translateError(error) {
   const translate = isChinese && (chineseErrors[error.causeCode] ?? chineseErrors[error.code]);
   return translate ? translate(error.parameters) : error.message;

@@ -1,12 +1,13 @@
-// The dialog that creates, shows and withdraws a feed's invites.
+// The dialog that creates, shows and withdraws a feed's invites, and the banners of requests to join.
 
-/** @import { Feed, Invite } from "./types.js" */
+/** @import { Feed, Invite, Join } from "./types.js" */
 import { callApi } from "./api.js";
 import { openForm, renderLiveSection, runAction } from "./dialog.js";
 import { html, renderButton, renderField } from "./dom.js";
-import { formatTime, messages } from "./i18n.js";
+import { formatTime, messages, translateError } from "./i18n.js";
 import { renderRoleOptions } from "./members.js";
 import { openTicket } from "./ticket.js";
+import { isolateText } from "./warnings.js";
 
 const SECONDS_PER_DAY = 24 * 3600;
 
@@ -22,7 +23,7 @@ export function openInvites(feed) {
       max_use_count: useCount.valueAsNumber,
       expires_in_s: lifetimeDays.valueAsNumber * SECONDS_PER_DAY,
     };
-    await showInvite(await callApi("POST", path, request));
+    await showInvite((await callApi("POST", path, request)).ticket);
   };
   /** @type {() => Promise<Invite[]>} */
   const listOpenInvites = async () => (await callApi("GET", path)).invites.filter(isOpen);
@@ -46,22 +47,46 @@ export function openInvites(feed) {
 
 /** @param {Invite} invite */
 function isOpen(invite) {
-  return !invite.is_withdrawn && invite.use_count < invite.max_use_count && invite.expires_at > Date.now();
+  return invite.state === "open";
 }
 
-/** @param {Invite} invite */
-function showInvite(invite) {
-  return openTicket(messages.inviteCode, messages.inviteInstructions, invite.ticket);
+/** @param {string} ticket */
+function showInvite(ticket) {
+  return openTicket(messages.inviteCode, messages.inviteInstructions, ticket);
 }
 
 /** @type {(path: string, invite: Invite) => HTMLElement} */
 function renderInvite(path, invite) {
+  const { ticket } = invite;
   const summary = messages.inviteSummary(invite.use_count, invite.max_use_count, formatTime(invite.expires_at));
   return html(
     "div",
     { class: "row entry" },
     html("div", { class: "grow" }, messages.levels[invite.role], html("p", { class: "muted" }, summary)),
-    renderButton(messages.show, () => runAction(() => showInvite(invite))),
+    ticket
+      ? renderButton(messages.show, () => runAction(() => showInvite(ticket)))
+      : html("span", { class: "muted" }, messages.inviteOfOtherDevice),
     renderButton(messages.withdraw, () => runAction(() => callApi("DELETE", `${path}/${invite.id}`)), "danger"),
+  );
+}
+
+/** @param {Join} join It is pending or refused. */
+export function renderJoinBanner(join) {
+  const name = isolateText(join.feed_name);
+  if (join.state === "pending") {
+    const text = join.relay_error ? messages.joinUnreachable(name, join.relay_error) : messages.joinPending(name);
+    return html("p", { class: "banner" }, text);
+  }
+  const reason = translateError({
+    causeCode: join.cause ?? "",
+    code: "conflict",
+    parameters: {},
+    message: join.detail ?? "",
+  });
+  return html(
+    "div",
+    { class: "banner row" },
+    html("span", { class: "grow" }, messages.joinRefused(name, reason)),
+    renderButton(messages.close, () => runAction(() => callApi("DELETE", `/joins/${join.feed}`))),
   );
 }

@@ -6,6 +6,7 @@ import { describeError } from "./dialog.js";
 import { html, renderIfChanged, setChildren } from "./dom.js";
 import { FeedPane } from "./feed.js";
 import { formatTime, language, messages } from "./i18n.js";
+import { renderJoinBanner } from "./invites.js";
 import { refreshers, requestRefresh, setRefreshOutcomeHandler } from "./refresh.js";
 import { renderSidebar, sidebar } from "./sidebar.js";
 import { renderAccessWarning } from "./warnings.js";
@@ -35,13 +36,14 @@ async function refreshPage() {
     setChildren(main, pane?.elements ?? [emptyNotice]);
     document.body.classList.toggle("has-feed", Boolean(feed));
   }
-  const warnings = listWarnings(
-    status,
-    feed,
-    feed?.role === null ? joins.findLast((join) => join.feed === feed.id) : undefined,
+  const warnings = listWarnings(status, feed);
+  // A refusal removes its feed from the list, so it is shown whichever feed is selected.
+  const shownJoins = joins.filter(
+    (join) => join.state === "refused" || (join.state === "pending" && join.feed === feed?.id),
   );
-  renderIfChanged(statusBanners, [warnings, status.access_warnings], () => [
+  renderIfChanged(statusBanners, [warnings, shownJoins, status.access_warnings], () => [
     ...warnings.map((warning) => html("p", { class: "banner" }, warning)),
+    ...shownJoins.map(renderJoinBanner),
     ...status.access_warnings.map((warning) => renderAccessWarning(warning, status, feeds)),
   ]);
   if (feed && (await pane?.refresh(feed, status))) feed.unread_count = 0;
@@ -50,16 +52,14 @@ async function refreshPage() {
   document.title = unreadCount > 0 ? `(${unreadCount}) tangle` : "tangle";
 }
 
-/** @type {(status: Status, feed: Feed | undefined, join: Join | undefined) => string[]} */
-function listWarnings(status, feed, join) {
+/** @type {(status: Status, feed: Feed | undefined) => string[]} */
+function listWarnings(status, feed) {
   const problem = status.delivery_problem;
   return [
     status.is_revoked && messages.deviceRevoked,
     feed?.is_removed && messages.removedFromFeed,
     problem &&
       messages.deliveryProblem(formatTime(problem.since), messages.problemCauses[problem.code] ?? problem.detail),
-    join?.state === "pending" && messages.joinPending(join.feed_name),
-    join?.state === "refused" && `${messages.joinRefused}: ${join.detail}`,
   ].flatMap((warning) => warning || []);
 }
 

@@ -46,8 +46,13 @@ export const english = {
   joinFeed: "Join a feed",
   inviteCode: "Invite code",
   /** @type {(feed: string) => string} */
-  joinPending: (feed) => `Waiting for the inviter's device to let you into ${feed}.`,
-  joinRefused: "The invite was refused",
+  joinPending: (feed) => `Waiting for an admin's device to let you into ${feed}.`,
+  /** @type {(feed: string, error: string) => string} */
+  joinUnreachable: (feed, error) =>
+    `The request to join ${feed} waits, because no relay is reachable (${error}). ` +
+    "If you are online, the invite's relays may have been replaced: ask for a new invite.",
+  /** @type {(feed: string, reason: string) => string} */
+  joinRefused: (feed, reason) => `Could not join ${feed}: ${reason}`,
   unnamedFeed: "Not received yet",
   selectFeed: "Select a feed.",
   noPosts: "No posts yet.",
@@ -102,7 +107,7 @@ export const english = {
   roleOf: (name) => `Role of ${name}`,
   /** @type {(name: string) => string} */
   removeWarning: (name) => `${name} will lose access. Their posts stay.`,
-  leaveWarning: "You give up your role, and need a new invite to return.",
+  leaveWarning: "You give up your role, and need an invite to return.",
   lapsedMembers: "Lost their role through a revoked device or admin",
   restore: "Restore",
   review: "Review",
@@ -136,6 +141,7 @@ export const english = {
   createInvite: "Create an invite",
   useCount: "Uses",
   lifetimeDays: "Days valid",
+  inviteOfOtherDevice: "The code is on another device",
   openInvites: "Open invites",
   show: "Show",
   withdraw: "Withdraw",

@@ -73,12 +73,12 @@ export interface LapsedMember extends Member {
 
 export interface Invite {
   id: string;
-  ticket: string;
+  ticket: string | null;
   role: Role;
   use_count: number;
   max_use_count: number;
   expires_at: number;
-  is_withdrawn: boolean;
+  state: "open" | "expired" | "used_up" | "issuer_revoked" | "withdrawn";
 }
 
 export interface Join {
@@ -86,6 +86,8 @@ export interface Join {
   feed_name: string;
   state: "pending" | "joined" | "refused";
   detail: string | null;
+  cause: string | null;
+  relay_error: string | null;
 }
 
 export interface DeviceKey {

@@ -35,6 +35,6 @@ export function renderAccessWarning(warning, status, feeds) {
 }
 
 /** @param {string} text Its bidirectional controls cannot reorder the sentence around it. */
-function isolateText(text) {
+export function isolateText(text) {
   return `\u2068${text}\u2069`;
 }

@@ -13,6 +13,7 @@ mod device_disk;
 mod device_faults;
 mod fleet;
 mod formats;
+mod invites;
 mod local_network;
 mod main_job;
 mod modified_client;

@@ -67,7 +67,11 @@ pub(super) fn get_standby_delay(record: &InviteRecord, key: &PublicKey) -> Durat
     if record.issuer_key == *key {
         return Duration::ZERO;
     }
-    let rank = record.recipients.range(..truncate_bytes(&key.0)).count() as u32;
+    let rank = record
+        .recipients
+        .range(..truncate_bytes(&key.0))
+        .filter(|prefix| !record.issuer_key.0.starts_with(*prefix))
+        .count() as u32;
     FIRST_STANDBY_DELAY + STANDBY_STEP.min(MAX_STANDBY_SPAN / record.recipients.len().max(1) as u32) * rank
 }
 

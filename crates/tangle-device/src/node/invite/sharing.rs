@@ -93,8 +93,9 @@ fn share_invite_keys(
 ) -> Result<()> {
     let Some(record) = ledger.get_record(&id) else { return Ok(()) };
     let Some(keys) = &record.keys else { return link_own_key(context, now, record.feed) };
+    // The issuing device gets an envelope too, in case it is restored from an older backup.
     let envelopes: Vec<_> = (admin_keys.iter())
-        .filter(|key| **key != record.issuer_key && !record.recipients.contains(&truncate_bytes(&key.0)))
+        .filter(|key| !record.recipients.contains(&truncate_bytes(&key.0)))
         .filter_map(|key| Some((truncate_bytes(&key.0), keys.seal_envelope(key)?)))
         .collect();
     if record.post.is_none() {

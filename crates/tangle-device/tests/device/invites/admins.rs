@@ -151,3 +151,24 @@ fn two_offline_admins_that_both_admit_the_last_use_keep_both_members() {
         assert_eq!(world.get_node(admin).list_members(feed).unwrap().len(), 4);
     }
 }
+
+#[test]
+fn an_issuer_that_is_restored_from_before_its_invite_answers_it() {
+    let (mut world, phone, feed) = start_feed();
+    let key = SecretKey::from_bytes(world.draw_seed());
+    let grant = world.call(phone, |node, now| node.provision_device(now, &key, KeyLevel::Standard)).unwrap();
+    world.wait_until_settled(phone);
+    world.set_online(phone, false);
+    let start_laptop = |world: &mut World| {
+        let host = world.add_device(key.clone(), |now, store, options| {
+            DeviceNode::create_linked(now, store, key.clone(), grant.clone(), options).unwrap()
+        });
+        world.network.run_for(TIMEOUT);
+        host
+    };
+    let laptop = start_laptop(&mut world);
+    let ticket = issue_invite(&mut world, laptop, feed, 1);
+    world.network.stop_node(laptop, Stop::PowerLoss);
+    start_laptop(&mut world);
+    assert_eq!(add_newcomer(&mut world, &ticket).1, JOINED);
+}

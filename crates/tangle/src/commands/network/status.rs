@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 use tangle_relay::limits::QUORUM_COUNT;
 use tangle_relay::operator::{NetworkDirectory, NetworkStatus, OperatorError, RelayReport};
-use tangle_relay::{RelayStatus, SlowResource};
+use tangle_relay::{RelayStatus, SlowResource, is_clock_wrong};
 
 use super::POLL_INTERVAL;
 use crate::context::Context;
@@ -84,6 +84,11 @@ fn describe_state(status: &RelayStatus, is_draining: bool) -> String {
         SlowResource::Cpu => "short of CPU time".to_owned(),
         SlowResource::Disk => "slow disk".to_owned(),
     }));
+    if let Some(offset_ms) = status.clock_offset_ms.filter(|&offset_ms| is_clock_wrong(offset_ms)) {
+        let offset = humantime::format_duration(Duration::from_secs((offset_ms.unsigned_abs() + 500) / 1000));
+        let direction = if offset_ms > 0 { "ahead of" } else { "behind" };
+        parts.push(format!("its clock is {offset} {direction} the others: turn on time synchronization"));
+    }
     parts.extend(status.reached_limits.iter().map(|name| format!("at its limit {name}")));
     parts.join("; ")
 }
@@ -111,5 +116,22 @@ fn describe_verdict(status: &NetworkStatus) -> &'static str {
         (false, true) => {
             "Feeds are not current until the unreachable relays answer. If those have never run, use `tangle network bootstrap`."
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_state_names_a_wrong_clock() {
+        let describe_clock = |offset_ms| {
+            let status =
+                RelayStatus { is_store_complete: true, clock_offset_ms: Some(offset_ms), ..Default::default() };
+            describe_state(&status, false)
+        };
+        assert_eq!(describe_clock(900), "ready");
+        assert!(describe_clock(2_591_999_980).contains("its clock is 30days ahead of the others"));
+        assert!(describe_clock(-60_000).contains("its clock is 1m behind the others"));
     }
 }
