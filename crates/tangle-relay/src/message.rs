@@ -42,6 +42,8 @@ pub(crate) enum RelayMessage {
     /// From the operator: the network is new, so the relays that are unreachable have no posts.
     Bootstrap,
     Mailbox(MailboxRepair),
+    /// The sender shuts down with its store intact.
+    Stopping,
     Probe,
     ProbeAnswer {
         /// The median of the sender's round trips to the other relays.

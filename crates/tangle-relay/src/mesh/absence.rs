@@ -25,6 +25,7 @@ pub(super) struct Absence {
     /// The sum of the ended absences since `period_start_time`.
     earlier_duration: Duration,
     period_start_time: Duration,
+    expected_return_time: Duration,
 }
 
 impl Absence {
@@ -37,6 +38,11 @@ impl Absence {
         (self.start_time, self.period_start_time) = (Some(now + STARTUP_COPY_DELAY), now);
     }
 
+    /// Gives a relay that shuts down cleanly the time for a restart.
+    pub fn expect_restart(&mut self, now: Duration) {
+        self.expected_return_time = now + STARTUP_COPY_DELAY;
+    }
+
     pub fn end(&mut self, now: Duration) {
         self.earlier_duration += self.start_time.take().map_or(Duration::ZERO, |time| now.saturating_sub(time));
         self.stage = AbsenceStage::None;
@@ -47,7 +53,7 @@ impl Absence {
         if self.start_time.is_none() && now >= self.period_start_time + ABSENCE_PERIOD {
             (self.earlier_duration, self.period_start_time) = (Duration::ZERO, now);
         }
-        let start_time = *self.start_time.get_or_insert(now);
+        let start_time = *self.start_time.get_or_insert(now.max(self.expected_return_time));
         let long_delay = substitute_delay.saturating_sub(self.earlier_duration).max(SMALL_COPY_DELAY);
         let stages = [
             (AbsenceStage::Brief, SINGLE_COPY_DELAY),

@@ -285,6 +285,14 @@ impl Mesh {
         if self.is_available(relay) { AbsenceStage::None } else { self.get_peer(relay).absence.stage }
     }
 
+    pub fn announce_shutdown(&self, io: &mut dyn Io) {
+        self.send_to_all(io, &RelayMessage::Stopping);
+    }
+
+    pub fn expect_restart(&mut self, now: Duration, relay: RelayId) {
+        self.peers[relay.to_index()].absence.expect_restart(now);
+    }
+
     /// Lists the absent relays, each with whether its absence is long.
     pub fn list_absences(&self) -> Vec<(PublicKey, bool)> {
         let relays = self.list_peers().filter(|&relay| self.get_absence(relay) != AbsenceStage::None);

@@ -161,6 +161,7 @@ impl Roles {
             RelayMessage::Repair(message) => self.replication.handle_message(context, relay, message),
             RelayMessage::Clock { unix_ms } => self.clock.record_reading(context, relay, unix_ms),
             RelayMessage::Mailbox(message) => self.home.handle_mailbox_repair(context, relay, message),
+            RelayMessage::Stopping => context.mesh.expect_restart(context.now.monotonic, relay),
             RelayMessage::Probe => {
                 context.send_to_relay(relay, &context.mesh.create_probe_answer(context.now.monotonic))
             }

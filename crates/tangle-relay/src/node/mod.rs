@@ -166,6 +166,11 @@ impl RelayNode {
         self.run_roles(now, io, |roles, context| roles.replication.bootstrap_disk(context));
     }
 
+    /// Tells the other relays to wait for a restart before they copy anything.
+    pub fn announce_shutdown(&self, io: &mut dyn Io) {
+        self.mesh.announce_shutdown(io);
+    }
+
     pub fn into_store(mut self) -> Store {
         self.roles.replication.save_progress_reports(self.engine.get_store_mut());
         self.engine.into_store()

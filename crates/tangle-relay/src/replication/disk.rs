@@ -31,7 +31,7 @@ pub(super) struct LocalClaim {
     pub claim: StoreClaim<Coverage>,
     /// The tangles that lost posts to a damaged record, until they are current again. Nothing is claimed meanwhile.
     damaged_tangles: BTreeSet<TangleId>,
-    /// Whether the claim has grown since the last tick.
+    /// Whether the claim has grown since it was last announced.
     has_grown: bool,
 }
 
@@ -79,7 +79,8 @@ impl LocalClaim {
 
     pub fn announce_claim(&mut self, context: &mut Context) {
         let mesh = &*context.mesh;
-        if std::mem::take(&mut self.has_grown) && mesh.list_peers().any(|relay| mesh.get_connection(relay).is_none()) {
+        if self.has_grown && mesh.list_peers().any(|relay| mesh.get_connection(relay).is_none()) {
+            self.has_grown = false;
             let message =
                 RepairMessage::Claim { roster_version: mesh.get_roster_version(), claim: self.encode_claim(mesh) };
             mesh.list_other_relays().for_each(|relay| context.send_repair_message(relay, message.clone()));

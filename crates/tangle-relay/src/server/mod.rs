@@ -119,6 +119,13 @@ impl RelayServer {
         if let Some((_, task)) = self.metrics {
             task.abort();
         }
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        // A stopped node drops the sender too.
+        let _ = self.node.get_handle().submit(move |node, _, io| {
+            node.announce_shutdown(io);
+            drop(sender);
+        });
+        let _ = receiver.recv();
         Ok(self.node.shutdown()?.into_store().close()?)
     }
 }

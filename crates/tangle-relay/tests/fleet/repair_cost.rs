@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tangle_core::TangleId;
+use tangle_relay::RelayNode;
 use tangle_virtual::HostId;
 
 use crate::fleet::{Fleet, get_tangle};
@@ -65,6 +66,19 @@ fn a_tangle_with_a_single_copy_does_not_wait() {
     ranked[..2].iter().for_each(|&home| fleet.kill_relay(home));
     fleet.network.run_for(Duration::from_secs(2));
     assert_eq!(count_copies(&mut fleet, ranked[2..].iter().copied(), &feeds[0]), 3);
+}
+
+#[test]
+fn a_clean_restart_copies_no_idle_tangle_even_while_another_home_is_absent() {
+    let (mut fleet, _, feeds) = start_with_large_feeds();
+    let ranked = fleet.rank_relays(&feeds[0]);
+    fleet.kill_relay(ranked[0]);
+    fleet.network.call_node(fleet.hosts[ranked[1]], |node: &mut RelayNode, _, io| node.announce_shutdown(io));
+    fleet.network.run_for(Duration::from_millis(50));
+    fleet.kill_relay(ranked[1]);
+    fleet.network.run_for(Duration::from_secs(8));
+    assert_eq!(count_copies(&mut fleet, ranked[2..].iter().copied(), &feeds[0]), 1);
+    fleet.wait_until(|fleet| count_copies(fleet, ranked[2..].iter().copied(), &feeds[0]) == 3);
 }
 
 #[test]
