@@ -72,6 +72,10 @@ impl Io for LoopbackIo<'_> {
         self.driver.close(connection);
     }
 
+    fn reset(&mut self, connection: ConnectionId) {
+        self.driver.reset(connection);
+    }
+
     fn spawn_job(&mut self, job: Job) {
         self.driver.spawn_job(job);
     }

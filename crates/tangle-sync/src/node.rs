@@ -114,6 +114,11 @@ pub trait Io {
     /// Closes the connection after one attempt to write its queue. No further event names it.
     fn close(&mut self, connection: ConnectionId);
 
+    /// Like [`Io::close`], but discards what the peer has not received, so that it learns of the end at once.
+    fn reset(&mut self, connection: ConnectionId) {
+        self.close(connection);
+    }
+
     /// Runs `job` off the node's thread and reports it with [`Event::JobDone`]. Jobs may finish in any order.
     fn spawn_job(&mut self, job: Job);
 }

@@ -378,6 +378,10 @@ impl Io for HostIo<'_> {
         self.transport.close_connection(connection);
     }
 
+    fn reset(&mut self, connection: ConnectionId) {
+        self.transport.reset_connection(connection);
+    }
+
     fn spawn_job(&mut self, job: Job) {
         *self.job_count += 1;
         let time = self.transport.schedule.get_now() + self.transport.draw_job_delay(job.lane());

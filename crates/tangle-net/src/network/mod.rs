@@ -231,6 +231,14 @@ impl Io for Network {
         }
     }
 
+    fn reset(&mut self, id: ConnectionId) {
+        self.events.retain(|event| get_event_connection(event) != Some(id));
+        if let Some(socket) = self.connections.get(&id).and_then(|connection| connection.socket.as_ref()) {
+            let _ = socket2::SockRef::from(socket).set_linger(Some(Duration::ZERO));
+        }
+        self.remove_connection(id);
+    }
+
     fn spawn_job(&mut self, job: Job) {
         self.events.extend(self.jobs.spawn_job(job).map(Event::JobDone));
     }

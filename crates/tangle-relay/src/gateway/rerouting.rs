@@ -8,6 +8,7 @@ use super::Gateway;
 use crate::context::Context;
 use crate::limits::MIN_SLOW_HOLD_TIME;
 use crate::placement::RelayId;
+use crate::slowness::SlowResource;
 
 /// What has changed since the last rerouting.
 #[derive(Default)]
@@ -54,7 +55,15 @@ impl Gateway {
     /// Sends all devices to other relays when this one becomes slow.
     pub(super) fn update_shedding(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.is_shedding, context.mesh.should_shed_devices()) && self.is_shedding {
-            self.list_sessions().into_iter().for_each(|connection| self.shed_session(context, connection));
+            let is_network_slow = context.mesh.get_health(RelayId::LOCAL).slow_resource == Some(SlowResource::Network);
+            for connection in self.list_sessions() {
+                self.shed_session(context, connection);
+                // The request to leave would wait for seconds behind queued or lost posts.
+                if is_network_slow {
+                    context.io.reset(connection);
+                    self.close_session(context, connection);
+                }
+            }
         }
     }
 

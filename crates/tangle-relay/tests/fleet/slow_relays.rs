@@ -50,9 +50,6 @@ struct Workload {
     /// Each author stays online, writes one feed, and follows half of them.
     authors: Vec<(HostId, TangleId)>,
     reconnectors: Vec<HostId>,
-    /// The percentiles leave out this much of each phase.
-    detection_time: Duration,
-    max_latency: Duration,
     period_count: usize,
     expectations: BTreeMap<HostId, Vec<(Duration, Expectation)>>,
     /// The start time and the latency of each met expectation, by its name.
@@ -78,16 +75,7 @@ impl Workload {
         }
         let reconnectors = (0..RECONNECTOR_COUNT).map(|index| fleet.start_follower(&list_feeds(index))).collect();
         fleet.network.run_for(Duration::from_secs(15));
-        Self {
-            fleet,
-            authors,
-            reconnectors,
-            detection_time: DETECTION_TIME,
-            max_latency: MAX_LATENCY,
-            period_count: 0,
-            expectations: BTreeMap::new(),
-            samples: BTreeMap::new(),
-        }
+        Self { fleet, authors, reconnectors, period_count: 0, expectations: BTreeMap::new(), samples: BTreeMap::new() }
     }
 
     fn add_expectation(&mut self, device: HostId, expectation: Expectation) {
@@ -142,7 +130,7 @@ impl Workload {
         let (mut percentiles, mut max_latency) = (Percentiles::new(), Duration::ZERO);
         for (name, samples) in std::mem::take(&mut self.samples) {
             let max = samples.iter().map(|sample| sample.1).max().unwrap();
-            let detected = samples.iter().filter(|sample| sample.0 >= start_time + self.detection_time);
+            let detected = samples.iter().filter(|sample| sample.0 >= start_time + DETECTION_TIME);
             let mut latencies: Vec<_> = detected.map(|sample| sample.1).collect();
             latencies.sort_unstable();
             let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
@@ -152,16 +140,13 @@ impl Workload {
             max_latency = max_latency.max(max);
         }
         let unmet_count = self.expectations.values().flatten().count();
-        assert!(unmet_count == 0 && max_latency <= self.max_latency, "{unmet_count} are unmet; max is {max_latency:?}");
+        assert!(unmet_count == 0 && max_latency <= MAX_LATENCY, "{unmet_count} are unmet; max is {max_latency:?}");
         percentiles
     }
 }
 
 fn check_fault(degrade_host: impl FnOnce(&mut Network, HostId)) {
-    check_workload(Workload::start(), degrade_host);
-}
-
-fn check_workload(mut workload: Workload, degrade_host: impl FnOnce(&mut Network, HostId)) {
+    let mut workload = Workload::start();
     let healthy = workload.run_phase("healthy", Duration::from_secs(6));
     degrade_host(&mut workload.fleet.network, workload.fleet.hosts[0]);
     for (name, p99) in workload.run_phase("degraded", Duration::from_secs(25)) {
@@ -184,14 +169,9 @@ fn a_packet_loss_of_20_percent() {
     check_fault(|network, host| network.set_packet_loss(host, 0.2));
 }
 
-/// The relay has 2.5 times that to send, and its request to leave waits behind what it has queued for each device. So
-/// this fault takes longer to end than the others.
 #[test]
-fn a_bandwidth_of_one_megabit_ends_within_5_s() {
-    let [detection_time, max_latency] = [Duration::from_secs(5); 2];
-    check_workload(Workload { detection_time, max_latency, ..Workload::start() }, |network, host| {
-        network.set_bandwidth(host, 125_000)
-    });
+fn a_bandwidth_of_one_megabit() {
+    check_fault(|network, host| network.set_bandwidth(host, 125_000));
 }
 
 #[test]

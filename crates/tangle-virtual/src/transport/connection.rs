@@ -135,6 +135,16 @@ impl Transport {
         }
     }
 
+    pub fn reset_connection(&mut self, id: ConnectionId) {
+        if self.endpoints.contains_key(&id)
+            && let Some(peer) = self.endpoints.get_mut(&get_peer_id(id))
+        {
+            peer.inbox.retain(|(_, packet)| !matches!(packet, Packet::Frame(_)));
+            (peer.inbox_bytes, peer.is_receive_scheduled) = (0, false);
+        }
+        self.close_connection(id);
+    }
+
     /// Ends the connections of a stopped node. A random suffix of what it had sent is lost.
     pub(super) fn reset_connections(&mut self, host: HostId) {
         let ids: Vec<_> =

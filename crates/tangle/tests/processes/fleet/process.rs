@@ -61,7 +61,7 @@ fn a_reload_names_the_settings_that_need_a_restart_and_the_status_names_a_reache
 }
 
 #[test]
-fn a_copy_of_a_relay_disturbs_no_connection_and_fails_the_status() -> Result<()> {
+fn a_copy_of_a_relay_leaves_the_connections_stable_and_fails_the_status() -> Result<()> {
     let mut scenario = Scenario::start(3)?;
     let original = &scenario.fleet.network.relays[0];
     let mut copy = scenario.fleet.harness.create_relay(&original.address, &original.config_path);
@@ -75,7 +75,8 @@ fn a_copy_of_a_relay_disturbs_no_connection_and_fails_the_status() -> Result<()>
             && output.stderr.contains(&expected)
             && start_time.elapsed() > Duration::from_secs(3))
     })?;
-    assert_eq!(scenario.sum_metric("lost_links_total")?, lost_count);
+    // Each of the two others may disconnect once, to learn which process is at the address. Both ends count that.
+    assert!(scenario.sum_metric("lost_links_total")? <= lost_count + 4);
 
     // If the copy has connected first, the relay at the roster's address still takes over.
     scenario.fleet.network.relays.iter_mut().for_each(|relay| relay.process.kill());
