@@ -111,6 +111,7 @@ impl From<tangle_device::Status> for Status {
             is_relay_expected: status.is_relay_expected,
             relay_address: status.relay_address,
             relay_refusal: status.relay_refusal,
+            is_background: status.is_background,
             local_peer_count: status.local_peer_count as u64,
             personal_feed: status.personal_feed.map(|id| id.to_string()),
             is_current: status.is_current,

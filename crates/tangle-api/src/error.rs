@@ -34,6 +34,14 @@ impl ApiError {
         Self::new(StatusCode::FORBIDDEN, "forbidden", detail)
     }
 
+    pub fn conflict(detail: impl ToString) -> Self {
+        Self::new(StatusCode::CONFLICT, "conflict", detail)
+    }
+
+    pub fn timed_out(detail: impl ToString) -> Self {
+        Self::new(StatusCode::GATEWAY_TIMEOUT, "timed_out", detail)
+    }
+
     pub fn too_large(detail: impl ToString) -> Self {
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail)
     }
@@ -50,10 +58,10 @@ impl From<Error> for ApiError {
             ErrorKind::Forbidden => Self::forbidden(&error),
             ErrorKind::TooLarge => Self::too_large(&error),
             ErrorKind::NotFound => Self::new(StatusCode::NOT_FOUND, "not_found", &error),
-            ErrorKind::Conflict => Self::new(StatusCode::CONFLICT, "conflict", &error),
+            ErrorKind::Conflict => Self::conflict(&error),
             ErrorKind::RateLimited => Self::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", &error),
             ErrorKind::Unavailable => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", &error),
-            ErrorKind::TimedOut => Self::new(StatusCode::GATEWAY_TIMEOUT, "timed_out", &error),
+            ErrorKind::TimedOut => Self::timed_out(&error),
             ErrorKind::Storage => {
                 tracing::error!(%error, "a request failed on the data directory");
                 Self::new(StatusCode::INTERNAL_SERVER_ERROR, "storage_failed", &error).with_hint("run `tangle doctor`")
@@ -83,5 +91,19 @@ impl IntoResponse for ApiError {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         response
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_cause_is_unique_and_has_a_translation() {
+        let (translations, causes) = (include_str!("../web/js/errors-zh.js"), Error::list_causes());
+        let is_faulty = |cause: &&&str| {
+            causes.iter().filter(|other| other == cause).count() > 1 || !translations.contains(&format!("\n  {cause}:"))
+        };
+        assert_eq!(Vec::from_iter(causes.iter().filter(is_faulty)), Vec::<&&str>::new());
     }
 }

@@ -8,6 +8,7 @@ use tangle_core::{
     encode_posts, encode_ticket, verify_posts,
 };
 
+use crate::error::ContactError;
 use crate::limits::MAX_PRESENTED_IDENTITY_POSTS;
 use crate::{Error, Result};
 
@@ -38,13 +39,12 @@ impl Contact {
 
     /// Returns the posts of an excerpt, root first. Those of its key proof may lack ancestors.
     pub(crate) fn decode_excerpt(encoded_log: Bytes) -> Result<Vec<VerifiedPost>> {
-        let create_error = |cause: &str| Error::InvalidInput(format!("the identity log {cause}"));
+        let create_error = |detail: &str| Error::from(ContactError::InvalidLog { detail: detail.to_owned() });
         let posts = decode_posts(encoded_log).map_err(|error| create_error(&format!("is malformed: {error}")))?;
         if posts.len() > MAX_PRESENTED_IDENTITY_POSTS {
-            let post_count = posts.len();
-            return Err(Error::TooLarge(format!(
-                "the identity log has {post_count} posts; the limit is {MAX_PRESENTED_IDENTITY_POSTS}"
-            )));
+            return Err(
+                ContactError::LogTooLong { post_count: posts.len(), limit: MAX_PRESENTED_IDENTITY_POSTS }.into()
+            );
         }
         let root = posts.first().filter(|post| post.kind().is_root() && post.kind().is_in_identity_log());
         root.ok_or_else(|| create_error("does not start with an `identity_root`"))?;
@@ -63,9 +63,7 @@ impl FromStr for Contact {
         if Self::is_ticket(text) {
             return Self::from_encoded_log(decode_ticket(CONTACT_PREFIX, text)?);
         }
-        let identity = text.parse().map_err(|error| {
-            Error::InvalidInput(format!("expected an identity ID or a ticket that starts with `contact-`: {error}"))
-        })?;
+        let identity = text.parse().map_err(|error| ContactError::InvalidText { detail: format!("{error}") })?;
         Ok(Self { identity, posts: Vec::new() })
     }
 }

@@ -54,6 +54,8 @@ pub struct Status {
     pub is_revoked: bool,
     /// Whether relay connections are switched on.
     pub is_online: bool,
+    /// Whether the device lets its radio sleep.
+    pub is_background: bool,
     /// Whether a relay has answered on the present connection.
     pub is_connected: bool,
     /// Whether the device is connected to a relay, or is connecting and has not yet found them unreachable.

@@ -118,6 +118,14 @@ pub const GATEWAY_SILENCE: Duration = Duration::from_millis(2100);
 /// The failure detection of a gateway towards its devices.
 pub const GATEWAY_KEEPALIVE: Keepalive =
     Keepalive { interval: Duration::from_millis(1500), timeout: Duration::from_secs(30) };
+/// The same three for a device in the background. With their acknowledgements, the heartbeats are 93 packets an hour.
+pub const BACKGROUND_DEVICE_KEEPALIVE: Keepalive =
+    Keepalive { interval: Duration::from_secs(300), timeout: Duration::from_secs(115) };
+pub const BACKGROUND_GATEWAY_SILENCE: Duration = Duration::from_secs(110);
+pub const BACKGROUND_GATEWAY_KEEPALIVE: Keepalive =
+    Keepalive { interval: Duration::from_secs(105), timeout: Duration::from_secs(630) };
+/// The least time between two deliveries of live posts to a device in the background.
+pub const BACKGROUND_DELIVERY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A reconciliation message may have this size, plus [`MAX_RECONCILE_BYTES_PER_POST`] for each post of its receiver.
 pub const MAX_RECONCILE_BASE_BYTES: usize = 64 << 10;

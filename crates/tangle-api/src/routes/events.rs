@@ -5,7 +5,6 @@ use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, stream};
-use tangle_device::Error;
 use tangle_device::view::{EventKind, PostEvent, PostStream};
 
 use crate::caller::Caller;
@@ -65,7 +64,7 @@ async fn resolve_cursor(caller: &Caller, cursor: &str) -> ApiResult<u64> {
     if !caller.device.call(move |node, _| Ok(node.get_store().is_known_sequence(sequence)?)).await? {
         let detail =
             format!("after is {sequence}, which this device never issued; its last event ID is {last_sequence}");
-        return Err(ApiError::from(Error::Conflict(detail))
+        return Err(ApiError::conflict(detail)
             .with_hint("the ID is from another device or from before a restore; start again from 0"));
     }
     Ok(sequence)

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::http::HeaderMap;
 use tangle_core::{PostId, TangleId};
 use tangle_device::view::{PageCursor, PostChange, encode_message};
-use tangle_device::{DeviceNode, Error, PublishRequest};
+use tangle_device::{DeviceNode, PublishRequest};
 
 use crate::caller::Caller;
 use crate::convert::{convert_all, format_ids};
@@ -167,7 +167,7 @@ async fn publish_posts(
         let timeout = query.timeout_s.map_or(DEFAULT_SAVE_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
         if !caller.device.wait_until_saved(feed, id, timeout).await? {
             let detail = format!("post {id} is on this device, but lacks two receipts after {} s", timeout.as_secs());
-            return Err(ApiError::from(Error::TimedOut(detail))
+            return Err(ApiError::timed_out(detail)
                 .with_hint("the device keeps sending it, so do not post it again; `tangle status` names the cause"));
         }
     }

@@ -48,6 +48,9 @@ pub async fn set_network(caller: Caller, JsonBody(request): JsonBody<NetworkRequ
     if let Some(ticket) = request.ticket {
         caller.device.set_network(ticket.parse::<NetworkTicket>().map_err(ApiError::invalid_input)?).await?;
     }
+    if let Some(is_background) = request.is_background {
+        caller.device.set_background(is_background).await?;
+    }
     caller.device.set_online(request.is_online).await?;
     get_status(caller, Query(StatusQuery::default())).await
 }

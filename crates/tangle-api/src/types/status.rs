@@ -45,6 +45,7 @@ pub struct Status {
     pub relay_address: Option<String>,
     /// Why the relays decline to serve this device, if they do.
     pub relay_refusal: Option<String>,
+    pub is_background: bool,
     /// The number of connected devices on the local network.
     pub local_peer_count: u64,
     pub personal_feed: Option<String>,
@@ -82,6 +83,10 @@ pub struct DeliveryProblem {
 #[serde(deny_unknown_fields)]
 pub struct NetworkRequest {
     pub is_online: bool,
+    /// Lets the radio sleep: live posts arrive at most every 5 s, and a dead relay is noticed within 120 s. It is
+    /// false after a start, and stays as it is if absent.
+    #[serde(default)]
+    pub is_background: Option<bool>,
     /// A network ticket, for a device that was initialized without one.
     #[serde(default)]
     pub ticket: Option<String>,

@@ -42,7 +42,22 @@ export const chineseErrors = {
   post_unauthorized: () => "你的角色或此设备的级别不允许此操作。请联系管理员，或换一台设备。",
   unknown_subject: () => "此成员或设备不存在，或已被移除。请刷新列表。",
   malformed_post: () => "请求的内容无效。请刷新页面后重试。",
+  // Categories, for the errors without a finer cause
+  invalid_input: () => "输入无效。请检查后重试。",
+  forbidden: () => "你没有此权限。请联系管理员。",
+  not_found: () => "找不到所需的内容。请刷新页面。",
+  conflict: () => "状态已改变。请刷新页面后重试。",
+  too_large: () => "内容超出了限制。请缩短后重试。",
+  timed_out: () => "等待超时。请检查网络连接。",
+  shut_down: () => "设备已停止运行。请重新启动它。",
+  // Contacts
+  invalid_contact: () => "这不是有效的身份 ID 或联系码。请完整复制后重试。",
+  invalid_contact_log: () => "此联系码已损坏。请向对方重新索取。",
+  contact_too_large: () => "此联系码过长。请改用对方的身份 ID。",
   // Other devices
+  inviter_silent: () => "发出邀请的设备没有回应。请确认它正在运行并已联网。",
+  pairing_refused: () => "对方拒绝了配对。请索取新的配对码。",
+  unusable_paired_key: () => "配对得到的密钥不可用。请索取新的配对码。",
   own_peer_ticket: () => "这是本设备自己的代码。请使用另一台设备的代码。",
   no_peer_addresses: () => "此代码不含地址。请向对方索取新的代码。",
   peer_unreachable: () => "无法连接到对方设备。请确认它正在运行，并索取新的代码。",

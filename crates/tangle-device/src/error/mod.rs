@@ -9,6 +9,7 @@ mod definition;
 mod access;
 mod app;
 mod archive;
+mod contact;
 mod disk;
 mod feed;
 mod invite;
@@ -17,13 +18,12 @@ mod peer;
 mod phrase;
 mod view;
 
-use std::time::Duration;
-
 use tangle_core::{ComposeError, Rejection, TicketError};
 
 pub use self::access::AccessError;
 pub use self::app::AppError;
 pub use self::archive::ArchiveError;
+pub use self::contact::ContactError;
 pub use self::definition::{ErrorKind, ErrorParameters};
 pub use self::disk::DiskError;
 pub use self::feed::FeedError;
@@ -36,6 +36,8 @@ pub use self::view::ViewError;
 /// The result of a device operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+const SHUT_DOWN_CAUSE: &str = "shut_down";
+
 macro_rules! combine_errors {
     ($($area:ident($type:ty),)*) => {
         /// Why a device operation failed. A failed operation has signed and stored nothing, unless its message says so.
@@ -43,29 +45,6 @@ macro_rules! combine_errors {
         #[non_exhaustive]
         pub enum Error {
             $(#[error(transparent)] $area(#[from] $type),)*
-            /// The key or the identity lacks the right that the message names.
-            #[error("{0}")]
-            Forbidden(String),
-            #[error("{0}")]
-            NotFound(String),
-            /// An argument, ticket, phrase or file is malformed.
-            #[error("{0}")]
-            InvalidInput(String),
-            /// The request contradicts the present state, as a reused idempotency key or a used invite does.
-            #[error("{0}")]
-            Conflict(String),
-            #[error("{0}")]
-            TooLarge(String),
-            #[error("{reason}; retry in {} s", retry_after.as_secs().max(1))]
-            RateLimited { reason: String, retry_after: Duration },
-            /// A peer or relay that the operation needs cannot be reached or declined.
-            #[error("{0}")]
-            Unavailable(String),
-            #[error("{0}")]
-            TimedOut(String),
-            /// Reading or writing the data directory failed.
-            #[error("{0}")]
-            Storage(String),
             #[error("the device has been shut down")]
             ShutDown,
         }
@@ -73,28 +52,20 @@ macro_rules! combine_errors {
         impl Error {
             /// Lists every value of [`get_cause`](Self::get_cause).
             pub fn list_causes() -> Vec<&'static str> {
-                [$(<$type>::CAUSES),*].concat()
+                [$(<$type>::CAUSES,)* &[SHUT_DOWN_CAUSE]].concat()
             }
 
             pub fn list_parameters(&self) -> ErrorParameters {
                 match self {
                     $(Self::$area(error) => error.list_parameters(),)*
-                    _ => ErrorParameters::new(),
+                    Self::ShutDown => ErrorParameters::new(),
                 }
             }
 
             fn classify(&self) -> (ErrorKind, &'static str) {
                 match self {
                     $(Self::$area(error) => error.classify(),)*
-                    Self::Forbidden(_) => (ErrorKind::Forbidden, "forbidden"),
-                    Self::NotFound(_) => (ErrorKind::NotFound, "not_found"),
-                    Self::InvalidInput(_) => (ErrorKind::InvalidInput, "invalid_input"),
-                    Self::Conflict(_) => (ErrorKind::Conflict, "conflict"),
-                    Self::TooLarge(_) => (ErrorKind::TooLarge, "too_large"),
-                    Self::RateLimited { .. } => (ErrorKind::RateLimited, "rate_limited"),
-                    Self::Unavailable(_) | Self::ShutDown => (ErrorKind::Unavailable, "unavailable"),
-                    Self::TimedOut(_) => (ErrorKind::TimedOut, "timed_out"),
-                    _ => (ErrorKind::Storage, "storage_failed"),
+                    Self::ShutDown => (ErrorKind::Unavailable, SHUT_DOWN_CAUSE),
                 }
             }
         }
@@ -108,6 +79,7 @@ combine_errors! {
     Join(JoinRefusal),
     View(ViewError),
     Archive(ArchiveError),
+    Contact(ContactError),
     Disk(DiskError),
     Feed(FeedError),
     Network(NetworkError),

@@ -189,6 +189,16 @@ impl Device {
         .await
     }
 
+    /// In the background the device sends few packets, gets live posts at most every 5 s, and may take 120 s to notice
+    /// a dead relay. After the return to the foreground it is current again in one round trip.
+    pub async fn set_background(&self, is_background: bool) -> Result<()> {
+        self.call(move |node, now| {
+            node.set_background(now, is_background);
+            Ok(())
+        })
+        .await
+    }
+
     /// Gives the device a relay network, or new addresses for the one that it has.
     pub async fn set_network(&self, network: NetworkTicket) -> Result<()> {
         self.call_and_commit(|node, _| node.set_network(network)).await

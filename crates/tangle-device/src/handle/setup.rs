@@ -15,8 +15,7 @@ use super::directory::{
 use super::driver::{Driver, run_blocking};
 use super::{Device, SharedState};
 use crate::error::{DiskError, log_failure};
-use crate::limits::SETUP_TIMEOUT;
-use crate::{DeviceNode, DeviceOptions, Error, LinkGrant, LinkNode, NodeOptions, RecoveredLog, RecoveryPhrase, Result};
+use crate::{DeviceNode, DeviceOptions, Error, LinkNode, NodeOptions, RecoveredLog, RecoveryPhrase, Result};
 
 /// How long a newly linked device fetches its history before it returns. The transfer continues afterwards.
 const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
@@ -67,12 +66,8 @@ impl Device {
             Ok((store, secret_key, driver))
         })
         .await?;
-        let grant: LinkGrant =
-            match driver.wait_until(SETUP_TIMEOUT, |node| node.get_result().cloned().transpose()).await? {
-                Some(grant) => grant,
-                None => driver.call(|node, _| Err(node.create_timeout_error())).await?,
-            };
-        let (peer_ticket, is_online) = (grant.peer_ticket.clone(), options.is_online);
+        let grant = driver.wait_for(|node| node.get_result().cloned().transpose()).await?;
+        let is_online = options.is_online;
         let device = run_blocking(move || {
             drop(driver);
             let (transport, node_options) = bind_transport(&secret_key, &DeviceOptions { is_online: true, ..options })?;
@@ -80,13 +75,7 @@ impl Device {
             Self::start(&data_directory, transport, node, &options)
         })
         .await?;
-        match peer_ticket {
-            Some(ticket) => {
-                let result = tokio::time::timeout(FIRST_SYNC_TIMEOUT, device.sync_with_peer(&ticket)).await;
-                log_failure("sync with the inviting device", result.map_or(Ok(()), |result| result.map(drop)));
-            }
-            None => drop(device.wait_until_current(FIRST_SYNC_TIMEOUT).await?),
-        }
+        device.wait_until(FIRST_SYNC_TIMEOUT, |node| Ok(node.is_first_sync_complete().then_some(()))).await?;
         device.set_online(is_online).await?;
         Ok(device)
     }

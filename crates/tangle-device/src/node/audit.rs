@@ -44,6 +44,10 @@ impl Audit {
     /// Audits every tangle again.
     pub fn restart(&mut self) {
         self.due = self.tangles.difference(&self.uploading).copied().collect();
+    }
+
+    /// Gives up the requests of a connection that has ended.
+    pub fn handle_disconnect(&mut self) {
         self.requested.clear();
     }
 

@@ -174,9 +174,8 @@ impl DeviceNode {
     }
 
     fn flush_gateway(&mut self, now: Time, io: &mut dyn Io) {
-        let is_current = self.subscriptions.are_all_current();
-        let is_waiting =
-            !is_current || self.outbox.list_tangles().any(|tangle| self.subscriptions.get_refusal(tangle).is_none());
+        let is_waiting = self.subscriptions.awaits_gateway()
+            || self.outbox.list_tangles().any(|tangle| self.subscriptions.get_refusal(tangle).is_none());
         self.gateway.flush(&mut self.context, now, io, is_waiting);
         let connection = self.gateway.get_trusted_connection();
         // The audit stays out of the first flight.
@@ -213,7 +212,10 @@ impl DeviceNode {
             self.audit.restart();
             self.access.deliveries.restart();
             match event {
-                GatewayEvent::Disconnected { last_input_time } => self.subscriptions.handle_disconnect(last_input_time),
+                GatewayEvent::Disconnected { last_input_time } => {
+                    self.audit.handle_disconnect();
+                    self.subscriptions.handle_disconnect(last_input_time);
+                }
                 GatewayEvent::Connected | GatewayEvent::RosterChanged => {}
             }
         }
@@ -235,6 +237,7 @@ impl DeviceNode {
             Ok(Frame::Control(message)) => match gateway.handle_message(context, now, message) {
                 None => {}
                 Some(ControlMessage::Homes(homes)) => self.access.deliveries.handle_homes(homes),
+                Some(ControlMessage::ReceiptsOutdated) => self.audit.restart(),
                 Some(ControlMessage::Receipt(receipt)) => self.handle_receipt(now, &receipt),
                 Some(ControlMessage::MailboxMessage { mailbox, message }) => {
                     self.handle_mailbox_message(now, Route::Gateway, &mailbox, &message)

@@ -77,6 +77,8 @@ pub struct DeviceNode {
     rename: rename::Rename,
     gateway: gateway::Gateway,
     peers: peer::Peers,
+    /// The direct sync with the device that paired this one.
+    first_sync: Option<SyncId>,
     invites: invite::Invites,
     pub(crate) view: crate::view::OutcomeCache,
 }

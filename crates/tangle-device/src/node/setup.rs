@@ -89,7 +89,13 @@ impl DeviceNode {
     ) -> Result<Self> {
         let mut node = Self::initialize(store, secret_key, grant.identity_posts, grant.network, grant.roster, options)?;
         node.commit_blocking(now)?;
+        node.first_sync = grant.peer_ticket.and_then(|ticket| node.start_sync(&ticket).ok());
         Ok(node)
+    }
+
+    /// Tells whether a newly paired device has fetched what it can: directly from the inviter, or else from the relays.
+    pub fn is_first_sync_complete(&self) -> bool {
+        self.first_sync.map_or(self.is_current() || !self.uses_relays(), |sync| self.peers.has_sync_ended(sync))
     }
 
     /// Returns the device key that `store` was last initialized for.
@@ -125,6 +131,7 @@ impl DeviceNode {
             subscriptions: Default::default(),
             outbox: super::outbox::Outbox::load(&mut context),
             audit: Default::default(),
+            first_sync: None,
             damage_log: damage::DamageLog::new(context.get_store()),
             idempotency: Default::default(),
             access: super::access::Access::load(context.get_store()),

@@ -25,6 +25,7 @@ impl DeviceNode {
             network: self.gateway.get_network_ticket().map(|ticket| ticket.to_string()),
             is_revoked: self.context.identity.is_revoked(),
             is_online: self.gateway.is_online,
+            is_background: self.gateway.is_background,
             is_connected: self.gateway.is_connected(),
             is_relay_expected: self.is_relay_expected(),
             is_current: self.is_current(),

@@ -90,6 +90,13 @@ impl Subscriptions {
         self.stale.is_empty()
     }
 
+    /// Tells whether another gateway may do better. One that has made some tangles current reaches the other relays,
+    /// so a tangle that it reports as not current lacks homes.
+    pub fn awaits_gateway(&self) -> bool {
+        self.stale.iter().any(|tangle| !self.is_synced(tangle))
+            || !self.tangles.values().any(|state| state.session.progress == Progress::Current)
+    }
+
     pub fn is_current(&self, tangle: &TangleId) -> bool {
         self.get_progress(tangle) == Progress::Current
     }
@@ -147,6 +154,16 @@ impl Subscriptions {
         self.reopen_times.clear();
         self.obsolete_channels.clear();
         self.disconnect_time = disconnect_time;
+    }
+
+    /// Replaces every open channel, so that each tangle is reconciled anew.
+    pub fn reopen_channels(&mut self, now: Time) {
+        let mut channels = Vec::from_iter(self.tangles.values().filter_map(|state| state.session.channel));
+        if !channels.is_empty() {
+            channels.append(&mut self.obsolete_channels);
+            self.handle_disconnect(now.monotonic);
+            self.obsolete_channels = channels;
+        }
     }
 
     /// Closes the obsolete channels, and opens the due ones to `gateway`.

@@ -114,7 +114,7 @@ fn damage_to_the_start_of_the_log_is_repaired() {
 
 #[test]
 fn a_saved_post_of_an_unfollowed_feed_is_uploaded_again_when_its_homes_lose_it() {
-    for relay_count in 3..4 {
+    for relay_count in [3, 8] {
         let mut world = World::start_with_relays(relay_count);
         let phone = world.add_person();
         let feeds: Vec<_> = (0..8).map(|_| world.create_feed(phone)).collect();

@@ -3,6 +3,7 @@
 mod support;
 
 mod access;
+mod background;
 mod backlog;
 mod clocks;
 mod connection;
@@ -11,6 +12,7 @@ mod feed_list;
 mod invites;
 mod keys;
 mod outbox;
+mod pairing;
 mod peer_limits;
 mod peers;
 mod revocations;

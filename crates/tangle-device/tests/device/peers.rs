@@ -171,7 +171,7 @@ fn a_peer_that_lies_about_its_log_and_never_finishes_is_dropped_while_honest_pee
     world.publish(phone, feed, 100).unwrap();
     let (key, now) = (SecretKey::from_bytes([78; 32]), world.network.get_time(phone));
     let grant = world.call(phone, |node, now| node.provision_device(now, &key, KeyLevel::Standard)).unwrap();
-    let ticket = grant.peer_ticket.clone().unwrap();
+    let ticket = world.get_status(phone).peer_ticket.unwrap();
     let mut node =
         DeviceNode::create_linked(now, open_store(&Default::default()), key.clone(), grant, Default::default())
             .unwrap();

@@ -165,7 +165,10 @@ impl Gateway {
                 );
                 self.close_route(context, id, Some(CloseReason::Refused(refusal)), true);
             }
-            _ => send_channel_body(context.io, device, body),
+            _ => {
+                self.fan_out.release_deferred(device.connection);
+                send_channel_body(context.io, device, body);
+            }
         }
         true
     }

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use tangle_sync::{ConnectionId, Frame, RefusalCode};
+use tangle_sync::{ConnectionId, ControlMessage, Frame, RefusalCode};
 
 use self::fan_out::FanOut;
 use self::rate_limit::RateLimiter;
@@ -103,6 +103,9 @@ impl Gateway {
         let Some(frame) = self.defer_frame(context, connection, frame, length) else { return };
         match frame {
             Frame::Channel { channel, body } if !channel.is_opener => self.forward_to_home(context, channel, &body),
+            Frame::Control(ControlMessage::Background(is_background)) => {
+                self.set_background(context, connection, is_background)
+            }
             Frame::Control(message) => self.handle_request(context, connection, message, length),
             Frame::Unknown => {}
             _ => self.refuse_session(

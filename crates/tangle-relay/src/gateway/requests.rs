@@ -41,7 +41,7 @@ impl Gateway {
         let Some(session) = self.sessions.get_mut(&connection) else { return };
         let result = result.and_then(|()| match message {
             ControlMessage::ReceiptRequest(posts) if session.reader.is_some() => {
-                request_receipts(context, connection, &posts);
+                request_receipts(context, connection, session, &posts);
                 Ok(())
             }
             ControlMessage::HomesRequest(tangles) if session.reader.is_some() => {
@@ -138,7 +138,12 @@ impl Session {
     }
 }
 
-fn request_receipts(context: &mut Context, connection: ConnectionId, posts: &[(TangleId, PostId)]) {
+fn request_receipts(
+    context: &mut Context,
+    connection: ConnectionId,
+    session: &mut Session,
+    posts: &[(TangleId, PostId)],
+) {
     let mut requests = BTreeMap::<_, Vec<_>>::new();
     for &(tangle, post) in posts.iter().take(MAX_RECEIPT_REQUEST_IDS) {
         for relay in context.mesh.list_active(&tangle.0, &mut CachedHomes::default()) {
@@ -146,6 +151,7 @@ fn request_receipts(context: &mut Context, connection: ConnectionId, posts: &[(T
         }
     }
     for (relay, posts) in requests {
+        session.receipt_relays.insert(relay);
         send_request(context, relay, connection, SessionRequest::Receipts(posts));
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tangle_core::{IdentityId, PostId, PublicKey};
-use tangle_sync::limits::GATEWAY_KEEPALIVE;
+use tangle_sync::limits::{BACKGROUND_GATEWAY_KEEPALIVE, GATEWAY_KEEPALIVE};
 use tangle_sync::{
     ClockBounds, CloseReason, ConnectionId, ConnectionInfo, ControlMessage, Features, Frame, Hello, KeyStatus,
     MailboxId, Reader, Refusal, RefusalCode, Salt, send_control_message,
@@ -45,6 +45,8 @@ pub(super) struct Session {
     pub speculation: Option<Speculation>,
     /// The size of the deferred frames and of the speculation's held messages.
     pub deferred_bytes: usize,
+    /// The relays that were asked for receipts since the last `ReceiptsOutdated`.
+    pub receipt_relays: BTreeSet<RelayId>,
     /// By the device's channel number.
     pub routes: BTreeMap<u64, RouteId>,
     /// The watched mailboxes, with the relays that know of the watch.
@@ -90,6 +92,7 @@ impl Gateway {
             deferred_frames: Some(Vec::new()),
             speculation: None,
             deferred_bytes: proof_bytes,
+            receipt_relays: BTreeSet::new(),
             routes: BTreeMap::new(),
             mailboxes: BTreeMap::new(),
             receipted_posts: Vec::new(),
@@ -152,6 +155,10 @@ impl Gateway {
         let Some(session) = self.sessions.get_mut(&connection) else { return };
         session.mailboxes.values_mut().for_each(|relays| relays.retain(|relay| !lost.contains(relay)));
         session.watch_mailboxes(context, connection);
+        if !session.receipt_relays.is_disjoint(lost) {
+            session.receipt_relays.clear();
+            send_control_message(context.io, connection, &ControlMessage::ReceiptsOutdated);
+        }
         let Some(identity) = session.identity else {
             if session.deferred_frames.is_some() {
                 self.apply_authentication(context, connection, None);
@@ -288,6 +295,13 @@ impl Gateway {
         result.map_err(|refusal| context.counters.record_refusal(refusal))
     }
 
+    pub(super) fn set_background(&mut self, context: &mut Context, connection: ConnectionId, is_background: bool) {
+        context
+            .io
+            .set_keepalive(connection, if is_background { BACKGROUND_GATEWAY_KEEPALIVE } else { GATEWAY_KEEPALIVE });
+        self.fan_out.set_background(connection, is_background);
+    }
+
     pub(super) fn expire_pending_sessions(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
         let expired = self.pending_sessions.iter().filter(|(_, timeout)| **timeout <= now);
@@ -325,6 +339,7 @@ impl Gateway {
         context.io.close(connection);
         self.closed_connections.push(connection);
         self.fan_out.drop_outboxes(connection);
+        self.fan_out.set_background(connection, false);
         self.pending_sessions.remove(&connection);
         self.pending_bytes -= session.deferred_bytes;
         for &route in session.routes.values() {

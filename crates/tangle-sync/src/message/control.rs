@@ -50,6 +50,10 @@ pub enum ControlMessage {
     HomesRequest(Vec<TangleId>),
     /// For each tangle, the relays that the gateway now passes a `ReceiptRequest` to.
     Homes(Vec<(TangleId, Vec<PublicKey>)>),
+    /// The gateway has lost a relay that it had asked for this device's receipts. That relay may return without the posts.
+    ReceiptsOutdated,
+    /// Whether the device is in the background. Both ends then send rare heartbeats, and the gateway batches live posts.
+    Background(bool),
     /// Reported as [`Frame::Unknown`](super::Frame::Unknown).
     #[serde(other)]
     Unknown,

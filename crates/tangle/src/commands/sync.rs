@@ -51,7 +51,8 @@ pub async fn run_sync(args: SyncArgs, context: &Context) -> anyhow::Result<()> {
 }
 
 pub async fn run_connect(args: ConnectArgs, context: &Context) -> anyhow::Result<()> {
-    let request = NetworkRequest { is_online: !context.is_offline, ticket: Some(join_ticket(&args.ticket)) };
+    let request =
+        NetworkRequest { is_background: None, is_online: !context.is_offline, ticket: Some(join_ticket(&args.ticket)) };
     let connect = async |session: &Session| {
         let status: Status = session.client.call_with(Method::PUT, "/v1/network", &request).await?;
         if context.is_offline {

@@ -21,6 +21,8 @@ const ADDRESS_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Fallback addresses are tried, and the network counts as unreachable, after this many attempts at most.
 const ROUND_LENGTH: usize = 4;
 const MIN_VERSION_BACKOFF: Duration = Duration::from_secs(2);
+/// With backoff, the delay after each failure once the network counts as unreachable.
+const BACKOFF_DELAY: Duration = Duration::from_secs(100);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(300);
 
 struct Candidate {
@@ -40,6 +42,7 @@ pub(in crate::node) struct Dialer {
     attempts: BTreeMap<ConnectionId, (String, Duration)>,
     attempt_count: u32,
     failure_count: u32,
+    has_backoff: bool,
     pub next_attempt_time: Option<Duration>,
     /// Why the latest attempt or connection failed.
     pub last_error: Option<String>,
@@ -102,6 +105,14 @@ impl Dialer {
             self.preference.get_or_insert_with(|| (address.to_owned(), now.monotonic + max_duration));
         let index = self.candidates.iter().position(|candidate| candidate.address == address);
         self.next_index = index.filter(|_| now.monotonic < *expiry_time).unwrap_or(self.next_index);
+    }
+
+    /// Chooses whether to try rarely while the network is unreachable. Turning that off allows an attempt at once.
+    pub fn set_backoff(&mut self, has_backoff: bool) {
+        self.has_backoff = has_backoff;
+        if !has_backoff && self.attempts.is_empty() {
+            self.next_attempt_time = None;
+        }
     }
 
     /// Lets every address be tried at once.
@@ -180,7 +191,10 @@ impl Dialer {
         self.record_failure(now, &address, &reason.to_string(), backoff, rng);
         let retry_time = now.monotonic + (FAILURE_DELAY_STEP * self.failure_count).min(MAX_FAILURE_DELAY);
         self.failure_count += 1;
-        self.next_attempt_time = Some(self.next_attempt_time.map_or(retry_time, |time| time.min(retry_time)));
+        self.next_attempt_time = Some(match self.has_backoff && self.has_failed() {
+            true => now.monotonic + BACKOFF_DELAY,
+            false => self.next_attempt_time.map_or(retry_time, |time| time.min(retry_time)),
+        });
         true
     }
 

@@ -47,6 +47,7 @@ pub(super) enum GatewayEvent {
 #[derive(Default)]
 pub(super) struct Gateway {
     pub is_online: bool,
+    pub is_background: bool,
     pub network: Option<NetworkTicket>,
     pub roster: Option<SignedRoster>,
     dialer: Dialer,
@@ -75,6 +76,8 @@ struct Session {
     /// The last control message, if it was a refusal.
     refusal: Option<Refusal>,
     wait: Wait,
+    /// What the gateway has been told.
+    is_background: bool,
     timeouts: Timeouts,
     /// `None` once the session's lifetime is over, or its relay is slow.
     expiry_time: Option<Duration>,
@@ -166,6 +169,11 @@ impl Gateway {
         }
     }
 
+    pub fn set_background(&mut self, is_background: bool) {
+        self.is_background = is_background;
+        self.dialer.set_backoff(is_background);
+    }
+
     /// Dials if there is no session, or if it should be replaced. `is_waiting` tells whether a feed or a receipt is due.
     pub fn flush(&mut self, context: &mut Context, now: Time, io: &mut dyn Io, is_waiting: bool) {
         self.obsolete_connections.drain(..).for_each(|connection| io.close(connection));
@@ -177,6 +185,10 @@ impl Gateway {
             self.replacement_count = 0;
             return self.dialer.stop(io);
         };
+        if std::mem::replace(&mut session.is_background, self.is_background) != self.is_background {
+            send_control_message(io, session.connection, &ControlMessage::Background(self.is_background));
+            session.timeouts.apply_to_transport(io, session.connection, self.is_background);
+        }
         take_due_timer(&mut session.expiry_time, now);
         if session.expiry_time.is_none() && self.dialer.has_failed() {
             session.expiry_time = Some(now.monotonic + SESSION_LIFETIME);
@@ -229,7 +241,7 @@ impl Gateway {
             io.close(connection);
             return true;
         }
-        timeouts.apply_to_transport(io, connection);
+        timeouts.apply_to_transport(io, connection, false);
         let (salt, roster_version) =
             (context.rng.random(), self.roster.as_ref().map_or(0, |signed| signed.roster.version));
         send_control_message(io, connection, &context.identity.create_hello(roster_version, salt));
@@ -245,6 +257,7 @@ impl Gateway {
             key_status: None,
             refusal: None,
             wait: Wait::None,
+            is_background: false,
             timeouts,
             expiry_time: Some(now.monotonic + SESSION_LIFETIME + jitter),
         });

@@ -95,6 +95,15 @@ impl DeviceNode {
         self.propagate_changes(now);
     }
 
+    /// In the background the device lets its radio sleep. After the return, it confirms that it is current.
+    pub fn set_background(&mut self, now: Time, is_background: bool) {
+        if self.gateway.is_background && !is_background {
+            self.subscriptions.reopen_channels(now);
+        }
+        self.gateway.set_background(is_background);
+        self.context.record_change();
+    }
+
     /// Tells whether the device is connected to a relay or may be soon, so that waiting for one is worthwhile.
     pub fn is_relay_expected(&self) -> bool {
         self.gateway.is_relay_expected()

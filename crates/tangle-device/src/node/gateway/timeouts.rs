@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tangle_sync::limits::{DEVICE_KEEPALIVE, GATEWAY_SILENCE};
+use tangle_sync::limits::{BACKGROUND_DEVICE_KEEPALIVE, BACKGROUND_GATEWAY_SILENCE, DEVICE_KEEPALIVE, GATEWAY_SILENCE};
 use tangle_sync::{ConnectionId, Io, Keepalive};
 
 /// The base timeouts allow for a round trip up to this long.
@@ -26,7 +26,11 @@ impl Timeouts {
         Self { extra_round_trip: (connect_time / 2).min(MAX_ROUND_TRIP).saturating_sub(BASE_ROUND_TRIP) }
     }
 
-    pub fn apply_to_transport(self, io: &mut dyn Io, connection: ConnectionId) {
+    pub fn apply_to_transport(self, io: &mut dyn Io, connection: ConnectionId, is_background: bool) {
+        if is_background {
+            io.set_keepalive(connection, BACKGROUND_DEVICE_KEEPALIVE);
+            return io.watch_silence(connection, BACKGROUND_GATEWAY_SILENCE);
+        }
         io.set_keepalive(connection, Keepalive { timeout: self.get_keepalive_timeout(), ..DEVICE_KEEPALIVE });
         io.watch_silence(connection, self.get_silence_timeout());
     }

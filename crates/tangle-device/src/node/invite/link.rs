@@ -1,4 +1,4 @@
-//! The new device's end of linking, which runs before the device has an identity or a store.
+//! The new device's end of pairing, which runs before the device has an identity or a store.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,7 +12,8 @@ use tangle_sync::{ConnectionId, ControlMessage, Event, Frame, Io, NetworkTime, N
 
 use super::message::PairingMessage;
 use super::ticket::DeviceTicket;
-use crate::limits::PEER_KEEPALIVE;
+use crate::error::PeerError;
+use crate::limits::{PEER_KEEPALIVE, SETUP_TIMEOUT};
 use crate::node::gateway::Dialer;
 use crate::node::take_due_timer;
 use crate::{Contact, Error, JoinRefusal, Result};
@@ -41,6 +42,8 @@ pub struct LinkNode {
     direct_connections: BTreeSet<ConnectionId>,
     direct_error: Option<String>,
     retry_time: Option<Duration>,
+    /// Checked at each retry.
+    deadline: Duration,
     result: Option<Result<LinkGrant>>,
 }
 
@@ -64,26 +67,23 @@ impl LinkNode {
             direct_connections: BTreeSet::new(),
             direct_error: None,
             retry_time: Some(now.monotonic),
+            deadline: now.monotonic + SETUP_TIMEOUT,
             result: None,
         })
     }
 
-    /// Returns the inviter's answer, once it has arrived.
+    /// Returns the inviter's answer once it has arrived, or an error after 20 s.
     pub fn get_result(&self) -> Option<&Result<LinkGrant>> {
         self.result.as_ref()
     }
 
-    /// Returns the error to report if no answer has arrived in time.
-    pub fn create_timeout_error(&self) -> Error {
+    fn create_timeout_error(&self) -> Error {
         let relay_error = self.dialer.last_error.as_ref().filter(|_| self.relay.is_none());
         let causes = [
             self.direct_error.as_ref().map(|error| format!("; directly: {error}")),
             relay_error.map(|error| format!("; relay {error}")),
         ];
-        let causes: String = causes.into_iter().flatten().collect();
-        Error::TimedOut(format!(
-            "the inviting device did not answer{causes}; check that it is running and online, and try again"
-        ))
+        PeerError::NoAnswer { detail: causes.into_iter().flatten().collect() }.into()
     }
 
     fn send_request(&self, io: &mut dyn Io, connection: ConnectionId) {
@@ -101,7 +101,9 @@ impl LinkNode {
 
     fn read_reply(&self, message: &[u8]) -> Option<Result<LinkGrant>> {
         match self.ticket.rendezvous.open_message(message)? {
-            PairingMessage::Refused { key, reason } if key == self.key => Some(Err(Error::Conflict(reason))),
+            PairingMessage::Refused { key, reason } if key == self.key => {
+                Some(Err(PeerError::PairingRefused { detail: reason }.into()))
+            }
             PairingMessage::Accepted { key, identity_log, roster, peer_ticket } if key == self.key => {
                 let mut log = Graph::new(self.ticket.identity);
                 let identity_posts = Contact::decode_excerpt(identity_log).ok()?;
@@ -117,7 +119,7 @@ impl LinkNode {
                         roster,
                         peer_ticket: peer_ticket.map(|ticket| ticket.encode()),
                     }),
-                    Err(error) => Err(Error::Forbidden(format!("the link did not yield a usable key: {error}"))),
+                    Err(error) => Err(PeerError::UnusableKey { detail: error.to_string() }.into()),
                 })
             }
             _ => None,
@@ -164,6 +166,9 @@ impl Node for LinkNode {
     }
 
     fn flush(&mut self, now: Time, io: &mut dyn Io) {
+        if self.result.is_none() && now.monotonic >= self.deadline {
+            self.result = Some(Err(self.create_timeout_error()));
+        }
         if self.result.is_some() {
             self.retry_time = None;
             return self.dialer.stop(io);

@@ -197,7 +197,7 @@ impl DeviceNode {
             identity_posts: self.context.identity.log.list_identity_posts(&self.context.identity.id),
             network: self.gateway.network.clone(),
             roster: self.gateway.roster.clone(),
-            peer_ticket: self.get_peer_ticket(),
+            peer_ticket: None,
         })
     }
 }

@@ -146,6 +146,10 @@ impl Peers {
         (!addresses.is_empty()).then_some(PeerTicket { key, token: self.token, addresses })
     }
 
+    pub fn has_sync_ended(&self, id: SyncId) -> bool {
+        self.syncs.results.contains_key(&id)
+    }
+
     pub fn start_sync(&mut self, own_key: PublicKey, ticket: &str) -> Result<SyncId> {
         let ticket: PeerTicket = decode_ticket(PEER_TICKET_PREFIX, ticket)?;
         if ticket.key == own_key && ticket.addresses == self.listen_addresses {

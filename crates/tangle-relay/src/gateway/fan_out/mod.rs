@@ -4,6 +4,7 @@
 //! turn copies it for only a few connections. Uploads, receipts and peer connections are served between two turns, and a
 //! connection that waits for its turn gets all of its posts in one write. Flooding feeds wait in a second queue.
 
+mod background;
 mod bodies;
 
 use std::collections::VecDeque;
@@ -14,6 +15,7 @@ use smallvec::SmallVec;
 use tangle_sync::limits::SEND_QUEUE_BYTES;
 use tangle_sync::{ChannelId, ConnectionId, Io, send_channel_body};
 
+use self::background::BackgroundPacer;
 use self::bodies::{Bodies, BodyId};
 use crate::limits::{
     BLOCKED_QUEUE_BYTES, BLOCKED_RETRY_DELAY, BULK_WRITE_BYTES, MAX_OUTBOX_BROADCASTS, MAX_OUTBOX_BYTES,
@@ -50,6 +52,7 @@ pub(super) struct FanOut {
     unread_bytes: HashMap<ConnectionId, usize>,
     /// The time of the last turn, if that left work.
     turn_time: Option<Duration>,
+    background: BackgroundPacer,
     bodies: Bodies,
     item_count: usize,
     /// Channels that have lost a broadcast, and must be closed.
@@ -79,7 +82,11 @@ impl FanOut {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        if self.has_ready_outboxes() { Some(Duration::ZERO) } else { self.retry_time }
+        if self.has_ready_outboxes() {
+            Some(Duration::ZERO)
+        } else {
+            self.retry_time.into_iter().chain(self.background.get_next_timeout()).min()
+        }
     }
 
     fn has_ready_outboxes(&self) -> bool {
@@ -90,6 +97,19 @@ impl FanOut {
         std::mem::take(&mut self.dropped_channels)
     }
 
+    pub fn set_background(&mut self, connection: ConnectionId, is_background: bool) {
+        if self.background.reset(connection, is_background) {
+            self.live.order.push_back(connection);
+        }
+    }
+
+    /// Lets the deferred posts of `connection` follow a message that wakes its radio anyway.
+    pub fn release_deferred(&mut self, connection: ConnectionId) {
+        if self.background.contains(connection) {
+            self.set_background(connection, true);
+        }
+    }
+
     /// Queues `body` for each of `channels`.
     pub fn push_broadcast(&mut self, channels: impl Iterator<Item = ChannelId>, body: &[u8], is_bulk: bool) {
         let body = self.bodies.insert_body(body);
@@ -98,6 +118,7 @@ impl FanOut {
     }
 
     fn push_item(&mut self, ChannelId { connection, number, .. }: ChannelId, body: BodyId, is_bulk: bool) {
+        let is_bulk = is_bulk && !self.background.contains(connection);
         // A post must not overtake its ancestors.
         let is_bulk =
             is_bulk || self.bulk.outboxes.get(&connection).is_some_and(|outbox| outbox.channels.contains(&number));
@@ -156,6 +177,7 @@ impl FanOut {
         if self.retry_time.take_if(|time| *time <= now).is_some() {
             self.bulk.order.extend(self.blocked.drain(..));
         }
+        self.live.order.extend(std::iter::from_fn(|| self.background.pop_due(now)));
         // The turn grows with the time since the last, so that other work cannot take the whole core.
         let elapsed_time = now.saturating_sub(self.turn_time.unwrap_or(now));
         let max_cost =
@@ -164,7 +186,9 @@ impl FanOut {
         while turn.get_cost() < max_cost
             && let Some(connection) = self.live.order.pop_front()
         {
-            self.send_live_outbox(io, connection, &mut turn);
+            if self.background.start_delivery(now, connection) {
+                self.send_live_outbox(io, connection, &mut turn);
+            }
         }
         let max_cost = max_cost.max(turn.get_cost() + max_cost / 4);
         for _ in 0..self.bulk.order.len() {

@@ -1,0 +1,63 @@
+//! A device that lets its radio sleep.
+
+use std::time::Duration;
+
+use tangle_core::{Role, TangleId};
+use tangle_virtual::HostId;
+
+use crate::support::{ROUND_TRIP, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Returns a writer, a reader that has been in the background for an hour, and their feed.
+fn start_world() -> (World, HostId, HostId, TangleId) {
+    let mut world = World::start();
+    let (writer, reader) = (world.add_person(), world.add_person());
+    let feed = world.create_feed(writer);
+    world.add_member(writer, feed, reader, Role::Reader);
+    world.call(reader, |node, now| node.set_background(now, true));
+    let gateway = world.find_gateway(reader);
+    world.network.run_for(3600 * SECOND);
+    assert_eq!(world.find_gateway(reader), gateway);
+    (world, writer, reader, feed)
+}
+
+#[test]
+fn the_first_post_arrives_at_once_and_the_next_ones_together_after_5_s() {
+    let (mut world, writer, reader, feed) = start_world();
+    world.publish(writer, feed, 1).unwrap();
+    assert!(world.wait_for_post_count(reader, feed, 1) < 4 * ROUND_TRIP);
+    for _ in 0..4 {
+        world.publish(writer, feed, 1).unwrap();
+        world.network.run_for(SECOND);
+    }
+    assert_eq!(world.get_node(reader).get_feed(feed).unwrap().post_count, 1);
+    assert!(world.wait_for_post_count(reader, feed, 5) < SECOND + ROUND_TRIP);
+}
+
+#[test]
+fn the_return_to_the_foreground_confirms_that_the_device_is_current() {
+    let (mut world, writer, reader, feed) = start_world();
+    for _ in 0..2 {
+        world.publish(writer, feed, 1).unwrap();
+        world.network.run_for(SECOND);
+    }
+    world.call(reader, |node, now| node.set_background(now, false));
+    let duration = world.wait_until(reader, |node| node.is_current());
+    // One round trip to the gateway, and up to one and a half among the relays.
+    assert!((ROUND_TRIP..3 * ROUND_TRIP).contains(&duration), "{duration:?}");
+    assert_eq!(world.get_node(reader).get_feed(feed).unwrap().post_count, 2);
+}
+
+#[test]
+fn a_dead_gateway_is_replaced_within_120_s_or_soon_after_the_return() {
+    for (is_background, timeout) in [(true, 110 * SECOND), (false, 3 * SECOND)] {
+        let (mut world, _, reader, _) = start_world();
+        let gateway = world.find_gateway(reader);
+        world.network.set_paused(gateway, true);
+        world.network.run_for(10 * SECOND);
+        world.call(reader, |node, now| node.set_background(now, is_background));
+        world.network.run_for(timeout);
+        assert!(world.get_status(reader).is_current && world.find_gateway(reader) != gateway, "{is_background}");
+    }
+}
