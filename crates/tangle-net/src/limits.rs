@@ -49,10 +49,6 @@ pub const MAX_POOLED_BUFFER_BYTES: usize = 128 << 10;
 /// The least time that one loop iteration may spend on each of: outside calls, reads, and handshakes.
 pub const MIN_PHASE_BUDGET: Duration = Duration::from_millis(4);
 
-/// The result of a computation that took this long is applied after the iteration's input and output, and within a quarter
-/// of the phase budget, so that a live post waits for one result of a backlog and not for all that are ready.
-pub const MIN_BULK_JOB_TIME: Duration = Duration::from_millis(1);
-
 /// A busy loop delays a small write by this long if the connection was written within this time. The poll timeout
 /// rounds up by at most 1 ms.
 pub const COALESCING_DELAY: Duration = Duration::from_millis(2);

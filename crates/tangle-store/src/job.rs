@@ -40,7 +40,7 @@ pub(crate) enum Task {
     Resume(TangleId),
     Load(LoadRequest),
     Maintain(MaintenanceTask),
-    Function(Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>),
+    Function(Priority, Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>),
     Disk {
         disk: Arc<dyn Disk>,
         writer: LogWriter,
@@ -67,28 +67,27 @@ pub(crate) type CommitOutcome = Result<Vec<Change>, (Vec<Operation>, io::Error)>
 
 impl Job {
     /// Wraps a computation of the store's owner, who takes its output with [`JobResult::into_output`].
-    pub fn from_function<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> Self {
-        Self(Task::Function(Box::new(|| Box::new(function()))))
+    pub fn from_function<T: Send + 'static>(priority: Priority, function: impl FnOnce() -> T + Send + 'static) -> Self {
+        Self(Task::Function(priority, Box::new(|| Box::new(function()))))
     }
 
     pub fn lane(&self) -> Lane {
         match &self.0 {
             Task::Load(request) if !request.is_rebuild() => Lane::Read,
-            Task::Verify(..) | Task::Resume(_) | Task::Load(_) | Task::Function(_) => Lane::Compute,
+            Task::Verify(..) | Task::Resume(_) | Task::Load(_) | Task::Function(..) => Lane::Compute,
             Task::Disk { .. } => Lane::Disk,
             Task::Maintain(_) => Lane::Maintenance,
         }
     }
 
-    /// Returns whether the job verifies a backlog or rebuilds a graph. A worker pool should run the other jobs first.
-    pub fn is_backlog(&self) -> bool {
-        matches!(self.0, Task::Verify(Priority::Backlog, _))
-            || matches!(&self.0, Task::Load(request) if request.is_rebuild())
+    /// Returns whether the job works on [`Priority::Bulk`] posts. A driver should run other jobs, and take their results, first.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.0, Task::Verify(Priority::Bulk, _) | Task::Function(Priority::Bulk, _))
     }
 
     /// Returns whether the job is from [`Job::from_function`].
     pub fn is_function(&self) -> bool {
-        matches!(self.0, Task::Function(_))
+        matches!(self.0, Task::Function(..))
     }
 
     /// Returns whether the job verifies so few posts that a hand-over to another thread would cost about as much.
@@ -111,7 +110,7 @@ impl Job {
             Task::Resume(tangle) => Outcome::Resumed(tangle),
             Task::Load(request) => Outcome::Loaded(request.run()),
             Task::Maintain(task) => Outcome::Maintained(task()),
-            Task::Function(function) => Outcome::Output(function()),
+            Task::Function(_, function) => Outcome::Output(function()),
             Task::Disk { disk, mut writer, task } => {
                 let outcome = task.run(&*disk, &mut writer);
                 Outcome::Disk { writer, outcome }

@@ -8,8 +8,6 @@ pub const INDEX_VERSION: u32 = 1;
 pub const ROW_VERSION: u32 = 1 + tangle_core::PAGE_FORMAT_VERSION;
 /// Signatures in one verification job.
 pub const MAX_BATCH_POSTS: usize = 1024;
-/// A submission of at most this many new posts overtakes the backlogs of other tangles.
-pub const MAX_SMALL_SUBMISSION_POSTS: usize = 32;
 /// Missing ancestors in one ingest report.
 pub const MAX_REPORTED_MISSING: usize = 4096;
 /// Held bytes that a tangle may have even when the store-wide limit is reached, so that ordinary sync goes on.

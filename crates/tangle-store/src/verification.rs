@@ -34,11 +34,11 @@ pub(crate) struct VerifiedChunk {
     pub invalid: Vec<PostId>,
 }
 
-/// Live posts are verified ahead of backlogs.
+/// A post keeps its priority from the socket to the commit. Live posts are decoded, verified and inserted first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     Live = 0,
-    Backlog = 1,
+    Bulk = 1,
 }
 
 /// Verifies `chunks` as one batch.
@@ -127,11 +127,11 @@ impl VerificationQueue {
     }
 
     pub fn start_batch(&mut self) -> Option<(Priority, Vec<Chunk>)> {
-        [Priority::Live, Priority::Backlog].into_iter().find_map(|priority| {
+        [Priority::Live, Priority::Bulk].into_iter().find_map(|priority| {
             let queue = &mut self.queues[priority as usize];
             let free_slot_count = self.concurrency.saturating_sub(queue.running_batch_count);
             // Full batches may also wait in the pool, so that a worker need not wait for the event loop.
-            let may_wait_in_pool = priority == Priority::Backlog
+            let may_wait_in_pool = priority == Priority::Bulk
                 && queue.post_count >= MAX_BATCH_POSTS
                 && queue.running_batch_count < 2 * self.concurrency;
             if queue.post_count == 0 || (free_slot_count == 0 && !may_wait_in_pool) {

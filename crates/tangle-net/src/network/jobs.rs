@@ -7,24 +7,25 @@ use std::time::{Duration, Instant};
 use tangle_store::{Job, JobResult, Lane};
 
 use crate::handle::{LoopSender, Notification};
-use crate::limits::{MAX_DECODING_THREADS, MAX_INLINE_COMMIT_TIME, MAX_READ_THREADS, MIN_BULK_JOB_TIME};
+use crate::limits::{MAX_DECODING_THREADS, MAX_INLINE_COMMIT_TIME, MAX_READ_THREADS};
 use crate::pool::{Priority, ThreadPool};
 
 pub(crate) struct FinishedJob {
     result: std::thread::Result<JobResult>,
     lane: Lane,
+    is_bulk: bool,
     duration: Duration,
 }
 
 impl FinishedJob {
     fn from_job(job: Job) -> Self {
-        let (lane, start_time) = (job.lane(), Instant::now());
-        Self { result: catch_unwind(AssertUnwindSafe(|| job.run())), lane, duration: start_time.elapsed() }
+        let (lane, is_bulk, start_time) = (job.lane(), job.is_bulk(), Instant::now());
+        Self { result: catch_unwind(AssertUnwindSafe(|| job.run())), lane, is_bulk, duration: start_time.elapsed() }
     }
 
-    /// Tells whether the job worked on so many posts that the loop needs long to take its result.
+    /// See [`Job::is_bulk`].
     pub fn is_bulk(&self) -> bool {
-        self.lane == Lane::Compute && self.duration >= MIN_BULK_JOB_TIME
+        self.is_bulk
     }
 }
 
@@ -89,7 +90,8 @@ impl JobRunner {
         };
         self.running_count += 1;
         let notifier = self.notifier.clone();
-        let priority = if job.is_backlog() { Priority::Background } else { Priority::Normal };
+        // The engine already bounds its decoding jobs of each priority.
+        let priority = if job.is_bulk() && !job.is_function() { Priority::Background } else { Priority::Normal };
         pool.spawn_task(priority, move || {
             // The send fails only after the event loop has failed.
             let _ = notifier.send(Notification::JobDone(FinishedJob::from_job(job)));

@@ -8,7 +8,7 @@ use tangle_core::{Graph, Post, PostId, TangleId, Verdict, VerifiedPost, catch_pa
 use super::graph_cache::LoadedGraph;
 use super::{Store, TangleState};
 use crate::job::Task;
-use crate::limits::{MAX_INSERTION_STEPS, MAX_REPORTED_MISSING, MAX_SMALL_SUBMISSION_POSTS};
+use crate::limits::{MAX_INSERTION_STEPS, MAX_REPORTED_MISSING};
 use crate::operation::estimate_post_bytes;
 use crate::verification::{CHUNK_POSTS, Chunk, ChunkKey, Priority, VerificationQueue, VerifiedChunk};
 use crate::{IngestReport, Result, Source, StoreError, StoreEvent, SubmissionId};
@@ -103,14 +103,31 @@ impl Store {
     /// Starts to ingest unverified posts of `tangle`, and of identity logs that it links, in any order.
     /// Unless this fails, a [`StoreEvent::Ingested`] follows.
     pub fn submit(&mut self, tangle: TangleId, posts: Vec<Post>, source: Source) -> Result<SubmissionId> {
-        self.queue_posts(tangle, posts, source, false).map(|(id, _)| id)
+        self.submit_with_priority(tangle, posts, source, Priority::Bulk)
+    }
+
+    /// Like [`submit`](Self::submit), whose posts are [`Priority::Bulk`].
+    pub fn submit_with_priority(
+        &mut self,
+        tangle: TangleId,
+        posts: Vec<Post>,
+        source: Source,
+        priority: Priority,
+    ) -> Result<SubmissionId> {
+        self.queue_posts(tangle, posts, source, priority, false).map(|(id, _)| id)
     }
 
     /// Like [`submit`](Self::submit), but adds `posts` to the tangle's latest pending submission if that is small and
     /// also from `source`. Returns whether it did; one [`StoreEvent::Ingested`] then covers both. Under load, this
     /// lets the posts of many frames share their graph lookups, their record and their events.
-    pub fn submit_or_merge(&mut self, tangle: TangleId, posts: Vec<Post>, source: Source) -> Result<bool> {
-        self.queue_posts(tangle, posts, source, true).map(|(_, is_merged)| is_merged)
+    pub fn submit_or_merge(
+        &mut self,
+        tangle: TangleId,
+        posts: Vec<Post>,
+        source: Source,
+        priority: Priority,
+    ) -> Result<bool> {
+        self.queue_posts(tangle, posts, source, priority, true).map(|(_, is_merged)| is_merged)
     }
 
     fn queue_posts(
@@ -118,12 +135,11 @@ impl Store {
         tangle: TangleId,
         mut posts: Vec<Post>,
         source: Source,
+        priority: Priority,
         may_merge: bool,
     ) -> Result<(SubmissionId, bool)> {
-        // Small submissions have headroom of their own, so that backlogs cannot lock live posts out.
-        let is_small = posts.len() <= MAX_SMALL_SUBMISSION_POSTS
-            && self.tangles.get(&tangle).is_none_or(|state| state.ingest.is_none());
-        self.check_capacity(is_small)?;
+        // Live posts have headroom of their own, so that backlogs cannot lock them out.
+        self.check_capacity(priority == Priority::Live)?;
         if self.is_damaged(&tangle) && !self.is_graph_open(&tangle) {
             return Err(StoreError::Damaged { tangle });
         }
@@ -146,8 +162,6 @@ impl Store {
             }
             is_first_copy
         });
-        let is_live = queue.verifying.len() <= MAX_SMALL_SUBMISSION_POSTS;
-        let priority = if is_live { Priority::Live } else { Priority::Backlog };
         let needs_verification = !posts.is_empty();
         submission.queue_verification(tangle, posts, priority, &mut self.verification);
         self.submitted_bytes += submission.bytes - previous_bytes;
@@ -294,7 +308,7 @@ impl Store {
             if submission.chunks.is_empty() && !submission.deferred.is_empty() {
                 let mut posts = std::mem::take(&mut submission.deferred);
                 self.remove_known_posts(tangle, &mut posts, submission, &HashSet::default());
-                submission.queue_verification(*tangle, posts, Priority::Backlog, &mut self.verification);
+                submission.queue_verification(*tangle, posts, Priority::Bulk, &mut self.verification);
             }
             let Some(submission) = queue.submissions.pop_front_if(|submission| submission.chunks.is_empty()) else {
                 break;

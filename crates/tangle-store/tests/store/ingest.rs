@@ -1,7 +1,7 @@
 //! Deduplication, verification, ordering and reading.
 
 use tangle_core::{Header, Kind, Post};
-use tangle_store::{Arrival, IngestReport, Job, Lane, Source, Store, StoreError, StoreEvent, StoreOptions};
+use tangle_store::{Arrival, IngestReport, Job, Lane, Priority, Source, Store, StoreError, StoreEvent, StoreOptions};
 
 use crate::support::*;
 
@@ -126,13 +126,10 @@ fn live_posts_of_many_tangles_share_a_batch_and_overtake_a_backlog() {
 
     let feeds = [2, 3, 4].map(|seed| Feed::new(seed, 1, 10));
     for feed in &feeds {
-        store.submit(feed.id, feed.get_posts(..), SOURCE).unwrap();
+        store.submit_with_priority(feed.id, feed.get_posts(..), SOURCE, Priority::Live).unwrap();
     }
     let live_jobs = take_jobs(&mut store);
-    assert_eq!(
-        live_jobs.iter().map(|job| (job.lane(), job.is_backlog())).collect::<Vec<_>>(),
-        [(Lane::Compute, false)]
-    );
+    assert_eq!(live_jobs.iter().map(|job| (job.lane(), job.is_bulk())).collect::<Vec<_>>(), [(Lane::Compute, false)]);
     live_jobs.into_iter().for_each(|job| store.complete_job(job.run()));
     assert_eq!(list_reports(store.run_until_idle().unwrap()).len(), 3);
     assert_eq!(store.get_durable_count(&backlog.id), 0);
@@ -191,11 +188,11 @@ fn pending_submissions_of_one_source_merge_up_to_a_limit() {
         if index == 5 {
             posts.push(forge_post(&feed.posts[199]));
         }
-        merged_count += usize::from(store.submit_or_merge(feed.id, posts, source).unwrap());
+        merged_count += usize::from(store.submit_or_merge(feed.id, posts, source, Priority::Live).unwrap());
         // Leaves the first posts with a worker while later ones join their submission.
         if index == 2 {
             let job = store.poll_job().unwrap();
-            assert!(store.submit_or_merge(feed.id, feed.get_posts(3..4), SOURCE).unwrap());
+            assert!(store.submit_or_merge(feed.id, feed.get_posts(3..4), SOURCE, Priority::Live).unwrap());
             store.complete_job(job.run());
         }
     }

@@ -138,7 +138,7 @@ impl DecodingQueue {
         }
         // An inbox has the lowest priority of its inputs.
         let priority = match inbox.state {
-            InboxState::Waiting(Priority::Backlog) | InboxState::Decoding(Priority::Backlog) => Priority::Backlog,
+            InboxState::Waiting(Priority::Bulk) | InboxState::Decoding(Priority::Bulk) => Priority::Bulk,
             _ => priority,
         };
         self.reserve_bytes(input.get_memory_bytes(), priority)?;
@@ -152,7 +152,7 @@ impl DecodingQueue {
     }
 
     pub fn reserve_message(&mut self, body: &Bytes) -> Result {
-        self.reserve_bytes(size_of::<Bytes>() + body.len(), Priority::Backlog)
+        self.reserve_bytes(size_of::<Bytes>() + body.len(), Priority::Bulk)
     }
 
     pub fn release_message(&mut self, body: &Bytes) {
@@ -191,7 +191,7 @@ impl DecodingQueue {
         self.byte_count -= byte_count;
         self.job_counts[priority as usize] += 1;
         let decode = move || DecodingResult { priority, turns: turns.into_iter().map(Turn::decode_inputs).collect() };
-        Some(Job::from_function(decode))
+        Some(Job::from_function(priority, decode))
     }
 
     pub fn finish_job(&mut self, result: DecodingResult) -> Vec<Turn<DecodedInput>> {
@@ -271,7 +271,7 @@ fn take_open_output(outputs: &mut Vec<DecodedInput>, size: InputSize, priority: 
     match outputs.pop_if(|output| matches!(output, DecodedInput::Posts(output) if has_room(output))) {
         Some(DecodedInput::Posts(mut output)) => {
             output.size += size;
-            if priority == Priority::Backlog { DecodedPosts { priority, ..output } } else { output }
+            if priority == Priority::Bulk { DecodedPosts { priority, ..output } } else { output }
         }
         _ => DecodedPosts { posts: Vec::new(), is_last: true, size, priority },
     }

@@ -182,7 +182,7 @@ impl Engine {
                     });
                 }
                 // The jobs of one stream run in sequence, so the next one should not wait for the flush.
-                self.start_decoding_jobs(io, Priority::Backlog);
+                self.start_decoding_jobs(io, Priority::Bulk);
             }
             Err(result) => self.store.complete_job(result),
         }
@@ -210,7 +210,7 @@ impl Engine {
         // Jobs start once for each flush, so that an overloaded node reads faster than it decodes, and its inboxes fill.
         self.decoding.reset_inline_count();
         self.start_decoding_jobs(io, Priority::Live);
-        self.start_decoding_jobs(io, Priority::Backlog);
+        self.start_decoding_jobs(io, Priority::Bulk);
         for key in self.connections.take_stalled_channels(now.monotonic) {
             self.fail_channel(io, key, ChannelError::Closed(CloseReason::TimedOut));
         }

@@ -214,7 +214,7 @@ impl Channel {
         }
         loop {
             if let Some(DecodedInput::Posts(DecodedPosts { priority, .. })) = self.receiver.decoded.front()
-                && (*priority == Priority::Backlog || !self.receiver.submitted.is_empty())
+                && (*priority == Priority::Bulk || !self.receiver.submitted.is_empty())
             {
                 check_store_capacity(context.store)?;
             }
@@ -249,14 +249,13 @@ impl Channel {
         context.connection.statistics.posts_received +=
             posts.iter().filter(|post| post.identity() != *tangle).count() as u64;
         // Posts that follow a `Synced` must not delay it.
-        tracing::trace!(%tangle, ?priority, post_count = posts.len(), "submitting posts");
         if let Some(SubmittedInput::Posts(previous_size)) = self.receiver.submitted.back_mut() {
-            if store.submit_or_merge(*tangle, posts, source)? {
+            if store.submit_or_merge(*tangle, posts, source, priority)? {
                 *previous_size += size;
                 return Ok(());
             }
         } else {
-            store.submit(*tangle, posts, source)?;
+            store.submit_with_priority(*tangle, posts, source, priority)?;
         }
         self.receiver.submitted.push_back(SubmittedInput::Posts(size));
         Ok(())

@@ -58,7 +58,7 @@ impl Channel {
                 AccessCheck::Stale(_) => self.phase.is_streaming(),
             };
         let is_live = sender.has_finished() && sender.encoder.is_none();
-        has_work.then_some(if is_live { Priority::Live } else { Priority::Backlog })
+        has_work.then_some(if is_live { Priority::Live } else { Priority::Bulk })
     }
 
     pub fn take_turn(&mut self, context: &mut Context) -> Result {

@@ -43,7 +43,7 @@ impl Receiver {
     /// stream and little else of this channel is ahead of them.
     pub fn assign_priority(&mut self, size: InputSize, is_last: bool) -> Priority {
         self.uncommitted_bytes += u64::from(size.total_bytes);
-        if is_last && self.uncommitted_bytes <= MAX_LIVE_BYTES { Priority::Live } else { Priority::Backlog }
+        if is_last && self.uncommitted_bytes <= MAX_LIVE_BYTES { Priority::Live } else { Priority::Bulk }
     }
 
     /// Completes the oldest submission. Returns the status of a `Synced` that waited for it.
@@ -87,7 +87,7 @@ mod tests {
     fn posts_are_live_only_at_the_end_of_a_short_stream() {
         let (mut receiver, size) = (Receiver::default(), InputSize { total_bytes: 12_000, window_bytes: 12_000 });
         let priorities = [false, true, true].map(|is_last| receiver.assign_priority(size, is_last));
-        assert_eq!(priorities, [Priority::Backlog, Priority::Live, Priority::Backlog]);
+        assert_eq!(priorities, [Priority::Bulk, Priority::Live, Priority::Bulk]);
         for _ in priorities {
             receiver.submitted.push_back(SubmittedInput::Posts(size));
             receiver.complete_submission();
