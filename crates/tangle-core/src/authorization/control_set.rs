@@ -32,7 +32,7 @@ impl Row for Node {
 /// A handle to a set in a [`SetArena`]: the least sufficient height, and the root's node number.
 /// Equal sets may have different handles, except for the empty set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ControlSet(u32);
+pub(crate) struct ControlSet(pub u32);
 
 impl ControlSet {
     pub const EMPTY: Self = Self(0);

@@ -22,7 +22,18 @@ pub use self::rejection::{Action, Rejection};
 use self::rows::Cancellers;
 pub(crate) use self::rows::{Control, Grant, NONE, Proofs, Subject, estimate_post_bytes, get_present};
 use crate::paging::{PagedTable, PrefixIndex, Table};
-use crate::{IdentityId, Kind, Post, PostId, TangleId, VerifiedPost};
+use crate::{IdPrefix, IdentityId, Kind, Post, PostId, TangleId, VerifiedPost};
+
+/// The first 5 bytes of a post's `key_proof` and the first 3 of its `role_proof`.
+pub(crate) type ProofPrefixes = [u8; 8];
+
+const KEY_PROOF_PREFIX_BYTES: usize = 5;
+
+/// Returns the key in `Authority::control_ids` of an ID that starts like `prefix`.
+fn get_control_key(mut prefix: IdPrefix) -> IdPrefix {
+    prefix[KEY_PROOF_PREFIX_BYTES..].fill(0);
+    prefix
+}
 
 /// The valid control posts of one graph, with their grants and revocations. It only grows.
 #[derive(Clone, Serialize, Deserialize)]
@@ -115,7 +126,7 @@ impl Authority {
     }
 
     pub fn find_control(&self, id: &PostId) -> Option<u32> {
-        self.control_ids.find_index(id.get_prefix(), |control| self.get_control(control).id == *id)
+        self.control_ids.find_index(get_control_key(id.get_prefix()), |control| self.get_control(control).id == *id)
     }
 
     fn find_subject_index(&self, tangle: &TangleId, name: &[u8; 32]) -> Option<u32> {
@@ -177,6 +188,26 @@ impl Authority {
             recent.set(self.find_role_grant(proof, &self.get_grant_subject(key_grant).get_tangle())?);
         }
         Some(recent.get())
+    }
+
+    pub fn get_proof_prefixes(&self, Proofs { key_grant, role_grant }: Proofs) -> ProofPrefixes {
+        let mut prefixes = self.get_grant_control(key_grant).id.get_prefix();
+        let role_prefix = &mut prefixes[KEY_PROOF_PREFIX_BYTES..];
+        role_prefix.copy_from_slice(&self.get_grant_control(role_grant).id.0[..role_prefix.len()]);
+        prefixes
+    }
+
+    /// Returns the grants of one identity's key and role that have `prefixes`, if exactly one post of each `is_eligible`.
+    pub fn find_proofs(&self, prefixes: &ProofPrefixes, is_eligible: impl Fn(&Control) -> bool) -> Option<Proofs> {
+        let is_key_proof = |control| self.get_key_grant(control).is_some() && is_eligible(self.get_control(control));
+        let key_grant =
+            self.get_key_grant(self.control_ids.find_unique_index(get_control_key(*prefixes), is_key_proof)?)?;
+        let is_role_proof =
+            |control: &Control| control.id.0.starts_with(&prefixes[KEY_PROOF_PREFIX_BYTES..]) && is_eligible(control);
+        let member = self.find_subject(&self.tangle, &self.get_grant_subject(key_grant).get_tangle().0)?;
+        let mut role_grants =
+            member.grants.iter().copied().filter(|&grant| is_role_proof(self.get_grant_control(grant)));
+        Some(Proofs { key_grant, role_grant: role_grants.next().filter(|_| role_grants.next().is_none())? })
     }
 
     /// Lists the tables in the order of their numbers.

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use smallvec::{SmallVec, smallvec};
 
-use super::{Authority, Cancellers, Control, ControlSet, Grant, NONE, Proofs, Subject, get_present};
+use super::{Authority, Cancellers, Control, ControlSet, Grant, NONE, Proofs, Subject, get_control_key, get_present};
 use crate::{KeyLevel, Kind, Post, Role, VerifiedPost};
 
 /// The next control post. No other may be added before it.
@@ -86,7 +86,7 @@ impl Authority {
         let first_grant = if grant.is_some() && !subjects.is_empty() { self.grants.len() } else { NONE };
         let index = self.controls.push(Control { first_grant, ..control });
         self.posts.push(if post.body().is_empty() { post.clone() } else { post.detach() });
-        self.control_ids.insert_index(post.id().get_prefix(), index);
+        self.control_ids.insert_index(get_control_key(post.id().get_prefix()), index);
         self.record_shielded_grants(shielded_grants);
         for (name, subject_index) in subjects {
             let subject_index = subject_index.unwrap_or_else(|| {

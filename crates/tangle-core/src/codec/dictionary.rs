@@ -1,6 +1,6 @@
 //! Fills a stream's windows from posts that both ends already have.
 //!
-//! A chunk may start with references to such **shared** posts: the first 8 bytes of their IDs. Both ends must mean the
+//! A chunk may start with references to such **shared** posts: the first bytes of their IDs. Both ends must mean the
 //! same set by `is_shared`. The receiver accepts only a prefix that is unique in it, so a collision never gives a wrong
 //! value, and the sender needs no lookup.
 
@@ -8,7 +8,8 @@ use bytes::Bytes;
 
 use super::reader::Reader;
 use super::{Author, DecodeError, PostDecoder, PostEncoder};
-use crate::{Graph, IdPrefix, Kind};
+use crate::authorization::ProofPrefixes;
+use crate::{Graph, IdPrefix, Kind, visit_past_faults};
 
 /// The first byte of a chunk with references. A post starts with its version, which is never 0.
 const REFERENCES_MARKER: u8 = 0;
@@ -40,18 +41,37 @@ impl Dictionary {
             return Ok(Self::default());
         }
         let mut reader = Reader { remaining: &chunk[1..] };
-        let mut read_indexes = || -> Result<Vec<u32>, DecodeError> {
-            let byte_count = reader.read_varint::<usize>()?.saturating_mul(size_of::<IdPrefix>());
-            let prefixes = reader.read_slice(byte_count)?.as_chunks().0.iter();
-            prefixes
-                .map(|prefix| graph.find_by_prefix(prefix, &is_shared).ok_or(DecodeError::UnknownReference))
-                .collect()
-        };
-        let authors = read_indexes()?.into_iter().map(|index| Author::from_entry(graph, index)).collect();
-        let values = read_indexes()?.into_iter().flat_map(|index| list_values(graph, index)).collect();
+        let (author_prefixes, value_prefixes) = (read_prefixes(&mut reader)?, read_prefixes(&mut reader)?);
+        let (mut authors, mut values, mut is_resolved) = (Vec::new(), Vec::new(), true);
+        visit_past_faults(author_prefixes, |prefixes| match find_author(graph, prefixes, &is_shared) {
+            Some(author) => authors.push(author),
+            None => is_resolved = false,
+        });
+        visit_past_faults(value_prefixes, |prefix| match graph.find_by_prefix(prefix, &is_shared) {
+            Some(index) => values.extend(list_values(graph, index)),
+            None => is_resolved = false,
+        });
+        if !is_resolved {
+            return Err(DecodeError::UnknownReference);
+        }
         *chunk = chunk.slice_ref(reader.remaining);
         Ok(Self { authors, values })
     }
+}
+
+fn read_prefixes<'a>(reader: &mut Reader<'a>) -> Result<&'a [IdPrefix], DecodeError> {
+    let byte_count = reader.read_varint::<usize>()?.saturating_mul(size_of::<IdPrefix>());
+    Ok(reader.read_slice(byte_count)?.as_chunks().0)
+}
+
+fn find_author(graph: &Graph, prefixes: &ProofPrefixes, is_shared: impl Fn(u32) -> bool) -> Option<Author> {
+    let authority = &graph.authority;
+    let proofs =
+        authority.find_proofs(prefixes, |control| control.log_index < graph.len() && is_shared(control.log_index))?;
+    let [key_proof, role_proof] =
+        [proofs.key_grant, proofs.role_grant].map(|grant| authority.get_grant_control(grant).id);
+    let signer = authority.get_grant_subject(proofs.key_grant);
+    Some(Author { key: signer.get_key(), ids: [graph.tangle(), signer.get_tangle(), key_proof, role_proof].map(Some) })
 }
 
 impl PostDecoder {
@@ -62,24 +82,38 @@ impl PostDecoder {
     }
 }
 
+/// How a chunk names an entry's author.
+#[derive(PartialEq, Eq)]
+enum AuthorForm {
+    InWindow,
+    /// By the prefixes of its two shared proofs.
+    Reference,
+    Values,
+}
+
 impl PostEncoder {
     /// Reads the pages of `graph` that a chunk of the ascending entries `indexes` needs, without any change to the stream.
-    pub fn load_entries(&self, graph: &Graph, indexes: &[u32]) {
-        let mut previous_proofs = None;
-        for &index in indexes {
+    pub fn load_entries(&self, graph: &Graph, indexes: &[u32], is_shared: impl Fn(u32) -> bool) {
+        visit_past_faults(indexes, |&index| {
             let ancestors = graph.get_parents(index).iter().chain(graph.get_links(index));
             ancestors
                 .filter(|&&ancestor| !self.has_written_entry(ancestor))
                 .for_each(|&ancestor| _ = graph.get_id(ancestor));
-            let proofs = (!graph.is_control(index)).then(|| graph.get_proof_indexes(index));
-            if proofs.is_none_or(|proofs| {
-                previous_proofs.replace(proofs) != Some(proofs) && !self.has_written_author(proofs)
-            }) {
-                let author = Author::from_entry(graph, index);
-                if graph.get_chain_predecessor(index).is_none_or(|other| Author::from_entry(graph, other) != author) {
-                    iterate_proofs(graph, index).for_each(|proof| drop(list_values(graph, proof)));
-                }
+            if self.classify_author(graph, index, &is_shared) == AuthorForm::Values {
+                Author::from_entry(graph, index);
+                graph
+                    .iterate_proofs(index)
+                    .filter(|&proof| is_shared(proof))
+                    .for_each(|proof| drop(list_values(graph, proof)));
             }
+        });
+    }
+
+    fn classify_author(&self, graph: &Graph, index: u32, is_shared: impl Fn(u32) -> bool) -> AuthorForm {
+        match (!graph.is_control(index)).then(|| graph.get_proof_indexes(index)) {
+            Some(proofs) if self.find_author_distance(proofs).is_some() => AuthorForm::InWindow,
+            Some((key_proof, role_proof)) if is_shared(key_proof) && is_shared(role_proof) => AuthorForm::Reference,
+            _ => AuthorForm::Values,
         }
     }
 
@@ -95,19 +129,16 @@ impl PostEncoder {
         let (mut authors, mut values) = (Vec::new(), Vec::new());
         for index in indexes {
             let mut proofs = None;
-            // After an unshared predecessor, the author is in the window already.
-            let predecessor = graph.get_chain_predecessor(index);
-            if predecessor.is_none_or(&is_shared) {
-                let author = Author::from_entry(graph, index);
-                if self.authors.find_distance(&author).is_none() {
-                    match predecessor.filter(|&other| Author::from_entry(graph, other) == author) {
-                        Some(predecessor) => {
-                            authors.push(graph.get_id(predecessor).get_prefix());
-                            self.authors.push(author);
-                        }
-                        None => proofs = Some(iterate_proofs(graph, index)),
-                    }
+            match self.classify_author(graph, index, &is_shared) {
+                AuthorForm::Reference => {
+                    authors.push(graph.get_proof_prefixes(index));
+                    self.authors.push_placeholder();
+                    self.record_author(graph.get_proof_indexes(index), 1);
                 }
+                AuthorForm::Values if self.authors.find_distance(&Author::from_entry(graph, index)).is_none() => {
+                    proofs = Some(graph.iterate_proofs(index));
+                }
+                AuthorForm::Values | AuthorForm::InWindow => {}
             }
             let ancestors = graph.get_parents(index).iter().chain(graph.get_links(index)).copied();
             for ancestor in ancestors.chain(proofs.into_iter().flatten()).filter(|&ancestor| is_shared(ancestor)) {
@@ -121,15 +152,6 @@ impl PostEncoder {
             postcard::to_io(&(REFERENCES_MARKER, authors, values), output).expect("writing to a Vec cannot fail");
         }
     }
-}
-
-/// Yields the log indexes of the entry's `key_proof` and `role_proof`.
-fn iterate_proofs(graph: &Graph, index: u32) -> impl Iterator<Item = u32> + use<> {
-    let proofs = match graph.get_control_post(index).map(|post| post.header()) {
-        Some(header) => [header.key_proof, header.role_proof].map(|id| graph.get_index(&id?)),
-        None => <[u32; 2]>::from(graph.get_proof_indexes(index)).map(Some),
-    };
-    proofs.into_iter().flatten()
 }
 
 /// Lists the entry's ID and, for an `add_key`, its identity and the key that it adds.

@@ -45,7 +45,8 @@ impl PostEncoder {
         output: &mut Vec<u8>,
     ) {
         if let Some(post) = graph.get_control_post(index) {
-            self.write_post(post, output, |encoder, id| encoder.find_entry(graph, graph.get_index(id)?));
+            let mut ancestors = graph.get_parents(index).iter().chain(graph.get_links(index));
+            self.write_post(post, output, |encoder, _| encoder.find_entry(graph, *ancestors.next()?));
         } else {
             let kind = if graph.is_content(index) { Kind::Content } else { Kind::Merge };
             write_type(&kind, body, output);
@@ -72,8 +73,16 @@ impl PostEncoder {
             && positions.binary_search_by_key(&index, |entry| entry.0).is_ok()
     }
 
-    pub(super) fn has_written_author(&self, proofs: (u32, u32)) -> bool {
-        self.author_positions.contains_key(&proofs)
+    pub(super) fn find_author_distance(&self, proofs: (u32, u32)) -> Option<usize> {
+        self.authors.get_distance(*self.author_positions.get(&proofs)?)
+    }
+
+    /// Remembers that the author with the log indexes `proofs` is at `distance` in the window.
+    pub(super) fn record_author(&mut self, proofs: (u32, u32), distance: usize) {
+        if self.author_positions.len() == 2 * STREAM_AUTHOR_WINDOW {
+            self.author_positions.retain(|_, position| self.authors.get_distance(*position).is_some());
+        }
+        self.author_positions.insert(proofs, self.authors.get_position(distance));
     }
 
     /// Returns the distance of the ID of entry `index` in `values`.
@@ -88,7 +97,13 @@ impl PostEncoder {
         distance.or_else(|| self.values.find_distance(&graph.get_id(index).0))
     }
 
-    fn write_post(&mut self, post: &Post, output: &mut Vec<u8>, find_id: impl Fn(&Self, &PostId) -> Option<usize>) {
+    /// Calls `find_id` with each parent and then each link.
+    fn write_post(
+        &mut self,
+        post: &Post,
+        output: &mut Vec<u8>,
+        mut find_id: impl FnMut(&Self, &PostId) -> Option<usize>,
+    ) {
         let header = post.header();
         output.reserve(post.body().bytes_or_empty().len() + 128);
         write_type(&header.kind, post.body(), output);
@@ -112,16 +127,11 @@ impl PostEncoder {
 
     fn write_entry_author(&mut self, graph: &Graph, index: u32, output: &mut Vec<u8>) {
         let proofs = graph.get_proof_indexes(index);
-        if let Some(distance) =
-            self.author_positions.get(&proofs).and_then(|&position| self.authors.get_distance(position))
-        {
+        if let Some(distance) = self.find_author_distance(proofs) {
             return write_varint(distance, output);
         }
-        if self.author_positions.len() == STREAM_AUTHOR_WINDOW {
-            self.author_positions.clear();
-        }
         let distance = self.write_author(Author::from_entry(graph, index), output);
-        self.author_positions.insert(proofs, self.authors.get_position(distance));
+        self.record_author(proofs, distance);
     }
 
     /// Returns the author's distance afterwards.

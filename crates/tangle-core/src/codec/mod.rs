@@ -37,8 +37,8 @@ impl Author {
         if let Some(post) = graph.get_control_post(index) {
             return Self::from_header(post.header());
         }
-        let ((identity, key), (key_proof, role_proof)) = (graph.get_author(index), graph.get_proof_indexes(index));
-        Self { key, ids: [graph.tangle(), identity, graph.get_id(key_proof), graph.get_id(role_proof)].map(Some) }
+        let ((identity, key), (key_proof, role_proof)) = (graph.get_author(index), graph.get_proof_ids(index));
+        Self { key, ids: [graph.tangle(), identity, key_proof, role_proof].map(Some) }
     }
 
     fn from_header(header: &Header) -> Self {

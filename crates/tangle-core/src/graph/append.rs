@@ -4,7 +4,7 @@
 
 use smallvec::SmallVec;
 
-use super::log::{EntryKind, NewEntry};
+use super::log::{EntryKind, NewEntry, ProofPosts};
 use super::{Graph, RestoreError, RootKind, StoredContent};
 use crate::authorization::{Control, ControlSet, PreparedControl, Proofs, get_present};
 use crate::limits::{MAX_LINKS, MAX_PARENTS};
@@ -112,7 +112,12 @@ impl Graph {
 
     pub(super) fn append_entry(&mut self, entry: NewEntry) -> u32 {
         let chain_predecessor = self.chains.append_entry(self.log.len(), &entry, &mut self.authority);
-        self.log.append_entry(entry, chain_predecessor, self.history)
+        let (authority, Proofs { key_grant, role_grant }) = (&self.authority, entry.proofs);
+        let proof_posts = entry.kind.get_control().is_none().then(|| ProofPosts {
+            indexes: [key_grant, role_grant].map(|grant| authority.get_grant_control(grant).log_index).into(),
+            prefixes: authority.get_proof_prefixes(entry.proofs),
+        });
+        self.log.append_entry(entry, proof_posts.unwrap_or_default(), chain_predecessor, self.history)
     }
 
     pub(super) fn append_new_control(&mut self, post: &VerifiedPost, prepared: PreparedControl, edges: &[u32]) {

@@ -35,7 +35,7 @@ pub use self::pages::PAGE_FORMAT_VERSION;
 use self::reachability::PastCache;
 use self::rejected::RejectedPosts;
 pub use self::types::*;
-use crate::authorization::{Authority, ControlSet, Proofs};
+use crate::authorization::{Authority, ControlSet, ProofPrefixes, Proofs, get_present};
 use crate::paging::Pager;
 use crate::{
     Header, IdentityId, Kind, PageFault, PostId, PublicKey, Rejection, TangleId, VerifiedPost, catch_page_fault,
@@ -222,8 +222,20 @@ impl Graph {
 
     /// Returns the entries that a `content` or `merge` post names as its `key_proof` and its `role_proof`.
     pub fn get_proof_indexes(&self, index: u32) -> (u32, u32) {
+        self.log.get_entry(index).proof_posts.indexes
+    }
+
+    /// Yields the log indexes of the `key_proof` and the `role_proof` of any entry, as far as it has them.
+    pub(crate) fn iterate_proofs(&self, index: u32) -> impl Iterator<Item = u32> {
         let Proofs { key_grant, role_grant } = self.log.get_entry(index).proofs;
-        (self.authority.get_grant_control(key_grant).log_index, self.authority.get_grant_control(role_grant).log_index)
+        [key_grant, role_grant]
+            .into_iter()
+            .filter_map(get_present)
+            .map(|grant| self.authority.get_grant_control(grant).log_index)
+    }
+
+    pub(crate) fn get_proof_prefixes(&self, index: u32) -> ProofPrefixes {
+        self.log.get_entry(index).proof_posts.prefixes
     }
 
     /// Rebuilds the header of a `content` or `merge` post.

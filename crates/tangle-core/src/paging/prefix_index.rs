@@ -120,6 +120,12 @@ impl PrefixIndex {
         self.find_new_index(prefix, &mut is_match).or_else(|| self.find_stored_index(prefix, is_match))
     }
 
+    /// Like `find_index`, but returns `None` if there are several.
+    pub fn find_unique_index(&self, prefix: IdPrefix, is_match: impl Fn(u32) -> bool) -> Option<u32> {
+        let first = self.find_index(prefix, &is_match)?;
+        self.find_index(prefix, |index| index != first && is_match(index)).is_none().then_some(first)
+    }
+
     /// Like `find_index`, among the pairs that are not in pages yet.
     #[inline]
     pub fn find_new_index(&self, prefix: IdPrefix, mut is_match: impl FnMut(u32) -> bool) -> Option<u32> {

@@ -81,6 +81,11 @@ impl FileDisk {
         // A file that is missing with its whole directory is unreadable, and not lost.
         self.check_directory()?;
         let file = Arc::new(get_write_options().open(self.get_path(name))?);
+        #[cfg(target_os = "linux")]
+        if matches!(name, FileName::Run(..)) {
+            // Lookups are scattered, and the kernel's read-ahead would cost the reading thread up to megabytes each.
+            let _ = rustix::fs::fadvise(&*file, 0, None, rustix::fs::Advice::Random);
+        }
         let OpenFiles { files, unsynced, use_count } = &mut *self.lock_open_files();
         if files.len() >= MAX_OPEN_FILES {
             let synced = files.iter().filter(|(name, _)| !unsynced.contains(name));

@@ -28,11 +28,17 @@ fn build_post(graph: &Graph, (index, payload): StoredPayload) -> Option<Post> {
 }
 
 fn build_posts(graph: &Graph, payloads: Vec<StoredPayload>) -> Option<Vec<Post>> {
+    visit_past_faults(&payloads, |(index, _)| graph.prefetch_header(*index));
     payloads.into_iter().map(|payload| build_post(graph, payload)).collect()
 }
 
 fn complete_payloads(graph: &Graph, payloads: Vec<StoredPayload>) -> Option<Vec<Payload>> {
-    build_post(graph, payloads.first()?.clone())?;
+    let first_index = payloads.first()?.0;
+    visit_past_faults(&payloads, |&(index, _)| match index == first_index {
+        true => graph.prefetch_header(index),
+        false => _ = graph.get_control_post(index),
+    });
+    build_post(graph, payloads[0].clone())?;
     let get_control_payload = |index| graph.get_control_post(index).map(|post| (post.signature(), post.body().clone()));
     payloads.into_iter().map(|(index, payload)| payload.or_else(|| get_control_payload(index))).collect()
 }
@@ -80,7 +86,7 @@ impl Store {
         self.get_indexed(tangle).map_or(0, |indexed| indexed.stored_bytes)
     }
 
-    /// Reads the payloads of the entries at `indexes`, and the pages of their headers, and passes them to `build`.
+    /// Reads the payloads of the entries at `indexes`, and passes them to `build`.
     fn read_ascending<T>(
         &mut self,
         tangle: &TangleId,
@@ -95,10 +101,7 @@ impl Store {
             read_stored_payloads(reader, &indexes, max_bytes)
         });
         let payloads = result?.ok_or_else(|| self.report_damage(tangle))?;
-        let values = self.read_graph(tangle, |graph| {
-            visit_past_faults(&payloads, |(index, _)| graph.prefetch_header(*index));
-            build(graph, payloads)
-        });
+        let values = self.read_graph(tangle, |graph| build(graph, payloads));
         values?.ok_or_else(|| self.report_damage(tangle))
     }
 }

@@ -57,6 +57,9 @@ impl Heads {
             self.candidates.retain(|head| !head.has_child);
             self.candidates.shrink_to(4 * self.candidates.len() + 4);
         }
+        if self.candidates.is_empty() {
+            self.candidates.reserve_exact(1);
+        }
         self.candidates.push(Head { id, index, is_linked, has_child: false });
         self.count += 1;
     }

@@ -1,6 +1,7 @@
 //! The valid posts in arrival order, and the indexes over them.
 
 mod checkpoint;
+mod entry;
 mod heads;
 mod order_times;
 mod zones;
@@ -11,77 +12,13 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use self::checkpoint::CheckpointCache;
+pub(super) use self::entry::{Entry, EntryKind, ProofPosts};
 use self::heads::Heads;
 pub(super) use self::order_times::OrderTimes;
 pub(super) use self::zones::{OrderPosition, ZONE_LEVEL_COUNT, ZoneIndex, get_zone_length};
 use crate::authorization::{ControlSet, NONE, Proofs};
 use crate::paging::{PagedTable, PrefixIndex, Row, Table};
 use crate::{IdPrefix, PostId};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum EntryKind {
-    Content,
-    Merge,
-    /// A control post of the graph's own tangle, with its control index.
-    Control(u32),
-    /// An identity post in a feed's log, with its control index.
-    Linked(u32),
-}
-
-impl EntryKind {
-    pub fn is_linked(self) -> bool {
-        matches!(self, Self::Linked(_))
-    }
-
-    pub fn get_control(self) -> Option<u32> {
-        match self {
-            Self::Control(control) | Self::Linked(control) => Some(control),
-            Self::Content | Self::Merge => None,
-        }
-    }
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Entry {
-    pub id: PostId,
-    pub kind: EntryKind,
-    pub timestamp: u64,
-    pub order_times: OrderTimes,
-    pub depth: u32,
-    /// The control posts in the causal past, including this post if it is one.
-    pub history: ControlSet,
-    pub proofs: Proofs,
-    /// The previous post of the same chain, or [`NONE`].
-    pub chain_predecessor: u32,
-    /// The first entry that names this one as a parent or link, or [`NONE`].
-    pub first_child: u32,
-    child_count: u32,
-    /// The number of heads of the log that ends with this entry.
-    pub head_count: u32,
-    /// The number of control and `merge` posts before this entry.
-    non_content_count: u32,
-    parent_count: u16,
-    /// The parents and then the links.
-    edges: SmallVec<[u32; 4]>,
-}
-
-impl Entry {
-    pub fn get_parents(&self) -> &[u32] {
-        &self.edges[..self.parent_count.into()]
-    }
-
-    pub fn get_links(&self) -> &[u32] {
-        &self.edges[self.parent_count.into()..]
-    }
-}
-
-impl Row for Entry {
-    const PAGE_ROW_COUNT: u32 = 32;
-
-    fn estimate_heap_bytes(&self) -> usize {
-        if self.edges.spilled() { self.edges.capacity() * size_of::<u32>() } else { 0 }
-    }
-}
 
 pub(super) struct NewEntry<'a> {
     pub id: PostId,
@@ -151,8 +88,7 @@ impl Log {
 
     /// Returns the one entry with `prefix` that `is_eligible`, or `None` if there is none or several.
     pub fn find_by_prefix(&self, prefix: &IdPrefix, is_eligible: impl Fn(u32) -> bool) -> Option<u32> {
-        let first = self.ids.find_index(*prefix, &is_eligible)?;
-        self.ids.find_index(*prefix, |index| index != first && is_eligible(index)).is_none().then_some(first)
+        self.ids.find_unique_index(*prefix, is_eligible)
     }
 
     /// Returns the entries whose IDs start with one of `prefixes`, ascending.
@@ -181,7 +117,13 @@ impl Log {
     }
 
     /// Appends a post that is not in the log, and returns its index. It reads only the entries of its ancestors.
-    pub fn append_entry(&mut self, entry: NewEntry, chain_predecessor: u32, earlier_controls: ControlSet) -> u32 {
+    pub fn append_entry(
+        &mut self,
+        entry: NewEntry,
+        proof_posts: ProofPosts,
+        chain_predecessor: u32,
+        earlier_controls: ControlSet,
+    ) -> u32 {
         let NewEntry { id, kind, timestamp, parents, links, history, proofs } = entry;
         let index = self.len();
         let (mut inherited_times, mut depth) = (OrderTimes::default(), 0);
@@ -208,6 +150,7 @@ impl Log {
             depth,
             history,
             proofs,
+            proof_posts,
             chain_predecessor,
             first_child: NONE,
             child_count: 0,
@@ -269,6 +212,7 @@ mod tests {
             let (kind, history, proofs) = (EntryKind::Content, ControlSet::EMPTY, Proofs::ABSENT);
             log.append_entry(
                 NewEntry { id, kind, timestamp: 0, parents: &[], links: &[], history, proofs },
+                ProofPosts::default(),
                 NONE,
                 history,
             );

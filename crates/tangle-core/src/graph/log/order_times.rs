@@ -25,6 +25,10 @@ impl OrderTimes {
         self.max(Self(times))
     }
 
+    pub fn from_timestamp(timestamp: u64) -> Self {
+        Self([timestamp, 0, 0, 0])
+    }
+
     /// Returns words that compare like the list.
     pub fn to_words(self) -> [u64; MAX_ORDER_TIME_COUNT] {
         self.0

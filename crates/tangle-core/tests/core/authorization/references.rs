@@ -12,7 +12,9 @@ fn encode_suffix(graph: &Graph, log: &[Post], shared_count: u32) -> Vec<Bytes> {
     let encode_chunk = |indexes: &[u32]| {
         let mut chunk = Vec::new();
         encoder.encode_references(graph, indexes.iter().copied(), |index| index < shared_count, &mut chunk);
-        indexes.iter().for_each(|&index| encoder.encode(&log[index as usize], &mut chunk));
+        for (&index, post) in indexes.iter().zip(&log[indexes[0] as usize..]) {
+            encoder.encode_entry(graph, index, &post.signature(), post.body(), &mut chunk);
+        }
         chunk.into()
     };
     Vec::from_iter(shared_count..graph.len()).chunks(5).map(encode_chunk).collect()

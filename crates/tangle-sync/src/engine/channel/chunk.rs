@@ -21,9 +21,15 @@ impl Channel {
         if indexes.is_empty() {
             return Err(ChannelError::LogChanged);
         }
+        let has_references = self.features.contains(Features::REFERENCES) && !self.shared.is_empty();
+        let is_shared = |index| has_references && self.shared.contains(index);
         let entry_count = store.read_graph(&self.tangle, |graph| {
             let entry_count = count_fitting_entries(graph, indexes.iter().copied());
-            sender.encoder.as_deref().unwrap_or(&Default::default()).load_entries(graph, &indexes[..entry_count]);
+            sender.encoder.as_deref().unwrap_or(&Default::default()).load_entries(
+                graph,
+                &indexes[..entry_count],
+                is_shared,
+            );
             entry_count
         })?;
         indexes.truncate(entry_count);
@@ -34,13 +40,8 @@ impl Channel {
         // The encoder cannot repeat a chunk, so it waits for any page that has left the cache again.
         let was_parking = store.set_parking(false);
         let is_identity_log = store.read_graph(&self.tangle, |graph| {
-            if self.features.contains(Features::REFERENCES) && !self.shared.is_empty() {
-                encoder.encode_references(
-                    graph,
-                    indexes.iter().copied(),
-                    |index| self.shared.contains(index),
-                    &mut data,
-                );
+            if has_references {
+                encoder.encode_references(graph, indexes.iter().copied(), is_shared, &mut data);
             }
             for (&index, (signature, body)) in indexes.iter().zip(&payloads) {
                 encoder.encode_entry(graph, index, signature, body, &mut data);
