@@ -305,7 +305,7 @@ impl World {
         for host in self.list_hosts(|machine, _| machine.secret_key.is_some()) {
             let backup = self.machines[host.0].disk.copy_contents();
             backup.crash(self.rng.random());
-            self.machines[host.0].backup = Some(backup);
+            self.machines[host.0].backup = Some((backup, self.machines[host.0].run_id.clone()));
         }
         Ok(())
     }

@@ -196,7 +196,8 @@ impl World {
         let Some(host) = self.choose_loss("rollback", |machine, _| machine.backup.is_some()) else { return Ok(()) };
         let machine = &mut self.machines[host.0];
         self.round.has_stale_relay_disk |= machine.is_relay();
-        let (backup, was_damaged) = (machine.backup.take().unwrap_or_default(), machine.is_damaged);
+        let ((backup, run_id), was_damaged) = (machine.backup.take().unwrap_or_default(), machine.is_damaged);
+        machine.run_id = run_id;
         self.replace_disk(host, backup);
         self.machines[host.0].is_damaged = was_damaged;
         self.restart_sometimes(host)

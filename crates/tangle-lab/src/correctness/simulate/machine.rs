@@ -10,7 +10,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{PostId, RelayInfo, SecretKey, SignedRoster, TangleId};
 use tangle_device::{DeviceNode, NodeOptions};
-use tangle_relay::RelayNode;
+use tangle_relay::{RelayNode, record_run};
 use tangle_store::{Lane, MemoryDisk, Store, StoreOptions};
 use tangle_virtual::{HostId, Network, Stop};
 
@@ -32,7 +32,10 @@ pub struct Machine {
     failing_reads: Range<u64>,
     /// Whether a read or another call was made to fail in this run of the node.
     pub has_failing_calls: bool,
-    pub backup: Option<MemoryDisk>,
+    /// A snapshot of the whole machine: the disk and `run_id`.
+    pub backup: Option<(MemoryDisk, Vec<u8>)>,
+    /// The file beside a relay's configuration, which is on another volume than its store.
+    pub run_id: Vec<u8>,
     pub store_options: StoreOptions,
     /// Whether a damaged record may still remove posts.
     pub is_damaged: bool,
@@ -100,6 +103,7 @@ impl Machine {
             failing_reads: 0..0,
             has_failing_calls: false,
             backup: None,
+            run_id: Vec::new(),
             store_options,
             is_damaged: false,
             posts_near_damage: Vec::new(),
@@ -191,8 +195,13 @@ impl World {
         machine.repair_disk();
         machine.has_failing_calls = !failing_reads.is_empty();
         machine.replace_failing_reads(failing_reads);
-        let (key, store) = (secret_key.public_key(), Store::open(machine.disk.clone(), machine.store_options.clone())?);
+        let (key, mut store) =
+            (secret_key.public_key(), Store::open(machine.disk.clone(), machine.store_options.clone())?);
         if let Some(roster) = machine.configured_roster.clone() {
+            let last_id = std::mem::replace(&mut machine.run_id, self.rng.random::<[u8; 8]>().to_vec());
+            record_run(&mut store, &last_id, &machine.run_id);
+            // As in the relay's process, the node repeats a failed commit.
+            let _ = store.run_until_idle();
             let node = RelayNode::new(secret_key, roster, self.relay_options.clone(), store, self.rng.random())?;
             self.network.start_node(host, key, node);
         } else {

@@ -36,6 +36,8 @@ fn stop_relays_permanently(world: &mut World) -> Result<()> {
         world.stop_machine(host, stop);
         world.machines[host.0].is_absent = true;
     }
+    // Until the others have noticed, a torn commit of theirs may hold a post that they saved with an absent relay.
+    world.run_for(CONVERGENCE_TIMEOUT)?;
     world.check_convergence()
 }
 
@@ -44,6 +46,8 @@ fn replace_disks_and_restart(world: &mut World) -> Result<()> {
     if world.rng.random() {
         return Ok(());
     }
+    // A disk may go only once the remaining home has compared it with its own, also after a recent restart.
+    world.run_for(CONVERGENCE_TIMEOUT)?;
     for _ in 0..2 {
         let host = world.choose_host(Machine::is_awake_relay).context("no relay runs")?;
         world.record_action("wipe", host, ());

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use rand::Rng;
-use tangle_core::{PostId, TangleId};
+use tangle_core::{PostId, TangleId, Verdict};
 use tangle_virtual::{HostId, Stop};
 
 use super::Workload;
@@ -56,6 +56,15 @@ fn check_losses(world: &mut World) -> Result<()> {
             lost_posts.extend(missing.iter().filter(|id| !is_held_back(id)).map(|id| (*tangle, **id)));
         }
         let machine = &world.machines[host.0];
+        // A feed holds back an identity post until a valid post links it.
+        lost_posts.retain(|(tangle, id)| {
+            let store = machine.get_store(&mut world.network);
+            world.ledger.model.get_valid_post(id).is_some_and(|post| post.tangle() == *tangle)
+                || !matches!(
+                    store.read_uncommitted_graph(tangle, |graph| graph.get_verdict(id)),
+                    Ok(Some(Verdict::Held))
+                )
+        });
         let is_damaged_record =
             |(_, id): &(_, PostId)| *id == lost_posts[0].1 && machine.posts_near_damage.contains(id);
         if lost_posts.iter().all(is_damaged_record) {
