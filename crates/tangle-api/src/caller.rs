@@ -67,6 +67,10 @@ impl Caller {
                 return Ok(identity.to_string());
             }
             let is_longer_than_id = query.len() > feed.to_string().len();
+            // A search visits every member.
+            if is_longer_than_id && tangle_device::Contact::is_ticket(&query) {
+                return Ok(query);
+            }
             match node.find_person(feed, &query) {
                 Err(Error::View(ViewError::NoMatch { .. })) if is_longer_than_id => Ok(query),
                 result => result.map(|identity| identity.to_string()),

@@ -146,6 +146,8 @@ impl DeviceNode {
         match node.feed_list.refresh(&mut node.context) {
             // The repair runs once the node does.
             Err(_) if node.feed_list.lists.iter().any(|list| node.get_store().is_damaged(list)) => {}
+            // A long identity log has filled the write queue, and the feed list retries.
+            Err(error) if error.get_kind() == crate::ErrorKind::RateLimited => {}
             result => result?,
         }
         node.propagate_changes(Time::default());

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use tangle_core::limits::MAX_CLEAR_BODY_BYTES;
 use tangle_core::{IdentityId, KeyLevel, Kind, Post, PublicKey, ReadAccess, TangleId};
 use tangle_store::{Store, StoreError};
 use tangle_sync::{Reader, Refusal, RefusalCode, Time, Upload};
@@ -168,7 +169,9 @@ impl Admission {
             UploadSize::measure(graph, &uploader.identity, upload.posts)
         });
         let size = size.map_err(convert_store_error)?;
-        let is_revocation_upload = upload.is_revocation_upload && upload.uploader.may_revoke();
+        let is_bare_revocation = |post: &Post| post.kind().is_revocation() && post.body().len() <= MAX_CLEAR_BODY_BYTES;
+        let is_revocation_upload = (upload.is_revocation_upload || upload.posts.iter().all(is_bare_revocation))
+            && upload.uploader.may_revoke();
         let charge =
             self.daily_quotas.prepare_charge(now.monotonic, (upload.tangle, uploader), &size, is_revocation_upload)?;
         if !is_revocation_upload {
