@@ -39,6 +39,9 @@ pub struct StoreOptions {
     /// Whether a commit stores each tangle's checkpoint digest, so that after a crash no graph is opened for it. It
     /// costs 32 bytes a commit and is off for devices, which have few active tangles (journal/store-index.md).
     pub commits_digests: bool,
+    /// Whether an empty frame follows each commit without a sync, so that damage to the last commit is not taken for a
+    /// torn write. It can double the blocks written, and is off for relays, whose posts have other copies.
+    pub confirms_commits: bool,
 }
 
 impl StoreOptions {
@@ -60,6 +63,7 @@ impl StoreOptions {
             flush_interval_bytes: 4 << 20,
             compacts_eagerly: true,
             commits_digests: false,
+            confirms_commits: true,
         }
     }
 
@@ -74,6 +78,7 @@ impl StoreOptions {
             flush_interval_bytes: 8 << 20,
             compacts_eagerly: false,
             commits_digests: true,
+            confirms_commits: false,
             ..Self::for_device()
         }
     }

@@ -3,7 +3,7 @@
 use std::io;
 
 use super::frame::{FrameBuilder, LogPosition};
-use super::record::{Marker, Record};
+use super::record::{Marker, Record, RecordKind};
 use crate::StoreOptions;
 use crate::disk::{Disk, FileName};
 
@@ -34,6 +34,7 @@ pub(crate) struct LogWriter {
     marker: Marker,
     has_segment_file: bool,
     is_sealed: bool,
+    confirms_commits: bool,
     segment_bytes: u32,
     preallocated_bytes: u32,
     /// The padding that follows `position` in its segment. A sealed segment has none.
@@ -52,6 +53,7 @@ impl LogWriter {
             marker,
             has_segment_file: tail != LogTail::Absent,
             is_sealed: false,
+            confirms_commits: options.confirms_commits,
             segment_bytes: options.segment_bytes,
             preallocated_bytes: options.preallocated_bytes,
             padding_bytes: if let LogTail::Padding(length) = tail { length as usize } else { 0 },
@@ -96,6 +98,13 @@ impl LogWriter {
             return Err(error);
         }
         (self.position.offset, self.keeps_tail_stub) = (end, false);
+        if self.confirms_commits && records.iter().any(|record| matches!(record.kind, RecordKind::Entries { .. })) {
+            // Like padding, it is overwritten by the next frame, and it may be lost.
+            let (confirmation, _) = FrameBuilder::with_capacity(0).finish(self.marker, self.position);
+            self.padding_bytes = self.padding_bytes.max(confirmation.len());
+            self.has_dirty_tail = disk.write_at(name, end.into(), &confirmation).is_err();
+            let _ = self.remove_dirty_tail(disk);
+        }
         Ok(records)
     }
 

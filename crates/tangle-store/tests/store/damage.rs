@@ -92,7 +92,7 @@ fn torn_tail_is_told_apart_from_damage_in_the_middle() {
 fn damage_to_the_last_commit_is_reported_until_the_next_commit_is_durable() {
     // The first size seals the segment with its last frame.
     for segment_bytes in [2000, 1 << 20] {
-        let options = StoreOptions { segment_bytes, ..StoreOptions::for_device() };
+        let options = StoreOptions { segment_bytes, ..StoreOptions::for_relay() };
         let (damaged_disk, feed) = (create_disk(), Feed::new(1, 1, 2000));
         commit_without_flushes(Store::open(damaged_disk.clone(), options.clone()).unwrap(), &feed);
         corrupt_bytes(&damaged_disk, &feed.posts[3].signature().0);
@@ -294,6 +294,16 @@ fn a_repair_reads_only_in_jobs_and_waits_for_an_unreadable_record() {
     disk.clear_read_errors();
     ingest_posts(&mut store, feed.id, feed.get_posts(5..6));
     assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
+}
+
+#[test]
+fn damage_to_the_last_commit_of_a_killed_device_spares_its_other_posts() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 22, 20));
+    let mut store = open_store(&disk);
+    ingest_posts(&mut store, feed.id, feed.get_posts(..23));
+    ingest_posts(&mut store, feed.id, feed.get_posts(23..));
+    corrupt_bytes(&disk, &feed.posts[24].signature().0);
+    assert_eq!(read_with_repair(&mut open_store(&disk), &feed), (feed.get_posts(..24), true));
 }
 
 #[test]
