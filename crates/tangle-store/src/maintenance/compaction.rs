@@ -185,7 +185,7 @@ impl Compaction {
             if slots.iter().any(Bytes::is_empty) && !reader.check_record(extent, Some(&record))? {
                 return Err(damage());
             }
-            self.pack.append_entries(extent.first_index, sequences.list_runs(), entries, &slots);
+            self.pack.append_entries(extent.first_index, sequences.list_runs(), entries, &slots).ok_or_else(damage)?;
             self.put_row(reader.number, Table::Extents, extent.get_range().end, Cell::new(None));
         }
         Ok(cost)

@@ -5,6 +5,7 @@ use std::io;
 use tangle_core::TangleId;
 
 use crate::disk::{Disk, FileAppender};
+use crate::entry::{EntryDecoder, EntryEncoder};
 use crate::index::schema::{Blob, Extent, IndexedTangle, Table, Truncations};
 use crate::limits::TARGET_RECORD_BYTES;
 use crate::log::record::{Location, LogFile, Marker, RecordKind, Slot, SlotBuilder, TangleNumber, seal_record};
@@ -30,6 +31,7 @@ struct MergedEntries {
     first_index: u32,
     count: u32,
     sequences: SequenceRuns,
+    encoder: EntryEncoder,
     encoded: Vec<u8>,
     slots: SlotBuilder,
 }
@@ -60,14 +62,14 @@ impl PackWriter {
         self.truncations = indexed.truncations.clone();
     }
 
-    /// Appends consecutive entries, which stay in one record. Their encoding does not depend on their position in it.
+    /// Appends consecutive entries, which stay in one record. Returns `None` if they are malformed.
     pub fn append_entries(
         &mut self,
         first_index: u32,
         sequences: &[(u64, u32)],
         encoded: &[u8],
         slots: &[impl AsRef<[u8]>],
-    ) {
+    ) -> Option<()> {
         let added_bytes = encoded.len() + slots.iter().map(|slot| slot.as_ref().len()).sum::<usize>();
         let entries = &self.entries;
         if first_index != entries.first_index + entries.count
@@ -80,8 +82,12 @@ impl PackWriter {
             self.entries.sequences.push_run(first_sequence, count);
             self.entries.count += count;
         }
-        self.entries.encoded.extend_from_slice(encoded);
-        slots.iter().for_each(|slot| self.entries.slots.push_slot(|output| output.extend_from_slice(slot.as_ref())));
+        let (mut decoder, entries) = (EntryDecoder::new(encoded), &mut self.entries);
+        for index in first_index..entries.first_index + entries.count {
+            entries.encoder.encode_entry(index, &decoder.decode_entry(index)?, &mut entries.encoded);
+        }
+        slots.iter().for_each(|slot| entries.slots.push_slot(|output| output.extend_from_slice(slot.as_ref())));
+        Some(())
     }
 
     pub fn append_held(&mut self, rejections: &[u8], posts: &[u8]) -> Location {
@@ -120,7 +126,7 @@ impl PackWriter {
     }
 
     fn close_entries(&mut self) {
-        let MergedEntries { first_index, count, sequences, encoded, slots } = std::mem::take(&mut self.entries);
+        let MergedEntries { first_index, count, sequences, encoded, slots, .. } = std::mem::take(&mut self.entries);
         if count > 0 {
             let (tangle, epoch) = (self.tangle, self.truncations.get_epoch());
             let kind = RecordKind::Entries { tangle, epoch, first_index, count, digest: None };

@@ -163,7 +163,7 @@ impl Migration {
             let arrival = tangle.arrivals.get(tangle.arrivals.partition_point(|(range, _)| range.end <= index));
             let arrival = arrival.filter(|(range, _)| self.tracks_arrivals && range.start <= index);
             let sequence = arrival.map_or(UNTRACKED, |(range, first)| first + u64::from(index - range.start));
-            self.pack.append_entries(index, &[(sequence, 1)], &encoded, slot.as_slice());
+            self.pack.append_entries(index, &[(sequence, 1)], &encoded, slot.as_slice())?;
         }
         Some(record.metadata.len() + record.payload.as_ref()?.len())
     }

@@ -37,7 +37,7 @@ pub(super) fn create_task<T: Send + 'static>(
 #[derive(Default)]
 pub(super) struct Maintenance {
     is_running: bool,
-    is_closing: bool,
+    pub is_closing: bool,
     pub is_flush_requested: bool,
     /// Commits that must end before maintenance is tried again.
     pub backoff_commit_count: u64,
@@ -211,6 +211,7 @@ impl Store {
     /// Limits the remaining maintenance to what is quick.
     pub(super) fn start_shutdown(&mut self) {
         self.maintenance.is_closing = true;
+        self.maintenance.reclamation.is_selection_due |= self.counters.commit_count > 0;
         self.cancel_compaction();
     }
 

@@ -13,6 +13,10 @@ use crate::maintenance::erasure::release_tangle;
 use crate::maintenance::selection::{is_sealing_due, select_sources};
 
 const MIN_EAGER_GARBAGE_BYTES: u64 = 32 << 10;
+/// A process with this many commits compacts less garbage at its end, so that the next start reads a pack instead of
+/// replaying the segment. A single command does not, since it would pay for that every few runs.
+const MIN_LONG_RUN_COMMITS: u64 = 64;
+const MIN_SHUTDOWN_GARBAGE_BYTES: u64 = 4 << 10;
 
 #[derive(Default)]
 pub(super) struct Reclamation {
@@ -105,6 +109,8 @@ impl Store {
     /// Chooses the next compaction, and requests the flush that must precede it.
     pub(super) fn plan_compaction(&mut self) {
         let max_bytes = self.maintenance.get_max_task_bytes();
+        let ends_long_run = self.maintenance.is_closing && self.counters.commit_count >= MIN_LONG_RUN_COMMITS;
+        let min_eager_bytes = if ends_long_run { MIN_SHUTDOWN_GARBAGE_BYTES } else { MIN_EAGER_GARBAGE_BYTES };
         let is_writable = self.get_write_error().is_none();
         let (reclamation, header, options) = (&mut self.maintenance.reclamation, &self.index.header, &self.options);
         if reclamation.is_compacting()
@@ -114,7 +120,7 @@ impl Store {
             return;
         }
         // Each compaction also writes the catalog.
-        let min_garbage_bytes = if options.compacts_eagerly { MIN_EAGER_GARBAGE_BYTES } else { u64::MAX };
+        let min_garbage_bytes = if options.compacts_eagerly { min_eager_bytes } else { u64::MAX };
         let min_garbage_bytes = min_garbage_bytes.min(options.flush_interval_bytes).max(2 * reclamation.catalog_bytes);
         if is_writable && is_sealing_due(header, min_garbage_bytes, options) {
             self.commits.request_sealing(header.end.segment);

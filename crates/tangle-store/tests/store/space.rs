@@ -5,7 +5,7 @@ use tangle_store::{Disk, FileName, Store, StoreError, StoreOptions, TreeName};
 use crate::support::*;
 
 #[test]
-fn posts_that_arrive_one_at_a_time_take_at_most_200_bytes_beyond_their_bodies_and_pages() {
+fn posts_that_arrive_one_at_a_time_take_at_most_200_bytes_beyond_their_bodies() {
     const POST_COUNT: usize = 1000;
     let (disk, mut feed) = (create_disk(), Feed::new(1, 8, 200));
     while feed.posts.len() < SETUP_COUNT + POST_COUNT {
@@ -15,11 +15,8 @@ fn posts_that_arrive_one_at_a_time_take_at_most_200_bytes_beyond_their_bodies_an
     let mut store = open_store(&disk);
     commit_one_by_one(&mut store, &feed);
     store.close().unwrap();
-    let row_files =
-        disk.list_files().unwrap().into_iter().filter(|name| matches!(name, FileName::Run(TreeName::Rows, _)));
-    let page_bytes = row_files.map(|name| disk.get_length(name).unwrap() as usize).sum::<usize>() / POST_COUNT;
-    let overhead = disk.get_used_bytes() as usize / POST_COUNT - 200 - page_bytes;
-    assert!(overhead <= 200 && page_bytes <= 100, "{overhead} bytes a post, and {page_bytes} in the graph's pages");
+    let overhead = disk.get_used_bytes() as usize / POST_COUNT - 200;
+    assert!(overhead <= 200, "{overhead} bytes a post");
 }
 
 #[test]

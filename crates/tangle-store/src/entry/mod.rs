@@ -3,6 +3,8 @@
 //! Everything that a valid content post refers to is an earlier entry of the same log, so it is stored as a log index.
 //! The tangle, identity and key follow from the log and the key proof, and are not stored.
 
+mod codec;
+
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -13,7 +15,7 @@ use tangle_core::{
     append_serialized,
 };
 
-use crate::serialization::take_value;
+pub(crate) use self::codec::{EntryDecoder, EntryEncoder};
 
 const SIGNATURE_BYTES: usize = 64;
 
@@ -25,18 +27,7 @@ pub(crate) const UNKNOWN_HINT: Hint = [0; 2];
 /// A content post's signature and body.
 pub(crate) type Payload = (Signature, PostBody);
 
-/// The order of variants and fields is part of the format.
-#[derive(Serialize, Deserialize)]
-enum EntryHeader<'a> {
-    /// The post as a self-contained stream.
-    Control(&'a [u8]),
-    /// Followed by the parents and links as distances back from this entry, and by the hints.
-    Content(ContentFields),
-    Merge(ContentFields),
-    DetachedContent(ContentFields),
-    DetachedMerge(ContentFields),
-}
-
+/// The order of the fields is part of the format.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct ContentFields {
     pub id: PostId,
@@ -155,39 +146,6 @@ pub(crate) fn list_detached_indexes(entries: &[u8], range: Range<u32>) -> Option
     Some(indexes)
 }
 
-/// Decodes the entries of one record, one by one.
-pub(crate) struct EntryDecoder<'a> {
-    input: &'a [u8],
-    slot_count: usize,
-    ancestors: SmallVec<[u32; 16]>,
-}
-
-impl<'a> EntryDecoder<'a> {
-    pub fn new(input: &'a [u8]) -> Self {
-        Self { input, slot_count: 0, ancestors: SmallVec::new() }
-    }
-
-    /// Decodes the next entry, whose log index is `index`. Returns `None` if it is malformed.
-    pub fn decode_entry(&mut self, index: u32) -> Option<Entry<'_>> {
-        let (fields, is_merge, is_detached) = match take_value(&mut self.input)? {
-            EntryHeader::Control(encoded) => return Some(Entry::Control(encoded)),
-            EntryHeader::Content(fields) => (fields, false, false),
-            EntryHeader::Merge(fields) => (fields, true, false),
-            EntryHeader::DetachedContent(fields) => (fields, false, true),
-            EntryHeader::DetachedMerge(fields) => (fields, true, true),
-        };
-        self.ancestors.clear();
-        for _ in 0..u32::from(fields.parent_count) + u32::from(fields.link_count) {
-            self.ancestors.push(index.checked_sub(take_value(&mut self.input)?)?);
-        }
-        let hints = self.input.split_off(..(2 + self.ancestors.len()) * size_of::<Hint>())?.as_chunks().0;
-        let (parents, links) = self.ancestors.split_at(fields.parent_count.into());
-        let slot_index = self.slot_count;
-        self.slot_count += 1;
-        Some(Entry::Content(ContentEntry { fields, is_merge, is_detached, parents, links, hints, slot_index }))
-    }
-}
-
 impl ContentEntry<'_> {
     /// Yields the log indexes of the key proof, the role proof, the parents and the links.
     pub fn iterate_references(&self) -> impl Iterator<Item = u32> {
@@ -198,22 +156,6 @@ impl ContentEntry<'_> {
 }
 
 impl Entry<'_> {
-    pub fn encode(&self, index: u32, output: &mut Vec<u8>) {
-        let entry = match self {
-            Self::Control(encoded) => return append_serialized(&EntryHeader::Control(encoded), output),
-            Self::Content(entry) => entry,
-        };
-        let create_header = match (entry.is_merge, entry.is_detached) {
-            (false, false) => EntryHeader::Content,
-            (true, false) => EntryHeader::Merge,
-            (false, true) => EntryHeader::DetachedContent,
-            (true, true) => EntryHeader::DetachedMerge,
-        };
-        append_serialized(&create_header(entry.fields), output);
-        entry.parents.iter().chain(entry.links).for_each(|ancestor| append_serialized(&(index - ancestor), output));
-        output.extend_from_slice(entry.hints.as_flattened());
-    }
-
     /// Returns `None` if the entry is malformed.
     pub fn compute_id(&self) -> Option<PostId> {
         match self {
