@@ -53,6 +53,7 @@ pub(crate) struct Authority {
     subject_names: PrefixIndex,
     /// One more than the control index of the last revocation.
     revocation_bound: u32,
+    pub has_key_revocation: bool,
     /// By stored grant: cancellers that are too costly to compute again after the eviction of its page.
     #[serde(skip)]
     unstored_cancellers: RefCell<BTreeMap<u32, Cancellers>>,
@@ -72,6 +73,7 @@ impl Authority {
             control_ids: PrefixIndex::default(),
             subject_names: PrefixIndex::default(),
             revocation_bound: 0,
+            has_key_revocation: false,
             unstored_cancellers: RefCell::default(),
         }
     }

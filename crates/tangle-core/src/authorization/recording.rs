@@ -117,6 +117,7 @@ impl Authority {
         }
         if post.kind().is_revocation() {
             self.revocation_bound = index + 1;
+            self.has_key_revocation |= post.kind().is_in_identity_log();
         }
         index
     }

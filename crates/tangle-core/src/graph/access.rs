@@ -55,7 +55,9 @@ impl Graph {
         if !self.is_feed() {
             return ReadAccess::Full;
         }
-        if self.select_key_grant(&principal.identity, &principal.key).is_some_and(|grant| !self.is_live(grant)) {
+        if self.authority.has_key_revocation
+            && self.select_key_grant(&principal.identity, &principal.key).is_some_and(|grant| !self.is_live(grant))
+        {
             return ReadAccess::None;
         }
         if self.is_public() {

@@ -50,10 +50,10 @@ impl Replication {
     pub(super) fn send_vote(&mut self, context: &mut Context, server: RelayId, tangle: &TangleId, ballot: Ballot) {
         let store = context.engine.get_store_mut();
         // The server asks again while the checkpoint is being loaded.
-        if store.refresh_checkpoint(tangle).is_none() && !store.request_graph(tangle) {
+        let std::task::Poll::Ready(Ok(checkpoint)) = store.try_read(|store| store.get_durable_checkpoint(tangle))
+        else {
             return;
-        }
-        let Ok(checkpoint) = store.get_durable_checkpoint(tangle) else { return };
+        };
         let is_current = !store.is_damaged(tangle) && self.is_copy_current(context.mesh, tangle);
         let channel = self.tangles.find_state(tangle).and_then(|state| state.get_channel(server));
         let offset = channel.and_then(|channel| {

@@ -153,7 +153,15 @@ impl Disk for FileDisk {
     }
 
     fn read_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.open_file(name)?.read_exact_at(buffer, offset)
+        let file = self.open_file(name)?;
+        #[cfg(target_os = "linux")]
+        if matches!(name, FileName::Run(..)) {
+            // Neighbouring rows belong to the same tangle, and cost little more in the same request.
+            const READ_AROUND_BYTES: u64 = 64 << 10;
+            let (start, length) = (offset - offset % READ_AROUND_BYTES, std::num::NonZero::new(READ_AROUND_BYTES));
+            let _ = rustix::fs::fadvise(&*file, start, length, rustix::fs::Advice::WillNeed);
+        }
+        file.read_exact_at(buffer, offset)
     }
 
     #[cfg(target_os = "linux")]

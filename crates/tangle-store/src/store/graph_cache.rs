@@ -32,6 +32,8 @@ pub(super) struct LoadedGraph {
     pub is_write_pending: bool,
     /// The read that the last job has made. It may wait when it is repeated, so that it cannot be parked for ever.
     pub prefetched_read: Option<ReadName>,
+    /// The first indexes of the latest calls of `read_payloads`.
+    pub recent_read_starts: [Option<u32>; 16],
     /// The commits with entries that are in no page. Each is a record that the next opening would have to read.
     unwritten_commit_count: u32,
     last_use: u64,
@@ -55,6 +57,7 @@ impl LoadedGraph {
             stored_counts,
             is_write_pending: false,
             prefetched_read: None,
+            recent_read_starts: Default::default(),
             last_use: 0,
             read_count: 0,
             resident_bytes: 0,

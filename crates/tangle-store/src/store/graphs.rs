@@ -110,14 +110,3 @@ impl Store {
         state.checkpoint
     }
 }
-
-/// Access to graphs outside the scope of a page fault, which callers are moving away from.
-impl Store {
-    pub fn get_loaded_graph(&self, tangle: &TangleId) -> Option<&Graph> {
-        Some(&self.get_loaded(tangle)?.graph)
-    }
-
-    pub fn request_graph(&mut self, tangle: &TangleId) -> bool {
-        !self.contains_tangle(tangle) || self.try_read(|store| store.open_graph(tangle, false)).is_ready()
-    }
-}

@@ -15,6 +15,10 @@ use crate::reader::TangleReader;
 /// What a post is counted as in `max_bytes` beyond its body: about its size in a stream.
 const POST_STREAM_BYTES: usize = 110;
 
+/// The entries whose pages are read before any record, so that a page fault does not repeat the reads of records.
+const MAX_PREFETCHED_ENTRIES: usize = 256;
+const PREFETCHED_GROUP_ENTRIES: usize = 16;
+
 /// A log index, with the payload unless the entry is a control post.
 type StoredPayload = (u32, Option<Payload>);
 
@@ -32,13 +36,23 @@ fn build_posts(graph: &Graph, payloads: Vec<StoredPayload>) -> Option<Vec<Post>>
     payloads.into_iter().map(|payload| build_post(graph, payload)).collect()
 }
 
-fn complete_payloads(graph: &Graph, payloads: Vec<StoredPayload>) -> Option<Vec<Payload>> {
-    let first_index = payloads.first()?.0;
-    visit_past_faults(&payloads, |&(index, _)| match index == first_index {
-        true => graph.prefetch_header(index),
-        false => _ = graph.get_control_post(index),
-    });
-    build_post(graph, payloads[0].clone())?;
+/// Reads the pages of the entries and of their parents. A group stops at its first fault, which is usually its only one.
+fn prefetch_entries(graph: &Graph, indexes: &[u32]) {
+    let read_entry = |&index: &u32| {
+        _ = (graph.get_control_post(index), graph.get_parents(index).first().map(|&parent| graph.get_id(parent)))
+    };
+    visit_past_faults(indexes.chunks(PREFETCHED_GROUP_ENTRIES), |group| group.iter().for_each(read_entry));
+}
+
+fn prefetch_headers(graph: &Graph, indexes: &[u32]) {
+    prefetch_entries(graph, indexes);
+    visit_past_faults(indexes, |&index| graph.prefetch_header(index));
+}
+
+fn complete_payloads(graph: &Graph, payloads: Vec<StoredPayload>, checks_first_id: bool) -> Option<Vec<Payload>> {
+    if checks_first_id || graph.get_stored_count() == 0 {
+        build_post(graph, payloads.first()?.clone())?;
+    }
     let get_control_payload = |index| graph.get_control_post(index).map(|post| (post.signature(), post.body().clone()));
     payloads.into_iter().map(|(index, payload)| payload.or_else(|| get_control_payload(index))).collect()
 }
@@ -48,13 +62,13 @@ impl Store {
     /// The result is empty only if no entry of `range` is durable. A damaged record is an error and is never returned.
     pub fn read_posts(&mut self, tangle: &TangleId, range: Range<u32>, max_bytes: usize) -> Result<Vec<Post>> {
         let range = range.start..range.end.min(self.get_durable_count(tangle));
-        self.read_ascending(tangle, range, max_bytes, build_posts)
+        self.read_ascending(tangle, range, max_bytes, prefetch_headers, build_posts)
     }
 
     /// Like [`read_posts`](Self::read_posts), for ascending `indexes`. It returns only each signature and body.
     ///
-    /// It checks checksums, and recomputes only the first ID. Damage that passes a checksum makes the receiver refuse
-    /// that post, so its next transfer starts there, and this check finds the damage.
+    /// It checks checksums. Damage that passes one makes the receiver refuse that post, so its next transfers start
+    /// there. A read that starts where a recent one did therefore recomputes the first ID, which needs the author's pages.
     pub fn read_payloads(
         &mut self,
         tangle: &TangleId,
@@ -62,7 +76,17 @@ impl Store {
         max_bytes: usize,
     ) -> Result<Vec<(Signature, PostBody)>> {
         let durable_count = self.get_durable_count(tangle);
-        self.read_ascending(tangle, indexes.take_while(|index| *index < durable_count), max_bytes, complete_payloads)
+        let mut indexes = indexes.take_while(|index| *index < durable_count).peekable();
+        let first_index = indexes.peek().copied();
+        let is_repeated =
+            self.get_loaded(tangle).is_some_and(|loaded| loaded.recent_read_starts.contains(&first_index));
+        let build = |graph: &Graph, payloads| complete_payloads(graph, payloads, is_repeated);
+        let payloads = self.read_ascending(tangle, indexes, max_bytes, prefetch_entries, build)?;
+        if let Some(loaded) = self.get_loaded_mut(tangle).filter(|_| !is_repeated) {
+            loaded.recent_read_starts.rotate_right(1);
+            loaded.recent_read_starts[0] = first_index;
+        }
+        Ok(payloads)
     }
 
     /// Reads the entries at `indexes`, in that order, skipping those that are not durable. Each record is read once.
@@ -71,11 +95,11 @@ impl Store {
         let mut sorted: Vec<u32> = indexes.iter().copied().filter(|index| *index < durable_count).collect();
         sorted.sort_unstable();
         sorted.dedup();
-        let posts = self.read_ascending(tangle, sorted.iter().copied(), usize::MAX, build_posts)?;
+        let posts = self.read_ascending(tangle, sorted.iter().copied(), usize::MAX, prefetch_headers, build_posts)?;
         Ok(indexes.iter().filter_map(|index| Some(posts[sorted.binary_search(index).ok()?].clone())).collect())
     }
 
-    /// Reads the bodies of the durable entries at the ascending `indexes`. It checks checksums, and the first ID.
+    /// Reads the bodies of the durable entries at the ascending `indexes`. It checks what `read_payloads` does.
     pub fn read_bodies(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<Vec<Bytes>> {
         let payloads = self.read_payloads(tangle, indexes.iter().copied(), usize::MAX)?;
         Ok(payloads.into_iter().map(|(_, body)| body.bytes_or_empty().clone()).collect())
@@ -92,10 +116,14 @@ impl Store {
         tangle: &TangleId,
         indexes: impl Iterator<Item = u32>,
         max_bytes: usize,
-        build: fn(&Graph, Vec<StoredPayload>) -> Option<Vec<T>>,
+        prefetch: fn(&Graph, &[u32]),
+        build: impl FnOnce(&Graph, Vec<StoredPayload>) -> Option<Vec<T>>,
     ) -> Result<Vec<T>> {
         let indexes: Vec<u32> = indexes.take(max_bytes / POST_STREAM_BYTES + 1).collect();
         let Some(reader) = self.get_reader(tangle).filter(|_| !indexes.is_empty()) else { return Ok(Vec::new()) };
+        if !self.may_wait() {
+            self.read_graph(tangle, |graph| prefetch(graph, &indexes[..indexes.len().min(MAX_PREFETCHED_ENTRIES)]))?;
+        }
         let result = self.read_or_park(tangle, ReadName::Entries { first_index: indexes[0] }, move |may_wait| {
             let reader = if may_wait { &reader } else { &reader.clone().without_blocking() };
             read_stored_payloads(reader, &indexes, max_bytes)
