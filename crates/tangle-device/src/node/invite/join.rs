@@ -68,6 +68,8 @@ impl Attempt {
 pub(super) struct Joins {
     joins: BTreeMap<TangleId, Join>,
     attempts: BTreeMap<TangleId, Attempt>,
+    /// The refused joins that succeed if their role remains once the feed has caught up.
+    granted_feeds: BTreeSet<TangleId>,
     next_timeout: Option<Duration>,
     /// Whether `attempts` has changed since the mailboxes were last updated.
     pub has_changed: bool,
@@ -81,7 +83,14 @@ impl Joins {
             JOINS.list(store).into_iter().map(|(_, join)| (join.ticket.offer.feed, join)).collect();
         let pending = joins.iter().filter(|(_, join)| join.outcome.is_none());
         let attempts = pending.map(|(feed, join)| (*feed, Attempt::new(&join.ticket))).collect();
-        Self { joins, attempts, next_timeout: None, has_changed: true, addresses: Vec::new() }
+        Self {
+            joins,
+            attempts,
+            granted_feeds: BTreeSet::new(),
+            next_timeout: None,
+            has_changed: true,
+            addresses: Vec::new(),
+        }
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -140,15 +149,19 @@ impl Joins {
         has_ended
     }
 
-    /// Ends the join of `feed` if its role has arrived. That also replaces a refusal.
+    /// Notes that the role of a refused join may have arrived after all.
     pub fn handle_control_posts(&mut self, context: &mut Context, feed: TangleId) -> Result<()> {
-        let is_awaiting_role = |join: &&Join| join.outcome.map_or(!join.had_role, |outcome| outcome.is_err());
-        if let Some(join) = self.joins.get(&feed).filter(is_awaiting_role)
-            && let Some(role) = context.find_role(feed)?.filter(|role| *role >= join.ticket.offer.role)
-        {
-            self.set_outcome(context, feed, Ok(role));
+        if self.find_role_after_refusal(context, feed)?.is_some() {
+            self.granted_feeds.insert(feed);
         }
         Ok(())
+    }
+
+    fn find_role_after_refusal(&self, context: &mut Context, feed: TangleId) -> Result<Option<Role>> {
+        let Some(join) = self.joins.get(&feed).filter(|join| matches!(join.outcome, Some(Err(_)))) else {
+            return Ok(None);
+        };
+        Ok(context.find_role(feed)?.filter(|role| *role >= join.ticket.offer.role))
     }
 
     pub fn handle_message(&mut self, context: &Context, mailbox: &MailboxId, message: &[u8]) {
@@ -174,6 +187,12 @@ impl Joins {
         feed_list: &mut FeedList,
     ) {
         self.next_timeout = None;
+        for feed in Vec::from_iter(self.granted_feeds.extract_if(.., |feed| connectivity.subscriptions.is_synced(feed)))
+        {
+            if let Some(role) = log_failure("read a role", self.find_role_after_refusal(context, feed)).flatten() {
+                self.set_outcome(context, feed, Ok(role));
+            }
+        }
         for feed in Vec::from_iter(self.attempts.keys().copied()) {
             let (Some(join), Some(attempt)) = (self.joins.get_mut(&feed), self.attempts.get_mut(&feed)) else {
                 continue;
@@ -265,7 +284,10 @@ impl Attempt {
     ) -> Result<Option<Result<Role, JoinRefusal>>> {
         let offer = &join.ticket.offer;
         let is_synced = connectivity.subscriptions.is_synced(&offer.feed);
-        let is_role_reliable = !join.had_role || is_synced || self.answer == Some(Answer::Accepted);
+        // A part of the feed may have an old grant without the revocation that followed it.
+        let is_role_reliable = is_synced
+            || self.answer == Some(Answer::Accepted)
+            || !join.had_role && connectivity.gateway.network.is_none();
         if let Some(role) = context.find_role(offer.feed)?.filter(|role| is_role_reliable && *role >= offer.role) {
             return Ok(Some(Ok(role)));
         }

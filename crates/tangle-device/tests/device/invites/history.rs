@@ -84,3 +84,16 @@ fn a_person_who_left_on_one_device_joins_again_on_another_with_any_invite() {
         }
     }
 }
+
+#[test]
+fn a_new_device_does_not_take_an_old_grant_for_its_admission() {
+    // grant ── 5,000 posts ── revoke
+    let (mut world, owner, feed) = start_feed();
+    let ticket = issue_invite(&mut world, owner, feed, 5);
+    let (phone, _) = add_newcomer(&mut world, &ticket);
+    (0..5).for_each(|_| _ = world.publish(owner, feed, 1000).unwrap());
+    remove_member(&mut world, owner, feed, phone);
+    let laptop = world.link_device(phone);
+    world.network.set_bandwidth(laptop, 200_000);
+    assert_eq!(use_invite(&mut world, laptop, &ticket), Ok(create_refusal(JoinRefusal::Removed)));
+}
