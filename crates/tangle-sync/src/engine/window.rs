@@ -53,7 +53,8 @@ pub(super) struct NetworkWindow {
     min_round_trip: Duration,
     /// The round trip without this window's own queue. It exceeds `min_round_trip` while other traffic adds delay.
     base_round_trip: Duration,
-    /// The queueing delay that the next growth may add. It doubles for as long as no queue forms.
+    /// The queueing delay that the next growth may add. It rises slowly while no queue forms, because the first
+    /// chunk of a burst sees none even on a full link.
     allowance: Duration,
     /// The `Ack`s up to this time do not reflect the present size, which each stream adopts with its next chunk.
     settling_time: Duration,
@@ -103,7 +104,7 @@ impl NetworkWindow {
         let target = TARGET_QUEUE_DELAY.max(self.base_round_trip / 8);
         if self.probe.is_none() && round_trip - self.base_round_trip < target / 2 {
             let allowance = self.allowance.min(self.base_round_trip).clamp(target, MAX_ALLOWANCE_TARGETS * target);
-            self.allowance = 2 * allowance;
+            self.allowance = allowance * 6 / 5;
             self.set_size(now, self.scale_size(self.size_bytes, round_trip, allowance));
         } else if sample_count >= MIN_DELAYED_SAMPLES && now >= first_sample_time + self.base_round_trip {
             self.allowance = target;
@@ -125,8 +126,11 @@ impl NetworkWindow {
                     // The delay is the path's or other traffic's, so a smaller window would only lose its share.
                     self.base_round_trip = round_trip;
                 }
-                return self
-                    .set_size(now, self.scale_size(probe.previous_size_bytes, probe.previous_round_trip, target));
+                // The increase is sent as one burst, so the target queue is added only in a later round.
+                return self.set_size(
+                    now,
+                    self.scale_size(probe.previous_size_bytes, probe.previous_round_trip, Duration::ZERO),
+                );
             }
         };
         if needs_probe {
