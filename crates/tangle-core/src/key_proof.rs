@@ -4,9 +4,10 @@ use bytes::Bytes;
 use foldhash::HashMap;
 
 use crate::limits::MAX_PROOF_CHAIN_LENGTH;
+use crate::verify::verify_posts_if;
 use crate::{
     DecodeError, Graph, IdentityId, KeyLevel, Kind, Post, PostId, Principal, PrincipalError, PublicKey, decode_posts,
-    encode_posts, verify_posts,
+    encode_posts,
 };
 
 /// Why posts are not a [`KeyProof`].
@@ -89,7 +90,7 @@ impl KeyProof {
                 result => return result,
             }
         }
-        if verify_posts(unknown_posts).1.is_empty() { Ok(claimed) } else { Err(PrincipalError::Unknown) }
+        if verify_posts_if(unknown_posts, |_| true).1.is_empty() { Ok(claimed) } else { Err(PrincipalError::Unknown) }
     }
 
     fn collect_chain(grant: PostId, find_post: impl Fn(&PostId) -> Option<Post>) -> Option<Self> {

@@ -32,7 +32,7 @@ pub use post::{
     BodyDigest, ClearBody, FORMAT_VERSION, FormatError, Header, KeyLevel, Kind, Part, PartsRoot, Post, PostBody, Role,
     VerifiedPost, create_identity_root, derive_identity_id, sign_consent, sign_post, verify_consent,
 };
-pub use receipt::Receipt;
+pub use receipt::{Coverage, Receipt};
 pub use roster::{NetworkTicket, RelayInfo, Roster, RosterError, SignedRoster};
 pub use serialize::append_serialized;
 pub use ticket::{TicketError, decode_ticket, encode_ticket};

@@ -18,10 +18,11 @@ pub const SEND_QUEUE_BYTES: usize = 128 << 10;
 /// The size from which a sender ends a chunk of posts.
 pub const STREAM_CHUNK_BYTES: usize = 64 << 10;
 
-/// A channel's first chunks have this size, and later ones up to this fraction of the bytes before them. An interrupted
-/// connection then loses little in its incomplete chunk, and the receiver sees progress at any rate.
-pub const FIRST_CHUNK_BYTES: u64 = 4 << 10;
-pub const CHUNK_GROWTH_DIVISOR: u64 = 8;
+/// Returns the size of a channel's next chunk after `previous_bytes`. An interrupted connection loses its incomplete
+/// chunk, which is thus at most a ninth of what it moved, and the receiver sees progress at any rate.
+pub fn get_chunk_bytes(previous_bytes: u64) -> u64 {
+    (previous_bytes / 8).clamp(4 << 10, STREAM_CHUNK_BYTES as u64)
+}
 
 /// A chunk also ends with the post at which its parents, links and subjects reach this count. Its size estimate omits
 /// them, because most are back-references, but each may take 33 bytes.
@@ -84,7 +85,22 @@ pub const MAX_INBOX_BYTES: usize = 64 << 20;
 pub const MAX_EARLY_AUTHORS: usize = 8;
 pub const MAX_EARLY_POSTS: usize = 4096;
 
-/// The most post IDs in one `Fetch`.
+/// A backlog goes headers first from this many posts, or from the second number to a device that has none of its tangle.
+/// That costs about 40 bytes a post and one round trip.
+pub const MIN_HEADERS_FIRST_POSTS: usize = 50_001;
+pub const MIN_FIRST_SYNC_HEADERS_FIRST_POSTS: usize = 1024;
+/// The newest entries of such a backlog, and bodies up to this size, still travel with their headers.
+pub const NEWEST_FULL_POSTS: u32 = 128;
+pub const MAX_UNDEFERRED_BODY_BYTES: usize = 64;
+
+/// The unanswered `FetchBodies` on one channel.
+pub const MAX_BODY_REQUESTS: usize = 128;
+/// A `Bodies` ends with the body that reaches this size. A request that exceeds it gets empty bodies for the rest.
+pub const MAX_BODY_ANSWER_BYTES: usize = 256 << 10;
+/// The bodies that one channel has requested and not yet committed.
+pub const MAX_UNCOMMITTED_BODY_BYTES: u64 = 4 << 20;
+
+/// The most posts that one `Fetch`, `FetchBodies` or `BodiesAvailable` names.
 pub const MAX_FETCH_IDS: usize = 1024;
 
 /// The most post IDs in one `ReceiptRequest`.

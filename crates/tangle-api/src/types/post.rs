@@ -40,6 +40,8 @@ pub enum PostState {
     /// The post has no text that this version can decode.
     #[default]
     Unsupported,
+    /// The text has not arrived yet.
+    Missing,
 }
 
 /// The body of `POST /v1/feeds/{feed}/posts`, which returns [`Post`].

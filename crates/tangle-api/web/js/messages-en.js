@@ -82,6 +82,7 @@ export const english = {
     deleted: "Deleted by its author",
     hidden: "Hidden by an admin",
     unsupported: "This version cannot show this post",
+    missing: "The text has not arrived yet",
   },
   onDevice: "○ On this device",
   onOneRelay: "◐ On one relay",

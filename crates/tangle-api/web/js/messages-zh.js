@@ -73,6 +73,7 @@ export const chinese = {
     deleted: "作者已删除",
     hidden: "管理员已隐藏",
     unsupported: "当前版本无法显示此帖子",
+    missing: "正文尚未送达",
   },
   onDevice: "○ 仅在此设备",
   onOneRelay: "◐ 已到一个中继",

@@ -46,7 +46,7 @@ export interface Post {
   author_name: string;
   timestamp: number;
   text: string;
-  state: "original" | "edited" | "deleted" | "hidden" | "unsupported";
+  state: "original" | "edited" | "deleted" | "hidden" | "unsupported" | "missing";
   reply_to: string | null;
   concurrent_with_revocation: boolean;
   receipt_count?: number;

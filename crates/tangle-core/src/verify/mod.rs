@@ -5,7 +5,7 @@ mod key_cache;
 
 use self::batch::{Item, Transcript, verify_batch};
 use crate::post::check_granted_key;
-use crate::{Post, VerifiedPost};
+use crate::{Kind, Post, VerifiedPost};
 
 /// Bounds a batch's scratch memory. The cost per signature no longer falls at this size.
 const MAX_BATCH_SIZE: usize = 8192;
@@ -15,12 +15,18 @@ const MIN_PROBED_BATCH_SIZE: usize = 128;
 const MIN_GROUP_SIZE: usize = 8;
 const MAX_GROUP_SIZE: usize = 64;
 
-/// Splits `posts` into the verified and the invalid ones, each in input order.
+/// Splits `posts` into the verified and the invalid ones, each in input order. Only `content` may lack its body:
+/// a peer could otherwise pass on a deletion or a name without its meaning.
 pub fn verify_posts(posts: Vec<Post>) -> (Vec<VerifiedPost>, Vec<Post>) {
+    verify_posts_if(posts, |post| !post.body().is_detached() || *post.kind() == Kind::Content)
+}
+
+/// Like [`verify_posts`], with `is_complete` as the rule for bodies.
+pub(crate) fn verify_posts_if(posts: Vec<Post>, is_complete: impl Fn(&Post) -> bool) -> (Vec<VerifiedPost>, Vec<Post>) {
     let verdicts: Vec<bool> = posts.chunks(MAX_BATCH_SIZE).flat_map(verify_signatures).collect();
     let (mut verified, mut invalid) = (Vec::with_capacity(posts.len()), Vec::new());
     for (post, is_signed) in posts.into_iter().zip(verdicts) {
-        if is_signed && check_granted_key(post.header()).is_ok() {
+        if is_signed && is_complete(&post) && check_granted_key(post.header()).is_ok() {
             verified.push(VerifiedPost(post));
         } else {
             invalid.push(post);

@@ -42,6 +42,7 @@ impl Commits {
                 }
             }
             StoreEvent::BarrierReached { barrier } => context.reached_barrier = Some(barrier),
+            StoreEvent::BodiesCommitted { .. } => context.record_change(),
             StoreEvent::WriteFailed { error } => {
                 tracing::error!(%error, "cannot write to the store");
                 self.retry_time = Some(now.monotonic + WRITE_RETRY_INTERVAL);
@@ -63,6 +64,16 @@ impl DeviceNode {
 
     /// Starts to ingest `posts` of `tangle` through the usual checks.
     pub fn start_import(&mut self, tangle: TangleId, posts: Vec<Post>) -> Result<ImportId> {
+        let store = self.get_store_mut();
+        if store.find_newest_missing_body(&tangle, u32::MAX)?.is_some() {
+            let bodies = store.read_graph(&tangle, |graph| {
+                posts
+                    .iter()
+                    .filter_map(|post| Some((graph.get_index(&post.id())?, post.body().bytes()?.clone())))
+                    .collect()
+            })?;
+            store.put_bodies(&tangle, bodies)?;
+        }
         let submission = self.get_store_mut().submit(tangle, posts, IMPORT_SOURCE)?;
         self.commits.imports.insert(submission, None);
         Ok(ImportId(submission))

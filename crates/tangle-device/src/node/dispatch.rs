@@ -260,12 +260,14 @@ impl DeviceNode {
         {
             return;
         }
-        if !self.gateway.is_in_roster(&receipt.relay_key) || !receipt.verify() {
+        let Some(coverage) = receipt.verify_coverage().filter(|_| self.gateway.is_in_roster(&receipt.relay_key)) else {
             return tracing::warn!(relay = %receipt.relay_key, "ignoring a receipt that no relay of the roster signed");
-        }
+        };
         self.audit.handle_receipt(receipt);
         self.access.deliveries.handle_receipt(receipt);
-        if log_failure("apply a receipt", self.outbox.handle_receipt(&mut self.context, now, receipt)) == Some(true) {
+        if log_failure("apply a receipt", self.outbox.handle_receipt(&mut self.context, now, receipt, coverage))
+            == Some(true)
+        {
             self.context.record_change();
             if self.subscriptions.are_all_current() {
                 self.gateway.record_progress();

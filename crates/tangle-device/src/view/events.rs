@@ -6,7 +6,7 @@ use tangle_store::Arrival;
 use super::changes::Change;
 use super::limits::{MAX_EVENT_BATCH_TEXT_BYTES, READ_CHUNK_POST_COUNT};
 use super::reader::FeedReader;
-use super::{EventBatch, EventKind, PostEvent};
+use super::{EventBatch, EventKind, PostEvent, TextState};
 use crate::{DeviceNode, Result};
 
 impl DeviceNode {
@@ -26,7 +26,16 @@ impl DeviceNode {
                 let read_count = remaining_count.min(2 + 3 * batch.events.len());
                 arrival.range.end = arrival.range.end.min(arrival.range.start + read_count as u32);
                 remaining_count -= arrival.range.len();
+                let previous_count = batch.events.len();
                 self.read_feed(arrival.tangle, |reader| reader.append_events(&arrival, &mut batch.events))?;
+                let mut new_events = batch.events[previous_count..].iter();
+                if let Some(offset) = new_events.position(|event| event.post.state == TextState::Missing)
+                    && self.expects_bodies(&arrival.tangle)
+                {
+                    let sequence = batch.events[previous_count + offset].sequence - 1;
+                    batch.events.truncate(previous_count + offset);
+                    return Ok(EventBatch { sequence, has_more: false, awaited_feed: Some(arrival.tangle), ..batch });
+                }
             } else {
                 // A whole run is skipped in one step, so that a backlog does not delay another feed's events.
                 remaining_count -= 1;
@@ -35,6 +44,14 @@ impl DeviceNode {
             batch.has_more = batch.sequence < self.get_store().get_last_sequence();
         }
         Ok(batch)
+    }
+
+    /// Tells whether the missing bodies of `feed` are yet to be asked for at a home.
+    pub(super) fn expects_bodies(&self, feed: &TangleId) -> bool {
+        self.uses_relays()
+            && self.is_feed_followed(feed)
+            && !self.is_tangle_synced(feed)
+            && matches!(self.get_store().find_newest_missing_body(feed, u32::MAX), Ok(Some(_)))
     }
 
     fn has_messages(&mut self, tangle: &TangleId) -> Result<bool> {

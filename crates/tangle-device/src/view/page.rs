@@ -13,12 +13,14 @@ impl DeviceNode {
         if !(1..=MAX_PAGE_POST_COUNT).contains(&limit) {
             return Err(ViewError::InvalidPageSize { post_count: limit, limit: MAX_PAGE_POST_COUNT }.into());
         }
+        self.prioritize_feed(&feed);
         let sequence = self.get_store().get_last_sequence();
         if self.is_feed_followed(&feed) && !self.get_store().contains_tangle(&feed) {
             return Ok(Page { posts: Vec::new(), has_more: false, sequence });
         }
         self.read_feed(feed, |reader| {
             let indexes = reader.read_graph(|graph| list_page_indexes(graph, cursor, limit + 1))??;
+            reader.node.fetch_missing_bodies(&feed, &indexes[..limit.min(indexes.len())])?;
             let mut posts = Vec::new();
             let mut text_bytes = 0;
             for chunk in indexes[..limit.min(indexes.len())].chunks(READ_CHUNK_POST_COUNT) {
@@ -34,6 +36,23 @@ impl DeviceNode {
             }
             Ok(Page { has_more: indexes.len() > posts.len(), posts, sequence })
         })
+    }
+
+    /// Lets the downloads of `feed`, which the user reads, go ahead of those of other feeds.
+    fn prioritize_feed(&mut self, feed: &TangleId) {
+        let engine = &mut self.context.engine;
+        engine.list_channels(feed).into_iter().for_each(|channel| engine.set_foreground(channel));
+    }
+
+    fn fetch_missing_bodies(&mut self, feed: &TangleId, indexes: &[u32]) -> Result<()> {
+        let newest_missing = self.get_store().find_newest_missing_body(feed, u32::MAX)?;
+        let mut candidates = Vec::from_iter(indexes.iter().copied().filter(|&index| Some(index) <= newest_missing));
+        candidates.sort_unstable();
+        // A synced feed has asked for them already, and is told when one appears.
+        if !self.is_tangle_synced(feed) {
+            candidates.into_iter().for_each(|index| self.context.engine.fetch_bodies(feed, index..index + 1));
+        }
+        Ok(())
     }
 }
 

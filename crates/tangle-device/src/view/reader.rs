@@ -81,7 +81,7 @@ impl<'a> FeedReader<'a> {
             timestamp: post.header().timestamp,
             author_name: self.get_name(&post.identity())?,
             text: String::new(),
-            state: TextState::Unsupported,
+            state: if post.body().is_detached() { TextState::Missing } else { TextState::Unsupported },
             reply_to: None,
             is_concurrent_with_revocation: false,
             own_state: None,

@@ -26,13 +26,15 @@ struct Cursor {
     batch: Option<Result<EventBatch>>,
     /// Whether the device's thread has skipped a read because `batch` was occupied.
     is_behind: bool,
+    awaited_feed: Option<TangleId>,
     read: ParkedRead,
 }
 
 impl Cursor {
     /// Reads the next batch unless one is waiting or nothing has arrived. Returns whether it did.
     fn read_batch(&mut self, node: &mut DeviceNode) -> bool {
-        let has_arrivals = node.get_store().get_last_sequence() > self.sequence;
+        let has_arrivals = node.get_store().get_last_sequence() > self.sequence
+            && !self.awaited_feed.is_some_and(|feed| node.expects_bodies(&feed));
         self.is_behind = has_arrivals;
         if !has_arrivals || self.batch.is_some() {
             return false;
@@ -43,7 +45,12 @@ impl Cursor {
         };
         if let Ok(batch) = &batch {
             self.is_behind = batch.has_more;
-            self.sequence = if batch.has_more { batch.sequence } else { node.get_store().get_last_sequence() };
+            self.awaited_feed = batch.awaited_feed;
+            self.sequence = if batch.has_more || batch.awaited_feed.is_some() {
+                batch.sequence
+            } else {
+                node.get_store().get_last_sequence()
+            };
         }
         self.batch = Some(batch);
         true
@@ -58,6 +65,7 @@ impl PostStream {
     /// Starts after the event with `after_sequence`, or with 0 at the start of the history. `None` selects all feeds.
     pub fn new(device: Device, after_sequence: u64, feeds: Option<Vec<TangleId>>) -> Self {
         let cursor = Arc::new(Mutex::new(Cursor {
+            awaited_feed: None,
             feeds,
             sequence: after_sequence,
             batch: None,

@@ -33,6 +33,8 @@ pub enum TextState {
     Hidden,
     /// The post is held, is not a message, or has a body that this version cannot decode.
     Unsupported,
+    /// Only the signed header has arrived so far.
+    Missing,
 }
 
 /// Where a page starts and in which direction it extends.
@@ -82,6 +84,8 @@ pub struct EventBatch {
     /// The end of the range: the `after_sequence` of the next call.
     pub sequence: u64,
     pub has_more: bool,
+    /// The feed of the next event, if that waits for a body which is on its way. An event is sent only once.
+    pub awaited_feed: Option<TangleId>,
 }
 
 /// A change to a message.

@@ -5,6 +5,7 @@ mod support;
 mod access;
 mod background;
 mod backlog;
+mod bodies;
 mod clocks;
 mod connection;
 mod damage;

@@ -16,7 +16,7 @@ use crate::support::{TIMEOUT, World};
 const STORAGE_LIMIT: u64 = 100_000;
 
 impl World {
-    fn limit_storage(&mut self, identity_storage_bytes: u64) {
+    pub fn limit_storage(&mut self, identity_storage_bytes: u64) {
         for relay in self.relays.clone() {
             let options = RelayOptions {
                 limits: RelayLimits { identity_storage_bytes, ..Default::default() },

@@ -51,6 +51,7 @@ impl Gateway {
             (Ok(ChannelMessage::Posts { data, .. }), Some(route)) => {
                 self.forward_upload(context, route, body, data.len())
             }
+            (Ok(ChannelMessage::Bodies(_)), Some(route)) => self.forward_upload(context, route, body, 0),
             (Ok(message), Some(route)) => {
                 // The device has sent `Synced` behind posts that the gateway discarded, so it would be untrue.
                 let is_refusing = self.routes.get_route(route).is_some_and(|route| route.is_refusing);
@@ -156,7 +157,9 @@ impl Gateway {
             Ok(ChannelMessage::Live) => self.routes.set_delivery(id, Delivery::Live),
             Ok(ChannelMessage::Close(reason)) => self.close_route(context, id, Some(reason), false),
             Ok(ChannelMessage::Admitted(byte_count)) => self.refund_upload(context, id, byte_count),
-            Ok(ChannelMessage::Posts { .. }) if self.is_over_budget(context, device.connection) => {
+            Ok(ChannelMessage::Posts { .. } | ChannelMessage::Bodies(_))
+                if self.is_over_budget(context, device.connection) =>
+            {
                 context.counters.slow_consumer_count += 1;
                 let refusal = context.create_refusal(
                     RefusalCode::Overloaded,

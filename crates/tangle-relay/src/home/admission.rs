@@ -62,6 +62,15 @@ pub(crate) struct Admission {
 impl Admission {
     pub fn admit_upload(&mut self, store: &mut Store, policy: Policy, upload: &mut Upload) -> Result<(), Refusal> {
         let Some(uploader) = Uploader::from_reader(upload.uploader) else { return Ok(()) };
+        if upload.body_bytes > 0 {
+            // Their headers have passed the other checks.
+            return self.storage_quota.charge_upload(
+                store,
+                policy.1.identity_storage_bytes,
+                &uploader,
+                upload.body_bytes,
+            );
+        }
         let is_member = store.read_uncommitted_graph(upload.tangle, |graph| {
             matches!(upload.uploader, Reader::Key(principal) if uploader.identity == *upload.tangle
                 || graph.get_role(&uploader.identity).is_some() && graph.get_read_access(principal) == ReadAccess::Full)

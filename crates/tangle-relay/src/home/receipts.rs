@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tangle_core::{Graph, PostId, Receipt, SecretKey, TangleId};
+use tangle_core::{Coverage, Graph, PostId, Receipt, SecretKey, TangleId};
 use tangle_store::Store;
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 
@@ -30,9 +30,13 @@ struct Generation {
 }
 
 impl Generation {
-    fn fulfill_request(&mut self, request: &(TangleId, PostId), due_posts: &mut BTreeMap<Client, Vec<PostId>>) {
+    fn fulfill_request(
+        &mut self,
+        request: &(TangleId, PostId),
+        due_posts: &mut BTreeMap<Client, Vec<(TangleId, PostId)>>,
+    ) {
         for client in self.requests.remove(request).into_iter().flatten() {
-            due_posts.entry(client).or_default().push(request.1);
+            due_posts.entry(client).or_default().push(*request);
             self.client_counts.entry(client).and_modify(|count| *count -= 1);
             self.request_count -= 1;
         }
@@ -45,7 +49,7 @@ pub(super) struct ReceiptIssuer {
     generations: [Generation; 2],
     rotation_time: Duration,
     /// The durable posts that the next flush signs for.
-    due_posts: BTreeMap<Client, Vec<PostId>>,
+    due_posts: BTreeMap<Client, Vec<(TangleId, PostId)>>,
 }
 
 impl ReceiptIssuer {
@@ -55,7 +59,7 @@ impl ReceiptIssuer {
         for (tangle, post) in posts {
             let durability = check_durability(store, &tangle, &post);
             if durability == Poll::Ready(true) {
-                self.due_posts.entry(client).or_default().push(post);
+                self.due_posts.entry(client).or_default().push((tangle, post));
                 continue;
             }
             let client_count = generation.client_counts.entry(client).or_default();
@@ -117,12 +121,21 @@ impl ReceiptIssuer {
         }
     }
 
-    /// Signs one receipt for each client.
+    /// Signs one receipt for each client and coverage.
     pub fn send_receipts(&mut self, context: &mut Context, key: &SecretKey) {
         for (client, posts) in std::mem::take(&mut self.due_posts) {
-            for post_ids in posts.chunks(MAX_RECEIPT_REQUEST_IDS) {
-                context.counters.receipt_count += 1;
-                client.send_response(context, SessionResponse::Receipt(Receipt::sign(post_ids.to_vec(), key)));
+            let mut groups = [Coverage::CausalPast, Coverage::NamedPosts].map(|coverage| (coverage, Vec::new()));
+            for (tangle, post) in posts {
+                if let Some(coverage) = find_coverage(context.engine.get_store_mut(), &tangle, &post) {
+                    groups[coverage as usize].1.push(post);
+                }
+            }
+            for (coverage, posts) in groups {
+                for post_ids in posts.chunks(MAX_RECEIPT_REQUEST_IDS) {
+                    context.counters.receipt_count += 1;
+                    let receipt = Receipt::sign_with_coverage(post_ids.to_vec(), coverage, key);
+                    client.send_response(context, SessionResponse::Receipt(receipt));
+                }
             }
         }
     }
@@ -132,6 +145,18 @@ impl ReceiptIssuer {
             self.rotation_time = now + RECEIPT_REQUEST_TIMEOUT / 2;
             self.generations[1] = std::mem::take(&mut self.generations[0]);
         }
+    }
+}
+
+/// Returns what a receipt for the durable `post` may cover, or `None` if its own body is missing.
+fn find_coverage(store: &mut Store, tangle: &TangleId, post: &PostId) -> Option<Coverage> {
+    if !store.may_lack_bodies(tangle) {
+        return Some(Coverage::CausalPast);
+    }
+    let index = store.read_graph(tangle, |graph| graph.get_index(post)).ok()??;
+    match store.find_newest_missing_body(tangle, index + 1).ok()? {
+        None => Some(Coverage::CausalPast),
+        Some(missing_index) => (missing_index < index).then_some(Coverage::NamedPosts),
     }
 }
 

@@ -157,6 +157,10 @@ fn read_without_waiting<T>(store: &mut Store, tangle: &TangleId, read: impl FnOn
 
 /// Tells whether the offered set is the committed log here or, as far as that is cheap to see, a part of it.
 fn has_offered_posts(store: &mut Store, offer: &Offer) -> bool {
+    // A checkpoint does not show which bodies its relay has, but a channel fetches them.
+    if !matches!(store.find_newest_missing_body(&offer.tangle, u32::MAX), Ok(None)) {
+        return false;
+    }
     if offer.heads.is_empty() || offer.count >= store.get_durable_count(&offer.tangle) {
         return offer.count > 0 && has_prefix(store, &offer.tangle, offer.count, &offer.digest);
     }

@@ -10,9 +10,12 @@ use tangle_store::Priority;
 use super::channel::ChannelKey;
 use super::types::ConnectionStatistics;
 use super::window::NetworkWindow;
-use crate::limits::{MAX_TANGLES_WITHOUT_REFERENCES, STALL_TIMEOUT};
+use crate::limits::{MAX_TANGLES_WITHOUT_REFERENCES, MIN_WINDOW_BYTES, STALL_TIMEOUT};
 use crate::message::{ChannelId, Features};
 use crate::node::ConnectionId;
+
+/// The foreground channel gets as much of the window as this many others.
+const FOREGROUND_WEIGHT: u64 = 256;
 
 #[derive(Default)]
 pub(super) struct Connection {
@@ -29,6 +32,10 @@ pub(super) struct Connection {
     /// The tangles in which a reference of the peer did not resolve.
     tangles_without_references: BTreeSet<TangleId>,
     pub window: NetworkWindow,
+    /// When the latest answered request for bodies was sent, until the next flush times it.
+    pub answered_request_time: Option<Duration>,
+    /// The channel whose downloads go first.
+    pub foreground_channel: Option<ChannelKey>,
     pub has_large_window: bool,
     pub statistics: ConnectionStatistics,
 }
@@ -38,6 +45,14 @@ impl Connection {
     pub fn record_progress(&mut self, key: ChannelKey, is_finished: bool) {
         self.has_progressed |=
             if is_finished { self.unfinished_channels.remove(&key) } else { self.unfinished_channels.contains(&key) };
+    }
+
+    /// Sets the `weight` of a stream of channel `key`, which is 0 for a new one, and returns its share of the window.
+    pub fn update_share(&mut self, key: ChannelKey, weight: &mut u64) -> u64 {
+        self.window.stream_weight -= *weight;
+        *weight = if self.foreground_channel == Some(key) { FOREGROUND_WEIGHT } else { 1 };
+        self.window.stream_weight += *weight;
+        (self.window.size_bytes * *weight / self.window.stream_weight).max(MIN_WINDOW_BYTES)
     }
 
     pub fn count_unfinished_channels(&self) -> usize {

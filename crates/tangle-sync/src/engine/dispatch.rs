@@ -42,8 +42,8 @@ impl Engine {
         if id.is_opener && !was_delivered && channel.is_delivered() {
             events.push_back(EngineEvent::Delivered { channel: id, tangle });
         }
-        if channel.is_ack_due() {
-            self.unacknowledged_channels.insert(key);
+        if channel.is_ack_due() || channel.is_fetching_bodies() {
+            self.flow_control_channels.insert(key);
         }
         if channel.can_join_group(|| store.get_durable_count(&tangle))
             && self.subscribers.try_join_group(&tangle, id.connection, key)
@@ -108,6 +108,11 @@ impl Engine {
                     let key = ChannelKey::from_source(*source);
                     self.run_channel(io, key, |channel, context| channel.handle_ingested(context, report));
                 }
+                StoreEvent::BodiesCommitted { tangle, indexes } => {
+                    for key in self.subscribers.list_all(tangle) {
+                        self.update_channel(io, key, |channel, _| channel.handle_body_commit(indexes));
+                    }
+                }
                 StoreEvent::Damaged { tangle, .. } => self.close_tangle(io, tangle, CloseReason::Resync),
                 StoreEvent::Loaded { tangle } => self.loaded_tangles.push(*tangle),
                 _ => {}
@@ -132,8 +137,16 @@ impl Engine {
                 self.connections.schedule_group(group.connection, *tangle);
             }
         }
+        let lacks_bodies =
+            self.store.find_newest_missing_body(tangle, range.end).is_ok_and(|index| index >= Some(range.start));
         for key in self.subscribers.list_ungrouped(tangle) {
-            self.update_channel(io, key, |channel, _| channel.handle_commit(range, key == source, has_control_post));
+            self.update_channel(io, key, |channel, _| {
+                channel.handle_commit(range, key == source, has_control_post);
+                // The source has sent what it has, and a channel that has not finished will fetch everything.
+                if lacks_bodies && key != source && (channel.has_finished_receiving() || channel.is_fetching_bodies()) {
+                    channel.fetch_bodies(range.clone());
+                }
+            });
         }
     }
 

@@ -15,6 +15,7 @@ mod types;
 mod window;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -58,8 +59,8 @@ pub struct Engine {
     decoding: DecodingQueue,
     refills: Refills,
     scan_budget: ScanBudget,
-    /// Channels that may owe an `Ack`.
-    unacknowledged_channels: BTreeSet<ChannelKey>,
+    /// Channels that may owe an `Ack` or a request for bodies.
+    flow_control_channels: BTreeSet<ChannelKey>,
     /// Channels that wait for the store to load a part of their tangle, and the tangles whose loads have ended.
     parked_channels: BTreeSet<(TangleId, ChannelKey)>,
     loaded_tangles: Vec<TangleId>,
@@ -78,7 +79,7 @@ impl Engine {
             decoding: DecodingQueue::default(),
             refills: Refills::default(),
             scan_budget: ScanBudget::default(),
-            unacknowledged_channels: BTreeSet::new(),
+            flow_control_channels: BTreeSet::new(),
             parked_channels: BTreeSet::new(),
             loaded_tangles: Vec::new(),
             blocked_channels: BTreeSet::new(),
@@ -197,9 +198,10 @@ impl Engine {
             self.handle_store_events(io);
             self.advance_refills(now, io);
             self.send_ready(io);
-            for key in std::mem::take(&mut self.unacknowledged_channels) {
-                self.update_channel(io, key, |channel, context| channel.send_ack(context, now.monotonic));
+            for key in std::mem::take(&mut self.flow_control_channels) {
+                self.run_channel(io, key, |channel, context| channel.update_flow_control(context, now.monotonic));
             }
+            self.flow_control_channels.clear();
             while let Some(job) = self.store.poll_job() {
                 io.spawn_job(job);
             }
@@ -229,6 +231,22 @@ impl Engine {
     pub fn raise_readiness(&mut self, io: &mut dyn Io, id: ChannelId, readiness: Readiness) {
         if let Some(channel) = self.find_active_channel(id) {
             self.update_channel(io, channel.key, |channel, _| channel.raise_readiness(readiness));
+        }
+    }
+
+    /// Gives the downloads of `id` nearly all of its connection's window, in place of the previous such channel.
+    pub fn set_foreground(&mut self, id: ChannelId) {
+        if let Some(key) = self.connections.find_channel(id) {
+            self.connections.get_or_insert(id.connection).foreground_channel = Some(key);
+            self.flow_control_channels.insert(key);
+        }
+    }
+
+    /// Requests the missing bodies among the entries `range` on every channel of `tangle`, ahead of its other bodies.
+    pub fn fetch_bodies(&mut self, tangle: &TangleId, range: Range<u32>) {
+        for key in self.subscribers.list_ungrouped(tangle) {
+            self.channels.expand(key).into_iter().for_each(|channel| channel.fetch_bodies(range.clone()));
+            self.flow_control_channels.insert(key);
         }
     }
 

@@ -60,6 +60,8 @@ pub struct Upload<'a> {
     pub uploader: &'a Reader,
     /// What goes to the store. The admission may withhold posts, and add those that it withheld earlier.
     pub posts: &'a mut Vec<Post>,
+    /// The size of the bodies that the peer supplies for posts that are stored already.
+    pub body_bytes: u64,
     /// Whether the peer has no further chunk queued.
     pub is_last: bool,
     /// See [`Features::REVOCATION_UPLOAD`](crate::Features::REVOCATION_UPLOAD).

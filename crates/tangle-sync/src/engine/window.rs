@@ -43,8 +43,8 @@ struct Round {
 /// A delay-based controller in the manner of FAST TCP, run by the receiver.
 pub(super) struct NetworkWindow {
     pub size_bytes: u64,
-    /// The streams that share the window.
-    pub stream_count: u64,
+    /// The sum of the weights of the streams that share the window.
+    pub stream_weight: u64,
     /// Whether the store has held back a grant in this round, so that a low delay does not justify growth.
     pub is_store_limited: bool,
     /// The highest measured rate, in bytes a second.
@@ -68,7 +68,7 @@ impl Default for NetworkWindow {
         Self {
             size_bytes: UNMEASURED_WINDOW_BYTES,
             max_rate: 0,
-            stream_count: 0,
+            stream_weight: 0,
             is_store_limited: false,
             min_round_trip: Duration::MAX,
             base_round_trip: Duration::MAX,
@@ -159,7 +159,7 @@ impl NetworkWindow {
         let floor_bytes = self.compute_bounded_product(self.max_rate.min(MIN_WINDOW_RATE));
         self.size_bytes = size_bytes.clamp(floor_bytes, MAX_WINDOW_BUDGET_BYTES);
         // The chunks of one among several streams may come in one burst for each round trip.
-        self.settling_time = now + self.base_round_trip / if self.stream_count > 1 { 1 } else { 4 };
+        self.settling_time = now + self.base_round_trip / if self.stream_weight > 1 { 1 } else { 4 };
         (self.round, self.is_store_limited) = (None, false);
     }
 

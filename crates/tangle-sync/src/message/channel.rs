@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{Graph, KeyProof, PostId, Principal, PrincipalError, PublicKey, TangleId};
+use tangle_core::{Graph, IdPrefix, KeyProof, PostId, Principal, PrincipalError, PublicKey, TangleId};
 
 use super::{Features, FrameError, Refusal, Violation};
 use crate::node::Salt;
@@ -47,6 +47,14 @@ pub enum ChannelMessage<'a> {
     Features(Features),
     /// From a home to a gateway, before `Refuse`: the `Posts` data that the home took on this channel, modulo 2^32.
     Admitted(u32),
+    /// Asks for the bodies of the posts with these ID prefixes. One `Bodies` answers it.
+    FetchBodies(Vec<IdPrefix>),
+    /// The requested bodies in the order of the request. One that the sender lacks or withholds is empty.
+    Bodies(#[serde(borrow, serialize_with = "serialize_slices")] Vec<&'a [u8]>),
+    /// The sender has now stored the bodies of these posts, which it had only the headers of.
+    BodiesAvailable(Vec<IdPrefix>),
+    /// From the acceptor: true before its first answer if it lacks bodies, and false once it has stored the opener's.
+    FetchingBodies(bool),
     /// A message of a later release. A gateway passes it on, and the receiver skips it.
     #[serde(other)]
     Unknown,
@@ -173,4 +181,10 @@ fn hash_with_salt(salt: &Salt, domain: &[u8], value: &[u8; 32]) -> [u8; 32] {
 /// Copies `bytes` at once. The derived code gives the same encoding, byte by byte.
 fn serialize_slice<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes)
+}
+
+fn serialize_slices<S: serde::Serializer>(slices: &[&[u8]], serializer: S) -> Result<S::Ok, S::Error> {
+    #[derive(Serialize)]
+    struct Slice<'a>(#[serde(serialize_with = "serialize_slice")] &'a [u8]);
+    serializer.collect_seq(slices.iter().map(|slice| Slice(slice)))
 }

@@ -10,11 +10,13 @@ impl Features {
     pub const NONE: Self = Self(0);
     /// A chunk may name posts that both ends have by short references.
     pub const REFERENCES: Self = Self(1);
+    /// A home may send a long backlog without its older bodies, which the device then fetches.
+    pub const HEADERS_FIRST: Self = Self(1 << 1);
     /// The opener sends only the causal past of a revocation, to which a relay applies separate quotas. It is set in
     /// that channel's `Open` alone, and needs no answer.
     pub const REVOCATION_UPLOAD: Self = Self(1 << 6);
     /// The features of this release.
-    pub const SUPPORTED: Self = Self::REFERENCES;
+    pub const SUPPORTED: Self = Self::REFERENCES.union(Self::HEADERS_FIRST);
 
     pub const fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0

@@ -73,8 +73,8 @@ pub enum Violation {
     BadSignature,
     #[error("a reconciliation message is malformed or exceeds a limit")]
     InvalidReconciliation,
-    #[error("a body or part is not the one that its post names")]
-    WrongBody,
+    #[error("the requests for bodies exceed their limits")]
+    TooManyRequests,
     #[error("a rule that this release does not know was broken")]
     #[serde(other)]
     Other,

@@ -1,6 +1,7 @@
 //! Two engines on an in-memory connection.
 
 mod access;
+mod bodies;
 mod broadcast;
 mod compatibility;
 mod faults;

@@ -100,6 +100,10 @@ fn list_channel_frames() -> Vec<Value> {
         ChannelMessage::Ack { committed_bytes: 300, window_bytes: 65_536 },
         ChannelMessage::Fetch(vec![ID]),
         ChannelMessage::Live,
+        ChannelMessage::FetchBodies(vec![ID.get_prefix()]),
+        ChannelMessage::Bodies(vec![DATA, &[]]),
+        ChannelMessage::BodiesAvailable(vec![ID.get_prefix()]),
+        ChannelMessage::FetchingBodies(true),
         ChannelMessage::Features(FEATURES),
         ChannelMessage::Refuse(create_refusal()),
     ]);

@@ -172,6 +172,7 @@ fn format_post(post: &Post, palette: Palette) -> String {
         }
         PostState::Deleted => palette.paint_dim("(deleted by its author)"),
         PostState::Hidden => palette.paint_dim("(hidden by an admin)"),
+        PostState::Missing => palette.paint_dim("(the text has not arrived yet)"),
         PostState::Unsupported => palette.paint_dim("(this version of tangle cannot show this post)"),
     };
     let prefix = palette.paint_dim(format!("{}  {}", shorten_id(&post.id), format_time(post.timestamp)));

@@ -11,14 +11,15 @@ fn find_content_post() -> Post {
 }
 
 #[test]
-fn headers_alone_keep_their_ids_and_signatures_through_a_stream() {
+fn headers_alone_keep_their_ids_and_are_accepted_only_for_content() {
     let history = create_history();
     let headers: Vec<_> = history.iter().map(Post::without_body).collect();
     assert_eq!(headers.iter().filter(|post| post.body().is_detached()).count(), 2);
     let decoded = decode_posts(encode_posts(&headers).into()).unwrap();
     assert_eq!(decoded, headers);
-    let verified = verify_posts(decoded).0;
-    assert!(verified.iter().map(|post| post.id()).eq(history.iter().map(Post::id)));
+    assert!(decoded.iter().map(Post::id).eq(history.iter().map(Post::id)));
+    let refused_kinds = Vec::from_iter(verify_posts(decoded).1.iter().map(|post| post.kind().name()));
+    assert_eq!(refused_kinds, ["feed_root"]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Own posts that lack two receipts.
 //!
 //! The posts themselves are in their tangle's log and travel on its channel. The outbox only tracks their receipts. A
-//! receipt covers its post's causal past, so the device asks for the newest unsaved post of each tangle.
+//! receipt usually covers its post's causal past, so the device asks for the newest unsaved post of each tangle.
 //!
 //! An own post counts as saved only if it is committed, the outbox lacks it, and its tangle is not unread.
 
@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tangle_core::{PostId, Receipt, TangleId};
+use tangle_core::{Coverage, PostId, Receipt, TangleId};
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 use tangle_sync::{ConnectionId, ControlMessage, Io, Time, send_control_message};
 
@@ -189,11 +189,17 @@ impl Outbox {
     }
 
     /// Applies a verified receipt of a relay of the roster. Returns whether it confirmed anything new.
-    pub fn handle_receipt(&mut self, context: &mut Context, now: Time, receipt: &Receipt) -> Result<bool> {
+    pub fn handle_receipt(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        receipt: &Receipt,
+        coverage: Coverage,
+    ) -> Result<bool> {
         let mut has_progressed = false;
         for id in &receipt.post_ids {
             let Some(&(tangle, _)) = self.locations.get(id) else { continue };
-            if self.apply_receipt(context, tangle, id, receipt)? {
+            if self.apply_receipt(context, tangle, id, receipt, coverage)? {
                 has_progressed = true;
                 let count = context.get_store().get_durable_count(&tangle);
                 if !self.receipts.keep_receipt(context.get_store_mut(), now, tangle, receipt)
@@ -275,8 +281,11 @@ impl Outbox {
         }
         posts.into_iter().for_each(|posts| self.add_posts(tangle, posts));
         for receipt in list_kept_receipts(context.get_store(), &tangle) {
+            let Some(coverage) = self.is_awaited(&receipt).then(|| receipt.verify_coverage()).flatten() else {
+                continue;
+            };
             for id in &receipt.post_ids {
-                self.apply_receipt(context, tangle, id, &receipt)?;
+                self.apply_receipt(context, tangle, id, &receipt, coverage)?;
             }
         }
         Ok(())
@@ -335,6 +344,7 @@ impl Outbox {
         tangle: TangleId,
         id: &PostId,
         receipt: &Receipt,
+        coverage: Coverage,
     ) -> Result<bool> {
         let Some(&(_, index)) = self.locations.get(id).filter(|location| location.0 == tangle) else {
             return Ok(false);
@@ -342,8 +352,15 @@ impl Outbox {
         let outbox = self.tangles.get_mut(&tangle).expect("every location has its outbox");
         let confirmed = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
             let is_at_index = index < graph.len() && graph.get_id(index) == *id;
-            if is_at_index { outbox.list_confirmed_indexes(graph, index, receipt.relay_key) } else { Vec::new() }
+            match coverage {
+                _ if !is_at_index => Vec::new(),
+                Coverage::CausalPast => outbox.list_confirmed_indexes(graph, index, receipt.relay_key),
+                Coverage::NamedPosts => {
+                    Vec::from_iter((outbox.posts[&index].relay != Some(receipt.relay_key)).then_some(index))
+                }
+            }
         })?;
+        outbox.names_every_post |= coverage == Coverage::NamedPosts;
         for &index in &confirmed {
             outbox.attempt_count = 0;
             if let Some(saved) = outbox.add_receipt(index, receipt.relay_key) {

@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use tangle_core::{Graph, PostId, PublicKey};
 
+/// The posts that one request names if each needs its own receipts. They take 16 KiB, and the request may be repeated.
+const MAX_NAMED_POSTS: usize = 256;
 /// The entries that an `Open` may send although the relay probably has them. Beyond that it reconciles.
 const MAX_RESENT_ENTRIES: usize = 256;
 /// After this many channels without a receipt, the next ones reconcile before they send anything.
@@ -25,6 +27,8 @@ pub(super) struct TangleOutbox {
     pub held_posts: BTreeMap<PostId, Option<u64>>,
     /// Asked for again until it is saved, so that a long upload under constant publishing still yields receipts.
     oldest_requested_index: Option<u32>,
+    /// Whether a home lacks a body of this tangle, so that its receipts cover only the posts that they name.
+    pub names_every_post: bool,
     /// The channels that were opened since the last receipt.
     pub attempt_count: u32,
     are_milestones_due: bool,
@@ -71,6 +75,10 @@ impl TangleOutbox {
             let gaps = std::iter::successors(Some(0), |gap| Some(gap + gap / 3 + 1));
             self.oldest_requested_index = Some(newest_index);
             return gaps.map_while(|gap| older.nth(gap)).chain([newest.id]).collect();
+        }
+        if self.names_every_post {
+            let older = self.posts.range(..newest_index).take(MAX_NAMED_POSTS);
+            return older.map(|(_, post)| post.id).chain([newest.id]).collect();
         }
         match self.oldest_requested_index.and_then(|index| self.posts.get(&index)) {
             Some(oldest) if is_repeat && oldest.id != newest.id => return vec![oldest.id, newest.id],

@@ -4,7 +4,7 @@ use tangle_core::{Graph, PostBody};
 
 use super::{Channel, Context, Result};
 use crate::engine::ChannelError;
-use crate::limits::MAX_CHUNK_ID_COUNT;
+use crate::limits::{MAX_CHUNK_ID_COUNT, MAX_UNDEFERRED_BODY_BYTES};
 use crate::message::{ChannelMessage, Features};
 
 /// The most bytes by which a typical post exceeds its body in a chunk. It only sizes buffers.
@@ -15,8 +15,18 @@ impl Channel {
     pub(super) fn send_chunk(&mut self, context: &mut Context, max_entry_count: usize) -> Result {
         let (store, sender) = (&mut *context.store, &mut self.sender);
         let Some(max_bytes) = sender.credit.get_chunk_bytes() else { return Ok(()) };
-        let payloads =
-            store.read_payloads(&self.tangle, sender.queue.iterate_ascending().take(max_entry_count), max_bytes)?;
+        let is_detaching = sender.queue.get_front().is_some_and(|range| range.start < sender.first_full_index);
+        let queued = || sender.queue.iterate_ascending().take(max_entry_count);
+        let mut payloads = match is_detaching {
+            // Both counts bound the read. Headers then fill the chunk unless the bodies are unusually long.
+            true => {
+                let indexes = queued()
+                    .take(max_bytes.div_ceil(POST_OVERHEAD_BYTES))
+                    .take_while(|&index| index < sender.first_full_index);
+                store.read_payloads(&self.tangle, indexes, 4 * max_bytes)?
+            }
+            false => store.read_payloads(&self.tangle, queued(), max_bytes)?,
+        };
         let mut indexes = Vec::from_iter(sender.queue.iterate_ascending().take(payloads.len()));
         if indexes.is_empty() {
             return Err(ChannelError::LogChanged);
@@ -43,7 +53,10 @@ impl Channel {
             if has_references {
                 encoder.encode_references(graph, indexes.iter().copied(), is_shared, &mut data);
             }
-            for (&index, (signature, body)) in indexes.iter().zip(&payloads) {
+            for (&index, (signature, body)) in indexes.iter().zip(&mut payloads) {
+                if is_detaching && body.len() > MAX_UNDEFERRED_BODY_BYTES && graph.is_content(index) {
+                    *body = body.to_detached();
+                }
                 encoder.encode_entry(graph, index, signature, body, &mut data);
             }
             graph.is_identity_log()

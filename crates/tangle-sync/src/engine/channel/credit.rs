@@ -6,14 +6,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::Delivery;
+use super::{ChannelKey, Delivery};
 use crate::engine::connections::Connection;
 use crate::engine::window::NetworkWindow;
 use crate::limits::{
     INITIAL_UPLOAD_WINDOW_BYTES, MAX_DEVICE_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_BYTES, MAX_WINDOW_BUDGET_BYTES,
     MIN_WINDOW_BYTES, STREAM_CHUNK_BYTES, TRANSFER_WINDOW_BUDGET_BYTES, UNCOMMITTED_BYTES_PER_WORKER,
 };
-use crate::message::{ChannelMessage, Violation};
+use crate::message::{ChannelId, ChannelMessage, Violation};
 
 /// The `Ack`s of a stream that are timed at once: the largest budget in chunks.
 const MAX_PROBES: usize = MAX_WINDOW_BUDGET_BYTES as usize / STREAM_CHUNK_BYTES;
@@ -29,6 +29,8 @@ struct Probe {
 pub(super) struct StreamCredit {
     probes: VecDeque<Probe>,
     last_chunk_offset: u64,
+    /// This stream's part of the connection's `stream_weight`.
+    weight: u64,
     /// Only for a proxied channel, whose path is not that of the other channels on its link.
     window: Option<NetworkWindow>,
 }
@@ -62,8 +64,8 @@ impl ReceiveCredit {
         }
         let stream = self.stream.get_or_insert_with(|| {
             let window = (delivery != Delivery::Direct).then(NetworkWindow::default);
-            connection.window.stream_count += 1;
-            Box::new(StreamCredit { window, ..StreamCredit::default() })
+            connection.window.stream_weight += 1;
+            Box::new(StreamCredit { window, weight: 1, ..StreamCredit::default() })
         });
         (stream.last_chunk_offset, self.is_update_due) = (offset, true);
     }
@@ -75,8 +77,8 @@ impl ReceiveCredit {
 
     /// Releases the stream's share of its connection's windows.
     pub fn end_stream(&mut self, connection: &mut Connection) {
-        if self.stream.take().is_some() {
-            connection.window.stream_count -= 1;
+        if let Some(stream) = self.stream.take() {
+            connection.window.stream_weight -= stream.weight;
         }
     }
 
@@ -86,16 +88,16 @@ impl ReceiveCredit {
         &mut self,
         now: Duration,
         connection: &mut Connection,
-        is_opener: bool,
+        (key, id): (ChannelKey, ChannelId),
         worker_count: u64,
     ) -> Option<ChannelMessage<'static>> {
         self.is_update_due = false;
         let pipeline_bytes = (worker_count * UNCOMMITTED_BYTES_PER_WORKER).min(MAX_UNCOMMITTED_BYTES);
-        let is_commit_due = !is_opener
+        let is_commit_due = !id.is_opener
             && self.committed_bytes > self.acknowledged_bytes
             && (self.stream.is_none() || self.committed_bytes == self.received_bytes);
         let raised_limit = match self.stream {
-            Some(_) => self.raise_stream_limit(now, connection, pipeline_bytes),
+            Some(_) => self.raise_stream_limit(now, connection, key, pipeline_bytes),
             None => self.raise_idle_limit(connection, is_commit_due),
         };
         self.limit_bytes = self.limit_bytes.max(raised_limit.or(is_commit_due.then_some(0))?);
@@ -114,13 +116,19 @@ impl ReceiveCredit {
 
     /// Passes the stream's timing to its window, and returns a new limit if the increase is worth an `Ack`.
     /// `pipeline_bytes` of uncommitted input keep the store's workers busy.
-    fn raise_stream_limit(&mut self, now: Duration, connection: &mut Connection, pipeline_bytes: u64) -> Option<u64> {
+    fn raise_stream_limit(
+        &mut self,
+        now: Duration,
+        connection: &mut Connection,
+        key: ChannelKey,
+        pipeline_bytes: u64,
+    ) -> Option<u64> {
         let credit = self.stream.as_mut()?;
-        let stream_count = connection.window.stream_count;
-        let (window, window_stream_count) = match &mut credit.window {
-            Some(window) => (window, 1),
-            None => (&mut connection.window, stream_count),
-        };
+        connection.update_share(key, &mut credit.weight);
+        let (weight, total_weight, has_own_window) =
+            (credit.weight, connection.window.stream_weight, credit.window.is_some());
+        let get_share = |byte_count: u64| byte_count * weight / total_weight;
+        let window = credit.window.as_mut().unwrap_or(&mut connection.window);
         let answered_count =
             credit.probes.partition_point(|probe| probe.previous_limit_bytes <= credit.last_chunk_offset);
         if let Some(probe) = credit.probes.drain(..answered_count).next_back() {
@@ -130,9 +138,9 @@ impl ReceiveCredit {
             true => (MAX_WINDOW_BUDGET_BYTES + pipeline_bytes / 4, pipeline_bytes.min(MAX_DEVICE_UNCOMMITTED_BYTES)),
             false => (TRANSFER_WINDOW_BUDGET_BYTES.max(pipeline_bytes), pipeline_bytes),
         };
-        let network_bytes = (window.size_bytes / window_stream_count).max(MIN_WINDOW_BYTES);
-        let memory_bytes =
-            (budget_bytes / stream_count).clamp(MIN_WINDOW_BYTES, network_bytes + pipeline_bytes / stream_count);
+        let network_bytes =
+            (if has_own_window { window.size_bytes } else { get_share(window.size_bytes) }).max(MIN_WINDOW_BYTES);
+        let memory_bytes = get_share(budget_bytes).clamp(MIN_WINDOW_BYTES, network_bytes + get_share(pipeline_bytes));
         let (network_limit, memory_limit) = (self.received_bytes + network_bytes, self.committed_bytes + memory_bytes);
         window.is_store_limited |= memory_limit < network_limit;
         let limit = network_limit.min(memory_limit);

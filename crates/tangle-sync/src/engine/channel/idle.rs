@@ -42,6 +42,7 @@ impl IdleChannel {
             shared,
             sender,
             receiver,
+            bodies,
             parked_messages,
         } = channel
         else {
@@ -53,7 +54,7 @@ impl IdleChannel {
         let is_receiver_idle = receiver.state == ReceiveState::Synced
             && receiver.credit.received_bytes == 0
             && !receiver.is_revocation_upload;
-        (is_sender_idle && is_receiver_idle && parked_messages.is_empty()).then(|| Self {
+        (is_sender_idle && is_receiver_idle && bodies.is_idle() && parked_messages.is_empty()).then(|| Self {
             connection: id.connection,
             number: id.number,
             tangle: *tangle,

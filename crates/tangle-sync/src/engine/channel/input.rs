@@ -12,14 +12,14 @@ use super::{Channel, Context, Delivery, Result, check_store_capacity, get_read_a
 use crate::engine::decoding::{DecodedInput, DecodedPosts, Inbox, Input, InputSize, Stream, Turn};
 use crate::engine::{Admission, ChannelError, EngineEvent, Upload};
 use crate::limits::MAX_FETCH_IDS;
-use crate::message::{ChannelMessage, Refusal, SyncStatus, Violation};
+use crate::message::{Access, ChannelMessage, Refusal, SyncStatus, Violation};
 
 impl Channel {
     pub fn handle_message(&mut self, context: &mut Context, body: &Bytes, admission: &mut Admission) -> Result {
         if !self.parked_messages.is_empty() || !self.receiver.decoded.is_empty() {
             return self.park_message(context, body);
         }
-        match self.dispatch_message(context, body) {
+        match self.dispatch_message(context, body, admission) {
             Err(error) if error.is_loading() => self.park_message(context, body).and(Err(error)),
             result => result.and_then(|()| self.submit_decoded(context, admission)),
         }
@@ -31,7 +31,7 @@ impl Channel {
         // The answer to the `Open` precedes the effects of later messages.
         self.advance_opening(context)?;
         while let Some(body) = self.parked_messages.front().cloned() {
-            self.dispatch_message(context, &body)?;
+            self.dispatch_message(context, &body, admission)?;
             self.parked_messages.pop_front();
             context.decoding.release_message(&body);
             self.submit_decoded(context, admission)?;
@@ -72,7 +72,7 @@ impl Channel {
             self.send_fetch(context, &report.missing);
         }
         if let Some(status) = self.receiver.complete_submission() {
-            self.report_synced(context, status);
+            self.complete_sync(context, status)?;
         }
         // A peer that only repeats known posts for ever makes no progress.
         if report.accepted_count > 0 {
@@ -85,11 +85,19 @@ impl Channel {
         self.receiver.credit.is_update_due && self.phase.is_streaming()
     }
 
-    pub fn send_ack(&mut self, context: &mut Context, now: Duration) {
+    /// Sends the `Ack` and the requests for bodies that are due.
+    pub fn update_flow_control(&mut self, context: &mut Context, now: Duration) -> Result {
         let worker_count = context.store.get_options().verification_concurrency as u64;
-        if let Some(ack) = self.receiver.credit.create_ack(now, context.connection, self.id.is_opener, worker_count) {
+        if let Some(send_time) = context.connection.answered_request_time.take() {
+            context.connection.window.apply_sample(send_time, now);
+        }
+        if self.phase.is_streaming()
+            && let Some(ack) =
+                self.receiver.credit.create_ack(now, context.connection, (self.key, self.id), worker_count)
+        {
             self.send_message(context, &ack);
         }
+        self.request_bodies(context, now)
     }
 
     pub(super) fn fetch_missing_ancestors(&mut self, context: &mut Context) -> Result {
@@ -110,7 +118,7 @@ impl Channel {
         Ok(())
     }
 
-    fn dispatch_message(&mut self, context: &mut Context, body: &Bytes) -> Result {
+    fn dispatch_message(&mut self, context: &mut Context, body: &Bytes, admission: &mut Admission) -> Result {
         match ChannelMessage::decode(body)? {
             ChannelMessage::Posts { is_last, data } => {
                 self.confirm_checkpoint(context);
@@ -135,11 +143,24 @@ impl Channel {
             ChannelMessage::Refuse(refusal) => self.handle_refusal(context, refusal),
             ChannelMessage::Close(reason) => return Err(ChannelError::ClosedByPeer(reason)),
             ChannelMessage::Features(features) => self.features = self.features.intersection(features),
+            ChannelMessage::FetchBodies(prefixes) => self.handle_body_request(prefixes)?,
+            ChannelMessage::Bodies(bodies) => {
+                self.handle_bodies(
+                    context,
+                    bodies.into_iter().map(|bytes| body.slice_ref(bytes)).collect(),
+                    admission,
+                )?;
+            }
+            ChannelMessage::BodiesAvailable(prefixes) => self.handle_body_notice(context, &prefixes)?,
+            ChannelMessage::FetchingBodies(is_fetching) if self.id.is_opener => {
+                self.bodies.is_fetch_announced = is_fetching
+            }
             ChannelMessage::Unknown => {}
             ChannelMessage::Open(_)
             | ChannelMessage::ProxiedOpen { .. }
             | ChannelMessage::BroadcastPosts(_)
             | ChannelMessage::Admitted(_)
+            | ChannelMessage::FetchingBodies(_)
             | ChannelMessage::Live => return Err(Violation::UnexpectedMessage.into()),
         }
         Ok(())
@@ -221,7 +242,7 @@ impl Channel {
             let Some(input) = self.receiver.decoded.pop_front() else { break };
             match input {
                 DecodedInput::Posts(posts) => self.submit_posts(context, posts, admission)?,
-                DecodedInput::Synced(status) => self.submit_synced(context, status),
+                DecodedInput::Synced(status) => self.submit_synced(context, status)?,
                 DecodedInput::Skipped(post) => {
                     if context.connection.statistics.unsupported_post.replace(post).is_none() {
                         tracing::warn!(tangle = %self.tangle, "{post}; upgrade to see it and the posts after it");
@@ -237,8 +258,15 @@ impl Channel {
         let DecodedPosts { mut posts, is_last, size, priority } = input;
         let (store, tangle, source) = (&mut *context.store, &self.tangle, self.key.to_source());
         let (uploader, is_revocation_upload) = (&self.reader, self.receiver.is_revocation_upload);
-        let mut upload =
-            Upload { channel: self.id, tangle, uploader, posts: &mut posts, is_last, is_revocation_upload };
+        let mut upload = Upload {
+            channel: self.id,
+            tangle,
+            uploader,
+            posts: &mut posts,
+            body_bytes: 0,
+            is_last,
+            is_revocation_upload,
+        };
         let was_parking = store.set_parking(false);
         let result = admission(store, &mut upload);
         store.set_parking(was_parking);
@@ -261,26 +289,45 @@ impl Channel {
         Ok(())
     }
 
-    fn refuse_uploads(&mut self, context: &mut Context, refusal: Refusal) {
+    pub(super) fn refuse_uploads(&mut self, context: &mut Context, refusal: Refusal) {
         self.receiver.state = ReceiveState::Refusing;
         self.receiver.discard_input(Some(context.connection), context.decoding);
         if self.delivery != Delivery::Direct {
             self.send_message(context, &ChannelMessage::Admitted(self.receiver.count_admitted_bytes() as u32));
         }
         self.send_message(context, &ChannelMessage::Refuse(refusal));
+        self.finish_fetch(context);
         self.record_progress(context);
     }
 
     /// Reports `status` once the channel's submissions are durable.
-    fn submit_synced(&mut self, context: &mut Context, status: SyncStatus) {
+    fn submit_synced(&mut self, context: &mut Context, status: SyncStatus) -> Result {
         match self.receiver.submitted.back_mut() {
             Some(SubmittedInput::Synced(previous)) => *previous = status,
             Some(SubmittedInput::Posts(_)) => self.receiver.submitted.push_back(SubmittedInput::Synced(status)),
-            None => self.report_synced(context, status),
+            None => self.complete_sync(context, status)?,
         }
+        Ok(())
     }
 
-    fn report_synced(&mut self, context: &mut Context, status: SyncStatus) {
+    /// Reports `status` once the peer has supplied those of the missing bodies that it has.
+    fn complete_sync(&mut self, context: &mut Context, status: SyncStatus) -> Result {
+        if status.access != Access::None
+            && let Some(index) = context.store.find_newest_missing_body(&self.tangle, u32::MAX)?
+        {
+            self.fetch_bodies(0..index + 1);
+        }
+        match &mut self.bodies.fetch {
+            Some(fetch) => fetch.delayed_status = Some(status),
+            None => {
+                self.report_synced(context, status);
+                self.finish_fetch(context);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn report_synced(&mut self, context: &mut Context, status: SyncStatus) {
         if self.receiver.state != ReceiveState::Refusing {
             self.receiver.state = ReceiveState::FetchDue;
         }

@@ -1,8 +1,10 @@
 //! One channel: it finds its difference (`opening`), and then runs one stream in each direction (`sender`, `receiver`).
+//! Then it fetches the `bodies` that are still missing.
 //!
 //! Any read of the store may fail with `StoreError::Loading`. Each step therefore reads before it changes anything, and
 //! the engine repeats it after the load.
 
+mod bodies;
 mod chunk;
 mod credit;
 mod idle;
@@ -19,6 +21,7 @@ use bytes::Bytes;
 use tangle_core::TangleId;
 use tangle_store::{Source, Store};
 
+use self::bodies::Bodies;
 pub(super) use self::chunk::count_fitting_entries;
 pub(super) use self::idle::IdleChannel;
 use self::opening::{Phase, SharedEntries};
@@ -99,6 +102,7 @@ pub(super) struct Channel {
     shared: SharedEntries,
     sender: Sender,
     receiver: Receiver,
+    bodies: Bodies,
     /// The messages that wait for the store to load something, oldest first.
     parked_messages: VecDeque<Bytes>,
 }
@@ -119,6 +123,7 @@ impl Channel {
             shared: SharedEntries::default(),
             sender: Sender::default(),
             receiver: Receiver::default(),
+            bodies: Bodies::default(),
             parked_messages: VecDeque::new(),
         }
     }
@@ -139,7 +144,7 @@ impl Channel {
     }
 
     pub fn is_delivered(&self) -> bool {
-        self.phase.is_streaming() && self.sender.is_delivered()
+        self.phase.is_streaming() && self.sender.is_delivered() && !self.bodies.is_fetch_announced
     }
 
     pub fn get_stream_offsets(&self, log_length: u32) -> StreamOffsets {
@@ -152,8 +157,11 @@ impl Channel {
     }
 
     /// Returns the channel's share of the windows and of the memory for input.
-    pub fn release_resources(&mut self, connection: Option<&mut Connection>, decoding: &mut DecodingQueue) {
+    pub fn release_resources(&mut self, mut connection: Option<&mut Connection>, decoding: &mut DecodingQueue) {
         self.parked_messages.drain(..).for_each(|body| decoding.release_message(&body));
+        if let Some(connection) = &mut connection {
+            self.bodies.end_fetch(connection);
+        }
         self.receiver.discard_input(connection, decoding);
     }
 

@@ -10,10 +10,13 @@ use super::sender::Announcement;
 use super::{Channel, ChannelKey, Context, Delivery, Result, Scope};
 use crate::engine::types::{AcceptOptions, OpenOptions, Readiness};
 use crate::limits::{
-    INITIAL_UPLOAD_WINDOW_BYTES, MAX_EARLY_AUTHORS, MAX_EARLY_POSTS, MAX_FIRST_WINDOW_BYTES, MIN_WINDOW_BYTES,
+    INITIAL_UPLOAD_WINDOW_BYTES, MAX_EARLY_AUTHORS, MAX_EARLY_POSTS, MAX_FIRST_WINDOW_BYTES,
+    MIN_FIRST_SYNC_HEADERS_FIRST_POSTS, MIN_HEADERS_FIRST_POSTS, MIN_WINDOW_BYTES, NEWEST_FULL_POSTS,
     OPEN_WINDOW_BUDGET_BYTES, TRANSFER_WINDOW_BUDGET_BYTES,
 };
-use crate::message::{ChannelId, ChannelMessage, Features, Open, ShortDigest, blind_tangle_id, shorten_digest};
+use crate::message::{
+    ChannelId, ChannelMessage, Features, Open, ShortDigest, blind_tangle_id, send_channel_message, shorten_digest,
+};
 use crate::node::Salt;
 use crate::reconcile::{self, LogPrefix, OpenerSummary, Reconciler, Step};
 
@@ -96,7 +99,10 @@ impl Channel {
         scope: Scope,
         features: Features,
     ) -> Self {
-        let channel = Self::new(key, id, options.tangle, options.reader.clone(), options.readiness);
+        let mut channel = Self::new(key, id, options.tangle, options.reader.clone(), options.readiness);
+        if let Scope::Revocation(index) = scope {
+            channel.sender.first_full_index = index;
+        }
         Self { phase: Phase::Unopened(Box::new(options)), scope, features, ..channel }
     }
 
@@ -178,12 +184,19 @@ impl Channel {
         {
             return Ok(());
         }
+        let lacks_bodies = self.may_fetch_bodies() && store.find_newest_missing_body(tangle, count)?.is_some();
+        if lacks_bodies && !std::mem::replace(&mut self.bodies.is_fetch_announced, true) {
+            send_channel_message(context.io, self.id, &ChannelMessage::FetchingBodies(true));
+        }
         if offered.count <= count && get_short_digest(store, tangle, offered)? == open.digest {
             if !open.will_send_synced && self.receiver.state == ReceiveState::AwaitingSynced {
                 self.receiver.state = ReceiveState::Synced;
             }
             self.sender.queue_suffix(offered.count..count);
             self.start_streaming(context, offered.count, &[]);
+            if self.bodies.is_fetch_announced && self.has_finished_receiving() {
+                self.fetch_bodies(0..count);
+            }
             return Ok(());
         }
         let summary = OpenerSummary { count: offered.count, digest: open.digest, hint: &open.hint };
@@ -244,6 +257,14 @@ impl Channel {
     fn start_streaming(&mut self, context: &mut Context, count: u32, difference: &[Range<u32>]) {
         (self.phase, self.shared) = (Phase::Streaming, SharedEntries { count, excluded: difference.into() });
         self.sender.postpone_announcement();
+        let backlog_count = self.sender.queue.count_indexes() + difference.iter().map(Range::len).sum::<usize>();
+        let min_count = if count == 0 { MIN_FIRST_SYNC_HEADERS_FIRST_POSTS } else { MIN_HEADERS_FIRST_POSTS };
+        if self.delivery == Delivery::Proxied
+            && self.features.contains(Features::HEADERS_FIRST)
+            && backlog_count >= min_count
+        {
+            self.sender.first_full_index = self.sender.cursor.saturating_sub(NEWEST_FULL_POSTS);
+        }
         self.receiver.credit.is_update_due |= self.receiver.credit.received_bytes > 0;
         self.record_round_trips(context, 1);
     }

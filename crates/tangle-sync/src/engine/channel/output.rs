@@ -53,11 +53,12 @@ impl Channel {
     pub fn get_turn_priority(&self) -> Option<Priority> {
         let sender = &self.sender;
         let has_work = self.can_send_posts()
+            || self.bodies.has_output()
             || match &sender.access {
                 AccessCheck::Fresh(_) => self.get_due_status().is_some(),
                 AccessCheck::Stale(_) => self.phase.is_streaming(),
             };
-        let is_live = sender.has_finished() && sender.encoder.is_none();
+        let is_live = sender.has_finished() && sender.encoder.is_none() && !self.bodies.has_output();
         has_work.then_some(if is_live { Priority::Live } else { Priority::Bulk })
     }
 
@@ -72,6 +73,7 @@ impl Channel {
                 entry_count => self.send_chunk(context, entry_count)?,
             }
         }
+        self.send_body_output(context)?;
         if let Some(status) = self.get_due_status() {
             if std::mem::replace(&mut self.sender.announcement, Announcement::Sent(status)) != Announcement::Implied {
                 self.send_message(context, &ChannelMessage::Synced(status));

@@ -19,6 +19,14 @@ impl RangeQueue {
         self.0.front().cloned()
     }
 
+    pub fn into_ranges(self) -> impl Iterator<Item = Range<u32>> {
+        self.0.into_iter()
+    }
+
+    pub fn count_indexes(&self) -> usize {
+        self.0.iter().map(Range::len).sum()
+    }
+
     pub fn push(&mut self, range: Range<u32>) {
         match self.0.back_mut() {
             _ if range.is_empty() => {}

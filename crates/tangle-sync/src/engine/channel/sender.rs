@@ -5,7 +5,7 @@ use std::ops::Range;
 use tangle_core::{PostEncoder, ReadAccess};
 
 use super::ranges::RangeQueue;
-use crate::limits::{CHUNK_GROWTH_DIVISOR, FIRST_CHUNK_BYTES, STREAM_CHUNK_BYTES};
+use crate::limits::get_chunk_bytes;
 use crate::message::SyncStatus;
 
 /// What the peer knows of this end's status.
@@ -57,7 +57,7 @@ impl SendCredit {
         let credit_bytes = self.limit_bytes.checked_sub(self.sent_bytes).filter(|&bytes| bytes > 0)?;
         // The receiver grants more only after a whole chunk, so a window must hold several.
         let scale_bytes = self.sent_bytes.min(self.limit_bytes - self.acknowledged_bytes);
-        let full_bytes = (scale_bytes / CHUNK_GROWTH_DIVISOR).clamp(FIRST_CHUNK_BYTES, STREAM_CHUNK_BYTES as u64);
+        let full_bytes = get_chunk_bytes(scale_bytes);
         // Sizes are overestimated, and a chunk that falls short of the limit would be followed by a tiny one.
         Some(if credit_bytes < full_bytes * 3 / 2 { credit_bytes + credit_bytes / 8 } else { full_bytes } as usize)
     }
@@ -73,6 +73,8 @@ pub(super) struct Sender {
     pub cursor: u32,
     /// `Synced` is due once no queued entry is below this index.
     synced_index: u32,
+    /// The `content` entries below this index are sent without their bodies.
+    pub first_full_index: u32,
     pub access: AccessCheck,
     pub announcement: Announcement,
     /// `None` between streams.
@@ -152,7 +154,7 @@ mod tests {
             |sent_bytes, limit_bytes| SendCredit { sent_bytes, acknowledged_bytes: 0, limit_bytes }.get_chunk_bytes();
         assert_eq!(get_size(0, 1 << 30), Some(4096));
         assert_eq!(get_size(80_000, 1 << 30), Some(10_000));
-        assert_eq!(get_size(1 << 29, 1 << 30), Some(STREAM_CHUNK_BYTES));
+        assert_eq!(get_size(1 << 29, 1 << 30), Some(65_536));
         assert_eq!(get_size(80_000, 80_800), Some(900));
         assert_eq!(get_size(80_900, 80_800), None);
     }
