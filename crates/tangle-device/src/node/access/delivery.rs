@@ -30,8 +30,10 @@ const MAX_BACKOFF_EXPONENT: u32 = 2;
 /// The unconfirmed revocations of one tangle.
 #[derive(Serialize, Deserialize)]
 struct Record {
-    /// It has the others in its causal past.
+    /// It has the others in its causal past, except `forked_posts`.
     last_post: PostId,
+    /// They take their turn after it. A device that was restored from a backup can have forked its own posts.
+    forked_posts: Vec<PostId>,
     keys: Subjects<PublicKey>,
     members: Subjects<IdentityId>,
     has_notice: bool,
@@ -138,11 +140,20 @@ impl Deliveries {
             }
             let empty = || Record {
                 last_post: post.id(),
+                forked_posts: Vec::new(),
                 keys: Subjects::default(),
                 members: Subjects::default(),
                 has_notice: false,
             };
-            let mut record = Record { last_post: post.id(), ..self.remove_record(&tangle).unwrap_or_else(empty) };
+            let mut record = self.remove_record(&tangle).unwrap_or_else(empty);
+            let previous_post = std::mem::replace(&mut record.last_post, post.id());
+            let is_covered = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
+                let indexes = graph.get_index(&previous_post).zip(graph.get_index(&post.id()));
+                indexes.is_some_and(|(previous, last)| graph.is_in_past(previous, last))
+            });
+            if previous_post != post.id() && !is_covered.unwrap_or(false) {
+                record.forked_posts.push(previous_post);
+            }
             match post.kind() {
                 Kind::RevokeKey { keys } => record.keys.add_subjects(keys),
                 Kind::Revoke { identities, .. } if identities[..] != [context.identity.id] => {
@@ -211,8 +222,17 @@ impl Deliveries {
                 notices.iterate_pending_feeds().len() > 0
                     || self.tangles.values().any(|delivery| delivery.record.has_notice)
             };
-            if self.tangles.get(&tangle).is_some_and(is_confirmed) && !(tangle == identity && awaits_notices()) {
-                self.remove_record(&tangle);
+            let Some(delivery) = self.tangles.get(&tangle).filter(|delivery| is_confirmed(delivery)) else { continue };
+            if delivery.record.forked_posts.is_empty() && tangle == identity && awaits_notices() {
+                continue;
+            }
+            if let Some(mut record) = self.remove_record(&tangle)
+                && let Some(post) = record.forked_posts.pop()
+            {
+                record.last_post = post;
+                RECORDS.put(context.get_store_mut(), tangle.as_bytes(), &record);
+                self.insert_record(tangle, record);
+            } else {
                 RECORDS.delete(context.get_store_mut(), tangle.as_bytes());
                 context.record_change();
                 confirmed.push(tangle);
