@@ -10,6 +10,7 @@ use super::rows::RowStore;
 use super::{Store, TangleState};
 use crate::disk::{Disk, FileName, TreeName};
 use crate::format::prepare_store;
+use crate::index::catalog::Catalog;
 use crate::index::recovery::Recovery;
 use crate::index::schema::IndexedTangle;
 use crate::limits::ROW_VERSION;
@@ -20,6 +21,8 @@ use crate::unsynced::UnsyncedValues;
 use crate::verification::VerificationQueue;
 use crate::{OpenReport, Result, StoreOptions, StoreStatistics};
 
+/// A larger catalog is checked only by scrubbing.
+const MAX_CHECKED_CATALOG_BYTES: u64 = 256 << 10;
 /// Keeps sequence numbers below 2^53, which JSON readers represent exactly, for 8 million restarts.
 const MAX_SEQUENCE_GAP: u64 = 1 << 30;
 
@@ -79,7 +82,13 @@ impl Store {
         store.maintenance.is_flush_requested = is_rebuilt && !was_empty;
         store.maintenance.reclamation.is_selection_due |=
             is_rebuilt || store.index.header.files.values().any(|usage| usage.is_compaction_forced);
-        if catalog_bytes == 0 || !problems.is_empty() {
+        let is_catalog_damaged = catalog_bytes <= MAX_CHECKED_CATALOG_BYTES
+            && !Catalog::read_file(&*store.disk, store.index.header.marker)?.is_intact;
+        if is_catalog_damaged {
+            tracing::error!(file = %FileName::Catalog, "a file is missing or damaged; writing it again");
+            store.counters.damage_count += 1;
+        }
+        if is_catalog_damaged || !problems.is_empty() {
             store.maintenance.reclamation.request_catalog();
         }
         store.load_row_spaces()?;

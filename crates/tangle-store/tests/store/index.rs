@@ -97,3 +97,16 @@ fn torn_padding_does_not_make_a_torn_frame_count_as_durable() {
     let store = open_store(&disk);
     assert!(!store.get_open_report().is_damaged && store.get_open_report().torn_bytes > 0);
 }
+
+#[test]
+fn a_damaged_catalog_is_written_again_when_the_store_opens() {
+    let feeds = [Feed::new(1, 50, 100)];
+    let disk = create_interleaved_store(&feeds, &get_small_options());
+    disk.write_at(FileName::Catalog, 0, &vec![0; disk.get_length(FileName::Catalog).unwrap() as usize]).unwrap();
+    open_store(&disk).close().unwrap();
+    let store = open_store(&copy_without_index(&disk));
+    assert_eq!(
+        (store.get_open_report().is_damaged, store.get_value(b"count")),
+        (false, Some(&52usize.to_le_bytes()[..]))
+    );
+}

@@ -1,5 +1,6 @@
 //! Empty, old, damaged and full disks.
 
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -255,7 +256,12 @@ fn relays_whose_directories_were_deleted_give_no_receipt() -> Result<()> {
     let id = scenario.owner.api.publish(&scenario.feed, "after the deletion")?.id;
     scenario.wait_until("a commit fails", || Ok(scenario.sum_metric("write_failures_total")? >= 3))?;
     assert_eq!(scenario.owner.api.get_status()?.unsaved_count, 1);
-    assert_eq!(scenario.fleet.run_network_command(&["status"])?["is_fully_replicated"], false);
+    let status = scenario.fleet.run_network_command(&["status"])?;
+    assert_eq!(status["is_fully_replicated"], false);
+    assert!(
+        status["relays"].as_array().unwrap().iter().any(|relay| relay["status"]["is_writable"] == false),
+        "{status}"
+    );
 
     scenario.fleet.network.relays.iter_mut().for_each(|relay| relay.process.kill());
     scenario.fleet.network.start_relays()?;
@@ -263,4 +269,28 @@ fn relays_whose_directories_were_deleted_give_no_receipt() -> Result<()> {
         Ok(collect_ids(&scenario.member.api.list_posts(&scenario.feed)?).contains(&id))
     })?;
     scenario.wait_until_saved()
+}
+
+#[test]
+fn backup_and_check_name_a_zeroed_block() -> Result<()> {
+    let scenario = Scenario::start(3)?;
+    scenario.create_public_feeds(4, 100)?;
+    scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;
+    let (harness, directory) = (&scenario.fleet.harness, &scenario.fleet.network.relays[0].data_directory);
+    let (segment, backup) = (directory.join("00000001.log"), harness.allocate_path("backup"));
+    let offset = std::fs::read(&segment)?.windows(POST_TEXT.len()).position(|window| window == POST_TEXT).unwrap();
+    std::fs::OpenOptions::new().write(true).open(segment)?.write_all_at(&[0; 4096], offset as u64)?;
+
+    let back_up = Invocation::new(["relay", "backup", "--output-dir"]).with_arguments([
+        &backup,
+        Path::new("--data-dir"),
+        directory,
+    ]);
+    for invocation in [back_up, Invocation::new(["relay", "check", "--data-dir"]).with_arguments([&backup])] {
+        assert_contains(
+            &harness.run_command(invocation)?.into_stdout().unwrap_err().to_string(),
+            "the store is damaged",
+        );
+    }
+    Ok(())
 }
