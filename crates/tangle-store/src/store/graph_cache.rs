@@ -222,7 +222,7 @@ impl Store {
             || self.get_loaded(tangle).is_some_and(|loaded| loaded.retry_turn >= self.graph_cache.turn)
     }
 
-    /// Closes the least recently used graphs while they take more than half of the budget without their pages.
+    /// Closes the least recently used graphs while the budget is exceeded. Pages and the rest may each keep half of it.
     pub(super) fn close_graphs(&mut self) {
         self.close_candidates();
         if self.has_excess_graphs() && self.graph_cache.closing_candidates.is_empty() {
@@ -236,7 +236,8 @@ impl Store {
     }
 
     fn has_excess_graphs(&self) -> bool {
-        self.graph_cache.resident_bytes > self.options.max_graph_memory_bytes / 2
+        let budget = self.options.max_graph_memory_bytes;
+        self.graph_cache.resident_bytes > budget - self.graph_cache.page_bytes.min(budget / 2)
     }
 
     fn close_candidates(&mut self) {
