@@ -77,6 +77,9 @@ impl World {
             if self.has_several_wrong_relay_clocks() {
                 self.expire_grace_periods();
             }
+            for host in self.list_hosts(Machine::is_awake) {
+                self.ledger.observe_bodies(host, self.machines[host.0].get_store(&mut self.network));
+            }
             let (fleet_posts, elapsed) = (self.list_fleet_posts(), self.network.get_elapsed() - start);
             let result = self.check_peer_connections().and_then(|()| self.check_homes(&fleet_posts));
             let result = result.and_then(|()| self.check_devices(&fleet_posts));
@@ -139,6 +142,7 @@ impl World {
     fn check_homes(&self, fleet_posts: &BTreeMap<TangleId, History>) -> Result<()> {
         for (tangle, posts) in fleet_posts {
             for home in self.list_home_hosts(tangle) {
+                self.check_bodies(home, tangle)?;
                 let (address, count) = (&self.machines[home.0].address, self.ledger.get_ids(home, tangle).len());
                 ensure!(
                     count == posts.len(),
@@ -147,6 +151,17 @@ impl World {
                 );
             }
         }
+        Ok(())
+    }
+
+    fn check_bodies(&self, host: HostId, tangle: &TangleId) -> Result<()> {
+        let id =
+            self.list_home_hosts(tangle).into_iter().find_map(|home| self.ledger.find_missing_body(host, home, tangle));
+        ensure!(
+            id.is_none(),
+            "{} lacks the body of {id:?} in tangle {tangle}, which a home has",
+            self.machines[host.0].address
+        );
         Ok(())
     }
 
@@ -191,6 +206,7 @@ impl World {
                 extra.len(),
                 &extra[..extra.len().min(3)]
             );
+            self.check_bodies(host, tangle)?;
             let is_current = self.network.get_node::<DeviceNode>(host).is_tangle_current(tangle);
             ensure!(is_current || ids.is_empty(), "tangle {tangle} is not current");
         }

@@ -34,14 +34,16 @@ pub struct DurableLog {
     /// In log order.
     pub entries: Vec<PostId>,
     pub ids: History,
+    /// The log indexes of the entries that had no body when they were last read.
+    pub detached: BTreeMap<PostId, u32>,
 }
 
 #[derive(Default)]
 pub struct Ledger {
     pub model: ReferenceModel,
     logs: BTreeMap<HostId, BTreeMap<TangleId, DurableLog>>,
-    /// The relays that ever had each entry on disk.
-    relay_holders: BTreeMap<(TangleId, PostId), BTreeSet<HostId>>,
+    /// The relays that ever had each entry on disk, each with whether it had the body too.
+    relay_holders: BTreeMap<(TangleId, PostId), BTreeMap<HostId, bool>>,
     pub saved_posts: BTreeSet<(TangleId, PostId)>,
 }
 
@@ -88,10 +90,12 @@ impl Ledger {
             for post in posts {
                 self.check_entry(&post, log)
                     .with_context(|| format!("{} {} in tangle {tangle}", post.kind().name(), post.id()))?;
+                log.detached.extend(post.body().is_detached().then(|| (post.id(), log.entries.len() as u32)));
                 log.entries.push(post.id());
                 log.ids.insert(post.id());
                 if is_relay {
-                    self.relay_holders.entry((*tangle, post.id())).or_default().insert(host);
+                    *self.relay_holders.entry((*tangle, post.id())).or_default().entry(host).or_default() |=
+                        !post.body().is_detached();
                 }
                 entries.push((*tangle, post));
             }
@@ -104,9 +108,35 @@ impl Ledger {
         Ok(entries)
     }
 
+    /// Reads the entries on `host` again that had no body.
+    pub fn observe_bodies(&mut self, host: HostId, store: &mut Store) {
+        for (tangle, log) in self.logs.get_mut(&host).into_iter().flatten().filter(|(_, log)| !log.detached.is_empty())
+        {
+            let mut indexes: Vec<_> =
+                log.detached.values().copied().filter(|index| *index < store.get_durable_count(tangle)).collect();
+            indexes.sort_unstable();
+            for post in
+                store.read_posts_at(tangle, &indexes).into_iter().flatten().filter(|post| !post.body().is_detached())
+            {
+                log.detached.remove(&post.id());
+                if let Some(holders) = self.relay_holders.get_mut(&(*tangle, post.id())) {
+                    holders.entry(host).and_modify(|has_body| *has_body = true);
+                }
+            }
+        }
+    }
+
+    /// Returns an entry that `host` has only as a header, and `source` with its body.
+    pub fn find_missing_body(&self, host: HostId, source: HostId, tangle: &TangleId) -> Option<PostId> {
+        let [log, source_log] = [host, source].map(|host| self.logs.get(&host)?.get(tangle));
+        let is_available =
+            |id: &PostId| source_log.is_some_and(|log| log.ids.contains(id) && !log.detached.contains_key(id));
+        log?.detached.keys().copied().find(is_available)
+    }
+
     /// Counts the relays that ever had the entry on disk.
     pub fn count_relay_holders(&self, tangle: TangleId, id: PostId) -> usize {
-        self.relay_holders.get(&(tangle, id)).map_or(0, BTreeSet::len)
+        self.relay_holders.get(&(tangle, id)).map_or(0, BTreeMap::len)
     }
 
     pub fn forget_host(&mut self, host: HostId) {
@@ -115,7 +145,12 @@ impl Ledger {
 
     fn check_entry(&mut self, post: &Post, log: &DurableLog) -> Result<()> {
         match self.model.get_valid_post(&post.id()) {
-            Some(known) => ensure!(known == post, "promise 3: the stored copy differs from the signed post"),
+            Some(known) => {
+                let has_same_body =
+                    known.body() == post.body() || known.body().compute_digest() == post.body().compute_digest();
+                let is_same = has_same_body && (known.header(), known.signature()) == (post.header(), post.signature());
+                ensure!(is_same, "promise 3: the stored copy differs from the signed post");
+            }
             None => ensure!(verify_posts(vec![post.clone()]).1.is_empty(), "promise 3: a forged post is stored"),
         }
         let mut ancestors = post.header().parents.iter().chain(&post.header().links);
@@ -126,7 +161,7 @@ impl Ledger {
     }
 
     fn check_removal(&self, host: HostId, tangle: TangleId, id: PostId, retention: Retention) -> Result<()> {
-        let holders = self.relay_holders.get(&(tangle, id)).into_iter().flatten();
+        let holders = self.relay_holders.get(&(tangle, id)).into_iter().flat_map(BTreeMap::keys);
         let other_holders: BTreeSet<_> = holders.filter(|holder| **holder != host).collect();
         let other_count = other_holders.len();
         let count_false_confirmations = |relays: &[HostId]| {
@@ -147,7 +182,8 @@ impl Ledger {
 
     /// Records that the device on `author` reports a post as saved, and checks that it has its three copies.
     pub fn record_saved(&mut self, author: HostId, tangle: TangleId, id: PostId) -> Result<()> {
-        let relay_count = self.count_relay_holders(tangle, id);
+        let relay_count =
+            self.relay_holders.get(&(tangle, id)).into_iter().flatten().filter(|(_, has_body)| **has_body).count();
         let is_on_device = self.get_ids(author, &tangle).contains(&id);
         ensure!(
             relay_count >= RECEIPT_COUNT && is_on_device,

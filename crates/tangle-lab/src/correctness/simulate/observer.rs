@@ -58,6 +58,9 @@ impl World {
             true => Retention::UntilHandoff { dishonest_relays: &dishonest_relays },
         };
         let store = machine.get_store(&mut self.network);
+        if machine.is_relay() {
+            self.ledger.observe_bodies(host, store);
+        }
         self.ledger.observe_store(host, store, machine.is_relay(), retention, is_full)
     }
 
@@ -103,8 +106,11 @@ impl World {
 
     fn check_saved_claims(&mut self, host: HostId) -> Result<()> {
         let node = self.network.get_node::<DeviceNode>(host);
-        let is_saved =
-            |(tangle, id): &(TangleId, PostId)| node.get_own_post_state(tangle, id).is_some_and(|state| state.is_saved);
+        let is_saved = |(tangle, id): &(TangleId, PostId)| {
+            // An injected I/O failure affects one call.
+            let state = node.get_own_post_state(tangle, id).or_else(|| node.get_own_post_state(tangle, id));
+            state.is_some_and(|state| state.is_saved)
+        };
         let mut saved_posts = self.machines[host.0].unsaved_posts.extract_if(.., is_saved);
         saved_posts.try_for_each(|(tangle, id)| self.ledger.record_saved(host, tangle, id))?;
         let (count, expected_count) = (node.get_unsaved_count(), self.machines[host.0].unsaved_posts.len() as u64);
