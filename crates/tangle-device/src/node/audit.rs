@@ -1,4 +1,4 @@
-//! Checks that the homes still have the saved posts of tangles that the device no longer syncs.
+//! Checks what the homes have of the tangles that the device no longer syncs.
 //!
 //! An open channel uploads whatever a home lacks, but also downloads the feed. So the device asks for new receipts for
 //! its latest posts instead, on each connection and whenever the homes change, and opens a channel only without them.
@@ -13,45 +13,86 @@ use super::outbox::send_receipt_requests;
 use super::{Context, take_due_timer};
 use crate::Result;
 
-/// A tangle is uploaded if two receipts for one of its posts take longer than this.
+/// A tangle is uploaded if two receipts for one of its own posts take longer than this.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the receipts that only allow a deletion are awaited after the others.
+const DELETION_RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The tangles that are audited at a time. Each reads a little of its graph, on the device and on its homes.
 const BATCH_SIZE: usize = 64;
+const SAVED_RECEIPT_COUNT: usize = 2;
+/// A third relay takes the place of the device's copy.
+const DELETION_RECEIPT_COUNT: usize = 3;
+
+/// Why a tangle is audited.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Goal {
+    KeepOwnPostsSaved,
+    /// The person has left the feed. Own posts are kept saved until it can be deleted.
+    Delete,
+}
+
+pub(super) enum Finding {
+    /// The tangle needs a channel, until [`Audit::finish_upload`].
+    LacksOwnPosts(TangleId),
+    /// Three relays have every post of the tangle.
+    Deletable(TangleId),
+}
+
+struct Request {
+    tangle: TangleId,
+    is_own: bool,
+    relays: BTreeSet<PublicKey>,
+}
+
+impl Request {
+    fn is_unsaved(&self) -> bool {
+        self.is_own && self.relays.len() < SAVED_RECEIPT_COUNT
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Audit {
-    tangles: BTreeSet<TangleId>,
+    goals: BTreeMap<TangleId, Goal>,
     due: BTreeSet<TangleId>,
-    /// The posts of the present batch that lack receipts, each with the relay of its first one.
-    requested: BTreeMap<PostId, (TangleId, Option<PublicKey>)>,
+    /// The posts of the present batch that lack receipts.
+    requests: BTreeMap<PostId, Request>,
+    /// The tangles of the present batch with [`Goal::Delete`].
+    deletion_candidates: BTreeSet<TangleId>,
     deadline: Option<Duration>,
     uploading: BTreeSet<TangleId>,
 }
 
 impl Audit {
-    pub fn set_audited(&mut self, tangle: TangleId, is_audited: bool) {
-        if is_audited {
-            if self.tangles.insert(tangle) {
-                self.due.insert(tangle);
-            }
-        } else if self.tangles.remove(&tangle) {
-            self.due.remove(&tangle);
-            self.uploading.remove(&tangle);
-            self.requested.retain(|_, request| request.0 != tangle);
+    pub fn set_goal(&mut self, tangle: TangleId, goal: Option<Goal>) {
+        if self.goals.get(&tangle) == goal.as_ref() {
+            return;
+        }
+        self.goals.remove(&tangle);
+        self.requests.retain(|_, request| request.tangle != tangle);
+        for tangles in [&mut self.due, &mut self.uploading, &mut self.deletion_candidates] {
+            tangles.remove(&tangle);
+        }
+        if let Some(goal) = goal {
+            self.goals.insert(tangle, goal);
+            self.due.insert(tangle);
         }
     }
 
     /// Audits every tangle again.
     pub fn restart(&mut self) {
-        self.due = self.tangles.difference(&self.uploading).copied().collect();
+        self.due = self.goals.keys().filter(|tangle| !self.uploading.contains(tangle)).copied().collect();
     }
 
     /// Gives up the requests of a connection that has ended.
     pub fn handle_disconnect(&mut self) {
-        self.requested.clear();
+        self.requests.clear();
+        self.deletion_candidates.clear();
     }
 
-    /// Tells whether `tangle` needs a channel, until [`finish_upload`](Self::finish_upload).
+    pub fn is_in_progress(&self, is_refused: impl Fn(&TangleId) -> bool) -> bool {
+        !self.due.is_empty() || self.deadline.is_some() || !self.uploading.iter().all(is_refused)
+    }
+
     pub fn is_uploading(&self, tangle: &TangleId) -> bool {
         self.uploading.contains(tangle)
     }
@@ -70,56 +111,74 @@ impl Audit {
     }
 
     pub fn is_awaited(&self, receipt: &Receipt) -> bool {
-        !self.requested.is_empty() && receipt.post_ids.iter().any(|id| self.requested.contains_key(id))
+        !self.requests.is_empty() && receipt.post_ids.iter().any(|id| self.requests.contains_key(id))
     }
 
     /// Takes a verified receipt of a relay of the roster.
     pub fn handle_receipt(&mut self, receipt: &Receipt) {
         for id in &receipt.post_ids {
-            if let Some((_, relay)) = self.requested.get_mut(id)
-                && *relay.get_or_insert(receipt.relay_key) != receipt.relay_key
-            {
-                self.requested.remove(id);
+            let Some(request) = self.requests.get_mut(id) else { continue };
+            request.relays.insert(receipt.relay_key);
+            let is_candidate = self.deletion_candidates.contains(&request.tangle);
+            if request.relays.len() >= if is_candidate { DELETION_RECEIPT_COUNT } else { SAVED_RECEIPT_COUNT } {
+                self.requests.remove(id);
             }
         }
     }
 
-    /// Starts the next batch if there is a `gateway`. Returns the tangles that have begun to need a channel.
+    /// Ends the present batch if it is complete or overdue, and starts the next one if there is a `gateway`.
     pub fn flush(
         &mut self,
         context: &mut Context,
         now: Time,
         io: &mut dyn Io,
         gateway: Option<ConnectionId>,
-    ) -> Vec<TangleId> {
-        let mut failed = Vec::new();
-        if take_due_timer(&mut self.deadline, now) {
-            failed.extend(std::mem::take(&mut self.requested).into_values().map(|(tangle, _)| tangle));
+    ) -> Vec<Finding> {
+        let mut findings = Vec::new();
+        if self.deadline.is_some() && (self.requests.is_empty() || take_due_timer(&mut self.deadline, now)) {
+            self.end_batch(&mut findings);
+            context.record_change();
         }
-        while self.requested.is_empty() {
-            self.deadline = None;
-            let Some(gateway) = gateway.filter(|_| !self.due.is_empty()) else { break };
-            for tangle in std::iter::from_fn(|| self.due.pop_first()).take(BATCH_SIZE) {
-                match list_latest_posts(context, &tangle) {
-                    Ok(posts) => self.requested.extend(posts.into_iter().map(|id| (id, (tangle, None)))),
-                    Err(_) => failed.push(tangle),
+        if let Some(gateway) = gateway.filter(|_| self.deadline.is_none() && !self.due.is_empty()) {
+            for tangle in Vec::from_iter(std::iter::from_fn(|| self.due.pop_first()).take(BATCH_SIZE)) {
+                if self.add_requests(context, tangle).is_err() && self.uploading.insert(tangle) {
+                    findings.push(Finding::LacksOwnPosts(tangle));
                 }
             }
-            let requests: Vec<_> = self.requested.iter().map(|(id, (tangle, _))| (*tangle, *id)).collect();
+            let requests = Vec::from_iter(self.requests.iter().map(|(id, request)| (request.tangle, *id)));
             send_receipt_requests(io, gateway, &requests);
-            self.deadline = Some(now.monotonic + RECEIPT_TIMEOUT);
+            self.deadline = Some(now.monotonic + if requests.is_empty() { Duration::ZERO } else { RECEIPT_TIMEOUT });
         }
-        self.uploading.extend(&failed);
-        failed
+        if !self.requests.values().any(Request::is_unsaved) {
+            self.deadline = self.deadline.min(Some(now.monotonic + DELETION_RECEIPT_TIMEOUT));
+        }
+        findings
     }
-}
 
-/// Lists the latest post in `tangle` of each key that signs on this device.
-fn list_latest_posts(context: &mut Context, tangle: &TangleId) -> Result<Vec<PostId>> {
-    let keys = context.other_local_keys.iter().chain([&context.key]);
-    Ok(context.engine.get_store_mut().read_graph(tangle, |graph| {
-        keys.filter_map(|key| graph.get_latest_post(&context.identity.id, key))
-            .map(|index| graph.get_id(index))
-            .collect()
-    })?)
+    fn end_batch(&mut self, findings: &mut Vec<Finding>) {
+        self.deadline = None;
+        for request in std::mem::take(&mut self.requests).into_values() {
+            self.deletion_candidates.remove(&request.tangle);
+            if request.is_unsaved() && self.uploading.insert(request.tangle) {
+                findings.push(Finding::LacksOwnPosts(request.tangle));
+            }
+        }
+        findings.extend(std::mem::take(&mut self.deletion_candidates).into_iter().map(Finding::Deletable));
+    }
+
+    /// Adds the latest post of each key that signs on this device, and for a deletion the heads.
+    fn add_requests(&mut self, context: &mut Context, tangle: TangleId) -> Result<()> {
+        let is_candidate = self.goals.get(&tangle) == Some(&Goal::Delete);
+        let keys = context.other_local_keys.iter().chain([&context.key]);
+        let posts = context.engine.get_store_mut().read_graph(&tangle, |graph| {
+            let own_posts = keys.filter_map(|key| graph.get_latest_post(&context.identity.id, key));
+            let heads = is_candidate.then(|| graph.list_heads()).into_iter().flatten();
+            let posts = heads.map(|index| (index, false)).chain(own_posts.map(|index| (index, true)));
+            Vec::from_iter(posts.map(|(index, is_own)| (graph.get_id(index), is_own)))
+        })?;
+        self.requests
+            .extend(posts.into_iter().map(|(id, is_own)| (id, Request { tangle, is_own, relays: BTreeSet::new() })));
+        self.deletion_candidates.extend(is_candidate.then_some(tangle));
+        Ok(())
+    }
 }

@@ -340,8 +340,9 @@ impl DeviceNode {
         self.subscriptions.is_synced(tangle)
     }
 
-    /// Tells whether posts, other people's included, are still on their way to the relays. It visits every tangle.
+    /// Tells whether posts, other people's included, may still be on their way to the relays. It visits every tangle.
     pub fn is_uploading(&self) -> bool {
-        self.subscriptions.is_uploading(&self.context.engine)
+        self.audit.is_in_progress(|tangle| self.subscriptions.get_refusal(tangle).is_some())
+            || self.subscriptions.is_uploading(&self.context.engine)
     }
 }

@@ -60,6 +60,10 @@ impl DeviceNode {
         Ok(())
     }
 
+    pub(crate) fn delete_read_marker(&mut self, feed: &TangleId) {
+        self.get_store_mut().delete_value(&build_marker_key(feed));
+    }
+
     fn read_feed<T>(&mut self, feed: TangleId, read: impl FnOnce(&mut FeedReader<'_>) -> Result<T>) -> Result<T> {
         read(&mut FeedReader::open(self, feed)?)
     }

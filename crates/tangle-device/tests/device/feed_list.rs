@@ -84,3 +84,32 @@ fn the_id_of_an_identity_is_refused_or_unfollowed() {
     world.call(phone, |node, now| node.follow_feed(now, stranger)).unwrap();
     world.wait_until(phone, |node| !node.is_feed_followed(&stranger));
 }
+
+#[test]
+fn a_feed_that_was_left_is_deleted_on_every_device_once_three_relays_have_it() {
+    let mut world = World::start();
+    let (admin, phone) = (world.add_person(), world.add_person());
+    let (feed, laptop) = (world.create_feed(admin), world.link_device(phone));
+    world.add_member(admin, feed, phone, Role::Writer);
+    world.network.run_for(2 * SECOND);
+    world.publish(laptop, feed, 10).unwrap();
+    world.network.run_for(2 * SECOND);
+    let list_copies =
+        |world: &mut World| [phone, laptop].map(|device| world.get_node(device).get_store().contains_tangle(&feed));
+
+    world.set_online(laptop, false);
+    world.network.set_paused(world.relays[0], true);
+    world.call(phone, |node, now| node.apply_access_change(now, tangle_device::AccessChange::Leave { feed })).unwrap();
+    world.network.run_for(30 * SECOND);
+    assert_eq!((world.get_status(phone).unsaved_count, list_copies(&mut world)), (0, [true, true]));
+
+    world.network.set_paused(world.relays[0], false);
+    world.network.run_for(10 * SECOND);
+    [phone, laptop].into_iter().for_each(|device| world.restart_device(device, true));
+    world.network.run_for(2 * SECOND);
+    assert_eq!(list_copies(&mut world), [false, false]);
+
+    world.add_member(admin, feed, phone, Role::Writer);
+    [phone, laptop].into_iter().for_each(|device| _ = world.wait_for_post_count(device, feed, 10));
+    world.wait_until_settled(laptop);
+}

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use tangle_harness::Result;
 
-use crate::support::{assert_contains, copy_directory, create_harness};
+use crate::support::{CONVERGENCE_TIMEOUT, FeedFixture, assert_contains, copy_directory, create_harness};
 
 /// Runs the commands on a full copy of the data directory `$1` at `$2`, and then with free space again.
 const FULL_DISK_SCRIPT: &str = r#"
@@ -118,4 +118,44 @@ fn a_killed_import_leaves_no_file() -> Result<()> {
     import.wait()?;
     assert_eq!(list_file_names(&phone.data_directory), expected);
     Ok(())
+}
+
+#[test]
+fn leaving_a_feed_frees_its_space() -> Result<()> {
+    let mut fixture = FeedFixture::start(3)?;
+    for batch in 0..5 {
+        let texts = Vec::from_iter((0..1000).map(|index| format!("{batch} {index} {:x}", rand::random::<u128>())));
+        fixture.phone.api.publish_batch(&fixture.feed, &texts)?;
+    }
+    fixture.wait_until_converged()?;
+    let member = &mut fixture.member_phone;
+    member.process.terminate()?;
+    let measure_store = || -> u64 {
+        let files = std::fs::read_dir(member.data_directory.join("store")).unwrap();
+        files.map(|file| file.unwrap().metadata().unwrap().len()).sum()
+    };
+    let initial_bytes = measure_store();
+    member.run_json(&["feed", "leave", "Garden"])?;
+    fixture.harness.wait_until("the store shrinks to a fifth", CONVERGENCE_TIMEOUT, || {
+        eprintln!("{} of {initial_bytes} bytes", measure_store());
+        Ok(measure_store() < initial_bytes / 5 || member.run_json(&["sync"]).map(|_| false)?)
+    })
+}
+
+#[test]
+fn sync_uploads_the_saved_posts_of_an_unfollowed_feed_that_the_relays_lost() -> Result<()> {
+    let harness = create_harness()?;
+    let mut network = harness.start_network(3)?;
+    let mut phone = harness.create_device("phone");
+    phone.init_identity("Wu Lin", Some(&network))?;
+    let feed = phone.run_json(&["feed", "create", "Garden", "--public"])?["id"].as_str().unwrap().to_owned();
+    phone.run_json(&["post", "Garden", "text", "--wait"])?;
+    phone.run_json(&["feed", "unfollow", "Garden"])?;
+    network.relays.iter_mut().try_for_each(|relay| relay.wipe())?;
+    network.start_relays()?;
+    phone.run_json(&["sync"])?;
+
+    let reader = harness.start_person("Zhao Min", Some(&network))?;
+    reader.api.follow_feed(&feed)?;
+    harness.wait_until("the post is back", CONVERGENCE_TIMEOUT, || Ok(reader.api.get_feed(&feed)?.post_count == 1))
 }

@@ -240,7 +240,7 @@ impl DeviceNode {
                     Some(Role::Owner) => return Err(AccessError::OwnerCannotLeave.into()),
                     Some(_) => Some(members::remove_members(context, now, feed, &[context.identity.id], false)?),
                 };
-                feed_list.unfollow(context, now, feed).map(|()| report)
+                feed_list.leave(context, now, feed).map(|()| report)
             }
             AccessChange::Restore { feed, identities, max_role } => {
                 let members = members::select_restored_members(context, feed, &identities, max_role)?;

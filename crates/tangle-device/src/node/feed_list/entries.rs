@@ -17,21 +17,41 @@ const MAX_SNAPSHOT_LAG: u32 = 256;
 const BATCH_SIZE: u32 = 1024;
 const FOLLOW_TAG: u8 = 1;
 const UNFOLLOW_TAG: u8 = 2;
+const LEAVE_TAG: u8 = 3;
 
 #[derive(Clone, Copy)]
 pub(super) struct Entry {
     pub feed: TangleId,
-    pub is_followed: bool,
+    pub action: Action,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Action {
+    Unfollow,
+    Follow,
+    /// An unfollow after which the devices delete the feed's posts.
+    Leave,
 }
 
 impl Entry {
     pub fn encode(self) -> Bytes {
-        [&[if self.is_followed { FOLLOW_TAG } else { UNFOLLOW_TAG }], &self.feed.as_bytes()[..]].concat().into()
+        let tag = match self.action {
+            Action::Follow => FOLLOW_TAG,
+            Action::Unfollow => UNFOLLOW_TAG,
+            Action::Leave => LEAVE_TAG,
+        };
+        [&[tag], &self.feed.as_bytes()[..]].concat().into()
     }
 
     fn decode(body: &[u8]) -> Option<Self> {
-        let (&tag, feed) = body.split_first().filter(|(tag, _)| matches!(**tag, FOLLOW_TAG | UNFOLLOW_TAG))?;
-        Some(Self { feed: TangleId::from_bytes(feed.try_into().ok()?), is_followed: tag == FOLLOW_TAG })
+        let (&tag, feed) = body.split_first()?;
+        let action = match tag {
+            FOLLOW_TAG => Action::Follow,
+            UNFOLLOW_TAG => Action::Unfollow,
+            LEAVE_TAG => Action::Leave,
+            _ => return None,
+        };
+        Some(Self { feed: TangleId::from_bytes(feed.try_into().ok()?), action })
     }
 }
 
@@ -45,6 +65,8 @@ pub(super) struct ListEntries {
     follows: BTreeMap<TangleId, Vec<u32>>,
     /// The feeds of the entries that are concurrent with the revocation of their key.
     ignored_feeds: BTreeSet<TangleId>,
+    /// The feeds whose last entry is a leave.
+    left_feeds: BTreeSet<TangleId>,
     snapshot_count: u32,
 }
 
@@ -60,6 +82,10 @@ impl ListEntries {
     /// Returns whether the list follows `feed`, or `None` if none of its entries for `feed` counts.
     pub fn is_followed(&self, feed: &TangleId) -> Option<bool> {
         self.follows.get(feed).map(|follows| !follows.is_empty())
+    }
+
+    pub fn is_left(&self, feed: &TangleId) -> bool {
+        self.left_feeds.contains(feed)
     }
 
     /// Lists the feeds that any entry names, the earliest followed first.
@@ -107,7 +133,11 @@ impl ListEntries {
                 let (follows, id) = store
                     .read_graph(list, |graph| (self.evaluate_entry(graph, *index, entry), graph.get_id(*index)))?;
                 match follows {
-                    Some(follows) => drop(self.follows.insert(entry.feed, follows)),
+                    Some(follows) => {
+                        self.follows.insert(entry.feed, follows);
+                        self.left_feeds.remove(&entry.feed);
+                        self.left_feeds.extend((entry.action == Action::Leave).then_some(entry.feed));
+                    }
                     None => drop(self.ignored_feeds.insert(entry.feed)),
                 }
                 (self.count, self.anchor) = (index + 1, Some(id));
@@ -125,7 +155,7 @@ impl ListEntries {
         }
         let mut follows = self.follows.get(&entry.feed).cloned().unwrap_or_default();
         follows.retain(|&follow| !graph.is_in_past(follow, index));
-        follows.extend(entry.is_followed.then_some(index));
+        follows.extend((entry.action == Action::Follow).then_some(index));
         Some(follows)
     }
 }

@@ -13,7 +13,7 @@ use tangle_core::{Graph, KeyLevel, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
-use self::entries::{Entry, ListEntries};
+use self::entries::{Action, Entry, ListEntries};
 pub(super) use self::root::create_feed_list;
 use super::values::Table;
 use super::{Context, DeviceNode, take_due_timer};
@@ -21,15 +21,15 @@ use crate::Result;
 use crate::error::{ErrorKind, FeedError, log_failure};
 use crate::limits::{MAX_FOLLOWED_FEEDS, READ_RETRY_INTERVAL};
 
-/// Whether each feed is followed, for the changes that are not in the feed list yet.
-const PENDING_FOLLOWS: Table<bool> = Table::new("follow/1/");
+/// The changes that are not in the feed list yet. Release 0.1 stored a `bool`, which encodes like the first two actions.
+const PENDING_FOLLOWS: Table<Action> = Table::new("follow/1/");
 /// The followed feeds in which a new ID is looked up, to refuse an identity's without a connection.
 const MAX_SEARCHED_FEEDS: usize = 64;
 
 /// An own change that the committed lists do not show yet.
 #[derive(Clone, Copy)]
 struct LocalChange {
-    is_followed: bool,
+    action: Action,
     /// The list that it was posted to, and that list's length afterwards.
     position: Option<(TangleId, u32)>,
 }
@@ -49,20 +49,26 @@ pub(crate) struct FeedList {
     local_changes: BTreeMap<TangleId, LocalChange>,
     /// When to read the lists again and to post the local changes.
     retry_time: Option<Duration>,
-    /// The tangles for which the result of `is_followed` or `is_list` has changed.
+    /// The tangles for which the result of `is_followed`, `is_left` or `is_list` may have changed.
     changed_tangles: BTreeSet<TangleId>,
 }
 
 impl FeedList {
     pub fn load(store: &Store) -> Self {
         let changes = PENDING_FOLLOWS.list(store).into_iter();
-        let changes = changes
-            .map(|(feed, is_followed)| (TangleId::from_bytes(feed), LocalChange { is_followed, position: None }));
+        let changes =
+            changes.map(|(feed, action)| (TangleId::from_bytes(feed), LocalChange { action, position: None }));
         Self { local_changes: changes.collect(), ..Self::default() }
     }
 
     pub fn is_followed(&self, feed: &TangleId) -> bool {
         self.followed.contains(feed)
+    }
+
+    /// Tells whether a committed entry says that the person has left `feed`.
+    pub fn is_left(&self, feed: &TangleId) -> bool {
+        !self.is_followed(feed)
+            && self.find_deciding_list(feed).is_some_and(|(list, _)| self.entries[&list].is_left(feed))
     }
 
     pub fn is_list(&self, tangle: &TangleId) -> bool {
@@ -99,13 +105,20 @@ impl FeedList {
         if context.identity.feed_lists.contains(&feed) || self.is_known_identity(context.get_store_mut(), &feed)? {
             return Err(FeedError::NotAFeed { id: feed }.into());
         }
-        self.add_entry(context, now, Entry { feed, is_followed: true });
+        self.add_entry(context, now, Entry { feed, action: Action::Follow });
         Ok(())
     }
 
     pub fn unfollow(&mut self, context: &mut Context, now: Time, feed: TangleId) -> Result<()> {
         self.check_followed(&feed)?;
-        self.add_entry(context, now, Entry { feed, is_followed: false });
+        self.add_entry(context, now, Entry { feed, action: Action::Unfollow });
+        Ok(())
+    }
+
+    /// Unfollows `feed`, and has the person's devices delete its posts once the relays have them.
+    pub fn leave(&mut self, context: &mut Context, now: Time, feed: TangleId) -> Result<()> {
+        self.check_followed(&feed)?;
+        self.add_entry(context, now, Entry { feed, action: Action::Leave });
         Ok(())
     }
 
@@ -135,7 +148,7 @@ impl FeedList {
         let is_read = log_failure("read the feed list", self.refresh(context)).is_some();
         self.retry_time = (!is_read).then_some(now.monotonic + READ_RETRY_INTERVAL);
         let unposted = self.local_changes.iter().filter(|(_, change)| is_read && change.position.is_none());
-        for entry in Vec::from_iter(unposted.map(|(&feed, change)| Entry { feed, is_followed: change.is_followed })) {
+        for entry in Vec::from_iter(unposted.map(|(&feed, change)| Entry { feed, action: change.action })) {
             self.add_entry(context, now, entry);
         }
     }
@@ -169,7 +182,7 @@ impl FeedList {
 
     /// It cannot fail, so an operation that ends with it applies wholly.
     fn add_entry(&mut self, context: &mut Context, now: Time, entry: Entry) {
-        let Entry { feed, is_followed } = entry;
+        let Entry { feed, action } = entry;
         let position =
             log_failure("write to the feed list", self.post_entry(context, now, entry)).unwrap_or_else(|| {
                 self.retry_time = Some(now.monotonic + READ_RETRY_INTERVAL);
@@ -177,9 +190,9 @@ impl FeedList {
             });
         match position {
             Some(_) => PENDING_FOLLOWS.delete(context.get_store_mut(), &feed.0),
-            None => PENDING_FOLLOWS.put(context.get_store_mut(), &feed.0, &is_followed),
+            None => PENDING_FOLLOWS.put(context.get_store_mut(), &feed.0, &action),
         }
-        self.local_changes.insert(feed, LocalChange { is_followed, position });
+        self.local_changes.insert(feed, LocalChange { action, position });
         self.update_feed(context, feed);
     }
 
@@ -203,7 +216,7 @@ impl FeedList {
     }
 
     fn update_feed(&mut self, context: &mut Context, feed: TangleId) {
-        let is_followed = (self.local_changes.get(&feed).map(|change| change.is_followed))
+        let is_followed = (self.local_changes.get(&feed).map(|change| change.action == Action::Follow))
             .or_else(|| self.find_deciding_list(&feed).map(|(_, is_followed)| is_followed))
             .unwrap_or_else(|| self.scope.contains(&feed));
         let Self { followed, unfollowed, .. } = self;
@@ -214,6 +227,7 @@ impl FeedList {
             self.changed_tangles.insert(feed);
             context.record_change();
         }
+        self.changed_tangles.extend(self.is_left(&feed).then_some(feed));
     }
 }
 

@@ -5,6 +5,7 @@
 //!
 //! An own post counts as saved only if it is committed, the outbox lacks it, and its tangle is not unread.
 
+mod loading;
 mod posts;
 mod record;
 
@@ -51,24 +52,6 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub fn load(context: &mut Context) -> Self {
-        let mut outbox = Self::default();
-        outbox.bounds.extend(record::load_bounds(context.get_store_mut()));
-        outbox.changed_tangles.extend(outbox.bounds.keys());
-        if super::damage::is_damaged_at_open(context.get_store()) {
-            // The damage may have taken any tangle's bounds.
-            for tangle in context.get_store().list_tangles() {
-                outbox.handle_repair(context, tangle);
-            }
-            return outbox;
-        }
-        let unsaved = outbox.bounds.iter().filter(|(_, bounds)| bounds.is_some());
-        for tangle in Vec::from_iter(unsaved.map(|(tangle, _)| *tangle)) {
-            outbox.read_tangle(context, tangle);
-        }
-        outbox
-    }
-
     /// In an unread tangle, every entry that may be an unsaved post counts.
     pub fn get_unsaved_count(&self) -> u64 {
         self.list_tangles().map(|tangle| self.get_tangle_unsaved_count(tangle)).sum()
@@ -169,18 +152,10 @@ impl Outbox {
         }
     }
 
-    /// Searches the whole tangle again, because its log indexes have changed.
-    pub fn handle_repair(&mut self, context: &mut Context, tangle: TangleId) {
-        let had_own_posts = self.bounds.insert(tangle, Some(Bounds::default())).is_some();
-        self.read_tangle(context, tangle);
-        if had_own_posts
-            || self.has_unsaved_posts(&tangle)
-            || !list_kept_receipts(context.get_store(), &tangle).is_empty()
-        {
-            self.store_bounds(context, tangle, Some(Bounds::default()));
-        } else {
-            self.bounds.remove(&tangle);
-        }
+    /// Forgets a tangle without unsaved posts that the store has dropped.
+    pub fn handle_deletion(&mut self, context: &mut Context, tangle: TangleId) {
+        BOUNDS.delete(context.get_store_mut(), &tangle.0);
+        self.bounds.remove(&tangle);
     }
 
     /// Tells whether `receipt` names an unsaved post, so that it is worth verifying.
@@ -247,73 +222,6 @@ impl Outbox {
                 true => self.tighten_bounds(context, tangle, context.get_store().get_durable_count(&tangle)),
                 false => self.store_bounds(context, tangle, None),
             }
-        }
-    }
-
-    /// Replaces the tangle's unsaved posts with those that its bounds and its kept receipts leave.
-    fn read_tangle(&mut self, context: &mut Context, tangle: TangleId) {
-        match self.try_read_tangle(context, tangle) {
-            Ok(()) => drop(self.unread_tangles.remove(&tangle)),
-            Err(error) => self.mark_unread(tangle, context.get_store().get_durable_count(&tangle), error),
-        }
-        self.changed_tangles.insert(tangle);
-    }
-
-    fn try_read_tangle(&mut self, context: &mut Context, tangle: TangleId) -> Result<()> {
-        let bounds = self.bounds.get(&tangle).cloned().flatten().unwrap_or_default();
-        let (posts, mut held_posts) = context.read_own_posts(&tangle, |graph, is_local| {
-            let held = graph.list_held_posts().into_iter();
-            let held = held.filter(|post| post.tangle() == tangle && is_local(&post.header().key));
-            (
-                bounds.list_ranges(graph).map(|range| list_own_posts(graph, range, is_local)),
-                BTreeMap::from_iter(held.map(|post| (post.id(), Some(post.header().timestamp)))),
-            )
-        })?;
-        // A post whose key proof is lost has no known author, and may be an own one.
-        let incomplete = context.get_store().list_incomplete_posts(&tangle).into_iter();
-        let incomplete = incomplete.filter(|post| post.get_author().is_none_or(|(_, key)| context.is_local_key(&key)));
-        held_posts.extend(incomplete.map(|post| (post.id(), None)));
-        if self.tangles.remove(&tangle).is_some() {
-            self.locations.retain(|_, location| location.0 != tangle);
-        }
-        if !held_posts.is_empty() {
-            self.tangles.entry(tangle).or_default().held_posts = held_posts;
-        }
-        posts.into_iter().for_each(|posts| self.add_posts(tangle, posts));
-        for receipt in list_kept_receipts(context.get_store(), &tangle) {
-            let Some(coverage) = self.is_awaited(&receipt).then(|| receipt.verify_coverage()).flatten() else {
-                continue;
-            };
-            for id in &receipt.post_ids {
-                self.apply_receipt(context, tangle, id, &receipt, coverage)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn mark_unread(&mut self, tangle: TangleId, entry_count: u32, error: Error) {
-        if !self.unread_tangles.contains_key(&tangle) {
-            tracing::warn!(%tangle, %error, "cannot read the outbox; the tangle's own posts count as unsaved");
-            let candidate_count = self.count_bounded_entries(&tangle, entry_count).max(1);
-            self.unread_tangles.insert(tangle, UnreadTangle { error, candidate_count });
-            self.read_retry_time = Some(Duration::ZERO);
-            self.changed_tangles.insert(tangle);
-        }
-    }
-
-    /// Forgets the held posts that are back in the log.
-    fn remove_released_posts(&mut self, context: &mut Context, tangle: TangleId) {
-        let Some(outbox) = self.tangles.get_mut(&tangle).filter(|outbox| !outbox.held_posts.is_empty()) else { return };
-        let released = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
-            Vec::from_iter(outbox.held_posts.keys().filter(|id| graph.get_index(id).is_some()).copied())
-        });
-        match released {
-            Ok(ids) if ids.len() == outbox.get_count() => {
-                self.tangles.remove(&tangle);
-                self.changed_tangles.insert(tangle);
-            }
-            Ok(ids) => ids.iter().for_each(|id| _ = outbox.held_posts.remove(id)),
-            Err(error) => self.mark_unread(tangle, context.get_store().get_durable_count(&tangle), error.into()),
         }
     }
 

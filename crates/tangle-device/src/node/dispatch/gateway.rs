@@ -1,0 +1,134 @@
+//! Routes what comes from the gateway, and sends what the components have for it.
+
+use tangle_core::{Receipt, TangleId};
+use tangle_sync::{ControlMessage, EngineEvent, Frame, FrameError, Io, Time, admit_all};
+
+use crate::Result;
+use crate::error::log_failure;
+use crate::node::DeviceNode;
+use crate::node::audit::Finding;
+use crate::node::gateway::GatewayEvent;
+use crate::node::invite::Route;
+
+impl DeviceNode {
+    pub(super) fn flush_gateway(&mut self, now: Time, io: &mut dyn Io) {
+        let is_waiting = self.subscriptions.awaits_gateway()
+            || self.outbox.list_tangles().any(|tangle| self.subscriptions.get_refusal(tangle).is_none());
+        self.gateway.flush(&mut self.context, now, io, is_waiting);
+        let connection = self.gateway.get_trusted_connection();
+        // The audit stays out of the first flight.
+        let is_answered = self.subscriptions.is_synced(&self.context.identity.id);
+        for finding in self.audit.flush(&mut self.context, now, io, connection.filter(|_| is_answered)) {
+            match finding {
+                Finding::LacksOwnPosts(tangle) => self.update_subscription(tangle),
+                Finding::Deletable(feed) => drop(log_failure("delete a feed that was left", self.delete_feed(feed))),
+            }
+        }
+        self.subscriptions.flush(&mut self.context, now, io, connection.zip(self.gateway.get_salt()), &mut self.outbox);
+        self.outbox.flush(&mut self.context, now, io, connection);
+        let is_refused = |tangle: &TangleId| self.subscriptions.get_refusal(tangle).is_some();
+        self.access.deliveries.flush(&mut self.context, now, io, connection.zip(self.gateway.get_salt()), is_refused);
+    }
+
+    /// A feed that is still in use stays until the next audit.
+    fn delete_feed(&mut self, feed: TangleId) -> Result<()> {
+        if self.context.engine.list_channels(&feed).is_empty() {
+            self.get_store_mut().drop_tangle(&feed)?;
+            self.outbox.handle_deletion(&mut self.context, feed);
+            self.invites.handle_damage(&mut self.context, feed);
+            self.delete_read_marker(&feed);
+            self.update_subscription(feed);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_gateway_events(&mut self) {
+        while let Some(event) = self.gateway.poll_event() {
+            self.audit.restart();
+            self.access.deliveries.restart();
+            match event {
+                GatewayEvent::Disconnected { last_input_time } => {
+                    self.audit.handle_disconnect();
+                    self.subscriptions.handle_disconnect(last_input_time);
+                }
+                GatewayEvent::Connected | GatewayEvent::RosterChanged => {}
+            }
+        }
+    }
+
+    pub(super) fn handle_gateway_frame(&mut self, now: Time, io: &mut dyn Io, frame: Result<Frame, FrameError>) {
+        let Self { context, gateway, subscriptions, .. } = self;
+        match frame {
+            Ok(Frame::Channel { channel, body }) => {
+                let engine = &mut context.engine;
+                // Live posts of other feeds must not hide that a catch-up or an upload is stalled.
+                let is_awaited = |tangle| !subscriptions.is_current(&tangle) || !engine.is_delivered(channel);
+                let is_awaited = engine.get_tangle(channel).is_some_and(is_awaited);
+                engine.handle_message(io, channel, &body, &mut admit_all);
+                if is_awaited && engine.get_tangle(channel).is_some() {
+                    gateway.record_progress();
+                }
+            }
+            Ok(Frame::Control(message)) => match gateway.handle_message(context, now, message) {
+                None => {}
+                Some(ControlMessage::Homes(homes)) => self.access.deliveries.handle_homes(homes),
+                Some(ControlMessage::ReceiptsOutdated) => self.audit.restart(),
+                Some(ControlMessage::Receipt(receipt)) => self.handle_receipt(now, &receipt),
+                Some(ControlMessage::MailboxMessage { mailbox, message }) => {
+                    self.handle_mailbox_message(now, Route::Gateway, &mailbox, &message)
+                }
+                Some(_) => gateway.close_session(context, now, "it sent a message that only devices send"),
+            },
+            Ok(Frame::Unknown) => {}
+            Ok(Frame::Broadcast { .. } | Frame::Relay(_)) => {
+                gateway.close_session(context, now, "it sent a frame for relays")
+            }
+            Err(error) => gateway.close_session(context, now, &error.to_string()),
+        }
+    }
+
+    /// Applies a receipt from the network if a relay of the roster signed it.
+    pub(in crate::node) fn handle_receipt(&mut self, now: Time, receipt: &Receipt) {
+        if !self.outbox.is_awaited(receipt)
+            && !self.audit.is_awaited(receipt)
+            && !self.access.deliveries.is_awaited(receipt)
+        {
+            return;
+        }
+        let Some(coverage) = receipt.verify_coverage().filter(|_| self.gateway.is_in_roster(&receipt.relay_key)) else {
+            return tracing::warn!(relay = %receipt.relay_key, "ignoring a receipt that no relay of the roster signed");
+        };
+        self.audit.handle_receipt(receipt);
+        self.access.deliveries.handle_receipt(receipt);
+        if log_failure("apply a receipt", self.outbox.handle_receipt(&mut self.context, now, receipt, coverage))
+            == Some(true)
+        {
+            self.context.record_change();
+            if self.subscriptions.are_all_current() {
+                self.gateway.record_progress();
+            }
+        }
+    }
+
+    pub(super) fn handle_gateway_channel_event(&mut self, now: Time, event: EngineEvent) {
+        self.access.deliveries.handle_channel_event(&event);
+        if !self.subscriptions.handle_event(self.context.get_store(), now, &event) {
+            return;
+        }
+        match event {
+            EngineEvent::Synced { tangle, status, .. } => {
+                self.access.notices.handle_synced(&self.context, tangle);
+                if status.is_current && tangle == self.context.identity.id {
+                    log_failure(
+                        "complete the recovery",
+                        self.access.recovery.handle_current_log(&mut self.context, now),
+                    );
+                }
+            }
+            EngineEvent::Delivered { tangle, .. } if self.audit.finish_upload(tangle) => {
+                self.update_subscription(tangle)
+            }
+            _ => {}
+        }
+    }
+}
