@@ -30,3 +30,13 @@ A saved post must survive the loss of both relays' copies. Only an open channel 
 
 The first two were estimated and not built. A failed audit syncs the whole feed once, also when the cause was only a slow
 link. A channel that only uploads would avoid that download.
+
+The first version passed in the simulator and would have failed on the command line: without a daemon, `tangle sync` exits
+once it is current, before the audit's timeout. An audit in progress now counts as an upload.
+
+## Feeds that were left
+
+Deleting a feed removes one of the three copies that promise 1 counts. Deleting only other people's bodies would keep it,
+but headers and indexes are over half of a store of 200-byte posts. So the same audit asks for a third receipt, for the
+heads too, and the device then drops the whole feed. The heads cover posts that it only carries for others. They also keep
+a stolen key from erasing anything by writing "leave" to the feed list.
