@@ -4,7 +4,7 @@ use tangle_core::TangleId;
 
 use super::Store;
 use crate::index::arrivals::ArrivalRun;
-use crate::{Arrival, Result};
+use crate::{Arrival, Result, StoreError, StoreEvent};
 
 impl Store {
     /// Returns the highest arrival sequence number of any durable entry, or 0.
@@ -30,6 +30,7 @@ impl Store {
     /// Lists up to `max_entry_count` durable entries with sequence numbers above `after_sequence`, in arrival order.
     /// Numbers survive restarts. The list is empty unless `StoreOptions::tracks_arrivals` is set.
     pub fn list_arrivals(&self, after_sequence: u64, mut max_entry_count: usize) -> Result<Vec<Arrival>> {
+        self.check_no_returning_posts(after_sequence)?;
         let (mut arrivals, mut next_sequence) = (Vec::<Arrival>::new(), after_sequence.saturating_add(1));
         while max_entry_count > 0
             && next_sequence <= self.get_last_sequence()
@@ -55,6 +56,7 @@ impl Store {
 
     /// Returns the first run of one tangle's entries above `after_sequence`, or a part of a long one.
     pub fn find_next_arrival(&self, after_sequence: u64) -> Result<Option<Arrival>> {
+        self.check_no_returning_posts(after_sequence)?;
         let mut next_sequence = after_sequence.saturating_add(1);
         while next_sequence <= self.get_last_sequence()
             && let Some((runs, end)) = self.index.read_arrival_bucket(next_sequence)?
@@ -65,6 +67,19 @@ impl Store {
             }
         }
         Ok(None)
+    }
+
+    /// Fails while a post awaits its commit under a former number above `after_sequence`, which a list would skip.
+    fn check_no_returning_posts(&self, after_sequence: u64) -> Result<()> {
+        self.commits.iterate_pending_events().try_for_each(|event| match *event {
+            StoreEvent::Committed { tangle, first_sequence, ref range, .. }
+                if first_sequence <= self.get_last_sequence()
+                    && first_sequence + range.len() as u64 - 1 > after_sequence =>
+            {
+                Err(StoreError::Damaged { tangle })
+            }
+            _ => Ok(()),
+        })
     }
 
     /// Returns up to `max_count` entries of `run` from `min_sequence` on that are still in their tangle's log.

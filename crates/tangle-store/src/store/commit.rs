@@ -74,6 +74,15 @@ impl CommitQueue {
         self.open.bytes + self.in_flight.as_ref().map_or(0, |commit| commit.bytes)
     }
 
+    /// Lowers the pending bytes to `byte_count`, so that what was queued since does not count towards their limit.
+    pub fn reset_pending_bytes(&mut self, byte_count: usize) {
+        self.open.bytes -= self.get_pending_bytes() - byte_count;
+    }
+
+    pub fn iterate_pending_events(&self) -> impl Iterator<Item = &StoreEvent> {
+        self.in_flight.iter().chain([&self.open]).flat_map(|commit| &commit.events)
+    }
+
     /// Makes the open commit happen, and returns its number.
     pub fn request_commit(&mut self) -> u64 {
         self.last_needed_number = self.started_number + 1;

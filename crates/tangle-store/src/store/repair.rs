@@ -215,8 +215,11 @@ impl Store {
         held.posts
             .extend(suffix.other_posts.into_iter().chain(suffix.own_posts).map(VerifiedPost::from_trusted_storage));
         self.tangles.entry(*tangle).or_default().checkpoint = None;
+        let pending_bytes = self.commits.get_pending_bytes();
         self.replace_graph(graph, held);
         self.rewrite_held(tangle);
+        // A repair must not make the store busy for an owner that is starting.
+        self.commits.reset_pending_bytes(pending_bytes);
 
         self.maintenance.awaited_commit = self.commits.request_commit();
         (self.maintenance.is_flush_requested, self.rows.is_flush_requested) = (true, true);

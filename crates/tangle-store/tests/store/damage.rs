@@ -350,3 +350,16 @@ fn a_repair_keeps_all_own_posts_past_the_held_limit() {
     ingest_posts(&mut store, feed.id, feed.get_posts(3..4));
     assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
 }
+
+#[test]
+fn posts_that_a_repair_rewrites_are_not_skipped_and_do_not_make_the_store_busy() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 10, 20));
+    commit_without_flushes(open_store(&disk), &feed);
+    disk.corrupt_byte(SEGMENT, find_offset(&disk, &feed.posts[5].id().0)).unwrap();
+    let mut store = Store::open(disk, StoreOptions { max_pending_bytes: 1000, ..StoreOptions::for_device() }).unwrap();
+    assert!(store.has_capacity());
+    assert!(matches!(store.find_next_arrival(5), Err(StoreError::Damaged { .. })));
+    assert_eq!(store.find_next_arrival(13).unwrap(), None);
+    store.run_until_idle().unwrap();
+    assert_eq!(store.find_next_arrival(5).unwrap().unwrap().range, 5..13);
+}
