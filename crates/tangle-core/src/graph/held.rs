@@ -179,7 +179,9 @@ impl Graph {
 
     pub fn get_held_post(&self, id: &PostId) -> Option<&VerifiedPost> {
         let held = self.held.find_post(id).map(|held| &held.post);
+        let hidden = self.released_posts.iter().rev().take_while(|(index, _)| *index >= self.visible_count);
         held.or_else(|| self.unlinked_controls.get(id).map(|(_, post)| post))
+            .or_else(|| hidden.map(|(_, post)| post).find(|post| post.id() == *id))
     }
 
     pub(super) fn find_unlinked_control(&self, id: &PostId) -> Option<u32> {

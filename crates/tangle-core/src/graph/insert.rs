@@ -11,10 +11,11 @@ use super::held::HeldPost;
 use super::log::{EntryKind, NewEntry};
 use super::{Graph, InsertOutcome};
 use crate::authorization::{ControlSet, PreparedControl, Proofs};
-use crate::{Kind, PageFault, Post, PostId, Rejection, VerifiedPost, catch_page_fault};
+use crate::{Kind, PageFault, Post, PostId, Rejection, VerifiedPost, catch_page_fault, visit_past_faults};
 
 /// The steps that one post costs besides its set operations, and again each of its ancestors.
 pub(super) const STEPS_PER_LOOKUP: usize = 32;
+const LOOKAHEAD_POST_COUNT: usize = 128;
 
 /// The state of one call of [`Graph::insert_within_budget`].
 #[derive(Default)]
@@ -68,6 +69,9 @@ impl Graph {
         let mut input = std::mem::take(posts).into_iter();
         let fault = catch_page_fault(|| self.insert_posts(&mut input, &mut insertion)).err();
         *posts = input.collect();
+        if fault.as_ref().is_some_and(|fault| fault.error.kind() == std::io::ErrorKind::WouldBlock) {
+            self.request_pages_ahead(posts, insertion.outcome.duplicate_count > 0 || !insertion.held_ids.is_empty());
+        }
         *step_budget = step_limit.saturating_sub(self.authority.sets.get_step_count());
         for id in &insertion.held_ids {
             self.held.detach_post(id);
@@ -85,6 +89,20 @@ impl Graph {
         if let Some(Ok(authorization)) = edges.map(|edges| self.authorize_with_logged_links(post, edges)) {
             self.prepare_own_post(post, &authorization);
         }
+    }
+
+    /// Makes one load cover the authors of the next posts too and, if they `are_old`, their IDs and ancestors.
+    fn request_pages_ahead(&self, posts: &[VerifiedPost], are_old: bool) {
+        let posts = || posts.iter().take(LOOKAHEAD_POST_COUNT);
+        let read_author = |post: &VerifiedPost| {
+            let Ok(proofs) = self.authority.resolve_proofs(post) else { return };
+            self.prepare_entry(proofs, false);
+        };
+        let ids = posts()
+            .filter(|_| are_old)
+            .flat_map(|post| post.header().parents.iter().copied().take(1).chain([post.id()]));
+        let _ = catch_page_fault(|| visit_past_faults(posts(), read_author));
+        let _ = catch_page_fault(|| visit_past_faults(ids, |id| _ = self.log.find_index(&id)));
     }
 
     fn insert_posts(&mut self, input: &mut vec::IntoIter<VerifiedPost>, insertion: &mut Insertion) {
@@ -187,6 +205,9 @@ impl Graph {
         // The rejection of an identity post that it links has already rejected it.
         if slot.is_some_and(|slot| self.held.remove_post(slot).is_none()) {
             return;
+        }
+        if let (Ok(authorization), Some(_), Some(_)) = (&result, slot, &self.pager) {
+            self.released_posts.push((self.len() + authorization.linked_posts.len() as u32, post.clone()));
         }
         match result {
             Ok(authorization) => self.mutate(|graph| graph.append_own_post(post, authorization, control, insertion)),

@@ -72,6 +72,8 @@ pub struct Graph {
     /// A `history`, and its number of members.
     member_count: Cell<(ControlSet, u32)>,
     held: HeldPool,
+    /// The formerly held posts with their log indexes, ascending, while a prefix may hide them.
+    released_posts: Vec<(u32, VerifiedPost)>,
     rejected: RejectedPosts,
     past_cache: RefCell<PastCache>,
     pager: Option<Arc<Pager>>,
@@ -91,6 +93,7 @@ impl Graph {
             root: None,
             member_count: Cell::default(),
             held: HeldPool::default(),
+            released_posts: Vec::new(),
             rejected: RejectedPosts::default(),
             past_cache: RefCell::default(),
             pager: None,
@@ -116,6 +119,14 @@ impl Graph {
         });
         (self.history, self.visible_count) = (history, u32::MAX);
         result
+    }
+
+    /// Declares that [`Graph::read_prefix`] will not be called with less than `count` again.
+    pub fn set_committed_count(&mut self, count: u32) {
+        if self.released_posts.first().is_some_and(|(index, _)| *index < count) {
+            self.released_posts.retain(|(index, _)| *index >= count);
+            self.released_posts.shrink_to_fit();
+        }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -3,10 +3,8 @@
 use std::ops::{Index, IndexMut};
 
 const SEGMENT_LENGTH: usize = 1 << 10;
-/// Up to this length nothing is allocated ahead. Most graphs have only a few changes in each table.
-const MAX_EXACT_LENGTH: u32 = 8;
 
-/// Only the first segment grows by doubling, which keeps a short vector small.
+/// Only the first segment grows, by a quarter at a time, which keeps a short vector small.
 #[derive(Clone)]
 pub(super) struct SegmentedVec<T> {
     segments: Box<[Vec<T>]>,
@@ -31,8 +29,8 @@ impl<T> SegmentedVec<T> {
             self.segments = std::mem::take(&mut self.segments).into_iter().chain([segment]).collect();
         }
         let segment = &mut self.segments[self.length as usize / SEGMENT_LENGTH];
-        if self.length < MAX_EXACT_LENGTH {
-            segment.reserve_exact(1);
+        if segment.len() == segment.capacity() {
+            segment.reserve_exact(1 + segment.len() / 4);
         }
         segment.push(element);
         self.length += 1;

@@ -69,7 +69,9 @@ impl LoadedGraph {
     }
 
     fn is_write_due(&self, max_replayed_records: u32) -> bool {
-        let is_large = self.unwritten_commit_count >= max_replayed_records
+        // The first write costs most, since it includes every table.
+        let factor = if self.graph.get_stored_count() == 0 { 2 } else { 1 };
+        let is_large = self.unwritten_commit_count >= factor * max_replayed_records
             || self.graph.estimate_changed_bytes() >= MAX_UNWRITTEN_GRAPH_BYTES;
         // Each write includes all heads, of which four are as large as an entry.
         is_large && !self.is_write_pending && 4 * self.get_unwritten_count() as usize >= self.graph.get_head_count()

@@ -15,20 +15,28 @@ impl Store {
     /// that a retry or the caller's error path depends on. The pages that it reads stay in memory until the next
     /// `poll_job`, `complete_job` or call on another tangle.
     pub fn read_graph<T>(&mut self, tangle: &TangleId, read: impl FnOnce(&Graph) -> T) -> Result<T> {
-        self.read_graph_prefix(tangle, self.get_durable_count(tangle), read)
+        self.read_graph_prefix(tangle, Some(self.get_durable_count(tangle)), read)
     }
 
     /// Like [`read_graph`](Self::read_graph), but includes the posts that await their commit. It is for composing,
     /// deduplicating and refusing; nothing that a crash would undo may be shown, sent or permitted.
     pub fn read_uncommitted_graph<T>(&mut self, tangle: &TangleId, read: impl FnOnce(&Graph) -> T) -> Result<T> {
-        self.read_graph_prefix(tangle, u32::MAX, read)
+        self.read_graph_prefix(tangle, None, read)
     }
 
-    fn read_graph_prefix<T>(&mut self, tangle: &TangleId, count: u32, read: impl FnOnce(&Graph) -> T) -> Result<T> {
+    fn read_graph_prefix<T>(
+        &mut self,
+        tangle: &TangleId,
+        count: Option<u32>,
+        read: impl FnOnce(&Graph) -> T,
+    ) -> Result<T> {
         if !self.contains_tangle(tangle) {
             return Ok(read(&Graph::new(*tangle)));
         }
-        self.access_graph(tangle, self.may_wait(), |graph| graph.read_prefix(count, read))
+        self.access_graph(tangle, self.may_wait(), |graph| {
+            graph.set_committed_count(count.unwrap_or(0));
+            graph.read_prefix(count.unwrap_or(u32::MAX), read)
+        })
     }
 
     /// Chooses what a call does when it needs the disk: wait for it, or with `is_parking` start a job and fail with

@@ -331,7 +331,9 @@ impl Store {
         step_budget: &mut u64,
         may_wait: bool,
     ) -> Result<()> {
+        let durable_count = self.get_durable_count(tangle);
         let (own_ids, (outcome, fault)) = self.access_graph(tangle, may_wait, |graph| {
+            graph.set_committed_count(durable_count);
             // Only a graph with held posts can append posts of other submissions.
             let own_ids: Option<HashSet<PostId>> =
                 (graph.get_held_count() > 0).then(|| posts.iter().map(|post| post.id()).collect());

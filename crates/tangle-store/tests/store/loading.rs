@@ -171,3 +171,23 @@ fn key_notices_do_not_stay_in_memory() {
     );
     assert!(store.get_statistics().graph_memory_bytes < 1 << 20, "{:?}", store.get_statistics());
 }
+
+#[test]
+fn a_held_post_stays_held_for_readers_until_its_release_is_committed() {
+    let (feed, mut store) = (Feed::new(1, 2, 10), open_store(&create_disk()));
+    ingest_posts(&mut store, feed.id, [feed.get_posts(..3), feed.get_posts(4..)].concat());
+    let id = feed.posts[4].id();
+    let read_state = |graph: &Graph| (graph.get_held_post(&id).is_some(), graph.get_index(&id));
+    store.insert_verified(feed.id, feed.posts[3..4].to_vec(), SOURCE).unwrap();
+    assert_eq!(store.read_graph(&feed.id, read_state).unwrap(), (true, None));
+    store.run_until_idle().unwrap();
+    assert_eq!(store.read_graph(&feed.id, read_state).unwrap(), (false, Some(4)));
+}
+
+#[test]
+fn many_old_duplicates_share_their_loads() {
+    let feed = Feed::new(1, 5000, 10);
+    let mut store = open_cold_store(&write_feed(&feed, 5000));
+    assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(1000..3000)).duplicate_count, 2000);
+    assert!(store.get_statistics().load_count <= 100, "{:?}", store.get_statistics());
+}
