@@ -168,6 +168,11 @@ impl HeldPool {
 }
 
 impl Graph {
+    /// Tells whether an insertion has stopped before held posts that can get their verdicts. The next one continues.
+    pub fn has_interrupted_insertion(&self) -> bool {
+        self.held.has_ready_posts()
+    }
+
     pub fn get_held_count(&self) -> usize {
         self.held.slot_by_id.len() + self.unlinked_controls.len()
     }

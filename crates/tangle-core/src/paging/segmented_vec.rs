@@ -4,7 +4,7 @@ use std::ops::{Index, IndexMut};
 
 const SEGMENT_LENGTH: usize = 1 << 10;
 
-/// Only the first segment grows, by a quarter at a time, which keeps a short vector small.
+/// Only the first segment grows, in small steps, which keeps a short vector small.
 #[derive(Clone)]
 pub(super) struct SegmentedVec<T> {
     segments: Box<[Vec<T>]>,
@@ -30,7 +30,7 @@ impl<T> SegmentedVec<T> {
         }
         let segment = &mut self.segments[self.length as usize / SEGMENT_LENGTH];
         if segment.len() == segment.capacity() {
-            segment.reserve_exact(1 + segment.len() / 4);
+            segment.reserve_exact(if segment.len() < 8 { 1 } else { 16.max(segment.len() / 4) });
         }
         segment.push(element);
         self.length += 1;

@@ -190,7 +190,11 @@ impl Store {
             previous_new_id = is_new.then(|| post.id());
             is_new
         };
-        let remove = |graph: &mut Graph| catch_page_fault(|| posts.retain(|post| is_new(graph, post)));
+        let remove = |graph: &mut Graph| match graph.has_interrupted_insertion() {
+            // After a read error, only another insertion gives these held posts their verdicts.
+            true => Ok(()),
+            false => catch_page_fault(|| posts.retain(|post| is_new(graph, post))),
+        };
         let _ = self.access_graph(tangle, false, remove);
     }
 

@@ -191,3 +191,21 @@ fn many_old_duplicates_share_their_loads() {
     assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(1000..3000)).duplicate_count, 2000);
     assert!(store.get_statistics().load_count <= 100, "{:?}", store.get_statistics());
 }
+
+#[test]
+fn a_release_that_a_read_error_interrupted_continues_when_the_post_comes_again() {
+    // old <---------- child
+    // head <- parent <-'
+    let feed = Feed::new(1, 3000, 10);
+    let (disk, parent) = (write_feed(&feed, 3000), &feed.posts[3000]);
+    let child = Post::from(feed.sign_content(vec![parent.id(), feed.posts[1000].id()], Vec::new()));
+    let mut store = open_cold_store(&disk);
+    assert_eq!(ingest_posts(&mut store, feed.id, vec![child.clone()]).held_count, 1);
+    read_with_parking(&mut store, |store| store.read_graph(&feed.id, |graph| graph.prefetch_insertion(parent)))
+        .unwrap();
+    disk.set_failing_reads(0..1_000_000);
+    let report = ingest_posts(&mut store, feed.id, vec![parent.clone().into()]);
+    assert!(report.read_error.is_some() && report.accepted_count == 1, "{report:?}");
+    disk.clear_read_errors();
+    assert_eq!(ingest_posts(&mut store, feed.id, vec![child]).accepted_count, 1);
+}
