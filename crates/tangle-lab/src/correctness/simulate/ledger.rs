@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use tangle_core::{Graph, PageFilter, Post, PostId, TangleId, verify_posts};
+use tangle_core::{Graph, IdentityId, PageFilter, Post, PostId, TangleId, verify_posts};
 use tangle_store::{Store, StoreError};
 use tangle_virtual::HostId;
 
@@ -19,8 +19,8 @@ pub type Entry = (TangleId, Post);
 /// What may make a durable post disappear from a machine.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Retention<'a> {
-    /// A device: nothing.
-    Forever,
+    /// A device: that its person has left the feed, and three relays have stored all of it.
+    UntilLeft { identity: IdentityId },
     /// A relay: a handoff to three other relays, of which the dishonest ones may confirm what they lack.
     UntilHandoff { dishonest_relays: &'a [HostId] },
     /// A dishonest relay, which may corrupt its own handoff: anything, but its store must stay readable.
@@ -44,6 +44,10 @@ pub struct Ledger {
     logs: BTreeMap<HostId, BTreeMap<TangleId, DurableLog>>,
     /// The relays that ever had each entry on disk, each with whether it had the body too.
     relay_holders: BTreeMap<(TangleId, PostId), BTreeMap<HostId, bool>>,
+    /// The feeds that each person has ever asked to leave.
+    pub left_feeds: BTreeSet<(IdentityId, TangleId)>,
+    /// The feeds that each device has deleted after its person left them.
+    pub deleted_feeds: BTreeSet<(HostId, TangleId)>,
     pub saved_posts: BTreeSet<(TangleId, PostId)>,
 }
 
@@ -98,6 +102,15 @@ impl Ledger {
                         !post.body().is_detached();
                 }
                 entries.push((*tangle, post));
+            }
+            if let Retention::UntilLeft { identity } = retention
+                && let Some(id) = previous.ids.difference(&log.ids).next()
+            {
+                ensure!(
+                    log.ids.is_empty() && self.left_feeds.contains(&(identity, *tangle)),
+                    "promise 4: shown post {id} of tangle {tangle} disappeared"
+                );
+                self.deleted_feeds.insert((host, *tangle));
             }
             for id in previous.ids.difference(&log.ids) {
                 self.check_removal(host, *tangle, *id, retention)?;
@@ -168,7 +181,11 @@ impl Ledger {
             relays.iter().filter(|relay| !other_holders.contains(relay)).collect::<BTreeSet<_>>().len()
         };
         match retention {
-            Retention::Forever => bail!("promise 4: shown post {id} of tangle {tangle} disappeared"),
+            Retention::UntilLeft { .. } if other_count < HOME_COUNT => {
+                bail!(
+                    "promise 1: post {id} of the left feed {tangle} was deleted when only {other_count} relays had stored it"
+                )
+            }
             Retention::UntilHandoff { dishonest_relays }
                 if other_count + count_false_confirmations(dishonest_relays) < HOME_COUNT =>
             {

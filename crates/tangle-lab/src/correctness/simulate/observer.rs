@@ -51,11 +51,11 @@ impl World {
     fn observe_posts(&mut self, host: HostId, is_full: bool) -> Result<Vec<Entry>> {
         let dishonest_relays = self.list_dishonest_relays();
         let machine = &mut self.machines[host.0];
-        let retention = match machine.is_relay() {
+        let retention = match machine.person {
             _ if machine.is_damaged => Retention::Damaged,
-            false => Retention::Forever,
-            true if dishonest_relays.contains(&host) => Retention::Dishonest,
-            true => Retention::UntilHandoff { dishonest_relays: &dishonest_relays },
+            Some(person) => Retention::UntilLeft { identity: self.people[person].identity },
+            None if dishonest_relays.contains(&host) => Retention::Dishonest,
+            None => Retention::UntilHandoff { dishonest_relays: &dishonest_relays },
         };
         let store = machine.get_store(&mut self.network);
         if machine.is_relay() {
@@ -120,11 +120,15 @@ impl World {
 
     /// Checks promises 3 and 4 for the posts of dishonest devices, once the store has nothing pending.
     fn check_verdicts(&mut self, host: HostId) -> Result<()> {
-        let store = self.network.get_node::<DeviceNode>(host).get_store_mut();
+        let node = self.network.get_node::<DeviceNode>(host);
+        let (identity, store) = (node.get_identity(), node.get_store_mut());
         let Machine { expected_verdicts, has_failing_calls, .. } = &mut self.machines[host.0];
         if expected_verdicts.is_empty() || store.get_statistics().pending_bytes > 0 {
             return Ok(());
         }
+        let is_deleted =
+            |feed: &TangleId| self.ledger.left_feeds.contains(&(identity, *feed)) && !store.contains_tangle(feed);
+        expected_verdicts.retain(|expected| !is_deleted(&expected.tangle));
         for expected in expected_verdicts.iter_mut() {
             let Ok(verdict) = store.read_uncommitted_graph(&expected.tangle, |graph| graph.get_verdict(&expected.id))
             else {

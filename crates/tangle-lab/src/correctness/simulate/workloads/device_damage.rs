@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use rand::Rng;
 use tangle_core::{PostId, TangleId, Verdict};
+use tangle_device::DeviceNode;
 use tangle_virtual::{HostId, Stop};
 
 use super::Workload;
@@ -37,7 +38,8 @@ fn damage_device(world: &mut World) -> Result<()> {
     }
     let logs = world.ledger.list_logs(host).map(|(tangle, log)| (*tangle, log.ids.clone())).collect();
     world.state.device_damage.0.insert((host, world.machines[host.0].disk_generation), logs);
-    world.stop_machine(host, Stop::Kill);
+    // Unlike `stop_machine`, this tears no write. Damage to a commit that a power loss interrupted looks like a tear.
+    world.network.stop_node(host, Stop::Kill);
     let damage = if world.rng.random() { Damage::InvertedByte } else { Damage::ZeroedSignature };
     world.inject_damage(host, damage)?;
     world.machines[host.0].expected_verdicts.clear();
@@ -50,7 +52,11 @@ fn check_losses(world: &mut World) -> Result<()> {
             continue;
         }
         let mut lost_posts = Vec::new();
+        let identity = world.network.get_node::<DeviceNode>(host).get_identity();
         for (tangle, earlier_ids) in logs {
+            if world.ledger.get_ids(host, tangle).is_empty() && world.ledger.left_feeds.contains(&(identity, *tangle)) {
+                continue;
+            }
             let missing: Vec<_> = earlier_ids.difference(world.ledger.get_ids(host, tangle)).collect();
             let is_held_back = |id: &PostId| missing.iter().any(|other| world.ledger.model.is_ancestor(other, id));
             lost_posts.extend(missing.iter().filter(|id| !is_held_back(id)).map(|id| (*tangle, **id)));

@@ -40,7 +40,12 @@ fn read_events(world: &mut World, host: HostId) -> Result<()> {
         world.network.call_node(host, |node: &mut DeviceNode, _, _| node.list_events(client.cursor, None))
     {
         for post in batch.events.iter().filter(|event| event.kind == EventKind::Post).map(|event| &event.post) {
-            ensure!(client.received_posts.insert(post.id), "{address} repeats the event of post {}", post.id);
+            let may_arrive_again = world.ledger.deleted_feeds.contains(&(host, post.feed));
+            ensure!(
+                client.received_posts.insert(post.id) || may_arrive_again,
+                "{address} repeats the event of post {}",
+                post.id
+            );
             let is_message = world.feeds.iter().any(|(feed, _)| *feed == post.feed) || !post.text.is_empty();
             ensure!(is_message, "{address} has an event for post {}, which is no message", post.id);
         }

@@ -136,7 +136,9 @@ fn withdraw_invite(world: &mut World) -> Result<()> {
 
 fn leave_feed(world: &mut World) -> Result<()> {
     if let Some((host, feed)) = world.choose_device_and_feed() {
-        world.call_device("leave_feed", host, |node, now| node.leave_feed(now, feed));
+        let result =
+            world.call_device("leave_feed", host, |node, now| Ok((node.leave_feed(now, feed)?, node.get_identity())));
+        world.ledger.left_feeds.extend(result.map(|(_, identity)| (identity, feed)));
     }
     Ok(())
 }
