@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tangle_core::{
-    Header, Kind, NetworkTicket, RelayInfo, Roster, SecretKey, SignedRoster, TangleId, VerifiedPost,
+    Header, Kind, NetworkTicket, PublicKey, RelayInfo, Roster, SecretKey, SignedRoster, TangleId, VerifiedPost,
     create_identity_root, sign_post,
 };
 use tangle_relay::{RelayNode, RelayOptions, RelayStatus, list_homes};
@@ -18,6 +18,7 @@ pub struct Fleet {
     pub network: Network,
     pub hosts: Vec<HostId>,
     pub disks: Vec<Arc<MemoryDisk>>,
+    keys: Vec<PublicKey>,
     roster: SignedRoster,
     configured_rosters: Vec<SignedRoster>,
     start_count: u64,
@@ -62,6 +63,7 @@ impl Fleet {
         let roster = Roster { version: 1, relays: (0..relay_count).map(create_info).collect() };
         let mut network = Network::new(1, options);
         let hosts = roster.relays.iter().map(|relay| network.add_host(&relay.address)).collect();
+        let keys = roster.relays.iter().map(|relay| relay.key).collect();
         let roster = SignedRoster::sign(roster, &create_key(2, 0)).unwrap();
         let disks = (0..relay_count).map(|_| Arc::default()).collect();
         Self {
@@ -70,6 +72,7 @@ impl Fleet {
             disks,
             configured_rosters: vec![roster.clone(); relay_count],
             roster,
+            keys,
             start_count: 0,
             device_count: 0,
         }
@@ -109,6 +112,7 @@ impl Fleet {
     pub fn add_relay(&mut self) -> usize {
         let (index, relay) = (self.hosts.len(), create_relay_info(self.hosts.len()));
         self.hosts.push(self.network.add_host(&relay.address));
+        self.keys.push(relay.key);
         self.disks.push(Arc::default());
         self.change_roster(|relays| relays.push(relay));
         self.configured_rosters.push(self.roster.clone());
@@ -184,7 +188,7 @@ impl Fleet {
     pub fn rank_relays(&self, tangle: &TangleId) -> Vec<usize> {
         let homes = list_homes(&self.roster.roster, &tangle.0);
         let mut indexes: Vec<_> = (0..self.hosts.len()).collect();
-        let find_rank = |index| homes.iter().position(|key| *key == create_key(0, index).public_key());
+        let find_rank = |index: usize| homes.iter().position(|key| *key == self.keys[index]);
         indexes.sort_by_key(|&index| find_rank(index).unwrap_or(usize::MAX));
         indexes
     }
