@@ -13,6 +13,8 @@ pub(crate) struct CachedHomes {
     /// 0 before the first use.
     roster_version: u64,
     homes: RelaySet,
+    /// The first roster version under which the cache had these homes.
+    pub first_version: u64,
     /// Has a bit for each of `homes` that is known to have been a home under the previous roster.
     retained_mask: u8,
 }
@@ -48,7 +50,8 @@ impl Mesh {
             let is_previous = Some(cache.roster_version) == self.previous_roster_version;
             let retained = homes.iter().enumerate().filter(|(_, home)| is_previous && cache.homes.contains(home));
             let retained_mask = retained.map(|(index, _)| 1 << index).sum();
-            *cache = CachedHomes { roster_version, homes, retained_mask };
+            let first_version = if homes == cache.homes { cache.first_version } else { roster_version };
+            *cache = CachedHomes { roster_version, homes, first_version, retained_mask };
         }
         &cache.homes
     }

@@ -87,19 +87,24 @@ impl Replication {
         if !mesh.is_available(RelayId::LOCAL) {
             return Readiness::Stale;
         }
-        if state.peers.iter().any(|peer| peer.has_inventory_offer()) {
-            return Readiness::Syncing;
-        }
         let homes = RelaySet::from_slice(mesh.get_homes(&tangle.0, &mut state.homes));
         let is_home = homes.contains(&RelayId::LOCAL);
         // Inventories cover only a relay's own share, and say nothing about posts that it has lost since.
         let uses_inventories = is_home && !self.local.is_damaged(tangle);
+        let is_complete = uses_inventories && self.local.claim.complete.covers_homes(&homes);
+        // Neither a roster that keeps its homes nor the return of one of them holds up a current copy. A quorum read
+        // finds what that home has saved with the third.
+        if is_complete && self.epoch.continues(state.current_epoch, state.homes.first_version) {
+            return Readiness::Current;
+        }
+        if state.peers.iter().any(|peer| peer.has_inventory_offer()) {
+            return Readiness::Syncing;
+        }
         let is_reconciled = |home: RelayId| {
             state.is_synced_with(home) || (uses_inventories && self.peers[home.to_index()].has_inventory())
         };
         let other_homes = || homes.iter().copied().filter(|&home| home != RelayId::LOCAL);
         // An incomplete store relies on one home only after it has tried to reach the other.
-        let is_complete = uses_inventories && self.local.claim.complete.covers_homes(&homes);
         let is_awaited = |home| mesh.is_available(home) || !(is_complete || mesh.is_resolved(home));
         if other_homes().any(|home| is_awaited(home) && !is_reconciled(home)) {
             return Readiness::Syncing;

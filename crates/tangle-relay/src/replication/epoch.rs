@@ -19,10 +19,13 @@ use crate::message::Health;
 use crate::placement::RelayId;
 
 /// Knowledge of being current is valid within one epoch.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub(super) struct Epoch {
     /// Starts at 1.
     pub number: u64,
+    /// The number of the last epoch that no roster change began. Each later one has the next of `roster_versions`.
+    base_number: u64,
+    roster_versions: Vec<u64>,
     /// Set until every relay has sent its inventory or was found unreachable.
     inventory_timeout: Option<Duration>,
     pub is_isolated: bool,
@@ -33,6 +36,12 @@ pub(super) struct Epoch {
 }
 
 impl Epoch {
+    /// Tells whether only roster changes have followed the epoch `number`, whose roster was `roster_version` or newer.
+    pub fn continues(&self, number: u64, roster_version: u64) -> bool {
+        let version = number.checked_sub(self.base_number).and_then(|index| self.roster_versions.get(index as usize));
+        version.is_some_and(|version| *version >= roster_version)
+    }
+
     pub fn is_settled(&self) -> bool {
         self.inventory_timeout.is_none()
     }
@@ -59,6 +68,10 @@ impl Replication {
     pub fn start_epoch(&mut self, context: &mut Context, base_version: Option<u64>) {
         let now = context.now.monotonic;
         (self.epoch.number, self.epoch.inventory_timeout) = (self.epoch.number + 1, Some(now + INVENTORY_TIMEOUT));
+        if base_version.is_none() {
+            (self.epoch.base_number, self.epoch.roster_versions) = (self.epoch.number, Vec::new());
+        }
+        self.epoch.roster_versions.push(context.mesh.get_roster_version());
         self.anti_entropy_time = now + context.options.anti_entropy_interval;
         self.former_homes = FormerHomes::load(context.engine.get_store(), context.mesh);
         self.peers.resize_with(context.mesh.list_other_relays().count() + 1, PeerState::default);
@@ -106,8 +119,8 @@ impl Replication {
         if !self.epoch.is_settled() && !is_overdue && mesh.list_peers().any(is_awaited) {
             return;
         }
-        self.epoch.inventory_timeout = None;
-        self.scan.request_scan(Scope::Awaited);
+        // The scan records which tangles are current, for the next roster change.
+        self.scan.request_scan(if self.epoch.inventory_timeout.take().is_some() { Scope::All } else { Scope::Awaited });
         if !mesh.is_available(RelayId::LOCAL) {
             return;
         }

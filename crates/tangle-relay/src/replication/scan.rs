@@ -48,6 +48,10 @@ impl Scan {
 
     pub fn add_changed_relay(&mut self, relay: RelayId) {
         self.changed_relays.insert(relay);
+        // A new epoch is rare, and devices wait for it.
+        if relay == RelayId::LOCAL {
+            self.earliest_start_time = Duration::ZERO;
+        }
         self.request_scan(if relay == RelayId::LOCAL { Scope::All } else { Scope::Dependents });
     }
 
@@ -122,6 +126,9 @@ impl Replication {
 
     fn visit_tangle(&mut self, context: &Context, scan: &RunningScan, tangle: &TangleId) {
         self.update_targets(context, tangle);
+        if scan.scope >= Scope::All && self.tangles.find_state(tangle).is_some() {
+            self.evaluate_readiness(context.mesh, tangle);
+        }
         let Some(state) = self.tangles.find_state_mut(tangle) else { return };
         let homes = RelaySet::from_slice(context.mesh.get_homes(&tangle.0, &mut state.homes));
         if let LocalCopy::RetainedFor(home) = state.copy
@@ -131,7 +138,6 @@ impl Replication {
         }
         if !homes.contains(&RelayId::LOCAL) || !state.peers.is_empty() {
             self.schedule.mark_due_in_background(tangle);
-            self.scan.earliest_start_time += SCAN_INTERVAL_PER_RECONCILIATION;
         }
         if state.copy == LocalCopy::Empty {
             return;

@@ -204,8 +204,10 @@ impl TangleTable {
         indexes.into_iter().filter_map(|index| Some(*self.states.get_index(index)?.0)).collect()
     }
 
+    /// Leaves out the tangles that only await their first transfer.
     pub fn list_tangles(&self) -> Vec<TangleId> {
-        self.states.keys().copied().collect()
+        let states = self.states.iter().filter(|(_, state)| state.copy != LocalCopy::Empty || state.peers.is_empty());
+        states.map(|(tangle, _)| *tangle).collect()
     }
 }
 

@@ -65,6 +65,7 @@ impl Replication {
         if matches!(state.copy, LocalCopy::Empty | LocalCopy::HandedOff) {
             state.copy = LocalCopy::Stored;
             self.update_targets(context, tangle);
+            self.evaluate_readiness(context.mesh, tangle);
         }
         let state = self.tangles.get_or_add_state(tangle);
         let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);

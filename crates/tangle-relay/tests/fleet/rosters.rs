@@ -149,3 +149,13 @@ fn a_new_home_is_not_current_after_an_empty_relay_is_drained_and_removed() {
     fleet.remove_relay(homes[0]);
     fleet.assert_never_current(&others, &tangle);
 }
+
+#[test]
+fn a_tangle_that_keeps_its_homes_stays_current_while_roster_changes_await_a_slow_relay() {
+    let (mut fleet, tangle, homes, others) = start_with_posts();
+    fleet.network.set_extra_delay(fleet.hosts[others[2]], Duration::from_millis(800));
+    for &relay in &others[..2] {
+        fleet.drain_relay(relay);
+        fleet.assert_during(Duration::from_millis(500), |fleet| fleet.is_current(homes[0], &tangle));
+    }
+}
