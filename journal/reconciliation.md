@@ -90,3 +90,15 @@ still follows the keys and heads, not the difference.
 The finer flow control ([live-posts.md](live-posts.md)) took one 40,000-post case from 616 to 4,160 bytes, or 1.55 of
 negentropy's. The benchmark's clock stood still, so the window stayed at its floor. With a 40 ms clock, and no separate
 `Ack` for each commit within a stream, it is 782 bytes.
+
+## Not visiting every key
+
+With a paged graph, a sketch reads a page for about every 50 keys that ever posted, even if two posts only changed places.
+
+| Option | Verdict |
+| --- | --- |
+| Maintain a sketch as posts arrive | Not built. It cannot be salted, and rewrites about 400 bytes with each commit of a tangle |
+| Name the last 48 entries, and give the digest of those before them | Chosen. It has no stored state, and reads at most 512 entries beyond the difference |
+
+If both ends are more than 48 posts ahead, the tails fail and cost a third round trip. A wide frontier skips them, since its
+digests visit as many heads as there are keys.

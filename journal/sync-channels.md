@@ -58,3 +58,17 @@ connection but not for each feed (55 MB of decoders with 200 followed feeds), an
 `Device::read_committed` waits for a barrier, and the engine's read check looks for an uncommitted grant. One mechanism
 was considered. A barrier in the engine would make every `Open` on a busy relay wait for a commit, unless it first made
 the same search for a grant. Judging by the durable prefix would need the control set of every prefix. Both stay.
+
+## Narrow and interrupted links
+
+These are the causes that tests on the virtual network found, in the order in which they appeared.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| No progress in 2 s at 250 kbit/s | The session ended within the first 64 KiB chunk | Chunks start at 4 KiB and grow with the bytes sent, which needs no estimate of the rate |
+| Still none, after pairing a device offline | The checkpoint included a linked identity post that the relay lacked, so all early posts were held ahead of it | The checkpoint ends before those posts, and a third attempt reconciles first |
+| 10 MB took over 19 s on a 16 s link, once the window's floor followed the rate | A 64 KiB chunk in a 95 KB window is stop-and-wait | A chunk is at most a sixteenth of the window: under 18 s |
+
+Live posts beside a download exceeded their 25 ms of added delay in 3 of 24 seeds. The window had grown from 608 to 886 KB on
+one low sample. A slower growth alone made it 7 of 60, now right after each probe of the idle round trip. Restoring the window
+without its target queue gave 1 of 60.
