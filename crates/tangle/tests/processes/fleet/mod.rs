@@ -10,6 +10,7 @@ mod process;
 mod reading;
 mod repair;
 mod roster;
+mod upgrade;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
