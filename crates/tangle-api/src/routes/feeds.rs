@@ -96,6 +96,7 @@ fn describe_feed(node: &mut DeviceNode, feed: TangleId) -> tangle_device::Result
         post_count: status.post_count,
         unread_count: node.get_unread_count(feed)?,
         held_count: status.held_count,
+        missing_count: node.count_missing_texts(feed)?,
         head_count: status.head_count,
         digest: status.digest,
         is_current: status.is_current,

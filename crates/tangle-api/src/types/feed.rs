@@ -37,6 +37,8 @@ pub struct Feed {
     /// The number of other people's content posts that arrived after the read marker.
     pub unread_count: u64,
     pub held_count: u64,
+    /// The posts whose text has not arrived yet. It is an estimate above 256.
+    pub missing_count: u64,
     pub head_count: u64,
     /// Equal on two peers exactly when they have the same valid posts.
     pub digest: String,

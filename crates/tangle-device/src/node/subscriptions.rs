@@ -24,6 +24,12 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(300);
 const HINT_WINDOW: Duration = Duration::from_millis(500);
 /// The reconciliation hints in one flight. Each reads a graph and costs bytes.
 const MAX_HINT_COUNT: usize = 16;
+/// After this long without a post, only the first [`FULL_WINDOW_COUNT`] channels of a flight get the largest first window,
+/// which is that of a batch of [`FULL_WINDOW_BATCH_SIZE`]. The next gets half of it, the next a third, and so on.
+const LONG_ABSENCE: Duration = Duration::from_secs(12 * 3600);
+const FULL_WINDOW_COUNT: usize = 3;
+const FULL_WINDOW_BATCH_SIZE: usize =
+    (tangle_sync::limits::OPEN_WINDOW_BUDGET_BYTES / tangle_sync::limits::MAX_FIRST_WINDOW_BYTES) as usize;
 
 /// Why a tangle has a channel. A flight opens channels in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -131,6 +137,21 @@ impl Subscriptions {
         self.update_staleness(tangle);
     }
 
+    /// Tells whether the post that arrived last is older than [`LONG_ABSENCE`].
+    fn is_after_long_absence(&self, context: &mut Context, now: Time, outbox: &Outbox) -> bool {
+        let Some((tangle, _)) = self
+            .tangles
+            .iter()
+            .filter(|(tangle, _)| !outbox.has_unsaved_posts(tangle))
+            .max_by_key(|(_, state)| state.activity)
+        else {
+            return false;
+        };
+        let get_timestamp = |graph: &tangle_core::Graph| Some(graph.get_timestamp(graph.len().checked_sub(1)?));
+        let timestamp = context.get_store_mut().read_graph(tangle, get_timestamp).ok().flatten();
+        timestamp.is_some_and(|timestamp| Duration::from_millis(now.unix_ms.saturating_sub(timestamp)) > LONG_ABSENCE)
+    }
+
     pub fn load_activity(&mut self, store: &Store) {
         self.tangles.iter_mut().for_each(|(tangle, state)| state.activity = store.get_last_arrival(tangle));
     }
@@ -190,7 +211,7 @@ impl Subscriptions {
             context.engine.close_channel(io, channel, CloseReason::Finished);
         }
         if let Some(gateway) = gateway.filter(|_| !self.unopened.is_empty()) {
-            self.open_channels(context, io, gateway, outbox);
+            self.open_channels(context, now, io, gateway, outbox);
         }
     }
 
@@ -261,6 +282,7 @@ impl Subscriptions {
     fn open_channels(
         &mut self,
         context: &mut Context,
+        now: Time,
         io: &mut dyn Io,
         (connection, salt): (ConnectionId, Salt),
         outbox: &mut Outbox,
@@ -271,7 +293,13 @@ impl Subscriptions {
         });
         let (batch_size, mut hint_count) = (tangles.len(), 0);
         let race_start = self.disconnect_time.saturating_sub(HINT_WINDOW);
-        for tangle in tangles {
+        let is_after_long_absence = batch_size > FULL_WINDOW_COUNT && self.is_after_long_absence(context, now, outbox);
+        for (rank, tangle) in tangles.into_iter().enumerate() {
+            // All feeds then fill their first windows, and the one that the user opens would wait behind them.
+            let batch_size = match is_after_long_absence {
+                true => batch_size.max(FULL_WINDOW_BATCH_SIZE * rank.saturating_sub(FULL_WINDOW_COUNT - 2)),
+                false => batch_size,
+            };
             let Some(state) = self.tangles.get_mut(&tangle) else { continue };
             if context.identity.is_revoked() || state.session.refusal.is_some() {
                 for receipt in list_kept_receipts(context.get_store(), &tangle) {

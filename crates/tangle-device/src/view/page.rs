@@ -13,7 +13,7 @@ impl DeviceNode {
         if !(1..=MAX_PAGE_POST_COUNT).contains(&limit) {
             return Err(ViewError::InvalidPageSize { post_count: limit, limit: MAX_PAGE_POST_COUNT }.into());
         }
-        self.prioritize_feed(&feed);
+        self.context.engine.set_foreground(feed);
         let sequence = self.get_store().get_last_sequence();
         if self.is_feed_followed(&feed) && !self.get_store().contains_tangle(&feed) {
             return Ok(Page { posts: Vec::new(), has_more: false, sequence });
@@ -38,10 +38,16 @@ impl DeviceNode {
         })
     }
 
-    /// Lets the downloads of `feed`, which the user reads, go ahead of those of other feeds.
-    fn prioritize_feed(&mut self, feed: &TangleId) {
-        let engine = &mut self.context.engine;
-        engine.list_channels(feed).into_iter().for_each(|channel| engine.set_foreground(channel));
+    /// Counts the messages of `feed` whose text has not arrived. A large count assumes that they arrive newest first.
+    pub fn count_missing_texts(&mut self, feed: TangleId) -> Result<u64> {
+        const MAX_EXACT_COUNT: usize = 256;
+        let store = self.get_store_mut();
+        let missing = store.list_missing_bodies(&feed, u32::MAX, MAX_EXACT_COUNT)?;
+        let older_count = match missing.get(MAX_EXACT_COUNT - 1) {
+            Some(oldest) => store.read_graph(&feed, |graph| graph.count_content(0..oldest.index))?,
+            None => 0,
+        };
+        Ok(missing.len() as u64 + u64::from(older_count))
     }
 
     fn fetch_missing_bodies(&mut self, feed: &TangleId, indexes: &[u32]) -> Result<()> {

@@ -12,6 +12,7 @@ mod damage;
 mod feed_list;
 mod invites;
 mod keys;
+mod long_identity_log;
 mod outbox;
 mod pairing;
 mod peer_limits;

@@ -72,6 +72,9 @@ impl Engine {
     pub(super) fn add_channel(&mut self, channel: Channel) {
         self.connections.add_channel(channel.id, channel.key);
         self.subscribers.add_channel(channel.tangle, channel.key);
+        if self.foreground_tangle == Some(channel.tangle) {
+            self.connections.get_or_insert(channel.id.connection).foreground_channel = Some(channel.key);
+        }
         self.channels.insert(channel);
     }
 

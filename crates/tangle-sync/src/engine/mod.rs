@@ -66,6 +66,7 @@ pub struct Engine {
     loaded_tangles: Vec<TangleId>,
     /// Channels whose decoded posts wait for room in the store.
     blocked_channels: BTreeSet<ChannelKey>,
+    foreground_tangle: Option<TangleId>,
     events: VecDeque<EngineEvent>,
 }
 
@@ -83,6 +84,7 @@ impl Engine {
             parked_channels: BTreeSet::new(),
             loaded_tangles: Vec::new(),
             blocked_channels: BTreeSet::new(),
+            foreground_tangle: None,
             events: VecDeque::new(),
         }
     }
@@ -234,10 +236,11 @@ impl Engine {
         }
     }
 
-    /// Gives the downloads of `id` nearly all of its connection's window, in place of the previous such channel.
-    pub fn set_foreground(&mut self, id: ChannelId) {
-        if let Some(key) = self.connections.find_channel(id) {
-            self.connections.get_or_insert(id.connection).foreground_channel = Some(key);
+    /// Gives the downloads of `tangle` nearly all of each connection's window, in place of the previous such tangle.
+    pub fn set_foreground(&mut self, tangle: TangleId) {
+        self.foreground_tangle = Some(tangle);
+        for key in self.subscribers.list_ungrouped(&tangle) {
+            self.connections.get_or_insert(self.channels.identify(key).0.connection).foreground_channel = Some(key);
             self.flow_control_channels.insert(key);
         }
     }

@@ -124,7 +124,9 @@ fn a_backlog_waits_for_a_busy_store_on_one_channel() {
     let mut pair = Pair::new(open_store(options), open_store(StoreOptions::for_relay()), [7; 32]);
     let feed = owner.create_feed(&mut pair.acceptor);
     owner.publish(&mut pair.acceptor, feed, 2000);
+    pair.acceptor.is_home = true;
     connect(&mut pair, feed);
+    assert_eq!(pair.opener.engine.get_store().count_missing_bodies(&feed).unwrap(), 0);
     assert_eq!(find_close_reason(&pair.opener), None);
     assert_converged(&mut pair, feed);
 }

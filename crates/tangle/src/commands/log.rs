@@ -130,6 +130,10 @@ async fn list_notes(session: &Session, feed: &Feed, args: &Args) -> anyhow::Resu
         ),
         (omitted_count > 0, format!("{} not shown; --all prints them.", format_count(omitted_count, "earlier post"))),
         (feed.held_count > 0, format!("{} held until their ancestors arrive.", format_count(feed.held_count, "post"))),
+        (
+            feed.missing_count > 0,
+            format!("The text of {} has not arrived yet.", format_count(feed.missing_count, "post")),
+        ),
         (is_behind, "This feed has not been reconciled with a relay, so newer posts may be missing.".to_owned()),
     ];
     Ok(notes.into_iter().filter_map(|(applies, note)| applies.then_some(note)).collect())

@@ -20,7 +20,9 @@ impl Channel {
             return self.park_message(context, body);
         }
         match self.dispatch_message(context, body, admission) {
-            Err(error) if error.is_loading() => self.park_message(context, body).and(Err(error)),
+            Err(error) if error.is_loading() || matches!(error, ChannelError::StoreBusy) => {
+                self.park_message(context, body).and(Err(error))
+            }
             result => result.and_then(|()| self.submit_decoded(context, admission)),
         }
     }
@@ -70,6 +72,11 @@ impl Channel {
                 return Err(ChannelError::HeldLimit(report.refused_count));
             }
             self.send_fetch(context, &report.missing);
+            // The store skips a duplicate even if it has only that post's header.
+            if report.duplicate_count > 0 && context.store.may_lack_bodies(&self.tangle) {
+                let log_length = context.store.get_durable_count(&self.tangle);
+                self.fetch_bodies(log_length.saturating_sub(MAX_FETCH_IDS as u32)..log_length);
+            }
         }
         if let Some(status) = self.receiver.complete_submission() {
             self.complete_sync(context, status)?;

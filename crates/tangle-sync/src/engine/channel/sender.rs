@@ -56,7 +56,7 @@ impl SendCredit {
     pub fn get_chunk_bytes(&self) -> Option<usize> {
         let credit_bytes = self.limit_bytes.checked_sub(self.sent_bytes).filter(|&bytes| bytes > 0)?;
         // The receiver grants more only after a whole chunk, so a window must hold several.
-        let scale_bytes = self.sent_bytes.min(self.limit_bytes - self.acknowledged_bytes);
+        let scale_bytes = self.sent_bytes.min((self.limit_bytes - self.acknowledged_bytes) / 2);
         let full_bytes = get_chunk_bytes(scale_bytes);
         // Sizes are overestimated, and a chunk that falls short of the limit would be followed by a tiny one.
         Some(if credit_bytes < full_bytes * 3 / 2 { credit_bytes + credit_bytes / 8 } else { full_bytes } as usize)

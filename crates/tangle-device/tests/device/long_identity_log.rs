@@ -1,0 +1,46 @@
+//! An identity log that a stolen device has grown past the size of a frame.
+
+use std::time::Duration;
+
+use tangle_core::{Role, TangleId};
+
+use crate::support::*;
+
+#[test]
+fn the_owner_still_connects_in_the_same_time_shares_a_contact_syncs_directly_and_recovers() {
+    let mut world = World::start();
+    let (phone, phrase) = world.add_person_with(Some(world.ticket.clone()));
+    let (stolen, neighbor) = (world.link_device(phone), world.add_person());
+    world.wait_until_settled(stolen);
+    let scope: Vec<_> = (0..=255).map(|byte| TangleId::from([byte; 32])).collect();
+    scope.iter().for_each(|feed| world.call(stolen, |node, now| node.follow_feed(now, *feed)).unwrap());
+    let measure_reconnect = |world: &mut World| {
+        world.network.run_for(TIMEOUT);
+        world.set_online(phone, false);
+        world.network.set_bandwidth(phone, 100_000);
+        world.set_online(phone, true);
+        let duration = world.wait_until_settled(phone);
+        world.network.heal_links();
+        duration
+    };
+    let usual_duration = measure_reconnect(&mut world);
+    for index in 0..130 {
+        world.call(stolen, |node, now| node.add_app(now, &format!("app {index}"), scope.clone())).unwrap();
+    }
+    world.sync_directly(stolen, phone).unwrap();
+    assert_eq!(world.get_node(phone).list_keys().iter().filter(|key| !key.scope.is_empty()).count(), 130);
+    assert!(measure_reconnect(&mut world) < usual_duration + Duration::from_millis(50));
+
+    assert!(world.get_status(phone).contact.len() < 32 << 10);
+    let feed = world.create_feed(neighbor);
+    [phone, neighbor].into_iter().for_each(|host| world.set_online(host, false));
+    world.add_member(neighbor, feed, phone, Role::Writer);
+    world.sync_directly(phone, neighbor).unwrap();
+    world.publish(phone, feed, 1).unwrap();
+    world.sync_directly(phone, neighbor).unwrap();
+    assert_eq!(world.get_node(neighbor).get_feed(feed).unwrap().post_count, 1);
+
+    let recovered = world.recover_identity(&phrase, Some(world.ticket.clone()), &[]);
+    world.wait_until_settled(recovered);
+    world.wait_until(stolen, |node| node.get_status().is_revoked);
+}
