@@ -23,6 +23,7 @@ pub struct Fleet {
     configured_rosters: Vec<SignedRoster>,
     start_count: u64,
     pub device_count: u64,
+    pub store_options: StoreOptions,
 }
 
 fn create_key(domain: u8, index: usize) -> SecretKey {
@@ -75,6 +76,7 @@ impl Fleet {
             keys,
             start_count: 0,
             device_count: 0,
+            store_options: StoreOptions::for_relay(),
         }
     }
 
@@ -121,7 +123,7 @@ impl Fleet {
     }
 
     pub fn start_relay(&mut self, index: usize) {
-        let (key, store) = (create_key(0, index), Store::open(self.disks[index].clone(), StoreOptions::for_relay()));
+        let (key, store) = (create_key(0, index), Store::open(self.disks[index].clone(), self.store_options.clone()));
         self.start_count += 1;
         let node = RelayNode::new(
             key.clone(),

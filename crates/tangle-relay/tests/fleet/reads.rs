@@ -43,6 +43,17 @@ fn a_current_device_has_all_saved_posts_while_half_of_the_disks_are_slow() {
     check_reconnects(delay_disks, Duration::ZERO);
 }
 
+/// A home then has the posts in its input, and must read the disk before it can take them.
+#[test]
+fn a_current_device_has_all_saved_posts_while_the_homes_evict_its_feeds() {
+    let shrink_caches = |fleet: &mut Fleet| {
+        fleet.store_options = fleet.store_options.clone().with_minimal_graph_cache();
+        (0..fleet.hosts.len()).for_each(|index| fleet.kill_relay(index));
+        fleet.start_relays();
+    };
+    check_reconnects(shrink_caches, Duration::ZERO);
+}
+
 #[test]
 fn a_feed_is_not_current_while_two_homes_are_behind_a_partition() {
     let mut fleet = Fleet::start(8);
