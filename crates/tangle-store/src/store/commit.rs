@@ -212,7 +212,7 @@ impl Store {
     /// Must precede each operation on `tangle`. Returns its number, assigning one if it is new.
     pub(super) fn begin_write(&mut self, tangle: &TangleId) -> TangleNumber {
         let state = self.tangles.entry(*tangle).or_default();
-        (state.last_commit, state.durable_count) = (self.commits.request_commit(), None);
+        state.last_commit = self.commits.request_commit();
         *state.number.get_or_insert_with(|| {
             let number = self.next_tangle_number;
             self.next_tangle_number.0 += 1;
@@ -316,9 +316,12 @@ impl Store {
             (self.commits.is_awaiting_retry, self.maintenance.backoff_commit_count) = (true, 0);
             return;
         };
-        let count_entries =
-            |event: &_| if let StoreEvent::Committed { range, .. } = event { range.len() as u64 } else { 0 };
-        self.counters.committed_post_count += events.iter().map(count_entries).sum::<u64>();
+        for event in &events {
+            if let StoreEvent::Committed { tangle, range, .. } = event {
+                self.counters.committed_post_count += range.len() as u64;
+                self.tangles.entry(*tangle).and_modify(|state| state.durable_count = Some(range.end));
+            }
+        }
         self.counters.commit_count += 1;
 
         let commits = &mut self.commits;

@@ -68,7 +68,6 @@ impl Store {
         let loaded = self.tangles.get_mut(tangle).and_then(|state| state.loaded.as_mut()).expect("the graph is open");
         loaded.pages.start_call(may_wait);
         let result = access(&mut loaded.graph);
-        loaded.pages.start_call(true);
         self.graph_cache.record_read(loaded);
         let wait_count = loaded.pages.take_wait_count();
         self.count_waits(tangle, wait_count);
@@ -108,7 +107,7 @@ impl Store {
     pub fn refresh_checkpoint(&mut self, tangle: &TangleId) -> Option<Checkpoint> {
         let count = self.get_durable_count(tangle);
         let state = self.tangles.get_mut(tangle)?;
-        state.durable_count = self.commits.is_durable(state.last_commit).then_some(count);
+        state.durable_count = Some(count);
         if state.checkpoint.is_none_or(|checkpoint| checkpoint.count != count) {
             let digest = state.number.and_then(|number| self.index.tangles.get(&number)?.digest);
             let whole_graph = state.loaded.as_ref().map(|loaded| &loaded.graph).filter(|graph| graph.len() == count);

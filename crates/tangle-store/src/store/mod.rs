@@ -89,7 +89,7 @@ struct TangleState {
     ingest: Option<Box<IngestQueue>>,
     /// The number of the commit with the tangle's latest operation.
     last_commit: u64,
-    /// The index's count, cached from `refresh_checkpoint` until the next write. It saves each `Open` a tree search.
+    /// A copy of the index's count, which saves each read a tree search.
     durable_count: Option<u32>,
     /// A checkpoint of some durable prefix of the log.
     checkpoint: Option<Checkpoint>,

@@ -237,6 +237,7 @@ impl Store {
         let (tangle, id, mut truncations) =
             (self.begin_write(&reader.id), reader.id, reader.indexed.truncations.clone());
         truncations.0.push(reader.indexed.count);
+        self.tangles.entry(id).or_default().durable_count = None;
         self.forget_truncated_erasures(reader);
         self.index.describe_tangle(tangle, id, truncations.clone());
         removed_extents
