@@ -25,4 +25,4 @@ pub use clock::get_time;
 pub use handle::{NodeHandle, NodeStopped, RunningNode};
 pub use options::{NetError, TrafficCounters, TransportOptions};
 pub use tls::TlsConfig;
-pub use transport::{Transport, raise_open_file_limit};
+pub use transport::{Transport, get_inbound_capacity, raise_open_file_limit};

@@ -85,10 +85,8 @@ impl Transport {
             .filter(|_| options.is_discovery_enabled)
             .and_then(|address| Discovery::start(address, notifier.clone()));
 
-        let file_limit = raise_open_file_limit();
-        let available_files = file_limit.saturating_sub(RESERVED_FILE_DESCRIPTORS).max(file_limit / 2);
-        let max_connections = options.max_connections.min(available_files);
-        tracing::debug!(file_limit, max_connections, "starting the transport");
+        let max_connections = options.max_connections.min(get_inbound_capacity());
+        tracing::debug!(max_connections, "starting the transport");
         let settings = NetworkSettings {
             tls_config,
             select_outbound_key: options.select_outbound_key,
@@ -115,6 +113,12 @@ impl Drop for ExitGuard {
             on_exit();
         }
     }
+}
+
+/// Returns the most inbound connections that the open-file limit permits.
+pub fn get_inbound_capacity() -> usize {
+    let file_limit = raise_open_file_limit();
+    file_limit.saturating_sub(RESERVED_FILE_DESCRIPTORS).max(file_limit / 2)
 }
 
 /// Raises this process's soft limit on open files to its hard limit, and returns the limit in force.

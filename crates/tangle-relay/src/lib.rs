@@ -1,8 +1,9 @@
 //! A relay: a gateway for devices, and a home for its share of the tangles. `docs/relays.md` describes the design.
 //!
-//! [`RelayNode`] holds all protocol logic and does no I/O. A device's frames pass through `gateway` and a peer connection of the
-//! `mesh` to `home` and the sync engine of the relay that `placement` selects, and `replication` copies the posts to the
-//! other homes. [`RelayServer`] runs the node on real sockets and a real disk, and [`operator`] manages a network.
+//! [`RelayNode`] holds all protocol logic and does no I/O. A device's frames pass through `gateway` and a peer
+//! connection of the `mesh` to `home` and the sync engine of the relay that `placement` selects, and `replication`
+//! copies the posts to the other homes. [`RelayServer`] runs the node on real sockets and a real disk, and [`operator`]
+//! manages a network.
 
 mod clock;
 mod config;

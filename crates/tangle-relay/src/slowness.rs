@@ -21,8 +21,8 @@ pub(crate) fn is_late(round_trip: Duration, typical: Option<Duration>) -> bool {
     typical.is_some_and(|typical| round_trip > (2 * typical).max(typical + LATE_ROUND_TRIP_MARGIN))
 }
 
-/// Is set by delays that persist, and stays set for a while after them. A relay looks healthy once it has shed its work,
-/// so that time doubles with each relapse.
+/// Is set by delays that persist, and stays set for a while after them. A relay looks healthy once it has shed its
+/// work, so that time doubles with each relapse.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct SlownessDetector {
     /// The times of the first and the last delay of the present series.

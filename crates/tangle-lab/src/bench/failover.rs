@@ -46,7 +46,7 @@ struct Report {
     one_way_cut_heal_s: f64,
     /// From the start of a wiped home until the network is fully replicated.
     refill_s: f64,
-    /// From killing a home until a substitute has its copies.
+    /// From killing a home until a substitute has its copies, with the shortest delay of 10 s.
     substitution_s: f64,
     /// Reconnect to current with 20 ms between relays and no other delay, on a gateway that is not the identity's home.
     reconnect_over_slow_links: LatencySummary,
@@ -170,6 +170,7 @@ impl Scenario {
     }
 
     fn measure_repair(&mut self, is_restarted: bool) -> Result<f64> {
+        self.fleet.network.relays.iter().try_for_each(|relay| relay.configure("substitute_delay_seconds = 10"))?;
         self.reset(&self.others.clone())?;
         let relays = &self.fleet.network.relays;
         let is_handed_off = || Ok(relays.iter().all(|relay| matches!(relay.read_metric("substitute_tangles"), Ok(0))));

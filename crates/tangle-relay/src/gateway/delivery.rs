@@ -60,7 +60,8 @@ impl Gateway {
         context.io.get_queued_bytes(connection) > limit
     }
 
-    /// Disconnects the devices with the largest queues until those of `min_bytes` or more are within the limit together.
+    /// Disconnects the devices with the largest queues until those of `min_bytes` or more are within the limit
+    /// together.
     pub(super) fn check_send_queues(&mut self, context: &mut Context, min_bytes: usize) {
         self.unchecked_bytes = 0;
         let mut queues = Vec::new();

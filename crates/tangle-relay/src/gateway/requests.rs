@@ -73,8 +73,8 @@ impl Gateway {
         }
     }
 
-    /// Tells the home behind `peer_connection` of the receipts that the device has presented, ahead of an upload. A receipt
-    /// names no tangle, so the gateway cannot know earlier which home needs it.
+    /// Tells the home behind `peer_connection` of the receipts that the device has presented, ahead of an upload. A
+    /// receipt names no tangle, so the gateway cannot know earlier which home needs it.
     pub(super) fn forward_receipts(
         &mut self,
         context: &mut Context,

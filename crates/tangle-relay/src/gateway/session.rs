@@ -51,7 +51,8 @@ pub(super) struct Session {
     pub routes: BTreeMap<u64, RouteId>,
     /// The watched mailboxes, with the relays that know of the watch.
     pub mailboxes: BTreeMap<MailboxId, RelaySet>,
-    /// The posts of the verified receipts that the device presented, and how many of them each peer connection was sent.
+    /// The posts of the verified receipts that the device presented, and how many of them each peer connection was
+    /// sent.
     pub receipted_posts: Vec<PostId>,
     pub forwarded_receipt_counts: BTreeMap<ConnectionId, usize>,
 }

@@ -61,8 +61,8 @@ impl GracePeriods {
     /// Starts the periods that the new ones of `posts` need, and returns the authors that have none. `revoked_key` is
     /// the uploader's key if its identity log revokes it.
     ///
-    /// A key that a thief adds needs no period of its own here: its `add_key` travels with its first post, and is signed
-    /// by a key that does.
+    /// A key that a thief adds needs no period of its own here: its `add_key` travels with its first post, and is
+    /// signed by a key that does.
     pub fn list_refused_authors(
         &mut self,
         store: &mut Store,

@@ -46,7 +46,8 @@ impl Mailboxes {
         }
     }
 
-    /// Keeps `message` for at least `retention`, and sends it to the watchers. The error names the limit that it exceeds.
+    /// Keeps `message` for at least `retention`, and sends it to the watchers. The error names the limit that it
+    /// exceeds.
     pub fn store_message(
         &mut self,
         context: &mut Context,

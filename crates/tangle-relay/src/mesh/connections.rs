@@ -113,8 +113,8 @@ impl Mesh {
         send_relay_message(io, connection, &hello);
     }
 
-    /// Makes `connection`, on which `relay` sent its `PeerHello`, the peer connection to that relay, unless it is a duplicate.
-    /// Returns whether it did.
+    /// Makes `connection`, on which `relay` sent its `PeerHello`, the peer connection to that relay, unless it is a
+    /// duplicate. Returns whether it did.
     pub fn accept_peer(
         &mut self,
         now: Duration,
@@ -126,7 +126,8 @@ impl Mesh {
     ) -> bool {
         let is_local_key_lower = self.get_key(RelayId::LOCAL) < self.get_key(relay);
         let peer = &mut self.peers[relay.to_index()];
-        // A frame may be in hand when its attempt is closed, and no event would ever end a peer connection on that connection.
+        // A frame may be in hand when its attempt is closed, and no event would ever end a peer connection on that
+        // connection.
         if peer.attempt.take_if(|attempt| *attempt == connection).is_none() && info.is_outbound {
             return false;
         }

@@ -89,9 +89,9 @@ impl Mesh {
         Targets { relays, reason }
     }
 
-    /// Chooses the relay that serves `name` to this gateway: an active one, by preference a home that has caught up and is
-    /// not slow, then the local relay, then by rank.
-    /// If no relay can store posts, any connected one can still be read.
+    /// Chooses the relay that serves `name` to this gateway: an active one, by preference a home that has caught up and
+    /// is not slow, then the local relay, then by rank. If no relay can store posts, any connected one can still be
+    /// read.
     pub fn choose_server(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelayId {
         let mut candidates = self.list_active(name, cache);
         if candidates.is_empty() {

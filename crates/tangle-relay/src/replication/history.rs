@@ -1,8 +1,8 @@
 //! Detecting a disk that was rolled back, such as by restoring a VM snapshot.
 //!
-//! A relay tells the others how many posts it has committed, and they remember that. When it connects to them again, its
-//! disk must account for what they remember. A count alone would not do, since a disk that was rolled back grows again,
-//! so each count names the run of the process that reached it.
+//! A relay tells the others how many posts it has committed, and they remember that. When it connects to them again,
+//! its disk must account for what they remember. A count alone would not do, since a disk that was rolled back grows
+//! again, so each count names the run of the process that reached it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,7 +27,8 @@ pub(super) struct DiskHistory {
     run: DiskProgress,
     /// The earlier runs that this disk accounts for, oldest first, each with the sequence number at its end.
     earlier_runs: Vec<DiskProgress>,
-    /// The run up to which a loss of posts is known already. A relay that was absent for long may remember one of those.
+    /// The run up to which a loss of posts is known already. A relay that was absent for long may remember one of
+    /// those.
     lost_run_id: u64,
     /// The random amount by which this run's ID exceeds the earlier ones.
     run_step: u64,

@@ -19,8 +19,8 @@ const MARKER_KEY: &[u8] = b"relay/marker_time";
 const RUN_FILE_KEY: &[u8] = b"relay/run_file";
 
 /// Marks the disk as replaced if the relay has run on another store since it last ran on `store`, as on an empty mount
-/// point, or before a snapshot was restored. No other relay need remember that, so each start records a unique `id` both
-/// in the store and on another volume, which held `last_id` until then.
+/// point, or before a snapshot was restored. No other relay need remember that, so each start records a unique `id`
+/// both in the store and on another volume, which held `last_id` until then.
 pub fn record_run(store: &mut Store, last_id: &[u8], id: &[u8]) {
     let known_ids: Option<[Vec<u8>; 2]> = read_value(store, RUN_FILE_KEY);
     if !known_ids.map_or(last_id.is_empty(), |ids| !last_id.is_empty() && ids.iter().any(|known| known == last_id)) {

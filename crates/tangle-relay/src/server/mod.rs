@@ -15,9 +15,10 @@ use tokio::task::JoinHandle;
 
 pub use self::directory::record_run;
 use crate::replication::mark_disk_as_replaced;
-use crate::{RelayConfig, RelayLimits, RelayNode};
+use crate::{RelayConfig, RelayLimits, RelayNode, RelayOptions};
 
-/// The connections that the transport takes beyond the node's limits: peer connections, and those that are told why they are refused.
+/// The connections that the transport takes beyond the node's limits: peer connections, and those that are told why
+/// they are refused.
 const CONNECTION_HEADROOM: usize = 4096;
 
 #[derive(Debug, thiserror::Error)]
@@ -53,7 +54,7 @@ impl RelayServer {
         let report = store.get_open_report();
         tracing::info!(key = %config.secret_key.public_key(), report.was_empty, report.is_damaged, "opened the store");
         let (key, roster) = (config.secret_key.clone(), config.signed_roster.clone());
-        let node = RelayNode::new(key, roster, config.get_options(), store, rand::random())?;
+        let node = RelayNode::new(key, roster, get_feasible_options(config), store, rand::random())?;
 
         let (exit_sender, exit) = oneshot::channel();
         let transport = Transport::bind(TransportOptions {
@@ -101,7 +102,7 @@ impl RelayServer {
             ("max_connections_per_address", exceeds_headroom(|limits| limits.max_connections_per_address)),
         ];
         self.node.get_handle().submit(move |node, now, io| {
-            node.set_options(now, io, config.get_options());
+            node.set_options(now, io, get_feasible_options(&config));
             if let Err(error) = node.offer_roster(now, io, config.signed_roster) {
                 tracing::error!(%error, "ignored the configuration's roster");
             }
@@ -128,6 +129,17 @@ impl RelayServer {
         let _ = receiver.recv();
         Ok(self.node.shutdown()?.into_store().close()?)
     }
+}
+
+/// Lowers `max_connections` to what the open-file limit permits, so that devices cannot lock out relays or the operator.
+fn get_feasible_options(config: &RelayConfig) -> RelayOptions {
+    let (mut options, capacity) = (config.get_options(), tangle_net::get_inbound_capacity());
+    let max_connections = capacity - CONNECTION_HEADROOM.min(capacity / 4);
+    if max_connections < options.limits.max_connections {
+        tracing::warn!(max_connections, "the open-file limit lowers max_connections; raise it, as with LimitNOFILE");
+        options.limits.max_connections = max_connections;
+    }
+    options
 }
 
 /// Copies the store of a running or stopped relay to the empty `output_directory`, which is then a data directory.

@@ -1,8 +1,8 @@
 //! Paces the copying of broadcasts to devices.
 //!
 //! A write to a device costs a thousand times as much as queueing a reference. So a broadcast is stored once, and each
-//! turn copies it for only a few connections. Uploads, receipts and peer connections are served between two turns, and a
-//! connection that waits for its turn gets all of its posts in one write. Flooding feeds wait in a second queue.
+//! turn copies it for only a few connections. Uploads, receipts and peer connections are served between two turns, and
+//! a connection that waits for its turn gets all of its posts in one write. Flooding feeds wait in a second queue.
 
 mod background;
 mod bodies;

@@ -7,6 +7,8 @@ use tangle_harness::Result;
 
 use super::Scenario;
 use super::operator::{run_command, start_fleet};
+use crate::modified_client::connection::Connection;
+use crate::modified_client::copy_credentials;
 use crate::support::{assert_contains, create_harness};
 
 fn create_fifo(path: &std::path::Path) {
@@ -57,6 +59,23 @@ fn a_reload_names_the_settings_that_need_a_restart_and_the_status_names_a_reache
         Ok(relay.process.read_log()?.contains("need a restart settings=\"listen_address\""))
     })?;
     assert_contains(&run_command(&fleet, &["status"])?.into_stdout()?, "at its limit max_connections");
+    Ok(())
+}
+
+#[test]
+fn devices_cannot_use_up_the_file_descriptors_that_the_operator_needs() -> Result<()> {
+    let mut fleet = create_harness()?.create_fleet(2)?;
+    let prefix = ["sh", "-c", "ulimit -n 96; exec \"$@\"", "sh"];
+    fleet.network.relays[0].process.invocation.prefix = prefix.map(String::from).into();
+    let scenario = Scenario::start_on(fleet)?;
+    let credentials = copy_credentials(&scenario.owner, &scenario.get_endpoint(0))?;
+    let mut connections = Vec::new();
+    while !run_command(&scenario.fleet, &["status"])?.stdout.contains("at its limit max_connections") {
+        assert!(connections.len() < 48, "the transport takes no further connection");
+        connections.push(Connection::open(&scenario.get_endpoint(0), &credentials));
+    }
+    let relay = &scenario.fleet.network.relays[0];
+    assert_contains(&relay.process.read_log()?, "the open-file limit lowers max_connections");
     Ok(())
 }
 

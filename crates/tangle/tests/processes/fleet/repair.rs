@@ -172,7 +172,9 @@ fn a_full_disk_gives_no_receipt_and_loses_nothing() -> Result<()> {
         scenario.wait_until("the relay is not ready", || {
             Ok(relay.get_endpoint("/readyz")?.body.contains("cannot be written"))
         })?;
-        assert_contains(&relay.process.read_log()?, "cannot write to the store");
+        scenario.wait_until("the error is logged", || {
+            Ok(relay.process.read_log()?.contains("cannot write to the store"))
+        })?;
     }
     scenario
         .wait_until("the post has one receipt", || Ok(scenario.owner.api.get_post(&unsaved)?["receipt_count"] != 0))?;
