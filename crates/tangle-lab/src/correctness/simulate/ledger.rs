@@ -48,6 +48,8 @@ pub struct Ledger {
     pub left_feeds: BTreeSet<(IdentityId, TangleId)>,
     /// The feeds that each device has deleted after its person left them.
     pub deleted_feeds: BTreeSet<(HostId, TangleId)>,
+    /// The logs that cannot be read until injected damage is repaired, so that their newest entries are unknown.
+    unreadable_relay_logs: BTreeSet<(HostId, TangleId)>,
     pub saved_posts: BTreeSet<(TangleId, PostId)>,
 }
 
@@ -72,6 +74,7 @@ impl Ledger {
         is_full: bool,
     ) -> Result<Vec<Entry>> {
         let mut entries = Vec::new();
+        self.unreadable_relay_logs.retain(|(other, _)| *other != host);
         let mut logs = self.logs.remove(&host).unwrap_or_default();
         for tangle in store.list_tangles() {
             logs.entry(tangle).or_default();
@@ -88,6 +91,7 @@ impl Ledger {
                 may_be_extension && count > log.entries.len() && store.read_graph(tangle, has_prefix).unwrap_or(false);
             let Some(posts) = read_log(store, tangle, if is_extension { log.entries.len() } else { 0 }, retention)?
             else {
+                self.unreadable_relay_logs.extend(is_relay.then_some((host, *tangle)));
                 continue;
             };
             let previous = if is_extension { DurableLog::default() } else { std::mem::take(log) };
@@ -154,6 +158,17 @@ impl Ledger {
 
     pub fn forget_host(&mut self, host: HostId) {
         self.logs.remove(&host);
+        self.unreadable_relay_logs.retain(|(other, _)| *other != host);
+    }
+
+    pub fn has_unreadable_log(&self, host: HostId) -> bool {
+        self.unreadable_relay_logs.iter().any(|(other, _)| *other == host)
+    }
+
+    /// Counts the relays that may have stored the entry since their log became unreadable.
+    fn count_unobserved_holders(&self, tangle: TangleId, id: PostId) -> usize {
+        let is_known = |host| self.relay_holders.get(&(tangle, id)).is_some_and(|holders| holders.contains_key(host));
+        self.unreadable_relay_logs.iter().filter(|(host, other)| *other == tangle && !is_known(host)).count()
     }
 
     fn check_entry(&mut self, post: &Post, log: &DurableLog) -> Result<()> {
@@ -176,7 +191,7 @@ impl Ledger {
     fn check_removal(&self, host: HostId, tangle: TangleId, id: PostId, retention: Retention) -> Result<()> {
         let holders = self.relay_holders.get(&(tangle, id)).into_iter().flat_map(BTreeMap::keys);
         let other_holders: BTreeSet<_> = holders.filter(|holder| **holder != host).collect();
-        let other_count = other_holders.len();
+        let other_count = other_holders.len() + self.count_unobserved_holders(tangle, id);
         let count_false_confirmations = |relays: &[HostId]| {
             relays.iter().filter(|relay| !other_holders.contains(relay)).collect::<BTreeSet<_>>().len()
         };
@@ -203,7 +218,7 @@ impl Ledger {
             self.relay_holders.get(&(tangle, id)).into_iter().flatten().filter(|(_, has_body)| **has_body).count();
         let is_on_device = self.get_ids(author, &tangle).contains(&id);
         ensure!(
-            relay_count >= RECEIPT_COUNT && is_on_device,
+            relay_count + self.count_unobserved_holders(tangle, id) >= RECEIPT_COUNT && is_on_device,
             "promise 1: post {id} is called saved, but {relay_count} relays have stored it (on the device: {is_on_device})"
         );
         self.saved_posts.insert((tangle, id));

@@ -20,6 +20,7 @@ impl World {
             if machine.is_relay() { 0 } else { self.network.get_node::<DeviceNode>(host).get_change_count() };
         let counts = (machine.get_store(&mut self.network).get_statistics().commit_count, change_count);
         let previous_counts = std::mem::replace(&mut machine.observed_counts, counts);
+        let is_full = is_full || self.ledger.has_unreadable_log(host);
         if !is_full && counts == previous_counts {
             return Ok(());
         }

@@ -97,7 +97,11 @@ fn check_commit(world: &mut World, host: HostId, entries: &[Entry]) -> Result<()
         // The call fails for a feed that is not followed, and with an injected disk fault.
         let Ok(page) = node.list_posts(feed, PageCursor::After(None), PAGE_POST_COUNT) else { continue };
         check_labels(world, host, feed, &page.posts)?;
-        page.posts.iter().try_for_each(|post| check_rendering(world, host, feed, post))?;
+        // Convergence requires the bodies that have yet to arrive.
+        page.posts
+            .iter()
+            .filter(|post| post.state != TextState::Missing)
+            .try_for_each(|post| check_rendering(world, host, feed, post))?;
     }
     Ok(())
 }

@@ -50,7 +50,7 @@ const WORKLOADS: &[&Workload] = &[
 ];
 
 /// These find faults that are not fixed yet, so they run only when `--workloads` names them.
-const FAILING_WORKLOADS: &[&str] = &["device-damage", "identity-flood"];
+const FAILING_WORKLOADS: &[&str] = &["device-damage"];
 
 pub type Hook = fn(&mut World) -> Result<()>;
 
