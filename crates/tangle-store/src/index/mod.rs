@@ -23,7 +23,7 @@ use crate::log::frame::LogPosition;
 use crate::log::record::{LogFile, TangleNumber};
 use crate::log::sequences::UNTRACKED;
 use crate::serialization::encode_value;
-use crate::tree::{Cell, GLOBAL_SPACE, MergeOutcome, MergeTask, Tree};
+use crate::tree::{Cell, GLOBAL_SPACE, Memtable, MergeOutcome, MergeTask, Tree, build_key};
 
 pub(crate) struct Index {
     pub header: Header,
@@ -225,8 +225,7 @@ impl Index {
     /// Returns the task that makes the index durable up to the present end of the log, or repeats a failed one.
     pub fn start_flush(&mut self) -> MergeTask {
         if !self.is_flush_pending() {
-            self.put_dirty_rows();
-            self.tree.freeze_rows();
+            self.freeze_rows();
             self.unfrozen_bytes = 0;
         }
         self.tree.start_flush(encode_value(self.frozen_header.get_or_insert_with(|| self.header.clone())))
@@ -241,16 +240,18 @@ impl Index {
         Ok(())
     }
 
-    fn put_dirty_rows(&mut self) {
+    /// Freezes the tree's rows, together with everything that is newer in memory.
+    fn freeze_rows(&mut self) {
         self.put_recent_arrivals();
-        for tangle in std::mem::take(&mut self.dirty_tangles) {
-            let cell = self.tangles.get(&tangle).map_or(Cell::new(None), encode_row);
-            self.tree.put_cell(GLOBAL_SPACE, &build_tangle_key(tangle), cell);
-        }
-        for key in std::mem::take(&mut self.dirty_values) {
+        let tangles = std::mem::take(&mut self.dirty_tangles)
+            .into_iter()
+            .map(|tangle| (build_tangle_key(tangle), self.tangles.get(&tangle).map_or(Cell::new(None), encode_row)));
+        let values = std::mem::take(&mut self.dirty_values).into_iter().map(|key| {
             let cell = Cell::new(self.values.get(&key).map(|value| value.clone().into()));
-            self.tree.put_cell(GLOBAL_SPACE, &[&[VALUE_PREFIX], key.as_slice()].concat(), cell);
-        }
+            ([VALUE_PREFIX].into_iter().chain(key).collect(), cell)
+        });
+        let cells = tangles.chain(values).map(|(key, cell)| (build_key(GLOBAL_SPACE, &key), cell));
+        self.tree.freeze_rows_with(Memtable::from_cells(cells));
     }
 }
 

@@ -16,8 +16,7 @@ impl Index {
     /// Returns an index with the same tangles and values and an empty tree, for `rebuild_durably` in a job. Later
     /// changes stay in this index, which `adopt_rebuilt` completes.
     pub fn start_rebuild(&mut self) -> Self {
-        self.put_dirty_rows();
-        self.tree.freeze_rows();
+        self.freeze_rows();
         (self.frozen_header, self.unfrozen_bytes) = (Some(self.header.clone()), 0);
         let index = Self::new(self.tree.create_successor(), self.header.clone());
         Self { tangles: self.tangles.clone(), values: self.values.clone(), ..index }
@@ -25,7 +24,7 @@ impl Index {
 
     pub fn rebuild_durably(&mut self, disk: &dyn Disk, max_memtable_bytes: usize) -> io::Result<()> {
         self.rebuild_rows(disk, max_memtable_bytes)?;
-        self.put_dirty_rows();
+        self.freeze_rows();
         self.tree.flush_blocking(encode_value(&self.header))
     }
 

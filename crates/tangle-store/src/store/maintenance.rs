@@ -120,9 +120,14 @@ impl Store {
         }
         let mut names = self.index.tree.take_obsolete_files();
         names.append(&mut self.rows.tree.take_obsolete_files());
-        let disk = (!names.is_empty()).then(|| self.disk.clone())?;
-        // A file that a failure or a crash leaves is found again when the store is opened.
-        Some(create_task(move || names.into_iter().for_each(|name| drop(disk.remove_file(name))), |_, ()| Ok(())))
+        let memtables = [self.index.tree.take_flushed_memtables(), self.rows.tree.take_flushed_memtables()].concat();
+        let disk = (!names.is_empty() || !memtables.is_empty()).then(|| self.disk.clone())?;
+        let work = move || {
+            drop(memtables);
+            // A file that a failure or a crash leaves is found again when the store is opened.
+            names.into_iter().for_each(|name| drop(disk.remove_file(name)));
+        };
+        Some(create_task(work, |_, ()| Ok(())))
     }
 
     fn start_index_flush(&mut self) -> Option<MaintenanceTask> {

@@ -41,6 +41,13 @@ struct Contents {
 }
 
 impl Memtable {
+    /// Takes linear time if the full keys ascend.
+    pub fn from_cells(cells: impl Iterator<Item = (RowKey, Cell)>) -> Self {
+        let cells: BTreeMap<_, _> = cells.collect();
+        let value_bytes = cells.values().filter_map(|cell| cell.value.as_ref()).map(Bytes::len).sum();
+        Self(Mutex::new(Contents { cells, value_bytes }))
+    }
+
     fn lock_contents(&self) -> MutexGuard<'_, Contents> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }

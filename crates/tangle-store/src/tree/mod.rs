@@ -74,6 +74,8 @@ pub(crate) struct Tree {
     has_unfrozen_removal: bool,
     /// Files that the manifest on disk may need, until the next one is durable.
     orphans: Vec<FileName>,
+    /// Flushed memtables. Freeing one takes milliseconds, which a job should spend.
+    flushed_memtables: Vec<Arc<Memtable>>,
     /// Former versions, oldest first, each with the files that no later one needs.
     retired: VecDeque<(Weak<Version>, Vec<FileName>)>,
 }
@@ -113,6 +115,7 @@ impl Tree {
             garbage_bytes: 0,
             has_unfrozen_removal: false,
             orphans: Vec::new(),
+            flushed_memtables: Vec::new(),
             retired: VecDeque::new(),
         };
         tree.add_space(GLOBAL_SPACE);
@@ -187,6 +190,14 @@ impl Tree {
         self.reader.runs.disk.disk.sync_directory()
     }
 
+    /// Like `freeze_rows`, after adding `rows`, of which none was put since the last freeze.
+    pub fn freeze_rows_with(&mut self, rows: Memtable) {
+        let mut version = Version::clone(&self.version);
+        version.memtables.insert(1, Arc::new(rows));
+        self.install_version(version, Vec::new());
+        self.freeze_rows();
+    }
+
     /// Ends the set of changes that the next flush writes.
     pub fn freeze_rows(&mut self) {
         let mut version = Version::clone(&self.version);
@@ -237,6 +248,7 @@ impl Tree {
                 let mut memtables = self.version.memtables.clone();
                 if merge.is_flush() {
                     memtables.truncate(memtables.len() - merge.inputs.memtables.len());
+                    self.flushed_memtables = merge.inputs.memtables;
                     self.flushed_spaces = Some(merge.live_spaces);
                 }
                 let mut obsolete = if header.is_empty() { Vec::new() } else { std::mem::take(&mut self.orphans) };
@@ -264,6 +276,10 @@ impl Tree {
     /// Makes `take_obsolete_files` return `names` once the present readers have ended.
     pub fn retire_files(&mut self, names: Vec<FileName>) {
         self.install_version(Version::clone(&self.version), names);
+    }
+
+    pub fn take_flushed_memtables(&mut self) -> Vec<Arc<Memtable>> {
+        std::mem::take(&mut self.flushed_memtables)
     }
 
     pub fn has_retired_files(&self) -> bool {
