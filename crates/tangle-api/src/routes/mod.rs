@@ -45,6 +45,7 @@ pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(status::set_profile))
         .routes(routes!(status::sync_with_peer))
         .routes(routes!(status::run_checks))
+        .routes(routes!(status::repair_posts))
         .routes(routes!(archives::export_feeds))
         .routes(routes!(archives::import_feeds))
         .routes(routes!(login::create_web_login))

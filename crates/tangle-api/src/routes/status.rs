@@ -72,3 +72,15 @@ pub async fn sync_with_peer(caller: Caller, JsonBody(request): JsonBody<SyncRequ
 pub async fn run_checks(caller: Caller) -> ApiResult<Json<DoctorReport>> {
     Ok(Json(DoctorReport { checks: convert_all(caller.device.run_checks().await?) }))
 }
+
+/// Signs the unsaved posts again whose ancestor damage has destroyed, and follows the feeds that it took off the list.
+#[utoipa::path(post, path = "/v1/repairs", responses((status = 200, body = RepairResponse)))]
+pub async fn repair_posts(caller: Caller) -> ApiResult<Json<RepairResponse>> {
+    let report = caller.device.repair_posts().await?;
+    let lost_actions = report.lost_actions.into_iter().map(|(feed, kind)| LostAction { feed: feed.to_string(), kind });
+    Ok(Json(RepairResponse {
+        reposted_count: report.reposted_count,
+        followed_feeds: report.followed_feeds.iter().map(ToString::to_string).collect(),
+        lost_actions: lost_actions.collect(),
+    }))
+}

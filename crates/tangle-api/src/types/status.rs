@@ -172,3 +172,20 @@ pub struct WebLoginRedemption {
 pub struct TokenResponse {
     pub token: String,
 }
+
+/// The response of `POST /v1/repairs`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RepairResponse {
+    /// The posts that were signed again, under new IDs.
+    pub reposted_count: u64,
+    /// The stored feeds that the feed list had lost.
+    pub followed_feeds: Vec<String>,
+    pub lost_actions: Vec<LostAction>,
+}
+
+/// A grant or revocation that a repair discarded. It is not repeated without the user.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LostAction {
+    pub feed: String,
+    pub kind: String,
+}

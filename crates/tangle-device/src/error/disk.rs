@@ -29,6 +29,8 @@ define_error! {
         WriteFailed { detail: String } => (Storage, "write_failed"),
         #[error("a stored record of {tangle} is damaged and is being repaired; try again")]
         Repairing { tangle: TangleId } => (Storage, "repairing"),
+        #[error("the relays may still have the lost posts; connect, and repair once the device is current")]
+        RepairNeedsRelays => (Conflict, "repair_needs_relays"),
         #[error("the store is busy; retry in 1 s")]
         Busy => (RateLimited, "store_busy"),
         #[error("{detail}")]

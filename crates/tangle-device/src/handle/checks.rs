@@ -59,6 +59,12 @@ impl Device {
         .await
     }
 
+    /// Catches up, and then does what [`DeviceNode::repair_posts`] does.
+    pub async fn repair_posts(&self) -> Result<crate::RepairReport> {
+        self.catch_up(|node| node.is_current()).await?;
+        self.call_and_commit(|node, now| node.repair_posts(now)).await
+    }
+
     /// Reads stored posts for up to `SCAN_DURATION`, the smallest tangles first. The store repairs the damage that
     /// this finds.
     async fn scan_posts(&self) -> Result<Scan> {
@@ -121,7 +127,7 @@ fn check_disk(
     if let Some(error) = write_error {
         return create_failure(format!("the last commit failed: {error}"), free_space);
     }
-    let repair = "check the disk, and keep this device online, so that it fetches the lost posts again";
+    let repair = "check the disk, and stay online; if posts or feeds stay missing, run `tangle doctor --repair`";
     let Scan { read_count, post_count } = scan.map_err(|error| (error.to_string(), repair.to_owned()))?;
     if let Some(age) = damage_age.filter(|age| *age < DAMAGE_REPORT_DURATION) {
         return create_failure(format!("damaged records were found {} h ago", age.as_secs() / 3600), repair);

@@ -25,6 +25,7 @@ mod parked_read;
 mod peer;
 mod publish;
 mod rename;
+mod repair;
 mod setup;
 mod status;
 mod subscriptions;

@@ -114,10 +114,10 @@ impl DeviceNode {
         } else if !gateway.is_connected() {
             let error = self.get_relay_error()?;
             (RelaysUnreachable, format!("no relay is reachable ({error}); check the connection, or ask the operator"))
-        } else if self.outbox.get_held_count() > 0 && self.is_current() {
+        } else if self.outbox.list_tangles_with_held_posts().any(|tangle| self.is_tangle_current(&tangle)) {
             (
                 StorageFailed,
-                "damage took one of their ancestors, which the relays lack; sync directly with a member".into(),
+                "damage took one of their ancestors, which the relays lack; a repair signs them again".into(),
             )
         } else if gateway.is_stalled() {
             (

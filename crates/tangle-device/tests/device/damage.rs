@@ -152,3 +152,40 @@ fn an_unfollowed_feed_with_own_posts_is_not_downloaded() {
     world.network.run_for(60 * SECOND);
     assert_eq!(world.get_node(member).get_store().get_durable_count(&feed), entry_count);
 }
+
+/// ```text
+/// lost (unsaved, then destroyed) ── first ── second ── third ── deletion of second
+/// ```
+#[test]
+fn a_repair_signs_the_descendants_of_a_destroyed_unsaved_post_again() {
+    use tangle_device::view::{PageCursor, PostChange, encode_message};
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feed = world.create_feed(phone);
+    world.wait_until_settled(phone);
+    world.set_online(phone, false);
+    let ids = ["lost", "first", "second", "third"].map(|text| {
+        let request = tangle_device::PublishRequest {
+            bodies: vec![encode_message(text.into(), None).unwrap()],
+            ..Default::default()
+        };
+        world.network.run_for(SECOND);
+        world.call(phone, |node, now| node.publish(now, feed, request)).unwrap()[0]
+    });
+    world.call(phone, |node, now| node.change_post(now, feed, ids[2], PostChange::Delete, None)).unwrap();
+    world.network.run_for(SECOND);
+    world.network.stop_node(phone, Stop::Kill);
+    let disk = world.devices[&phone].1.clone();
+    let (name, offset) = find_bytes(&disk, ids[0].as_bytes());
+    (offset..offset + 64).for_each(|offset| disk.corrupt_byte(name, offset).unwrap());
+
+    world.start_device(phone, true);
+    world.network.run_for(5 * SECOND);
+    assert_eq!(world.get_status(phone).unsaved_count, 4);
+    assert_eq!(world.call(phone, |node, now| node.repair_posts(now)).unwrap().reposted_count, 4);
+    world.wait_until_settled(phone);
+    world.restart_device(phone, true);
+    world.wait_until_settled(phone);
+    let page = world.get_node(phone).list_posts(feed, PageCursor::After(None), 10).unwrap();
+    assert_eq!(Vec::from_iter(page.posts.iter().map(|post| post.text.as_str())), ["first", "", "third"]);
+}

@@ -28,6 +28,16 @@ impl Store {
         Ok(self.get_loaded(tangle).map_or(0, |loaded| loaded.graph.get_held_count()))
     }
 
+    /// Forgets the held or incomplete posts `ids`, in the next commit.
+    pub fn discard_held_posts(&mut self, tangle: &TangleId, ids: &[PostId]) -> Result<()> {
+        self.open_graph(tangle, self.may_wait())?;
+        self.get_loaded_mut(tangle).expect("the graph is open").graph.discard_held(ids);
+        self.rewrite_held(tangle);
+        let number = self.begin_write(tangle);
+        self.discard_incomplete_posts(number, ids);
+        Ok(())
+    }
+
     /// Queues newly held posts and new rejections for the next commit, within the held limits.
     pub(super) fn queue_held(
         &mut self,

@@ -157,6 +157,13 @@ impl Store {
         }
     }
 
+    pub(super) fn discard_incomplete_posts(&mut self, tangle: TangleNumber, ids: &[PostId]) {
+        if let Some(lost) = self.lost_posts.get_mut(&tangle) {
+            ids.iter().for_each(|id| _ = lost.incomplete_posts.remove(id));
+            self.save_lost_posts(tangle);
+        }
+    }
+
     pub(super) fn forget_lost_posts(&mut self, tangle: TangleNumber) {
         self.lost_posts.remove(&tangle);
         self.delete_value(&build_key(tangle));

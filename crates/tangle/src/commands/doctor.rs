@@ -1,10 +1,11 @@
 //! `tangle doctor`.
 
-use tangle_api::types::{DoctorCheck, DoctorReport, Severity};
+use axum::http::Method;
+use tangle_api::types::{DoctorCheck, DoctorReport, RepairResponse, Severity};
 
 use crate::context::Context;
 use crate::error::create_error;
-use crate::output::format::format_count;
+use crate::output::format::{format_count, shorten_id};
 use crate::output::{Palette, escape_line};
 use crate::session::run_synced;
 
@@ -13,9 +14,18 @@ use crate::session::run_synced;
 /// The exit code is 1 if a check fails.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tangle doctor")]
-pub struct Args {}
+pub struct Args {
+    /// After damage to an unsaved post, sign the posts that followed it again, and follow the feeds that went missing
+    #[arg(long)]
+    repair: bool,
+}
 
-pub async fn run(_args: Args, context: &Context) -> anyhow::Result<()> {
+pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    if args.repair {
+        let report =
+            run_synced(context, async |session| session.client.call(Method::POST, "/v1/repairs").await).await?;
+        return context.output.print_result(&report, || format_repair(&report));
+    }
     let report: DoctorReport = run_synced(context, async |session| {
         session.flush_outbox().await?;
         session.client.get("/v1/doctor").await
@@ -28,6 +38,16 @@ pub async fn run(_args: Args, context: &Context) -> anyhow::Result<()> {
         0 => Ok(()),
         count => Err(create_error(format!("{} failed", format_count(count as u64, "check")), "apply the fixes above")),
     }
+}
+
+fn format_repair(report: &RepairResponse) -> String {
+    let (posts, feeds) =
+        (format_count(report.reposted_count, "post"), format_count(report.followed_feeds.len() as u64, "feed"));
+    let losses = report
+        .lost_actions
+        .iter()
+        .map(|action| format!("\nA `{}` in feed {} was lost; repeat it.", action.kind, shorten_id(&action.feed)));
+    format!("Signed {posts} again, and followed {feeds} again.{}", String::from_iter(losses))
 }
 
 fn format_check(check: &DoctorCheck, palette: Palette) -> String {

@@ -79,9 +79,9 @@ impl Outbox {
         self.tangles.values().filter_map(TangleOutbox::get_oldest_timestamp).min()
     }
 
-    /// Counts the unsaved posts that wait for an ancestor that damage has taken.
-    pub fn get_held_count(&self) -> usize {
-        self.tangles.values().map(|outbox| outbox.held_posts.len()).sum()
+    /// Lists the tangles whose unsaved posts wait for an ancestor that damage has taken.
+    pub fn list_tangles_with_held_posts(&self) -> impl Iterator<Item = TangleId> {
+        self.tangles.iter().filter(|(_, outbox)| !outbox.held_posts.is_empty()).map(|(tangle, _)| *tangle)
     }
 
     pub fn get_read_error(&self) -> Option<&Error> {
@@ -333,6 +333,16 @@ impl DeviceNode {
             || (self.context.get_store_mut())
                 .read_graph(tangle, |graph| graph.get_index(post).map(|index| graph.get_author(index).1))
                 .is_ok_and(|key| key.is_some_and(|key| self.context.is_local_key(&key)));
+        if is_own && outbox.unread_tangles.contains_key(tangle) {
+            let bounds = outbox.bounds.get(tangle).cloned().flatten().unwrap_or_default();
+            let is_outside_bounds = self.context.get_store_mut().read_graph(tangle, |graph| {
+                let ranges = bounds.list_ranges(graph);
+                graph.get_index(post).is_some_and(|index| !ranges.iter().any(|range| range.contains(&index)))
+            });
+            if is_outside_bounds.unwrap_or(false) {
+                return Some(OwnPostState { receipt_count: 2, is_saved: true });
+            }
+        }
         is_own.then(|| outbox.get_post_state(tangle, post))
     }
 
