@@ -58,7 +58,15 @@ impl Discovery {
             IpAddr::V6(_) => IfKind::All,
         })?;
         discovery.daemon.disable_interface(vec![IfKind::LoopbackV4, IfKind::LoopbackV6])?;
-        discovery.daemon.register(service)?;
+        discovery.daemon.register(service.clone())?;
+        let daemon = Arc::downgrade(&discovery.daemon);
+        // No interface changes when two segments join, and mdns-sd's queries back off to an hour. Registering a service
+        // again announces it again.
+        let announce = move || {
+            if let Some(Err(error)) = daemon.upgrade().map(|daemon| daemon.register(service.clone())) {
+                tracing::debug!(%error, "LAN discovery cannot repeat its announcement");
+            }
+        };
         let daemon = Arc::downgrade(&discovery.daemon);
         let subscribe = move || {
             let events = daemon.upgrade()?.browse(SERVICE_TYPE);
@@ -66,7 +74,7 @@ impl Discovery {
         };
         let own_name = discovery.service_name.clone();
         let thread = std::thread::Builder::new().name("tangle-discovery".into());
-        thread.spawn(move || browse_services(subscribe, DISCOVERY_REPEAT_INTERVAL, &own_name, &notifier))?;
+        thread.spawn(move || browse_services(subscribe, announce, DISCOVERY_REPEAT_INTERVAL, &own_name, &notifier))?;
         Ok(discovery)
     }
 }
@@ -85,20 +93,23 @@ impl Drop for Discovery {
 /// so a burst of announcements ends one. A new subscription follows after `retry_delay`.
 fn browse_services(
     subscribe: impl FnMut() -> Option<Receiver<ServiceEvent>>,
+    announce: impl Fn(),
     retry_delay: Duration,
     own_name: &str,
     notifier: &LoopSender<Notification>,
 ) -> Result<(), NodeStopped> {
     for events in std::iter::from_fn(subscribe) {
-        report_services(&events, own_name, notifier)?;
+        report_services(&events, &announce, own_name, notifier)?;
         std::thread::sleep(retry_delay);
     }
     Ok(())
 }
 
 /// Reports each address when it is announced and periodically afterwards, so that a lost connection is restored.
+/// Calls `announce` at the same interval.
 fn report_services(
     events: &Receiver<ServiceEvent>,
+    announce: impl Fn(),
     own_name: &str,
     notifier: &LoopSender<Notification>,
 ) -> Result<(), NodeStopped> {
@@ -119,6 +130,7 @@ fn report_services(
             _ => {}
         }
         if Instant::now() >= repeat_time {
+            announce();
             services.values().flatten().try_for_each(report)?;
             repeat_time = Instant::now() + DISCOVERY_REPEAT_INTERVAL;
         }
@@ -158,7 +170,7 @@ mod tests {
 
         let mut subscriptions = [closed_events, open_events].into_iter();
         let thread =
-            std::thread::spawn(move || browse_services(|| subscriptions.next(), Duration::ZERO, "", &notifier));
+            std::thread::spawn(move || browse_services(|| subscriptions.next(), || (), Duration::ZERO, "", &notifier));
         let notification = notifications.recv_timeout(Duration::from_secs(30));
         assert!(matches!(notification, Ok(Notification::Discovered(reported)) if reported == address));
         drop(sender);

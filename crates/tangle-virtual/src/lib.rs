@@ -37,6 +37,15 @@ pub enum Stop {
     PowerLoss,
 }
 
+/// Totals over all hosts.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub dial_count: u64,
+    /// Heartbeats are not frames.
+    pub frame_count: u64,
+    pub frame_bytes: u64,
+}
+
 trait AnyNode: Node + Any {}
 
 impl<T: Node + Any> AnyNode for T {}
@@ -214,6 +223,11 @@ impl Network {
         let monotonic = self.get_elapsed();
         let unix_ms = START_UNIX_MS + monotonic.as_millis() as u64;
         Time { monotonic, unix_ms: unix_ms.saturating_add_signed(self.hosts[host.0].conditions.clock_offset_ms) }
+    }
+
+    /// Returns the traffic since the previous call.
+    pub fn take_traffic(&mut self) -> Traffic {
+        std::mem::take(&mut self.transport.traffic)
     }
 
     pub fn get_step_count(&self) -> u64 {

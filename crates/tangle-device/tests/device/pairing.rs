@@ -8,7 +8,7 @@ use tangle_virtual::{HostId, Stop};
 
 use crate::support::World;
 
-fn pair_device(world: &mut World, ticket: &str) -> Result<HostId> {
+pub fn pair_device(world: &mut World, ticket: &str) -> Result<HostId> {
     let (host, key) = (world.add_person_with(None).0, SecretKey::from_bytes(world.draw_seed()));
     world.network.stop_node(host, Stop::Kill);
     let node = LinkNode::new(world.network.get_time(host), ticket, &key, world.draw_seed())?;

@@ -68,6 +68,7 @@ fn get_peer_id(id: ConnectionId) -> ConnectionId {
 impl Transport {
     pub fn open_connection(&mut self, host: HostId, address: &str, expected_key: Option<PublicKey>) -> ConnectionId {
         self.connection_count += 1;
+        self.traffic.dial_count += 1;
         let id = ConnectionId(self.connection_count * 2);
         let peer_host = self.machines.iter().position(|machine| machine.address == address).map(HostId);
         let now = self.schedule.get_now();
@@ -91,7 +92,11 @@ impl Transport {
         assert!((1..=MAX_FRAME_BYTES).contains(&frame.len()), "a node sent a frame of {} bytes", frame.len());
         match self.endpoints.get_mut(&id) {
             Some(Endpoint { dial: Some(dial), .. }) => dial.unsent_frames.push(frame),
-            Some(_) => self.send_packet(get_peer_id(id), Packet::Frame(frame)),
+            Some(_) => {
+                self.traffic.frame_count += 1;
+                self.traffic.frame_bytes += frame.len() as u64;
+                self.send_packet(get_peer_id(id), Packet::Frame(frame));
+            }
             None => return,
         }
         if self.get_queued_bytes(id) >= SEND_QUEUE_BYTES {

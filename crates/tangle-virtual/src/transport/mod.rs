@@ -13,7 +13,7 @@ use tangle_sync::ConnectionId;
 
 use self::connection::Endpoint;
 use crate::schedule::Schedule;
-use crate::{HostId, NetworkOptions, Stop};
+use crate::{HostId, NetworkOptions, Stop, Traffic};
 
 #[derive(Default)]
 struct Machine {
@@ -38,6 +38,7 @@ pub(crate) struct AccessLink {
 pub(crate) struct Transport {
     pub schedule: Schedule,
     pub options: NetworkOptions,
+    pub traffic: Traffic,
     rng: ChaCha8Rng,
     /// Is separate, so that a change to the number of maintenance jobs leaves the rest of a run as it was.
     maintenance_rng: ChaCha8Rng,
@@ -53,6 +54,7 @@ impl Transport {
         Self {
             schedule: Schedule::default(),
             options,
+            traffic: Traffic::default(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             maintenance_rng: ChaCha8Rng::seed_from_u64(!seed),
             machines: Vec::new(),

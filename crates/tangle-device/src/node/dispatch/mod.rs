@@ -186,7 +186,7 @@ impl DeviceNode {
         invites.flush(context, now, io, &Connectivity { gateway, subscriptions, peers }, feed_list);
         let (addresses, lookups) = (invites.take_addresses(), invites.lookups.take_changes(now));
         if !addresses.is_empty() {
-            addresses.into_iter().for_each(|address| peers.addresses.add_discovered(now, address));
+            addresses.into_iter().for_each(|(address, end_time)| peers.addresses.pin_address(now, address, end_time));
             self.call_peers(now, io, Peers::flush);
         }
         lookups.iter().for_each(|&identity| self.update_subscription(identity));

@@ -74,7 +74,7 @@ pub(super) struct Joins {
     /// Whether `attempts` has changed since the mailboxes were last updated.
     pub has_changed: bool,
     /// The inviters' addresses that the node should connect to.
-    pub addresses: Vec<String>,
+    pub addresses: Vec<(String, Duration)>,
 }
 
 impl Joins {
@@ -199,7 +199,8 @@ impl Joins {
             };
             if attempt.repeat_timer.take_due(now) {
                 attempt.informed_connections.clear();
-                self.addresses.extend_from_slice(&join.ticket.offer.rendezvous.addresses);
+                let addresses = join.ticket.offer.rendezvous.addresses.iter();
+                self.addresses.extend(addresses.map(|address| (address.clone(), attempt.repeat_timer.due_time)));
             }
             let result = attempt.advance_join(context, now, io, connectivity, feed_list, join);
             let Some(outcome) = log_failure("continue a request to join", result).flatten() else {

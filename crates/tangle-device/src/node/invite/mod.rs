@@ -124,8 +124,8 @@ impl Invites {
         self.joins.get_status(feed).map(|join| join.feed_name)
     }
 
-    /// Returns the addresses of inviters that the node should connect to.
-    pub fn take_addresses(&mut self) -> Vec<String> {
+    /// Returns the addresses of inviters that the node should connect to, each with the time until which it should.
+    pub fn take_addresses(&mut self) -> Vec<(String, Duration)> {
         std::mem::take(&mut self.joins.addresses)
     }
 

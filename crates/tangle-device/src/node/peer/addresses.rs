@@ -1,24 +1,72 @@
 //! The addresses of possible live peers, and when to connect to each.
+//!
+//! An address is dialed for a probe, which finds the common tangles, while it is pinned, and when the overlay asks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rand::Rng;
 use tangle_core::PublicKey;
 use tangle_sync::{ConnectionId, Io, Time};
 
 use crate::limits::MAX_DISCOVERED_ADDRESSES;
 
-/// The interval at which an address without a connection is tried.
+/// The least time between two attempts at one address.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// An address is forgotten this long after its last announcement.
+/// A failed probe is repeated at doubling intervals up to this one, or after the next announcement.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(64);
+/// Probes are spread over this time for each known address, so that a newcomer gets about 100 a second.
+const PROBE_SPACING: Duration = Duration::from_millis(10);
+/// An address is forgotten this long after its last announcement or connection.
 const RETENTION: Duration = Duration::from_secs(900);
 
+#[derive(Default)]
 struct Entry {
     /// The key that last answered there. The same device may have several addresses, or have connected first.
     key: Option<PublicKey>,
     connection: Option<ConnectionId>,
+    probe: Probe,
+    /// The attempts since the last completed probe.
+    attempt_count: u32,
     retry_time: Duration,
+    pin_end_time: Duration,
     expiry_time: Duration,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Probe {
+    #[default]
+    Unscheduled,
+    Due(Duration),
+    Complete,
+}
+
+impl Entry {
+    fn get_dial_time(&self, now: Time) -> Option<Duration> {
+        match self.probe {
+            _ if self.connection.is_some() => None,
+            _ if self.pin_end_time > now.monotonic => Some(self.retry_time),
+            Probe::Due(time) => Some(time.max(self.retry_time)),
+            Probe::Unscheduled | Probe::Complete => None,
+        }
+    }
+
+    fn connect(&mut self, now: Time, io: &mut dyn Io, address: &str) {
+        if self.probe != Probe::Complete {
+            let interval = RETRY_INTERVAL * 2u32.saturating_pow(self.attempt_count);
+            self.probe = Probe::Due(now.monotonic + interval.min(MAX_PROBE_INTERVAL));
+        }
+        self.attempt_count = self.attempt_count.saturating_add(1);
+        self.retry_time = now.monotonic + RETRY_INTERVAL;
+        self.connection = Some(io.connect(address, None));
+    }
+}
+
+/// The most promising address of a device.
+pub(super) struct DialOption {
+    pub address: String,
+    pub attempt_count: u32,
+    pub retry_time: Duration,
 }
 
 #[derive(Default)]
@@ -29,58 +77,127 @@ pub(in crate::node) struct AddressBook {
 
 impl AddressBook {
     pub fn add_discovered(&mut self, now: Time, address: String) {
+        let Some(entry) = self.get_or_insert(now, address) else { return };
+        if entry.attempt_count > 1 && entry.probe != Probe::Complete {
+            entry.probe = Probe::Unscheduled;
+        }
+        entry.attempt_count = entry.attempt_count.min(1);
+        if entry.probe == Probe::Unscheduled {
+            self.next_check_time = Some(now.monotonic);
+        }
+    }
+
+    /// Keeps a connection to `address` until `end_time`, with a channel for every common tangle.
+    pub fn pin_address(&mut self, now: Time, address: String, end_time: Duration) {
+        let Some(entry) = self.get_or_insert(now, address) else { return };
+        entry.pin_end_time = entry.pin_end_time.max(end_time);
+        self.next_check_time = Some(now.monotonic);
+    }
+
+    fn get_or_insert(&mut self, now: Time, address: String) -> Option<&mut Entry> {
         if self.entries.len() >= MAX_DISCOVERED_ADDRESSES && !self.entries.contains_key(&address) {
             let unconnected = self.entries.iter().filter(|(_, entry)| entry.connection.is_none());
-            let Some((oldest, _)) = unconnected.min_by_key(|(_, entry)| entry.expiry_time) else { return };
+            let (oldest, _) = unconnected.min_by_key(|(_, entry)| entry.expiry_time)?;
             self.entries.remove(&oldest.clone());
         }
-        let (retry_time, expiry_time) = (now.monotonic, now.monotonic + RETENTION);
-        self.entries
-            .entry(address)
-            .or_insert(Entry { key: None, connection: None, retry_time, expiry_time })
-            .expiry_time = expiry_time;
-        self.next_check_time = Some(now.monotonic);
+        let entry = self.entries.entry(address).or_default();
+        entry.expiry_time = now.monotonic + RETENTION;
+        Some(entry)
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Duration> {
         self.next_check_time
     }
 
-    /// Connects to the due addresses whose device, if known, is not `is_connected`.
-    pub(super) fn dial(&mut self, now: Time, io: &mut dyn Io, is_connected: impl Fn(&PublicKey) -> bool) {
+    pub(super) fn list_keys(&self) -> BTreeSet<PublicKey> {
+        self.entries.values().filter_map(|entry| entry.key).collect()
+    }
+
+    /// Lists the pinned devices, each with the end time of a pin.
+    pub(super) fn list_pins(&self, now: Time) -> BTreeMap<PublicKey, Duration> {
+        let pinned = self.entries.values().filter(|entry| entry.pin_end_time > now.monotonic);
+        pinned.filter_map(|entry| Some((entry.key?, entry.pin_end_time))).collect()
+    }
+
+    pub(super) fn list_dial_options(&self) -> BTreeMap<PublicKey, DialOption> {
+        let mut options = BTreeMap::<_, DialOption>::new();
+        for (address, entry) in &self.entries {
+            if let Entry { key: Some(key), connection: None, attempt_count, retry_time, .. } = *entry
+                && options.get(&key).is_none_or(|other| attempt_count < other.attempt_count)
+            {
+                options.insert(key, DialOption { address: address.clone(), attempt_count, retry_time });
+            }
+        }
+        options
+    }
+
+    pub(super) fn dial_address(&mut self, now: Time, io: &mut dyn Io, address: &str) {
+        if let Some(entry) = self.entries.get_mut(address).filter(|entry| entry.connection.is_none()) {
+            entry.connect(now, io, address);
+        }
+    }
+
+    /// Connects to the addresses that are pinned or due for a probe, unless their device `is_connected`.
+    pub(super) fn dial_due_addresses(
+        &mut self,
+        now: Time,
+        io: &mut dyn Io,
+        rng: &mut impl Rng,
+        is_connected: impl Fn(&PublicKey) -> bool,
+    ) {
         if !crate::node::take_due_timer(&mut self.next_check_time, now) {
             return;
         }
-        self.entries.retain(|_, entry| entry.connection.is_some() || entry.expiry_time > now.monotonic);
+        self.entries.retain(|_, entry| {
+            entry.connection.is_some()
+                || entry.expiry_time > now.monotonic
+                || entry.key.as_ref().is_some_and(&is_connected)
+        });
+        let max_probe_delay = PROBE_SPACING * self.entries.len().saturating_sub(1) as u32;
         for (address, entry) in &mut self.entries {
-            if entry.connection.is_some() || entry.key.as_ref().is_some_and(&is_connected) {
-                continue;
+            if entry.probe == Probe::Unscheduled {
+                entry.probe = Probe::Due(now.monotonic + rng.random_range(Duration::ZERO..=max_probe_delay));
             }
-            if entry.retry_time <= now.monotonic {
-                entry.retry_time = now.monotonic + RETRY_INTERVAL;
-                entry.connection = Some(io.connect(address, None));
-            } else {
-                self.next_check_time =
-                    Some(self.next_check_time.map_or(entry.retry_time, |time| time.min(entry.retry_time)));
+            match entry.get_dial_time(now).filter(|_| !entry.key.as_ref().is_some_and(&is_connected)) {
+                Some(time) if time <= now.monotonic => entry.connect(now, io, address),
+                time => self.next_check_time = self.next_check_time.into_iter().chain(time).min(),
+            }
+        }
+    }
+
+    /// Schedules a probe of the device `key`, or with `None` of every device.
+    pub(super) fn schedule_probes(&mut self, now: Time, key: Option<PublicKey>) {
+        let entries = self.entries.values_mut().filter(|entry| key.is_none() || entry.key == key);
+        for entry in entries.filter(|entry| entry.probe == Probe::Complete) {
+            entry.probe = Probe::Unscheduled;
+            self.next_check_time = Some(now.monotonic);
+        }
+    }
+
+    pub(super) fn complete_probe(&mut self, key: PublicKey) {
+        for entry in self.entries.values_mut().filter(|entry| entry.key == Some(key)) {
+            entry.probe = Probe::Complete;
+            if entry.connection.is_some() {
+                entry.attempt_count = 0;
             }
         }
     }
 
     pub(super) fn handle_connected(&mut self, connection: ConnectionId, key: PublicKey) {
-        if let Some(entry) = self.find_entry(connection) {
+        if let Some(entry) = self.entries.values_mut().find(|entry| entry.connection == Some(connection)) {
             entry.key = Some(key);
         }
     }
 
-    /// Takes the end of any direct connection, since an inbound one may have made dialing unnecessary.
-    pub(super) fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
-        if let Some(entry) = self.find_entry(connection) {
-            entry.connection = None;
+    /// Takes the end of any direct connection, since an inbound one may have made dialing unnecessary. `key` is `None`
+    /// for a failed attempt.
+    pub(super) fn handle_closed(&mut self, now: Time, connection: ConnectionId, key: Option<PublicKey>) {
+        for entry in self.entries.values_mut() {
+            entry.connection.take_if(|other| *other == connection);
+            if key.is_some() && entry.key == key {
+                entry.expiry_time = now.monotonic + RETENTION;
+            }
         }
         self.next_check_time = Some(now.monotonic);
-    }
-
-    fn find_entry(&mut self, connection: ConnectionId) -> Option<&mut Entry> {
-        self.entries.values_mut().find(|entry| entry.connection == Some(connection))
     }
 }

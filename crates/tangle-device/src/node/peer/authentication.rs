@@ -74,7 +74,7 @@ impl Peers {
         scope.feed_list.list_tangles(scope.context).into_iter().chain(other_person.map(|peer| peer.identity)).collect()
     }
 
-    /// Applies a commit to the identity log `tangle` to the rights of that identity's peers.
+    /// Applies a commit to `tangle`, a feed or a peer's identity log, to the peers' rights.
     pub fn handle_commit(&mut self, scope: &mut Scope, tangle: &TangleId) {
         let mut refusals = Vec::new();
         for (&connection, peer) in &mut self.connections {
@@ -89,6 +89,14 @@ impl Peers {
             }
         }
         refusals.into_iter().for_each(|(connection, refusal)| self.refuse(scope, connection, refusal));
+        for peer in self.connections.values_mut() {
+            if let (Mode::Live(live), Some(Authentication { identity, reader, .. })) =
+                (&mut peer.mode, &peer.authentication)
+                && live.check_reader(scope.context.get_store_mut(), reader, (identity != tangle).then_some(tangle))
+            {
+                self.overlay.schedule_update(scope.now.monotonic);
+            }
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use tangle_sync::{
 
 use super::authentication::Authentication;
 use super::{Mode, Peer, Peers, Scope, create_refusal};
+use crate::error::log_failure;
 use crate::limits::MAX_PEER_TANGLE_CHANNELS;
 
 impl Peers {
@@ -39,9 +40,13 @@ impl Peers {
                     reader: reader.clone(),
                     salt: peer.salt,
                     gateway_features: None,
-                    readiness: Readiness::Current,
+                    readiness: find_readiness(scope, tangle),
                 };
-                scope.context.engine.accept_channel(scope.io, channel, open, options);
+                if scope.context.engine.accept_channel(scope.io, channel, open, options)
+                    && let Mode::Live(live) = &mut peer.mode
+                {
+                    live.add_channel(tangle, channel);
+                }
                 self.check_membership(scope, channel.connection, &tangle);
             }
             None => send_channel_message(scope.io, channel, &ChannelMessage::Close(CloseReason::NotFollowed)),
@@ -75,7 +80,7 @@ impl Peers {
                 batch_size,
                 has_hint: false,
                 always_sends_synced: true,
-                readiness: Readiness::Current,
+                readiness: find_readiness(scope, tangle),
             };
             (tangle, scope.context.engine.open_channel(scope.io, connection, options))
         };
@@ -98,8 +103,12 @@ impl Peers {
                 return self.refuse(scope, connection, create_refusal(RefusalCode::ProtocolViolation, reason));
             }
             (Mode::DirectOpener(sync), event) => sync.handle_event(event),
-            (Mode::Live(live), EngineEvent::Closed { channel, tangle, .. }) => {
-                live.handle_closed(scope.now, channel, tangle);
+            (Mode::Live(live), event) => {
+                if let Some(Authentication { reader, .. }) = &peer.authentication
+                    && live.handle_event(scope.now, scope.context.get_store_mut(), reader, event)
+                {
+                    self.overlay.schedule_update(scope.now.monotonic);
+                }
                 Ok(())
             }
             _ => Ok(()),
@@ -108,4 +117,10 @@ impl Peers {
             self.close(scope, connection, &cause);
         }
     }
+}
+
+/// Between devices, `is_current` says that the sender has a role in `tangle`, so that new grants will reach it.
+fn find_readiness(scope: &mut Scope, tangle: TangleId) -> Readiness {
+    let role = log_failure("read the own role", scope.context.find_role(tangle)).flatten();
+    if role.is_some() { Readiness::Current } else { Readiness::Stale }
 }

@@ -2,13 +2,16 @@
 //!
 //! A device reveals nothing until the other proves that it is no stranger: by the token of a peer ticket, for one
 //! `direct` sync, or by a common tangle, for a `live` connection. Both then present their key proofs, and the
-//! connecting device opens a channel for each tangle under a blinded name.
+//! connecting device opens a channel for each tangle under a blinded name. The `overlay` decides which live
+//! connections and channels exist.
 
 mod addresses;
 mod authentication;
 mod channels;
 mod direct;
 mod live;
+mod overlay;
+mod selection;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -41,6 +44,8 @@ enum PeerMessage {
     Token(Token),
     /// The sender's tangles, for a live connection. Sent again when they change.
     Tags(Vec<live::Tag>),
+    /// Those of the sender's tags for which it needs a channel. Sent again when they change.
+    Selection(Vec<live::Tag>),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -64,6 +69,7 @@ pub(super) struct Peers {
     events: VecDeque<PeerEvent>,
     connections: BTreeMap<ConnectionId, Peer>,
     pub addresses: addresses::AddressBook,
+    overlay: overlay::Overlay,
     syncs: direct::DirectSyncs,
     token: Token,
     pub listen_addresses: Vec<String>,
@@ -91,6 +97,21 @@ enum Mode {
     Live(live::LivePeer),
 }
 
+impl Peer {
+    /// At [`MAX_PEERS`], the connection with the lowest cost is closed. A direct sync has none, and is never closed.
+    fn get_eviction_cost(&self) -> Option<u8> {
+        match &self.mode {
+            Mode::Live(live) if live.idle_deadline.is_some() => Some(0),
+            Mode::Undecided => Some(1),
+            Mode::Live(_) if self.authentication.is_none() => Some(1),
+            // The peer selects another parent.
+            Mode::Live(live) if live.selection.is_empty() => Some(2),
+            Mode::Live(_) => Some(3),
+            Mode::DirectAcceptor | Mode::DirectOpener(_) => None,
+        }
+    }
+}
+
 impl Peers {
     pub fn new(secret_key: &SecretKey, listen_addresses: Vec<String>) -> Self {
         let hash = blake3::derive_key("tangle v1 peer ticket token", &secret_key.to_bytes());
@@ -98,6 +119,7 @@ impl Peers {
             events: VecDeque::new(),
             connections: BTreeMap::new(),
             addresses: Default::default(),
+            overlay: Default::default(),
             syncs: Default::default(),
             token: std::array::from_fn(|index| hash[index]),
             listen_addresses,
@@ -110,10 +132,10 @@ impl Peers {
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let timeouts = self.connections.values().flat_map(|peer| match &peer.mode {
-            Mode::Live(live) => [peer.handshake_deadline, live.refresh_time],
-            _ => [peer.handshake_deadline, None],
+            Mode::Live(live) => [peer.handshake_deadline, live.refresh_time, live.idle_deadline],
+            _ => [peer.handshake_deadline, None, None],
         });
-        timeouts.chain([self.addresses.get_next_timeout()]).flatten().min()
+        timeouts.chain([self.addresses.get_next_timeout(), self.overlay.get_next_timeout()]).flatten().min()
     }
 
     /// Lists the connections to authenticated live peers.
@@ -129,9 +151,10 @@ impl Peers {
         let token = direct_sync.as_ref().map(|sync| sync.token);
         self.addresses.handle_connected(connection, info.peer_key);
         if self.connections.len() >= MAX_PEERS
-            && let Some((&stranger, _)) = self.connections.iter().find(|(_, peer)| !peer.is_admitted)
+            && let Some((_, evicted)) =
+                self.connections.iter().filter_map(|(other, peer)| Some((peer.get_eviction_cost()?, *other))).min()
         {
-            self.close(scope, stranger, "the device has too many connections");
+            self.close(scope, evicted, "the device has too many connections");
         }
         let is_full = self.connections.len() >= MAX_PEERS;
         let peer = Peer {
@@ -164,10 +187,19 @@ impl Peers {
     pub fn handle_closed(&mut self, scope: &mut Scope, connection: ConnectionId, cause: &str) {
         tracing::debug!(?connection, cause, "a direct connection ended");
         scope.context.engine.remove_connection(connection);
-        self.addresses.handle_closed(scope.now, connection);
+        let peer = self.connections.remove(&connection);
+        self.addresses.handle_closed(scope.now, connection, peer.as_ref().map(|peer| peer.key));
+        self.overlay.schedule_update(scope.now.monotonic);
         self.syncs.handle_failed_attempt(connection, cause);
-        if let Some(Peer { mode: Mode::DirectOpener(sync), .. }) = self.connections.remove(&connection) {
-            self.syncs.finish(sync.id, Err(PeerError::Interrupted { detail: cause.to_owned() }.into()));
+        match peer {
+            Some(Peer { mode: Mode::DirectOpener(sync), .. }) => {
+                self.syncs.finish(sync.id, Err(PeerError::Interrupted { detail: cause.to_owned() }.into()));
+            }
+            // The peer may need this device and not know its address.
+            Some(Peer { mode: Mode::Live(live), key, .. }) if live.idle_deadline.is_none() => {
+                self.addresses.schedule_probes(scope.now, Some(key));
+            }
+            _ => {}
         }
         scope.context.record_change();
     }
@@ -202,11 +234,12 @@ impl Peers {
                 Mode::Undecided | Mode::DirectAcceptor => {}
             }
         }
+        self.flush_overlay(scope);
         let is_live = |key: &PublicKey| {
             *key == scope.context.key
                 || self.connections.values().any(|peer| peer.key == *key && matches!(peer.mode, Mode::Live(_)))
         };
-        self.addresses.dial(scope.now, scope.io, is_live);
+        self.addresses.dial_due_addresses(scope.now, scope.io, &mut scope.context.rng, is_live);
         self.syncs.dial(scope.io);
     }
 
@@ -245,7 +278,7 @@ impl Peers {
     ) -> Result<(), Refusal> {
         let Some(peer) = self.connections.get_mut(&connection) else { return Ok(()) };
         match message {
-            ControlMessage::Peer(bytes) => match (postcard::from_bytes(&bytes), &peer.mode) {
+            ControlMessage::Peer(bytes) => match (postcard::from_bytes(&bytes), &mut peer.mode) {
                 (Ok(PeerMessage::Token(token)), Mode::Undecided) => {
                     // Hashes compare in constant time.
                     if blake3::hash(&token) != blake3::hash(&self.token) {
@@ -256,6 +289,9 @@ impl Peers {
                 }
                 (Ok(PeerMessage::Tags(tags)), Mode::Undecided | Mode::Live(_)) => {
                     self.handle_tags(scope, connection, tags)
+                }
+                (Ok(PeerMessage::Selection(tags)), Mode::Live(live)) if peer.authentication.is_some() => {
+                    live.set_remote_selection(scope.now, tags)
                 }
                 (Ok(PeerMessage::Unknown), _) => {}
                 (Ok(_), _) => return refuse_violation(Violation::UnexpectedMessage),

@@ -1,0 +1,237 @@
+//! Over a hundred devices on one local network, without relays.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tangle_core::{KeyLevel, Role, TangleId};
+use tangle_device::limits::MAX_PEERS;
+use tangle_device::{InviteOptions, JoinState, PublishRequest};
+use tangle_sync::Event;
+use tangle_virtual::{HostId, Stop};
+
+use crate::pairing::pair_device;
+use crate::support::{TIMEOUT, World, get_address};
+
+struct Lan {
+    world: World,
+    hosts: Vec<HostId>,
+    rng: ChaCha8Rng,
+}
+
+impl Lan {
+    /// Starts `device_count` people, who have not discovered each other.
+    fn start(device_count: usize) -> Self {
+        let mut world = World::start();
+        let hosts = (0..device_count).map(|_| world.add_person_with(None).0).collect();
+        Self { world, hosts, rng: ChaCha8Rng::seed_from_u64(1) }
+    }
+
+    /// Creates a feed that the first of `members` owns. The others follow it, and have none of its posts.
+    fn create_feed(&mut self, members: &[HostId]) -> TangleId {
+        let feed = self.world.create_feed(members[0]);
+        let contacts = members[1..].iter().map(|&host| self.world.get_status(host).contact.parse().unwrap()).collect();
+        self.world.call(members[0], |node, now| node.grant_role(now, feed, contacts, Role::Writer)).unwrap();
+        self.follow_feed(feed, &members[1..]);
+        feed
+    }
+
+    fn follow_feed(&mut self, feed: TangleId, hosts: &[HostId]) {
+        hosts.iter().for_each(|&host| self.world.call(host, |node, now| node.follow_feed(now, feed)).unwrap());
+    }
+
+    fn announce_hosts(&mut self, hosts: &[HostId], others: &[HostId]) {
+        for (&host, &other) in hosts.iter().flat_map(|host| others.iter().map(move |other| (host, other))) {
+            self.world.network.deliver_event(host, Event::Discovered { address: get_address(other) });
+            self.world.network.deliver_event(other, Event::Discovered { address: get_address(host) });
+        }
+    }
+
+    fn announce_one_by_one(&mut self, hosts: &[HostId]) {
+        for index in 0..hosts.len() {
+            self.announce_hosts(&hosts[index..=index], &hosts[..index]);
+            self.world.network.run_for(Duration::from_millis(500));
+        }
+        self.world.network.run_for(TIMEOUT);
+    }
+
+    /// Publishes 200 random bytes from each of `post_count` random members, and checks that all have them in time.
+    #[track_caller]
+    fn assert_delivery(&mut self, feed: TangleId, members: &[HostId], post_count: usize) {
+        let expected_count = self.count_posts(feed, members[0]) + post_count as u64;
+        for _ in 0..post_count {
+            let body = Bytes::from_iter(self.rng.random::<[u8; 200]>());
+            let request = PublishRequest { bodies: vec![body], ..Default::default() };
+            let author = *members.choose(&mut self.rng).unwrap();
+            self.world.call(author, |node, now| node.publish(now, feed, request)).unwrap();
+            self.world.network.run_for(Duration::from_millis(100));
+        }
+        self.assert_convergence(feed, members, expected_count);
+    }
+
+    #[track_caller]
+    fn assert_convergence(&mut self, feed: TangleId, members: &[HostId], expected_count: u64) {
+        let start_time = self.world.network.get_elapsed();
+        for &host in members {
+            self.world.wait_for_post_count(host, feed, expected_count);
+        }
+        let elapsed = self.world.network.get_elapsed() - start_time;
+        assert!(elapsed < TIMEOUT, "convergence took {elapsed:?}");
+    }
+
+    fn count_posts(&mut self, feed: TangleId, host: HostId) -> u64 {
+        self.world.get_node(host).get_feed(feed).unwrap().post_count
+    }
+
+    fn list_hosts_by_key(&mut self) -> Vec<HostId> {
+        let mut hosts = self.hosts.clone();
+        hosts.sort_by_cached_key(|&host| self.world.get_node(host).get_key());
+        hosts
+    }
+}
+
+fn check_overlay(member_count: usize) {
+    let mut lan = Lan::start(member_count + 10);
+    let (hosts, members) = (lan.hosts.clone(), lan.hosts[..member_count].to_vec());
+    let feed = lan.create_feed(&members);
+    let groups: Vec<Vec<_>> =
+        (2..12).map(|size| members.choose_multiple(&mut lan.rng, size).copied().collect()).collect();
+    let small_feeds: Vec<_> = groups.iter().map(|group| lan.create_feed(group)).collect();
+    lan.announce_one_by_one(&hosts);
+    lan.assert_delivery(feed, &members, 5);
+    for (&feed, group) in small_feeds.iter().zip(&groups) {
+        lan.assert_delivery(feed, group, 3);
+    }
+
+    lan.world.relays.clone().into_iter().for_each(|relay| drop(lan.world.network.stop_node(relay, Stop::Kill)));
+    lan.world.network.take_traffic();
+    lan.assert_delivery(feed, &members, 50);
+    let (traffic, delivery_count) = (lan.world.network.take_traffic(), 50 * (member_count as u64 - 1));
+    let (delivery_bytes, frame_count) = (traffic.frame_bytes / delivery_count, traffic.frame_count as f64);
+    println!("a delivery: {delivery_bytes} bytes in {:.1} frames", frame_count / delivery_count as f64);
+
+    lan.world.network.run_for(Duration::from_secs(60));
+    let idle = lan.world.network.take_traffic();
+    let endpoint_count: usize = hosts.iter().map(|&host| lan.world.get_status(host).local_peer_count).sum();
+    // An upper estimate: each endpoint sends a heartbeat a second, TCP acknowledges every frame, and opening and
+    // closing a connection take 12 packets.
+    let packet_count = 2 * (60 * endpoint_count as u64 + idle.frame_count) + 12 * idle.dial_count;
+    let packet_rate = packet_count as f64 / 60.0 / hosts.len() as f64;
+    println!("idle: {} connections, {packet_rate:.1} packets a second from each device", endpoint_count / 2);
+    assert!(delivery_bytes < 3000, "a delivery took {delivery_bytes} bytes");
+    assert!(packet_rate < 20.0, "an idle device sends {packet_rate} packets a second");
+}
+
+#[test]
+fn all_of_100_members_get_every_post_within_the_traffic_budget() {
+    check_overlay(100);
+}
+
+#[test]
+fn all_of_200_members_get_every_post_within_the_traffic_budget() {
+    check_overlay(200);
+}
+
+#[test]
+fn members_stay_connected_through_churn_and_a_long_partition() {
+    let mut lan = Lan::start(110);
+    let hosts = lan.hosts.clone();
+    let feed = lan.create_feed(&hosts);
+    lan.announce_one_by_one(&hosts);
+    // The lowest keys are nearest to the root.
+    let lowest = lan.list_hosts_by_key()[..20].to_vec();
+    for (stopped, stop) in [(&lowest[..], Stop::PowerLoss), (&hosts[..40], Stop::Kill), (&hosts[50..], Stop::PowerLoss)]
+    {
+        stopped.iter().for_each(|&host| drop(lan.world.network.stop_node(host, stop)));
+        let running = Vec::from_iter(hosts.iter().copied().filter(|host| !stopped.contains(host)));
+        lan.assert_delivery(feed, &running, 5);
+        stopped.iter().for_each(|&host| lan.world.start_device(host, true));
+        lan.announce_hosts(stopped, &hosts);
+        let post_count = lan.count_posts(feed, running[0]);
+        lan.assert_convergence(feed, &hosts, post_count);
+        lan.world.network.run_for(TIMEOUT);
+    }
+
+    let (left, right) = hosts.split_at(30);
+    lan.world.network.partition_hosts(left);
+    lan.assert_delivery(feed, left, 5);
+    lan.assert_delivery(feed, right, 5);
+    lan.world.network.run_for(Duration::from_secs(540));
+    lan.world.network.heal_links();
+    lan.assert_convergence(feed, &hosts, 25);
+}
+
+#[test]
+fn segments_that_have_never_met_converge_when_they_join() {
+    let mut lan = Lan::start(110);
+    let hosts = lan.hosts.clone();
+    let (left, right) = hosts.split_at(55);
+    let pair = [left[7], right[7]];
+    let (feed, small_feed) = (lan.create_feed(&hosts), lan.create_feed(&pair));
+    lan.world.sync_directly(right[0], left[0]).unwrap();
+    lan.world.publish(pair[0], small_feed, 1).unwrap();
+    for segment in [left, right] {
+        lan.announce_one_by_one(segment);
+        lan.assert_delivery(feed, segment, 5);
+    }
+    lan.announce_hosts(left, right);
+    // Discovery takes up to the other half of the timeout.
+    lan.world.network.run_for(TIMEOUT / 2);
+    assert!(hosts.iter().all(|&host| lan.count_posts(feed, host) == 10));
+    assert_eq!(lan.count_posts(small_feed, pair[1]), 1);
+}
+
+#[test]
+fn outsiders_removed_members_and_a_stolen_phone_neither_read_nor_split_a_feed() {
+    let mut lan = Lan::start(110);
+    let (hosts, sorted) = (lan.hosts.clone(), lan.list_hosts_by_key());
+    let (outsiders, stolen, removed) = (&sorted[..8], sorted[8], &sorted[9..20]);
+    let owner = sorted[109];
+    let feed = lan.create_feed(&Vec::from_iter(sorted[8..].iter().rev().copied()));
+    lan.follow_feed(feed, outsiders);
+    let laptop = lan.world.link_device_with(stolen, KeyLevel::Manage);
+    lan.announce_one_by_one(&[&hosts[..], &[laptop]].concat());
+    lan.assert_delivery(feed, &[&sorted[8..], &[laptop]].concat(), 5);
+
+    let identities = removed.iter().map(|&host| lan.world.get_node(host).get_identity()).collect();
+    lan.world.call(owner, |node, now| node.revoke_members(now, feed, identities)).unwrap();
+    let stolen_key = lan.world.get_node(stolen).get_key();
+    lan.world.call(laptop, |node, now| node.revoke_keys(now, &[stolen_key])).unwrap();
+    lan.world.call(laptop, |node, now| node.post_key_notices(now)).unwrap();
+    lan.world.network.run_for(TIMEOUT);
+    lan.assert_delivery(feed, &[&sorted[20..], &[laptop]].concat(), 5);
+    lan.world.network.run_for(Duration::from_secs(60));
+    assert!(outsiders.iter().all(|&host| lan.count_posts(feed, host) == 0));
+    assert!(sorted[8..20].iter().all(|&host| lan.count_posts(feed, host) == 5));
+
+    lan.world.add_member(owner, feed, outsiders[6], Role::Writer);
+    lan.assert_convergence(feed, &[outsiders[6]], 10);
+}
+
+#[test]
+fn a_device_at_its_connection_limit_still_syncs_admits_and_pairs() {
+    let mut lan = Lan::start(MAX_PEERS + 2);
+    let (owner, members) = (lan.hosts[0], lan.hosts.clone());
+    let feed = lan.create_feed(&members);
+    lan.world.publish(owner, feed, 1).unwrap();
+    lan.announce_hosts(&[owner], &members[2..]);
+    let world = &mut lan.world;
+    world.network.run_for(TIMEOUT);
+    assert_eq!(world.get_status(owner).local_peer_count, MAX_PEERS);
+
+    world.sync_directly(members[1], owner).unwrap();
+    world.wait_for_post_count(members[1], feed, 1);
+    world.network.run_for(TIMEOUT);
+
+    let options = InviteOptions { max_use_count: 1, lifetime: Duration::from_secs(600), role: Role::Writer };
+    let ticket = world.call(owner, |node, now| node.invite_to_feed(now, feed, options)).unwrap().ticket;
+    let (newcomer, _) = world.add_person_with(None);
+    world.call(newcomer, |node, now| node.start_join(now, &ticket)).unwrap();
+    world.wait_until(newcomer, |node| node.list_joins()[0].state == JoinState::Joined { role: Role::Writer });
+
+    let ticket = world.call(owner, |node, now| node.invite_device(now, KeyLevel::Standard, Vec::new(), None)).unwrap();
+    let laptop = pair_device(world, &ticket).unwrap();
+    world.wait_for_post_count(laptop, feed, 1);
+}
