@@ -121,9 +121,18 @@ impl Device {
 
     /// Like [`Self::start`], with more `arguments`, such as `--offline`.
     pub fn start_with(&mut self, arguments: &[&str]) -> Result<Value> {
+        self.start_daemon(&[&["--no-discovery"], arguments].concat())
+    }
+
+    /// Like [`Self::start`], with discovery by mDNS. `process.invocation.prefix` must enter a private network namespace.
+    pub fn start_discovering(&mut self) -> Result<Value> {
+        self.process.invocation.environment.push(("TANGLE_NO_DISCOVERY".into(), "false".into()));
+        self.start_daemon(&[])
+    }
+
+    fn start_daemon(&mut self, arguments: &[&str]) -> Result<Value> {
         let (api, listen) = (self.api_address.as_str(), self.listen_address.as_str());
-        let invocation =
-            self.create_invocation(&["daemon", "--json", "--no-discovery", "--api", api, "--listen", listen]);
+        let invocation = self.create_invocation(&["daemon", "--json", "--api", api, "--listen", listen]);
         self.process.invocation = invocation.with_arguments(arguments);
         self.process.spawn()?;
         let ready = self.process.wait_until_ready()?;

@@ -10,6 +10,7 @@ pub mod fleet;
 pub mod format;
 pub mod frontier;
 pub mod ingest;
+pub mod lan;
 pub mod large;
 pub mod outage;
 pub mod reconnect;
@@ -41,6 +42,8 @@ pub enum Benchmark {
     Failover(failover::Args),
     /// Convergence after a partition, a one-way cut and a blackout of any length, in network namespaces.
     Outage(outage::Args),
+    /// A hundred daemons on one local network without relays, in network namespaces.
+    Lan(lan::Args),
     /// A relay with 70,000 tangles while 200 relays start around it.
     Fleet(fleet::Args),
     /// Histories that one member or stranger can sign to make authorization slow.
@@ -68,6 +71,7 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
         Benchmark::AgedDevice(args) => aged::device::run(args, output),
         Benchmark::Failover(args) => failover::run(args, output),
         Benchmark::Outage(args) => outage::run(args, output),
+        Benchmark::Lan(args) => lan::run(args, output),
         Benchmark::Fleet(args) => fleet::run(args, output),
         Benchmark::Fanout(args) => fanout::run(args, output),
         Benchmark::Ingest(args) => ingest::run(args, output),

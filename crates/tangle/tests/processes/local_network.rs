@@ -8,23 +8,13 @@ use tangle_harness::{Device, Harness, LanHost, Result, rerun_test_in_namespace};
 
 use crate::support::{CONVERGENCE_TIMEOUT, create_harness};
 
-fn start_discovering(device: &mut Device) -> Result<()> {
-    let mut invocation =
-        device.create_invocation(&["daemon", "--json", "--api", &device.api_address, "--listen", "0.0.0.0:0"]);
-    invocation.environment.push(("TANGLE_NO_DISCOVERY".into(), "false".into()));
-    device.process.invocation = invocation;
-    device.process.spawn()?;
-    device.process.wait_until_ready()?;
-    device.api = device.read_api_file()?;
-    Ok(())
-}
-
 fn start_person(harness: &Harness, name: &str, host: &LanHost) -> Result<Device> {
     let mut device = harness.create_device(name);
     device.process.invocation.prefix = host.get_command_prefix();
     device.api_address = format!("{}:0", host.ip_address);
+    device.listen_address = "0.0.0.0:0".to_owned();
     device.init_identity(name, None)?;
-    start_discovering(&mut device)?;
+    device.start_discovering()?;
     Ok(device)
 }
 
@@ -67,7 +57,7 @@ fn discovered_devices_stay_live_without_a_relay() -> Result<()> {
     harness.wait_until_converged(&feed, &[&owner, &member], CONVERGENCE_TIMEOUT)?;
     member.process.kill();
     owner.api.publish(&feed, "missed")?;
-    start_discovering(&mut member)?;
+    member.start_discovering()?;
     assert_eq!(harness.wait_until_converged(&feed, &[&owner, &member], CONVERGENCE_TIMEOUT)?.len(), 3);
 
     harness.wait_until("the others have met the devices", CONVERGENCE_TIMEOUT, || {
