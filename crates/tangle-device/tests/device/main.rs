@@ -14,6 +14,7 @@ mod invites;
 mod keys;
 mod long_identity_log;
 mod outbox;
+mod overlay;
 mod pairing;
 mod peer_limits;
 mod peers;

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use tangle_core::PublicKey;
 
-const PARENT_COUNT: usize = 3;
 /// A device without a parent keeps this many declined channels open, on which a later grant takes effect at once.
 const MAX_DECLINED_CHANNELS: usize = 3;
 
@@ -56,8 +55,9 @@ pub(super) fn select_peers(now: Duration, own_key: PublicKey, mut candidates: Ve
         filter_by_state(ChannelState::Syncing).filter(|candidate| candidate.selection_time.is_some()).collect();
     let is_awaiting_answer = selected.iter().any(is_eligible);
     let mut dial_candidates = Vec::new();
-    selected.extend(parents.iter().take(PARENT_COUNT));
-    if parents.len() < PARENT_COUNT {
+    if let Some(parent) = parents.first() {
+        selected.push(parent);
+    } else {
         // A peer with a higher key substitutes for the parent until another one selects this device.
         if children.iter().all(|child| child.selection_time.is_some()) {
             selected.extend(children.first());
