@@ -48,7 +48,7 @@ impl From<StoreError> for super::Error {
     fn from(error: StoreError) -> Self {
         Self::Disk(match error {
             StoreError::Busy { .. } => DiskError::Busy,
-            StoreError::Damaged { tangle } => DiskError::Repairing { tangle },
+            StoreError::Damaged { tangle } | StoreError::DamagedGraph { tangle } => DiskError::Repairing { tangle },
             _ => DiskError::Store { detail: error.to_string() },
         })
     }

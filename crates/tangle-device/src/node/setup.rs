@@ -113,8 +113,8 @@ impl DeviceNode {
         store.track_appends();
         let record = load_device_record(&mut store, secret_key.public_key())?;
         store.set_own_identity(&record.identity);
-        if let Err(StoreError::Damaged { .. }) =
-            store.read_graph(&record.identity, |log| log.list_identity_posts(&record.identity))
+        if let Err(StoreError::Damaged { .. } | StoreError::DamagedGraph { .. }) =
+            store.read_uncommitted_graph(&record.identity, Graph::clone)
         {
             store.run_until_idle()?;
         }
@@ -144,8 +144,11 @@ impl DeviceNode {
         };
         node.update_subscription(record.identity);
         match node.feed_list.refresh(&mut node.context) {
-            // The repair runs once the node does.
-            Err(_) if node.feed_list.lists.iter().any(|list| node.get_store().is_damaged(list)) => {}
+            Err(crate::Error::Disk(DiskError::Repairing { .. })) => {
+                // After a failure, the feed list retries once the node runs.
+                let result = node.commit_blocking(Time::default()).and(node.feed_list.refresh(&mut node.context));
+                crate::error::log_failure("repair the feed list", result);
+            }
             // A long identity log has filled the write queue, and the feed list retries.
             Err(error) if error.get_kind() == crate::ErrorKind::RateLimited => {}
             result => result?,

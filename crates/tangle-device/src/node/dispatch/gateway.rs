@@ -37,6 +37,7 @@ impl DeviceNode {
             self.outbox.handle_deletion(&mut self.context, feed);
             self.invites.handle_damage(&mut self.context, feed);
             self.delete_read_marker(&feed);
+            self.view = Default::default();
             self.update_subscription(feed);
         }
         Ok(())

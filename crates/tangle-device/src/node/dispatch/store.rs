@@ -27,6 +27,7 @@ impl DeviceNode {
             }
             StoreEvent::Damaged { tangle } => {
                 self.damage_log.record_damage();
+                self.view = Default::default();
                 if tangle == self.context.identity.id {
                     log_failure("restore the identity log", restore_identity_log(self.get_store_mut(), tangle));
                 }
