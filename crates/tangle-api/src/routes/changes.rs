@@ -13,12 +13,18 @@ use crate::error::{ApiError, ApiResult};
 use crate::extract::{JsonBody, Query};
 use crate::types::*;
 
+/// The greatest integer that JavaScript represents exactly.
+const MAX_SINCE_MS: u64 = (1 << 53) - 1;
+
 /// Lists the edits, deletions and hidings by revoked keys and admins that are in effect and that this person may undo.
 #[utoipa::path(get, path = "/v1/revoked-changes", params(RevokedChangeQuery), responses((status = 200, body = RevokedChangeList)))]
 pub async fn list_revoked_changes(
     caller: Caller,
     Query(query): Query<RevokedChangeQuery>,
 ) -> ApiResult<Json<RevokedChangeList>> {
+    if query.since > Some(MAX_SINCE_MS) {
+        return Err(ApiError::invalid_input(format!("since exceeds {MAX_SINCE_MS}; it is in Unix milliseconds")));
+    }
     let (mut feed, mut person) = (None, query.person);
     if let Some(query) = query.feed {
         let feed = *feed.insert(caller.resolve_feed(&query).await?);
