@@ -61,6 +61,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     let addresses: Vec<_> =
         ports.iter().enumerate().map(|(index, port)| format!("{}={}", port.address, get_zone(index))).collect();
     let mut fleet = Fleet::new(&harness, harness.create_network_at(&addresses)?);
+    fleet.network.relays.iter().try_for_each(|relay| relay.configure("substitute_delay_seconds = 10"))?;
     fill_store(&fleet.network.relays[0].data_directory, &args)?;
     fleet.network.relays[0].start()?;
 
