@@ -1,5 +1,7 @@
 # How a relay knows that a feed is current
 
+[quorum-reads.md](quorum-reads.md) later added a second home to each read, and replaced the mark of a kept disk.
+
 ## Problem
 
 A relay may call a feed current only after reconciling with the reachable homes. A reconnecting device opens about 30

@@ -1,0 +1,53 @@
+# A second home for each read
+
+## Problem
+
+A home called a feed current by what it had learnt at the start of its epoch ([relay-currentness.md](relay-currentness.md)).
+One that merely lagged, such as a process that ran for 50 ms in each 800, then answered without posts that the other two homes
+had saved. No timeout fixes that, because a lag can always be shorter than the timeout. Only a second home's word from after
+the read began does.
+
+## Options
+
+The figures are for a reconnect of 30 feeds among ten relays in virtual time, with 40 ms between all hosts
+(`slow_relays` in the relay's tests).
+
+| Option | p50 / p99 |
+| --- | --- |
+| The serving home asks the other two (60a2a15) | 203 / 208 ms |
+| The gateway asks them while it forwards the `Open`, and they answer the serving home (b0cd0b2, kept) | 183 / 188 ms |
+| The gateway compares the homes' digests itself | Not built. It saves another half round trip, but a busy feed nearly always has a post in flight, so the tail takes a fallback. |
+| Leases: receipts wait for the third home until its lease ends | Not built. One slow home would then delay saving. |
+
+The posts do not wait for the vote; only `Synced` does. Digests cannot compare two logs that have the same posts in another
+order plus one in flight, and heads cannot for a feed with thousands of branches. So a vote also names the byte offset at which
+the replica channel between the two had carried the voter's log.
+
+The price is that a feed with two unreachable homes is never current. We considered trusting a refused connection as proof that
+a home saves nothing, but two homes can be killed between signing their receipts and forwarding the post. By calculation, with
+5% of the relays absent 0.7% of the feeds are affected, and a fifth of the devices have such a feed, until the operator removes
+those relays.
+
+## Completeness for each tangle
+
+A disk became complete only once nearly all relays had answered, so two absent relays kept every replaced disk incomplete. A
+mark for each tangle would take 70,000 values, and says nothing about the tangles that the relay has never stored. Two sets of
+relays say the same: those not yet fetched, and those that have not vouched for them.
+
+The simulator found three faults in the first version:
+
+- A claim was a snapshot at the end of an inventory. A relay that was still catching up vouched for nothing, for good. Claims
+  that grow are now sent again, as soon as any relay is absent.
+- After a one-way cut, the cut relay saw only closed connections, stayed current, and vouched for a wiped partner. A closed
+  connection now counts as silence unless the next attempt is refused.
+- A power loss during a commit made a disk incomplete, even for tangles whose third home had long been absent.
+
+One case remains by necessity. If a disk is lost, its partner was away since the two last met, and the third home is absent,
+then the first and the third may have saved a post. Those tangles wait for the third.
+
+## A run on an empty mount point
+
+C is down, A runs on an empty directory and saves a post with B, and then A's volume and C return without B. The volume and C are
+exactly as they were before the post, so no protocol among them can tell. Waiting for the relay that stopped last would be sound,
+but two of three relays could then never be current after a power cut. Instead, each start leaves an ID beside the configuration
+file, which is on another volume.

@@ -1,0 +1,42 @@
+# Repair that costs what was lost
+
+## Problem
+
+One second after a relay went down, the others began to copy its whole share, and its next post made each active feed copy at
+once. Each lost connection made every relay visit all of its tangles and subscriptions, and send its view to all others.
+
+## Decisions
+
+- **Two homes need no substitute.** A receipt needs the post's ancestors, so an active substitute meant a full copy.
+- **The receiver paces copies.** Pacing at the sender charges both homes for one copy, and after a restart it charges for copies
+  that the substitute already has. Only the receiver knows what it lacks.
+- **Small tangles get a third copy after 10 s,** at a low rate. They are most of the tangles, identity logs among them, and few of
+  the bytes.
+- **A clean shutdown is announced.** In a rehearsal with two of eight relays absent, a rolling restart wrote 380,000 posts beside
+  800,000 stored ones, because each restart left tangles with one copy. Idle tangles now wait 10 s for such a relay.
+- **A home declines a handoff that it would undo.** That replaces the views, whose size was the cube of the fleet in a partition.
+
+## The cost of one change
+
+Counts over the whole fleet in the 8 s after each change, in virtual time (`measure_changes` in the relay's tests, with
+`--ignored`). They were taken before the scan that follows the end of an epoch's inventories, which repeats the visits of an addition.
+
+| Relays, tangles on each | Loss: visits / offers | Return | Addition |
+| --- | --- | --- | --- |
+| 20, 300 | 1,160 / 0 | 1,160 / 580 | 19,624 / 865 |
+| 200, 300 | 1,268 / 0 | 1,255 / 634 | 195,751 / 960 |
+| 1,000, 30 | 128 / 0 | 125 / 64 | 94,373 / 95 |
+
+Three costs still exceed the tangles that move. A roster change ranks every tangle again in memory. Each change reads every
+session of a gateway once. And each pair of relays exchanges a few small messages after a roster change, and one claim at the first
+loss after a start: the 1,000 relays simulated 4.5 and 1.6 million events for those, against 32,000 without a change.
+
+## On separate machines
+
+[performance.md](../docs/performance.md#operating-a-fleet) has the run. It showed that adding one relay and draining another kept
+every reconnect waiting for up to 11 s, because a new roster ended all currentness until every inventory had come. Tangles that keep
+their homes now stay current, and a new relay's scan skips what it has yet to fetch. A second run gave 5 s. Five of its relays
+started after the load, so only its later phases count.
+
+The rest is the tangles with a changed home, of which nearly every device has one among 20 relays. Letting the two remaining homes
+stay current would end that wait, but a lagging one could then form a quorum with the new home, which has only its word.
