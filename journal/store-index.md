@@ -47,6 +47,17 @@ These were decided by arithmetic, and their alternatives were not built.
 - **Digests in a relay's commits.** A crash otherwise opens one graph for each recently written feed. Compaction drops the
   32 bytes again. On a device they broke the limit of 200 bytes a post, and 30 graphs open quickly.
 
+## A million live posts
+
+One run of a store alone, with a relay's options, 4,500 Zipf feeds and one post a commit, on tmpfs at a load of 70 to 90:
+
+- Opening after a kill replayed 2 MB, with 384 reads in 24 to 32 ms.
+- The busiest feed's 25,760 posts took 1,163 reads. Its posts in the last segment take one each.
+- Completing a maintenance task took up to 38 ms on the node's thread, because it freed the flushed rows there. With that in
+  a job, it took at most 0.7 ms.
+- The call that starts a task took up to 9 ms in one run and 15 ms in the next. It encodes each changed tangle. Building
+  those rows in bulk showed no gain at that load.
+
 ## Space
 
 Graph pages repeat each post's ID and edges. In the test of 1,000 single posts with eight parents, that took the bytes

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tangle_core::{PostId, TangleId};
@@ -193,7 +194,9 @@ pub(crate) fn parse_tangle_key(key: &[u8]) -> Option<TangleNumber> {
 }
 
 pub(crate) fn encode_row(row: &impl Serialize) -> Cell {
-    Cell::new(Some(encode_value(row).into()))
+    // Nearly every row fits the buffer, and then costs one allocation.
+    let bytes = postcard::to_slice(row, &mut [0; 128]).map(|bytes| Bytes::copy_from_slice(bytes));
+    Cell::new(Some(bytes.unwrap_or_else(|_| encode_value(row).into())))
 }
 
 pub(crate) fn decode_row<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
