@@ -40,7 +40,11 @@ impl Node for DeviceNode {
                     });
                 }
             }
-            Event::JobDone(result) => self.context.engine.complete_job(io, result, &mut admit_all),
+            Event::JobDone(result) => {
+                self.context.engine.complete_job(io, result, &mut admit_all);
+                // A repair may have shortened a log, and no call before the next flush may find it current.
+                self.handle_engine_events(now, io);
+            }
             Event::Discovered { address } => self.peers.addresses.add_discovered(now, address),
             Event::Drained { .. } | Event::Silent { .. } => {}
         }
