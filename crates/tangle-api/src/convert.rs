@@ -61,6 +61,7 @@ impl From<view::RenderedPost> for Post {
             state: post.state.into(),
             reply_to: post.reply_to.map(|id| id.to_string()),
             receipt_count: post.own_state.map(|state| state.receipt_count),
+            has_peer_copy: post.own_state.filter(|state| !state.is_saved).map(|state| state.has_peer_copy),
             is_saved: post.own_state.map(|state| state.is_saved),
         }
     }
@@ -112,6 +113,7 @@ impl From<tangle_device::Status> for Status {
             relay_address: status.relay_address,
             relay_refusal: status.relay_refusal,
             is_background: status.is_background,
+            peer_copy_count: status.peer_copy_count,
             local_peer_count: status.local_peer_count as u64,
             personal_feed: status.personal_feed.map(|id| id.to_string()),
             is_current: status.is_current,

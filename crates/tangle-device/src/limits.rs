@@ -34,6 +34,12 @@ pub const MAX_PEERS: usize = 64;
 pub const MAX_PEER_TANGLE_CHANNELS: usize = 2;
 /// The send queue at which a direct peer is dropped. It holds the list of IDs of a million-post feed.
 pub const MAX_PEER_QUEUE_BYTES: usize = 16 << 20;
+/// The most devices of peer tickets that a device stays connected to, and for how long after the sync.
+pub const MAX_REMEMBERED_PEERS: usize = 8;
+pub const REMEMBERED_PEER_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+/// The most receipts that a device carries for one tangle, and the most heads that each names.
+pub const MAX_CARRIED_RECEIPTS: usize = 4;
+pub const MAX_CARRIED_RECEIPT_IDS: usize = 256;
 /// The most addresses from discovery that a device keeps.
 pub const MAX_DISCOVERED_ADDRESSES: usize = 1024;
 

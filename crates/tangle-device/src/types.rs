@@ -73,6 +73,8 @@ pub struct Status {
     pub received_post_count: u64,
     /// The posts that this device signed and that lack two receipts.
     pub unsaved_count: u64,
+    /// The unsaved posts that another device has reported as committed.
+    pub peer_copy_count: u64,
     /// Set while unsaved posts make no progress.
     pub delivery_problem: Option<DeliveryProblem>,
     /// Revocations that are not in effect yet, and their side effects.
@@ -151,6 +153,8 @@ pub struct OwnPostState {
     /// The number of distinct relays with a receipt. The device stops counting at two.
     pub receipt_count: u32,
     pub is_saved: bool,
+    /// Whether another device has reported the post as committed. It is tracked only while the post is unsaved.
+    pub has_peer_copy: bool,
 }
 
 /// The result of a direct sync.

@@ -25,6 +25,9 @@ pub struct Post {
     /// Present if this device signed the post.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_saved: Option<bool>,
+    /// Whether another device has reported a copy. Present if this device signed the post, and it is not saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_peer_copy: Option<bool>,
 }
 
 /// What a post's `text` holds.

@@ -52,6 +52,9 @@ pub struct Status {
     pub is_current: bool,
     /// The number of own posts with fewer than two receipts.
     pub unsaved_count: u64,
+    /// The number of those of which another device has reported a copy.
+    #[serde(default)]
+    pub peer_copy_count: u64,
     pub bytes_sent: u64,
     pub bytes_received: u64,
     /// The number of followed feeds.

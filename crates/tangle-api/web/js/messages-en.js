@@ -85,6 +85,7 @@ export const english = {
     missing: "The text has not arrived yet",
   },
   onDevice: "○ On this device",
+  onAnotherDevice: "◔ On another device",
   onOneRelay: "◐ On one relay",
   saved: "✓ Saved",
   late: "Concurrent with a revocation",

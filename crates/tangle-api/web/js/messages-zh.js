@@ -76,6 +76,7 @@ export const chinese = {
     missing: "正文尚未送达",
   },
   onDevice: "○ 仅在此设备",
+  onAnotherDevice: "◔ 已到另一台设备",
   onOneRelay: "◐ 已到一个中继",
   saved: "✓ 已保存",
   late: "与撤销同时发生",

@@ -49,7 +49,8 @@ export function renderPost(post, repliedPost, rights, actions) {
 function renderDeliveryState(post) {
   if (post.is_saved === undefined) return null;
   if (post.is_saved) return html("span", { class: "delivery saved" }, messages.saved);
-  return html("span", { class: "delivery" }, post.receipt_count ? messages.onOneRelay : messages.onDevice);
+  const deviceLabel = post.has_peer_copy ? messages.onAnotherDevice : messages.onDevice;
+  return html("span", { class: "delivery" }, post.receipt_count ? messages.onOneRelay : deviceLabel);
 }
 
 /** @type {(id: string, post: Post | undefined, actions: PostActions) => HTMLElement} */

@@ -49,6 +49,7 @@ export interface Post {
   state: "original" | "edited" | "deleted" | "hidden" | "unsupported" | "missing";
   reply_to: string | null;
   concurrent_with_revocation: boolean;
+  has_peer_copy?: boolean;
   receipt_count?: number;
   is_saved?: boolean;
 }

@@ -15,6 +15,7 @@ use crate::{DeviceNode, DeviceOptions, Error, NodeOptions, Result};
 pub(super) const KEY_FILE_NAME: &str = "device.key";
 /// The key that a recovery is about to commit to the store.
 const NEXT_KEY_FILE_NAME: &str = "device.key.next";
+const PORT_FILE_NAME: &str = "listen-port";
 const STORE_DIRECTORY_NAME: &str = "store";
 
 /// Opens and locks the store of an initialized data directory, and reads its key.
@@ -96,6 +97,31 @@ pub(super) fn bind_transport(secret_key: &SecretKey, options: &DeviceOptions) ->
     })?;
     let listen_addresses = transport.get_listen_address().map(list_reachable_addresses).unwrap_or_default();
     Ok((transport, NodeOptions { rng_seed: rand::random(), is_online: options.is_online, listen_addresses }))
+}
+
+/// Like [`bind_transport`], but for port 0 it prefers the port that was picked last, so that tickets outlast a restart.
+pub(super) fn bind_previous_port(
+    data_directory: &Path,
+    secret_key: &SecretKey,
+    options: &DeviceOptions,
+) -> Result<(Transport, NodeOptions)> {
+    let Some(address) = options.listen_address.filter(|address| address.port() == 0) else {
+        return bind_transport(secret_key, options);
+    };
+    let path = data_directory.join(PORT_FILE_NAME);
+    if let Some(port) = std::fs::read_to_string(&path).ok().and_then(|text| text.trim().parse().ok())
+        && let listen_address = Some(SocketAddr::new(address.ip(), port))
+        && let Ok(bound) = bind_transport(secret_key, &DeviceOptions { listen_address, ..options.clone() })
+    {
+        return Ok(bound);
+    }
+    let (transport, node_options) = bind_transport(secret_key, options)?;
+    if let Some(Err(error)) =
+        transport.get_listen_address().map(|address| std::fs::write(&path, format!("{}\n", address.port())))
+    {
+        tracing::warn!(%error, "cannot record the listen port; this device's tickets will not outlast a restart");
+    }
+    Ok((transport, node_options))
 }
 
 /// Returns the addresses at which others reach a listener: its own, or for a wildcard those of the interfaces.

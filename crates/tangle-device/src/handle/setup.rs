@@ -9,8 +9,8 @@ use tangle_net::{Transport, get_time};
 use tangle_store::{MemoryDisk, Store, StoreOptions};
 
 use super::directory::{
-    bind_transport, finish_key_replacement, open_initialized_store, open_uninitialized_store, read_key,
-    start_key_replacement, write_key,
+    bind_previous_port, bind_transport, finish_key_replacement, open_initialized_store, open_uninitialized_store,
+    read_key, start_key_replacement, write_key,
 };
 use super::driver::{Driver, run_blocking};
 use super::{Device, SharedState};
@@ -128,7 +128,7 @@ impl Device {
         let data_directory = data_directory.to_owned();
         let device = run_blocking(move || {
             let (store, secret_key) = open_initialized_store(&data_directory)?;
-            let (transport, node_options) = bind_transport(&secret_key, &options)?;
+            let (transport, node_options) = bind_previous_port(&data_directory, &secret_key, &options)?;
             Self::start(&data_directory, transport, DeviceNode::open(store, secret_key, node_options)?, &options)
         })
         .await?;
@@ -136,7 +136,15 @@ impl Device {
         Ok(device)
     }
 
-    fn start(data_directory: &Path, transport: Transport, node: DeviceNode, options: &DeviceOptions) -> Result<Self> {
+    fn start(
+        data_directory: &Path,
+        transport: Transport,
+        mut node: DeviceNode,
+        options: &DeviceOptions,
+    ) -> Result<Self> {
+        if options.is_discovery_enabled {
+            node.enable_remembered_peers();
+        }
         Ok(Self(Arc::new(SharedState {
             identity: node.get_identity(),
             key: node.get_key(),

@@ -137,7 +137,7 @@ impl DeviceNode {
             access: super::access::Access::load(context.get_store()),
             rename: super::rename::Rename::load(context.get_store()),
             gateway: gateway::Gateway::load(&mut context, options.is_online),
-            peers: peer::Peers::new(&context.secret_key, options.listen_addresses),
+            peers: peer::Peers::load(&context, options.listen_addresses),
             invites: invite::Invites::load(&mut context),
             view: Default::default(),
             context,

@@ -36,6 +36,7 @@ impl DeviceNode {
             current_feed_count: self.feed_list.followed.len().saturating_sub(stale_feed_count),
             received_post_count: self.commits.received_post_count,
             unsaved_count: self.outbox.get_unsaved_count(),
+            peer_copy_count: self.outbox.get_peer_copy_count(),
             access_warnings: self.access.list_warnings(&self.context, &self.feed_list),
             delivery_problem: self.find_delivery_problem(),
             clock_offset_ms: self.context.clock.get_offset_ms(),

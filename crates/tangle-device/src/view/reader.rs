@@ -106,7 +106,8 @@ impl<'a> FeedReader<'a> {
         for change in outcome.winners.into_iter().flatten() {
             let id = self.read_graph(|graph| graph.get_id(change.index))?;
             let states = [rendered.own_state, self.node.get_own_post_state(&self.feed, &id)];
-            rendered.own_state = states.into_iter().flatten().min_by_key(|state| state.receipt_count);
+            rendered.own_state =
+                states.into_iter().flatten().min_by_key(|state| (state.receipt_count, state.has_peer_copy));
         }
         Ok(())
     }

@@ -24,7 +24,7 @@ fn one_relay_gives_one_receipt_which_survives_a_power_loss() {
     assert_eq!(world.get_status(phone).delivery_problem.unwrap().cause, DeliveryProblemCause::TooFewReceipts);
     world.restart_device(phone, false);
     for id in &ids {
-        let expected = OwnPostState { receipt_count: 1, is_saved: false };
+        let expected = OwnPostState { receipt_count: 1, is_saved: false, has_peer_copy: false };
         assert_eq!(world.get_node(phone).get_own_post_state(&feed, id), Some(expected));
     }
     assert_eq!(world.get_status(phone).unsaved_count, 3);

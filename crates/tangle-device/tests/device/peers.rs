@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use tangle_core::{KeyLevel, Role, SecretKey};
-use tangle_device::DeviceNode;
+use tangle_core::{KeyLevel, Role, SecretKey, TangleId};
+use tangle_device::{DeviceNode, OwnPostState};
 use tangle_sync::limits::STALL_TIMEOUT;
 use tangle_sync::{
     ChannelId, ChannelMessage, ConnectionId, ControlMessage, Event, Frame, Io, Node, Open, Time, send_channel_message,
     send_control_message,
 };
-use tangle_virtual::HostId;
+use tangle_virtual::{HostId, Stop};
 
 use crate::support::{TIMEOUT, World, get_address, open_store};
 
@@ -271,4 +271,83 @@ fn a_sync_ends_although_every_round_repeats_a_post_of_a_withheld_feed() {
     world.call(phone, |node, now| node.revoke_keys(now, &[key.public_key()])).unwrap();
     world.sync_directly(original, phone).unwrap();
     assert_eq!(world.get_node(phone).get_feed(feed).unwrap().post_count, 6);
+}
+
+/// Returns `N` offline writers of one feed, all of whose posts are saved.
+fn start_offline_members<const N: usize>(world: &mut World) -> ([HostId; N], TangleId) {
+    let hosts = [(); N].map(|()| world.add_person());
+    let feed = world.create_feed(hosts[0]);
+    hosts[1..].iter().for_each(|&member| world.add_member(hosts[0], feed, member, Role::Writer));
+    world.network.run_for(TIMEOUT);
+    hosts.iter().for_each(|&host| world.set_online(host, false));
+    (hosts, feed)
+}
+
+#[test]
+fn an_author_sees_which_posts_a_member_has_also_after_a_restart() {
+    let mut world = World::start();
+    let (([author, member], feed), outsider) = (start_offline_members(&mut world), world.add_person_with(None).0);
+    world.call(outsider, |node, now| node.follow_feed(now, feed)).unwrap();
+    let mut posts = world.publish(author, feed, 2).unwrap();
+    world.sync_directly(author, outsider).unwrap();
+    assert_eq!(world.get_status(author).peer_copy_count, 0);
+    world.sync_directly(author, member).unwrap();
+    assert_eq!(world.get_status(author).peer_copy_count, 2);
+    posts.extend(world.publish(author, feed, 1).unwrap());
+    world.sync_directly(member, author).unwrap();
+    world.network.run_for(TIMEOUT);
+    posts.extend(world.publish(author, feed, 1).unwrap());
+    world.network.run_for(TIMEOUT);
+    world.restart_device(author, false);
+    for (post, has_peer_copy) in posts.iter().zip([true, true, true, false]) {
+        let expected = OwnPostState { receipt_count: 0, is_saved: false, has_peer_copy };
+        assert_eq!(world.get_node(author).get_own_post_state(&feed, post), Some(expected));
+    }
+    announce_to_each_other(&mut world, &[author, member]);
+    world.network.run_for(TIMEOUT);
+    world.publish(author, feed, 1).unwrap();
+    world.wait_until(author, |node| node.get_status().peer_copy_count == 5);
+}
+
+#[test]
+fn a_courier_brings_back_the_receipts_of_an_author_whom_it_never_meets() {
+    let mut world = World::start();
+    let ([author, neighbor, courier], feed) = start_offline_members(&mut world);
+    announce_to_each_other(&mut world, &[author, neighbor]);
+    let carried = world.publish(author, feed, 3).unwrap();
+    world.wait_for_post_count(neighbor, feed, 3);
+    world.publish(neighbor, feed, 1).unwrap();
+    world.sync_directly(courier, neighbor).unwrap();
+    let later = world.publish(author, feed, 1).unwrap()[0];
+    world.network.run_for(TIMEOUT);
+    world.restart_device(courier, true);
+    world.network.run_for(TIMEOUT);
+    world.restart_device(courier, false);
+    assert_eq!(world.get_status(author).unsaved_count, 4);
+
+    world.sync_directly(courier, neighbor).unwrap();
+    world.network.run_for(TIMEOUT);
+    let mut is_saved = |post| world.get_node(author).get_own_post_state(&feed, post).unwrap().is_saved;
+    assert!(carried.iter().all(&mut is_saved) && !is_saved(&later));
+    assert_eq!(world.get_status(neighbor).unsaved_count, 0);
+    world.restart_device(author, false);
+    assert_eq!(world.get_status(author).unsaved_count, 1);
+}
+
+#[test]
+fn a_neighbor_with_an_uplink_makes_posts_saved_only_while_two_relays_run() {
+    let mut world = World::start();
+    let ([author, neighbor], feed) = start_offline_members(&mut world);
+    world.set_online(neighbor, true);
+    announce_to_each_other(&mut world, &[author, neighbor]);
+    world.network.run_for(TIMEOUT);
+    world.publish(author, feed, 1).unwrap();
+    world.wait_until(author, |node| node.get_unsaved_count() == 0);
+    assert!(!world.get_status(author).is_current);
+
+    world.relays.clone()[1..].iter().for_each(|&relay| drop(world.network.stop_node(relay, Stop::Kill)));
+    let post = world.publish(author, feed, 1).unwrap()[0];
+    world.network.run_for(3 * TIMEOUT);
+    let expected = OwnPostState { receipt_count: 1, is_saved: false, has_peer_copy: true };
+    assert_eq!(world.get_node(author).get_own_post_state(&feed, &post), Some(expected));
 }

@@ -187,6 +187,7 @@ fn format_post(post: &Post, palette: Palette) -> String {
 pub fn format_own_state(post: &Post, palette: Palette) -> Option<String> {
     Some(match (post.is_saved?, post.receipt_count?) {
         (true, _) => palette.paint_success("saved"),
+        (false, 0) if post.has_peer_copy == Some(true) => palette.paint_warning("on another device"),
         (false, 0) => palette.paint_warning("on this device"),
         (false, _) => palette.paint_warning("on one relay"),
     })

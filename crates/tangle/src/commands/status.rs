@@ -69,13 +69,25 @@ fn format_status(status: &Status, palette: Palette) -> Vec<String> {
             palette.paint_warning(format!("{count} not saved yet, counting those that add keys, feeds and members"))
         }
     };
-    vec![
+    let mut lines = vec![
         format!("Identity  {} ({})", escape_line(&status.name), shorten_id(&status.identity)),
         format!("Device    {} ({level})", shorten_id(&status.key)),
         format!("Relays    {relays}"),
         format!("Feeds     {}, {} current", format_count(status.feed_count, "feed"), status.current_feed_count),
         format!("Posts     {posts}"),
-    ]
+    ];
+    if status.local_peer_count > 0 || status.peer_copy_count > 0 {
+        lines.push(format!("Nearby    {}", format_local_peers(status)));
+    }
+    lines
+}
+
+pub fn format_local_peers(status: &Status) -> String {
+    let devices = format_count(status.local_peer_count, "device");
+    match status.peer_copy_count {
+        0 => format!("{devices} connected"),
+        count => format!("{devices} connected; {} also on another device", format_count(count, "unsaved post")),
+    }
 }
 
 pub fn format_delivery_problem(problem: &DeliveryProblem) -> String {

@@ -1,36 +1,45 @@
 //! `tangle sync` and `tangle connect`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::http::Method;
 use tangle_api::types::{NetworkRequest, Status, SyncRequest, SyncResponse};
 
-use super::status::format_delivery_problem;
+use super::status::{format_delivery_problem, format_local_peers};
 use crate::context::Context;
 use crate::error::create_error;
 use crate::input::join_ticket;
 use crate::output::Progress;
 use crate::output::format::{format_bytes, format_count};
-use crate::session::Session;
+use crate::session::{ServerOptions, Session};
 
 const SYNC_EXAMPLES: &str = "\
 Examples:
-  tangle sync                          with the relays
+  tangle sync                          with the relays, or else on the local network
   tangle sync PEER_TICKET              directly, with the ticket from `tangle status` on a device whose daemon runs";
 
 /// Requests to join come from other relays than the feeds do, and an empty mailbox sends no answer to wait for.
 const MAILBOX_DELAY: Duration = Duration::from_secs(1);
+/// A sync on the local network ends after this long without progress. It covers discovery and the probes of 200 devices.
+const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Transferring this much counts as progress. Heartbeats take minutes to reach it.
+const LOCAL_PROGRESS_BYTES: u64 = 64 * 1024;
+/// Ends the sync in a feed whose posts never pause.
+const LOCAL_TIMEOUT: Duration = Duration::from_secs(60);
 pub const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Exchange posts with the relays, or directly with another device
 ///
 /// Runs until every feed is current and every own post is saved. An interrupted transfer resumes where it stopped.
+/// If no relay is reachable, it exchanges posts with the members on the local network.
 #[derive(clap::Args)]
 #[command(after_help = SYNC_EXAMPLES)]
 pub struct SyncArgs {
     /// The other device's peer ticket
     #[arg(value_name = "PEER_TICKET")]
     peer: Vec<String>,
+    #[command(flatten)]
+    server: ServerOptions,
 }
 
 /// Join a relay network, or give the device new addresses of its network
@@ -43,9 +52,9 @@ pub struct ConnectArgs {
 }
 
 pub async fn run_sync(args: SyncArgs, context: &Context) -> anyhow::Result<()> {
-    let session = Session::open(context, None).await?;
+    let session = Session::open(context, Some(&args.server)).await?;
     if args.peer.is_empty() {
-        return session.run(sync_with_relays).await;
+        return session.run(async |session| sync_with_relays(session, !args.server.no_discovery).await).await;
     }
     session.run(async |session| sync_with_peer(session, join_ticket(&args.peer)).await).await
 }
@@ -58,12 +67,12 @@ pub async fn run_connect(args: ConnectArgs, context: &Context) -> anyhow::Result
         if context.is_offline {
             return context.output.print_result(&status, || "The device will use this network.".to_owned());
         }
-        sync_with_relays(session).await
+        sync_with_relays(session, false).await
     };
     Session::open(context, None).await?.run(connect).await
 }
 
-async fn sync_with_relays(session: &Session) -> anyhow::Result<()> {
+async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyhow::Result<()> {
     let is_done = async |status: &Status| anyhow::Ok(status.is_current && session.is_flushed(status).await?);
     let mut status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
     if let Some(device) = session.device.as_ref().filter(|_| status.is_current)
@@ -81,6 +90,16 @@ async fn sync_with_relays(session: &Session) -> anyhow::Result<()> {
         let feeds = format_count(status.feed_count, "feed");
         return session.output.print_result(&status, || format!("{feeds} current; all of your posts are saved."));
     }
+    if is_discovery_enabled && session.device.is_some() && !status.is_connected {
+        status = wait_for_local_peers(session).await?;
+    }
+    if status.local_peer_count > 0 && !status.is_connected {
+        let summary = format!("On the local network: {}.", format_local_peers(&status));
+        if status.network.is_none() {
+            return session.output.print_result(&status, || summary);
+        }
+        session.output.print_note(&summary);
+    }
     if status.network.is_none() {
         let hint = "join one with `tangle connect TICKET`, or sync directly with `tangle sync PEER_TICKET`";
         return Err(create_error("this device has no relay network", hint));
@@ -96,6 +115,29 @@ async fn sync_with_relays(session: &Session) -> anyhow::Result<()> {
     };
     let hint = status.delivery_problem.as_ref().map(format_delivery_problem);
     Err(create_error(cause, hint.unwrap_or_else(|| "run `tangle doctor`".to_owned())))
+}
+
+/// Waits until the exchange with discovered devices pauses, and returns the status.
+async fn wait_for_local_peers(session: &Session) -> anyhow::Result<Status> {
+    let started_at = Instant::now();
+    let (mut progressed_at, mut previous_counts, mut progress) = (started_at, None, Progress::new(session.output));
+    loop {
+        let status = session.get_status().await?;
+        let step_count = (status.bytes_sent + status.bytes_received) / LOCAL_PROGRESS_BYTES;
+        let counts = (status.local_peer_count > 0, status.peer_copy_count, step_count);
+        if previous_counts.replace(counts) != Some(counts) {
+            progressed_at = Instant::now();
+        }
+        if progressed_at.elapsed() > LOCAL_IDLE_TIMEOUT {
+            return Ok(status);
+        }
+        if started_at.elapsed() > LOCAL_TIMEOUT {
+            let cause = format!("the exchange on the local network has not paused within {LOCAL_TIMEOUT:?}");
+            return Err(create_error(cause, "what was transferred is kept; run it again, or run `tangle daemon`"));
+        }
+        progress.update(|| format!("On the local network: {}", format_local_peers(&status)));
+        tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
+    }
 }
 
 async fn sync_with_peer(session: &Session, peer: String) -> anyhow::Result<()> {

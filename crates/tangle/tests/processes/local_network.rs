@@ -2,11 +2,13 @@
 //! real interfaces.
 
 use std::net::{Ipv4Addr, UdpSocket};
+use std::process::Command;
+use std::time::Duration;
 
 use tangle_core::PostId;
 use tangle_harness::{Device, Harness, LanHost, Result, rerun_test_in_namespace};
 
-use crate::support::{CONVERGENCE_TIMEOUT, create_harness};
+use crate::support::{CONVERGENCE_TIMEOUT, assert_contains, create_harness};
 
 fn start_person(harness: &Harness, name: &str, host: &LanHost) -> Result<Device> {
     let mut device = harness.create_device(name);
@@ -67,4 +69,75 @@ fn discovered_devices_stay_live_without_a_relay() -> Result<()> {
     assert_eq!(stranger.api.get_status()?.extra["local_peer_count"], 0);
     let secrets = [&feed, &owner.account.identity, &owner.account.key, &member.account.identity, &member.account.key];
     assert_announcements_lack(&capture_socket, &hosts, &secrets)
+}
+
+/// Changes the bridge port of the host 192.0.2.`number`.
+fn configure_port(number: u8, settings: &str) -> Result<()> {
+    let status =
+        Command::new("ip").args(["link", "set", &format!("port{number}")]).args(settings.split(' ')).status()?;
+    assert!(status.success(), "cannot apply `{settings}` to port {number}");
+    Ok(())
+}
+
+/// Starts the owner of a new feed and a writer on `hosts`.
+fn start_members(harness: &Harness, hosts: &[LanHost; 2]) -> Result<(Device, Device, String)> {
+    let (owner, member) = (start_person(harness, "Wu Lin", &hosts[0])?, start_person(harness, "Zhao Min", &hosts[1])?);
+    let feed = owner.api.create_feed("Garden", false)?;
+    owner.api.add_member(&feed, &member.api, "writer")?;
+    Ok((owner, member, feed))
+}
+
+#[test]
+fn members_that_start_on_separate_segments_sync_when_those_join() -> Result<()> {
+    if rerun_test_in_namespace("local_network::members_that_start_on_separate_segments_sync_when_those_join") {
+        return Ok(());
+    }
+    let (hosts, harness) = ([LanHost::create(2)?, LanHost::create(3)?], create_harness()?);
+    let (mut owner, mut member, feed) = start_members(&harness, &hosts)?;
+    configure_port(3, "nomaster")?;
+    owner.start_discovering()?;
+    member.start_discovering()?;
+    owner.api.publish(&feed, "apart")?;
+    // mDNS queries are sent after 15 and 31 seconds.
+    std::thread::sleep(Duration::from_secs(17));
+    configure_port(3, "master lan0")?;
+    assert_eq!(harness.wait_until_converged(&feed, &[&owner, &member], Duration::from_secs(10))?.len(), 1);
+    Ok(())
+}
+
+#[test]
+fn post_and_sync_without_a_daemon_reach_a_member() -> Result<()> {
+    if rerun_test_in_namespace("local_network::post_and_sync_without_a_daemon_reach_a_member") {
+        return Ok(());
+    }
+    let (hosts, harness) = ([LanHost::create(2)?, LanHost::create(3)?], create_harness()?);
+    let (mut owner, member, feed) = start_members(&harness, &hosts)?;
+    owner.process.kill();
+    assert_contains(&owner.run_command(&["post", "Garden", "no water today"])?.into_stdout()?, "on this device");
+    // The harness replaces the default listen address with loopback.
+    assert_contains(&owner.run_command(&["sync", "--listen", "0.0.0.0:0"])?.into_stdout()?, "1 device connected");
+    assert_eq!(member.api.list_posts(&feed)?[0].text.as_deref(), Some("no water today"));
+    assert_contains(&owner.run_command(&["log", "Garden"])?.into_stdout()?, "on another device");
+    assert_contains(&owner.run_command(&["status"])?.into_stdout()?, "also on another device");
+    Ok(())
+}
+
+#[test]
+fn without_multicast_a_peer_ticket_outlasts_restarts_of_both_devices() -> Result<()> {
+    if rerun_test_in_namespace("local_network::without_multicast_a_peer_ticket_outlasts_restarts_of_both_devices") {
+        return Ok(());
+    }
+    let (hosts, harness) = ([LanHost::create(2)?, LanHost::create(3)?], create_harness()?);
+    (2..=3).try_for_each(|number| configure_port(number, "type bridge_slave mcast_flood off"))?;
+    let (mut owner, mut member, feed) = start_members(&harness, &hosts)?;
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(owner.api.get_status()?.bytes_received, 0, "the bridge passes multicast");
+    member.api.sync_with(&owner.api)?;
+    for post_count in [1, 2] {
+        owner.api.publish(&feed, "live")?;
+        assert_eq!(harness.wait_until_converged(&feed, &[&owner, &member], CONVERGENCE_TIMEOUT)?.len(), post_count);
+        owner.start_discovering()?;
+        member.start_discovering()?;
+    }
+    Ok(())
 }

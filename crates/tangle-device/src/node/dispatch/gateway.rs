@@ -74,7 +74,10 @@ impl DeviceNode {
                 None => {}
                 Some(ControlMessage::Homes(homes)) => self.access.deliveries.handle_homes(homes),
                 Some(ControlMessage::ReceiptsOutdated) => self.audit.restart(),
-                Some(ControlMessage::Receipt(receipt)) => self.handle_receipt(now, &receipt),
+                Some(ControlMessage::Receipt(receipt)) => {
+                    self.handle_receipt(now, &receipt);
+                    self.call_peers(now, io, |peers, scope| peers.handle_gateway_receipt(scope, &receipt));
+                }
                 Some(ControlMessage::MailboxMessage { mailbox, message }) => {
                     self.handle_mailbox_message(now, Route::Gateway, &mailbox, &message)
                 }

@@ -173,10 +173,17 @@ impl DeviceNode {
     }
 
     fn call_peers(&mut self, now: Time, io: &mut dyn Io, call: impl FnOnce(&mut Peers, &mut Scope)) {
-        let Self { context, feed_list, subscriptions, peers, .. } = self;
-        call(peers, &mut Scope { context, feed_list, subscriptions, now, io });
+        let Self { context, feed_list, subscriptions, gateway, outbox, peers, .. } = self;
+        call(peers, &mut Scope { context, feed_list, subscriptions, gateway, outbox, now, io });
         while let Some(event) = self.peers.poll_event() {
             match event {
+                PeerEvent::PostCopied { tangle, post } => {
+                    log_failure("record a peer's copy", self.outbox.handle_peer_copy(&mut self.context, tangle, post));
+                }
+                PeerEvent::CarriedReceipt { tangle, receipt } => {
+                    let result = self.outbox.handle_carried_receipt(&mut self.context, tangle, &receipt);
+                    log_failure("apply a carried receipt", result);
+                }
                 PeerEvent::MailboxMessage { connection, mailbox, message } => {
                     self.handle_mailbox_message(now, Route::Peer(connection), &mailbox, &message);
                 }
@@ -190,7 +197,7 @@ impl DeviceNode {
         invites.flush(context, now, io, &Connectivity { gateway, subscriptions, peers }, feed_list);
         let (addresses, lookups) = (invites.take_addresses(), invites.lookups.take_changes(now));
         if !addresses.is_empty() {
-            addresses.into_iter().for_each(|(address, end_time)| peers.addresses.pin_address(now, address, end_time));
+            addresses.into_iter().for_each(|(address, end_time)| peers.pin_address(now, address, end_time));
             self.call_peers(now, io, Peers::flush);
         }
         lookups.iter().for_each(|&identity| self.update_subscription(identity));
@@ -216,8 +223,9 @@ impl DeviceNode {
             self.context.record_change();
             match event {
                 EngineEvent::Store(event) => {
-                    if let StoreEvent::Committed { tangle, .. } = &event {
-                        self.call_peers(now, io, |peers, scope| peers.handle_commit(scope, tangle));
+                    if let StoreEvent::Committed { tangle, source, .. } = &event {
+                        let is_local = *source == super::LOCAL_SOURCE;
+                        self.call_peers(now, io, |peers, scope| peers.handle_commit(scope, tangle, is_local));
                     }
                     self.handle_store_event(now, event);
                 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tangle_core::TangleId;
 
+use super::peers::PEER_COPIES;
 use super::posts::list_own_posts;
 use super::record::Bounds;
 use super::{Outbox, UnreadTangle, list_kept_receipts, record};
@@ -81,6 +82,9 @@ impl Outbox {
             for id in &receipt.post_ids {
                 self.apply_receipt(context, tangle, id, &receipt, coverage)?;
             }
+        }
+        if let Some(post) = PEER_COPIES.get(context.get_store(), &tangle.0) {
+            self.add_peer_copies(context, tangle, post)?;
         }
         Ok(())
     }

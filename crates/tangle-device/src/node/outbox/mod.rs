@@ -6,6 +6,7 @@
 //! An own post counts as saved only if it is committed, the outbox lacks it, and its tangle is not unread.
 
 mod loading;
+mod peers;
 mod posts;
 mod record;
 
@@ -104,7 +105,9 @@ impl Outbox {
             None if self.unread_tangles.contains_key(tangle) || is_held() => 0,
             None => 2,
         };
-        OwnPostState { receipt_count, is_saved: receipt_count == 2 }
+        let has_peer_copy =
+            self.locations.get(post).is_some_and(|(tangle, index)| self.tangles[tangle].peer_copies.contains(index));
+        OwnPostState { receipt_count, is_saved: receipt_count == 2, has_peer_copy }
     }
 
     /// Returns the log index from which a relay probably lacks the entries below `committed_count`.
@@ -155,6 +158,7 @@ impl Outbox {
     /// Forgets a tangle without unsaved posts that the store has dropped.
     pub fn handle_deletion(&mut self, context: &mut Context, tangle: TangleId) {
         BOUNDS.delete(context.get_store_mut(), &tangle.0);
+        peers::PEER_COPIES.delete(context.get_store_mut(), &tangle.0);
         self.bounds.remove(&tangle);
     }
 
@@ -254,9 +258,21 @@ impl Outbox {
         receipt: &Receipt,
         coverage: Coverage,
     ) -> Result<bool> {
-        let Some(&(_, index)) = self.locations.get(id).filter(|location| location.0 == tangle) else {
-            return Ok(false);
-        };
+        match self.locations.get(id).filter(|location| location.0 == tangle) {
+            Some(&location) => self.apply_receipt_at(context, location, id, receipt, coverage),
+            None => Ok(false),
+        }
+    }
+
+    /// Like [`Self::apply_receipt`], for any post `id` at the log index `index` of a tangle with unsaved posts.
+    fn apply_receipt_at(
+        &mut self,
+        context: &mut Context,
+        (tangle, index): (TangleId, u32),
+        id: &PostId,
+        receipt: &Receipt,
+        coverage: Coverage,
+    ) -> Result<bool> {
         let outbox = self.tangles.get_mut(&tangle).expect("every location has its outbox");
         let confirmed = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
             let is_at_index = index < graph.len() && graph.get_id(index) == *id;
@@ -340,7 +356,7 @@ impl DeviceNode {
                 graph.get_index(post).is_some_and(|index| !ranges.iter().any(|range| range.contains(&index)))
             });
             if is_outside_bounds.unwrap_or(false) {
-                return Some(OwnPostState { receipt_count: 2, is_saved: true });
+                return Some(OwnPostState { receipt_count: 2, is_saved: true, has_peer_copy: false });
             }
         }
         is_own.then(|| outbox.get_post_state(tangle, post))

@@ -1,6 +1,6 @@
 //! The unsaved posts of one tangle, and the effect of a receipt on them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use tangle_core::{Graph, PostId, PublicKey};
@@ -23,6 +23,8 @@ pub(super) struct UnsavedPost {
 pub(super) struct TangleOutbox {
     /// By log index.
     pub posts: BTreeMap<u32, UnsavedPost>,
+    /// The indexes of those `posts` that a direct peer has reported as committed.
+    pub peer_copies: BTreeSet<u32>,
     /// The own posts that are outside the log, because damage has taken an ancestor, with their timestamps if known.
     pub held_posts: BTreeMap<PostId, Option<u64>>,
     /// Asked for again until it is saved, so that a long upload under constant publishing still yields receipts.
@@ -91,7 +93,17 @@ impl TangleOutbox {
     /// Lists the posts that a receipt of `relay` for entry `index` newly confirms.
     pub fn list_confirmed_indexes(&self, graph: &Graph, index: u32, relay: PublicKey) -> Vec<u32> {
         // Stopping at a post that this relay has confirmed keeps the walk short. A fork that it misses is asked for.
-        let unconfirmed = self.posts.range(..=index).rev().take_while(|(_, post)| post.relay != Some(relay));
+        self.list_covered_indexes(graph, index, |_, post| post.relay != Some(relay))
+    }
+
+    /// Lists entry `index` and its ancestors among the posts, newest first, up to the first post that fails `is_open`.
+    pub fn list_covered_indexes(
+        &self,
+        graph: &Graph,
+        index: u32,
+        is_open: impl Fn(u32, &UnsavedPost) -> bool,
+    ) -> Vec<u32> {
+        let unconfirmed = self.posts.range(..=index).rev().take_while(|(index, post)| is_open(**index, post));
         // Each post is usually the parent of the next, which is the cheapest case of the test.
         let mut confirmed: Vec<u32> = Vec::new();
         for (&post, _) in unconfirmed {
@@ -106,6 +118,7 @@ impl TangleOutbox {
     /// Adds a receipt of another relay than before. Returns the post's ID if it is saved now.
     pub fn add_receipt(&mut self, index: u32, relay: PublicKey) -> Option<PostId> {
         self.posts.get_mut(&index)?.relay.replace(relay)?;
+        self.peer_copies.remove(&index);
         self.posts.remove(&index).map(|post| post.id)
     }
 }

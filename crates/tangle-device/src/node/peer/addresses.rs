@@ -15,6 +15,8 @@ use crate::limits::MAX_DISCOVERED_ADDRESSES;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A failed probe is repeated at doubling intervals up to this one, or after the next announcement.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(64);
+/// Each failed attempt at a pinned address adds [`RETRY_INTERVAL`] to its delay, up to this much.
+const MAX_PIN_BACKOFF: Duration = Duration::from_secs(4);
 /// Probes are spread over this time for each known address, so that a newcomer gets about 100 a second.
 const PROBE_SPACING: Duration = Duration::from_millis(10);
 /// An address is forgotten this long after its last announcement or connection.
@@ -45,7 +47,9 @@ impl Entry {
     fn get_dial_time(&self, now: Time) -> Option<Duration> {
         match self.probe {
             _ if self.connection.is_some() => None,
-            _ if self.pin_end_time > now.monotonic => Some(self.retry_time),
+            _ if self.pin_end_time > now.monotonic => {
+                Some(self.retry_time + (RETRY_INTERVAL * self.attempt_count.saturating_sub(1)).min(MAX_PIN_BACKOFF))
+            }
             Probe::Due(time) => Some(time.max(self.retry_time)),
             Probe::Unscheduled | Probe::Complete => None,
         }
@@ -87,8 +91,8 @@ impl AddressBook {
         }
     }
 
-    /// Keeps a connection to `address` until `end_time`, with a channel for every common tangle.
-    pub fn pin_address(&mut self, now: Time, address: String, end_time: Duration) {
+    /// Dials `address` whenever its device is disconnected, until `end_time`.
+    pub(super) fn pin_address(&mut self, now: Time, address: String, end_time: Duration) {
         let Some(entry) = self.get_or_insert(now, address) else { return };
         entry.pin_end_time = entry.pin_end_time.max(end_time);
         self.next_check_time = Some(now.monotonic);
@@ -97,7 +101,7 @@ impl AddressBook {
     fn get_or_insert(&mut self, now: Time, address: String) -> Option<&mut Entry> {
         if self.entries.len() >= MAX_DISCOVERED_ADDRESSES && !self.entries.contains_key(&address) {
             let unconnected = self.entries.iter().filter(|(_, entry)| entry.connection.is_none());
-            let (oldest, _) = unconnected.min_by_key(|(_, entry)| entry.expiry_time)?;
+            let (oldest, _) = unconnected.min_by_key(|(_, entry)| entry.expiry_time.max(entry.pin_end_time))?;
             self.entries.remove(&oldest.clone());
         }
         let entry = self.entries.entry(address).or_default();
@@ -150,7 +154,7 @@ impl AddressBook {
         }
         self.entries.retain(|_, entry| {
             entry.connection.is_some()
-                || entry.expiry_time > now.monotonic
+                || entry.expiry_time.max(entry.pin_end_time) > now.monotonic
                 || entry.key.as_ref().is_some_and(&is_connected)
         });
         let max_probe_delay = PROBE_SPACING * self.entries.len().saturating_sub(1) as u32;

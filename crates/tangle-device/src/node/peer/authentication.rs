@@ -3,7 +3,7 @@
 //! A stored log makes a revocation that was seen once apply for good. Identities cost nothing, so a new log is stored
 //! only for a member of a common feed, or in a sync that this device started. Any other key reads only what is public.
 
-use tangle_core::{IdentityId, KeyProof, PublicKey, TangleId};
+use tangle_core::{IdentityId, KeyProof, PublicKey, ReadAccess, TangleId};
 use tangle_store::Store;
 use tangle_sync::{ConnectionId, Hello, Reader, Refusal, RefusalCode, decode_key_proof};
 
@@ -74,8 +74,12 @@ impl Peers {
         scope.feed_list.list_tangles(scope.context).into_iter().chain(other_person.map(|peer| peer.identity)).collect()
     }
 
-    /// Applies a commit to `tangle`, a feed or a peer's identity log, to the peers' rights.
-    pub fn handle_commit(&mut self, scope: &mut Scope, tangle: &TangleId) {
+    /// Applies a commit to `tangle`, a feed or a peer's identity log, to the peers' rights and reports. `is_local` says
+    /// that this device signed the posts.
+    pub fn handle_commit(&mut self, scope: &mut Scope, tangle: &TangleId, is_local: bool) {
+        if self.connections.is_empty() {
+            return;
+        }
         let mut refusals = Vec::new();
         for (&connection, peer) in &mut self.connections {
             let Some(state) = peer.authentication.as_mut().filter(|state| state.identity == *tangle) else { continue };
@@ -97,7 +101,15 @@ impl Peers {
                 self.overlay.schedule_update(scope.now.monotonic);
             }
         }
+        self.report_commit(scope, tangle, is_local);
     }
+}
+
+/// Tells whether `reader` may read all of `tangle`.
+pub(super) fn is_reader(store: &mut Store, reader: &Reader, tangle: &TangleId) -> bool {
+    let Reader::Key(principal) = reader else { return false };
+    let access = store.read_graph(tangle, |graph| graph.get_read_access(principal));
+    log_failure("read a peer's access", access.map_err(Into::into)) == Some(ReadAccess::Full)
 }
 
 fn find_reader(

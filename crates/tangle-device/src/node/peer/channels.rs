@@ -47,6 +47,7 @@ impl Peers {
                 {
                     live.add_channel(tangle, channel);
                 }
+                self.send_first_reports(scope, channel, &tangle);
                 self.check_membership(scope, channel.connection, &tangle);
             }
             None => send_channel_message(scope.io, channel, &ChannelMessage::Close(CloseReason::NotFollowed)),
@@ -82,7 +83,9 @@ impl Peers {
                 always_sends_synced: true,
                 readiness: find_readiness(scope, tangle),
             };
-            (tangle, scope.context.engine.open_channel(scope.io, connection, options))
+            let channel = scope.context.engine.open_channel(scope.io, connection, options);
+            self.send_first_reports(scope, channel, &tangle);
+            (tangle, channel)
         };
         tangles.into_iter().map(open_channel).collect()
     }

@@ -60,13 +60,14 @@ impl DirectSyncs {
 
     /// If `connection` is an attempt, abandons the others of its sync and returns the sync.
     pub fn handle_connected(&mut self, io: &mut dyn Io, connection: ConnectionId) -> Option<DirectSync> {
-        let (id, token, _) = self.attempts.remove(&connection)?;
+        let (id, token, address) = self.attempts.remove(&connection)?;
         for (other, _) in self.attempts.extract_if(.., |_, attempt| attempt.0 == id) {
             io.close(other);
         }
         Some(DirectSync {
             id,
             token,
+            address,
             offered: BTreeSet::new(),
             channels: BTreeMap::new(),
             unsynced: BTreeSet::new(),
@@ -98,6 +99,7 @@ impl DirectSyncs {
 pub(super) struct DirectSync {
     pub id: SyncId,
     pub token: Token,
+    address: String,
     offered: BTreeSet<TangleId>,
     channels: BTreeMap<TangleId, ChannelId>,
     /// The open channels without the peer's `Synced`.
@@ -167,7 +169,10 @@ impl Peers {
     /// Starts the next round if the present one is complete, or ends the sync.
     pub(super) fn advance_direct_sync(&mut self, scope: &mut Scope, connection: ConnectionId) {
         let Some(Peer {
-            mode: Mode::DirectOpener(sync), authentication: Some(Authentication { identity, .. }), ..
+            key,
+            mode: Mode::DirectOpener(sync),
+            authentication: Some(Authentication { identity, .. }),
+            ..
         }) = self.connections.get(&connection)
         else {
             return;
@@ -202,6 +207,7 @@ impl Peers {
                 round_trips: statistics.round_trips.max(1) + sync.round_count.saturating_sub(1),
             };
             self.syncs.finish(sync.id, Ok(report));
+            self.remember_peer(scope, *key, sync.address.clone());
             return self.close(scope, connection, "the sync is complete");
         }
         for channel in tangles.iter().filter_map(|tangle| sync.channels.get(tangle)) {

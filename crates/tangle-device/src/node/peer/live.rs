@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
-use tangle_core::{ReadAccess, TangleId};
+use tangle_core::TangleId;
 use tangle_store::Store;
 use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, EngineEvent, Reader, Salt, SyncStatus, Time};
 
+use super::authentication::is_reader;
 use super::selection::ChannelState;
 use super::{HANDSHAKE_TIMEOUT, Mode, PeerMessage, Peers, Scope, send_peer_message};
-use crate::error::log_failure;
 use crate::node::take_due_timer;
 
 pub(super) type Tag = [u8; 8];
@@ -108,10 +108,7 @@ impl LivePeer {
         };
         let mut has_changed = false;
         for (tangle, channel) in channels {
-            let is_reader = matches!(reader, Reader::Key(principal) if {
-                let access = store.read_graph(tangle, |graph| graph.get_read_access(principal));
-                log_failure("read a peer's access", access.map_err(Into::into)) == Some(ReadAccess::Full)
-            });
+            let is_reader = is_reader(store, reader, tangle);
             has_changed |= std::mem::replace(&mut channel.is_peer_reader, is_reader) != is_reader;
         }
         has_changed

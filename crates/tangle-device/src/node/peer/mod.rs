@@ -8,18 +8,21 @@
 mod addresses;
 mod authentication;
 mod channels;
+mod courier;
 mod direct;
 mod live;
 mod overlay;
+mod remembered;
+mod reports;
 mod selection;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{PublicKey, SecretKey, TangleId};
+use tangle_core::{PostId, PublicKey, Receipt, TangleId};
 use tangle_sync::{
-    ChannelMessage, ConnectionId, ConnectionInfo, ControlMessage, Frame, FrameError, Io, MailboxId, Refusal,
+    ChannelId, ChannelMessage, ConnectionId, ConnectionInfo, ControlMessage, Frame, FrameError, Io, MailboxId, Refusal,
     RefusalCode, Salt, Time, Violation, admit_all, send_control_message,
 };
 
@@ -27,6 +30,8 @@ pub(super) use self::direct::PeerTicket;
 pub use self::direct::SyncId;
 use super::Context;
 use super::feed_list::FeedList;
+use super::gateway::Gateway;
+use super::outbox::Outbox;
 use super::subscriptions::Subscriptions;
 use super::values::encode_record;
 use crate::error::PeerError;
@@ -46,6 +51,8 @@ enum PeerMessage {
     Tags(Vec<live::Tag>),
     /// Those of the sender's tags for which it needs a channel. Sent again when they change.
     Selection(Vec<live::Tag>),
+    /// Concerns the tangle of an open channel.
+    Report { channel_number: u64, report: reports::Report },
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -56,13 +63,29 @@ pub(super) struct Scope<'a> {
     pub context: &'a mut Context,
     pub feed_list: &'a FeedList,
     pub subscriptions: &'a Subscriptions,
+    pub gateway: &'a Gateway,
+    pub outbox: &'a Outbox,
     pub now: Time,
     pub io: &'a mut dyn Io,
 }
 
 /// What the other components must know of direct connections.
 pub(super) enum PeerEvent {
-    MailboxMessage { connection: ConnectionId, mailbox: MailboxId, message: bytes::Bytes },
+    MailboxMessage {
+        connection: ConnectionId,
+        mailbox: MailboxId,
+        message: bytes::Bytes,
+    },
+    /// A reader of `tangle` says that it has committed `post`.
+    PostCopied {
+        tangle: TangleId,
+        post: PostId,
+    },
+    /// A verified receipt of a relay of the roster, for committed posts of `tangle` and their causal pasts.
+    CarriedReceipt {
+        tangle: TangleId,
+        receipt: Receipt,
+    },
 }
 
 pub(super) struct Peers {
@@ -70,6 +93,8 @@ pub(super) struct Peers {
     connections: BTreeMap<ConnectionId, Peer>,
     pub addresses: addresses::AddressBook,
     overlay: overlay::Overlay,
+    courier: courier::Courier,
+    remembered: remembered::RememberedPeers,
     syncs: direct::DirectSyncs,
     token: Token,
     pub listen_addresses: Vec<String>,
@@ -85,6 +110,7 @@ struct Peer {
     /// The peer's identity, and what it may read, once its `Hello` has been checked.
     authentication: Option<authentication::Authentication>,
     handshake_deadline: Option<Duration>,
+    pending_reports: BTreeMap<TangleId, reports::PendingReports>,
     /// The followed tangles by blinded name, with the feed list's generation that they were computed for.
     blinded_names: Option<(u64, BTreeMap<TangleId, TangleId>)>,
 }
@@ -113,13 +139,15 @@ impl Peer {
 }
 
 impl Peers {
-    pub fn new(secret_key: &SecretKey, listen_addresses: Vec<String>) -> Self {
-        let hash = blake3::derive_key("tangle v1 peer ticket token", &secret_key.to_bytes());
+    pub fn load(context: &Context, listen_addresses: Vec<String>) -> Self {
+        let hash = blake3::derive_key("tangle v1 peer ticket token", &context.secret_key.to_bytes());
         Self {
             events: VecDeque::new(),
             connections: BTreeMap::new(),
             addresses: Default::default(),
             overlay: Default::default(),
+            courier: courier::Courier::load(context.get_store()),
+            remembered: Default::default(),
             syncs: Default::default(),
             token: std::array::from_fn(|index| hash[index]),
             listen_addresses,
@@ -135,7 +163,14 @@ impl Peers {
             Mode::Live(live) => [peer.handshake_deadline, live.refresh_time, live.idle_deadline],
             _ => [peer.handshake_deadline, None, None],
         });
-        timeouts.chain([self.addresses.get_next_timeout(), self.overlay.get_next_timeout()]).flatten().min()
+        timeouts
+            .chain([
+                self.addresses.get_next_timeout(),
+                self.overlay.get_next_timeout(),
+                self.courier.get_next_timeout(),
+            ])
+            .flatten()
+            .min()
     }
 
     /// Lists the connections to authenticated live peers.
@@ -165,6 +200,7 @@ impl Peers {
             is_admitted: false,
             authentication: None,
             handshake_deadline: Some(scope.now.monotonic + HANDSHAKE_TIMEOUT),
+            pending_reports: BTreeMap::new(),
             blinded_names: None,
         };
         self.connections.insert(connection, peer);
@@ -234,6 +270,8 @@ impl Peers {
                 Mode::Undecided | Mode::DirectAcceptor => {}
             }
         }
+        self.courier.flush(scope);
+        self.pin_remembered_peers(scope);
         self.flush_overlay(scope);
         let is_live = |key: &PublicKey| {
             *key == scope.context.key
@@ -292,6 +330,10 @@ impl Peers {
                 }
                 (Ok(PeerMessage::Selection(tags)), Mode::Live(live)) if peer.authentication.is_some() => {
                     live.set_remote_selection(scope.now, tags)
+                }
+                (Ok(PeerMessage::Report { channel_number: number, report }), _) => {
+                    let channel = ChannelId { connection, is_opener: peer.is_outbound, number };
+                    self.handle_report(scope, channel, report);
                 }
                 (Ok(PeerMessage::Unknown), _) => {}
                 (Ok(_), _) => return refuse_violation(Violation::UnexpectedMessage),

@@ -64,6 +64,12 @@ impl Overlay {
 }
 
 impl Peers {
+    /// Keeps a connection to `address` until `end_time`, and selects every common tangle on it.
+    pub fn pin_address(&mut self, now: Time, address: String, end_time: Duration) {
+        self.addresses.pin_address(now, address, end_time);
+        self.overlay.schedule_update(now.monotonic);
+    }
+
     pub(super) fn flush_overlay(&mut self, scope: &mut Scope) {
         let generation = scope.feed_list.generation;
         if std::mem::replace(&mut self.overlay.probed_generation, generation) != generation {
@@ -87,8 +93,7 @@ impl Peers {
         let options =
             options.filter(|(key, option)| option.attempt_count <= 1 && self.overlay.neighbors.contains_key(key));
         if let Some((_, option)) = options.choose(&mut scope.context.rng) {
-            self.addresses.pin_address(scope.now, option.address, scope.now.monotonic + ANTI_ENTROPY_PIN_DURATION);
-            self.overlay.schedule_update(scope.now.monotonic);
+            self.pin_address(scope.now, option.address, scope.now.monotonic + ANTI_ENTROPY_PIN_DURATION);
         }
     }
 

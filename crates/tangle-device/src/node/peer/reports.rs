@@ -1,0 +1,169 @@
+//! What two readers of a tangle tell each other about the copies of its posts.
+//!
+//! An author learns that the peer has its posts, which is only the peer's claim. Receipts spread from peer to peer, and
+//! each verifies them.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{Coverage, PostId, Receipt, TangleId};
+use tangle_sync::{ChannelId, ConnectionId};
+
+use super::authentication::is_reader;
+use super::courier::{keep_carried_receipt, list_carried_receipts};
+use super::{PeerEvent, PeerMessage, Peers, Scope, send_peer_message};
+use crate::error::log_failure;
+use crate::limits::{MAX_CARRIED_RECEIPT_IDS, MAX_CARRIED_RECEIPTS};
+
+/// A peer's reports on one tangle that wait for the commit of the posts that they name. The oldest makes room.
+pub(super) type PendingReports = VecDeque<(ChannelId, Report)>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Report {
+    /// The sender's newest unsaved post. `needs_receipts` says that the sender has no relay.
+    Unsaved { post: PostId, needs_receipts: bool },
+    /// The answer to `Unsaved`, once the sender has committed the post.
+    Committed(PostId),
+    /// A relay's receipt that names only posts of the tangle.
+    Receipt(Receipt),
+}
+
+impl Report {
+    fn get_post_ids(&self) -> &[PostId] {
+        match self {
+            Self::Unsaved { post, .. } | Self::Committed(post) => std::slice::from_ref(post),
+            Self::Receipt(receipt) => &receipt.post_ids,
+        }
+    }
+}
+
+impl Peers {
+    /// Sends what the peer of a new channel should know.
+    pub(super) fn send_first_reports(&self, scope: &mut Scope, channel: ChannelId, tangle: &TangleId) {
+        let receipts = list_carried_receipts(scope.context.get_store(), tangle).map(Report::Receipt);
+        for report in receipts.chain(create_unsaved_report(scope, tangle)) {
+            self.send_report(scope, channel, tangle, report);
+        }
+    }
+
+    fn send_report(&self, scope: &mut Scope, channel: ChannelId, tangle: &TangleId, report: Report) {
+        if self.is_peer_reader(scope, channel.connection, tangle) {
+            send_peer_message(
+                scope.io,
+                channel.connection,
+                &PeerMessage::Report { channel_number: channel.number, report },
+            );
+        }
+    }
+
+    fn is_peer_reader(&self, scope: &mut Scope, connection: ConnectionId, tangle: &TangleId) -> bool {
+        let authentication = self.connections.get(&connection).and_then(|peer| peer.authentication.as_ref());
+        authentication.is_some_and(|peer| is_reader(scope.context.get_store_mut(), &peer.reader, tangle))
+    }
+
+    pub(super) fn handle_report(&mut self, scope: &mut Scope, channel: ChannelId, report: Report) {
+        if report.get_post_ids().len() <= MAX_CARRIED_RECEIPT_IDS
+            && let Some(tangle) = scope.context.engine.get_tangle(channel)
+            && let Some(peer) = self.connections.get_mut(&channel.connection)
+        {
+            let reports = peer.pending_reports.entry(tangle).or_default();
+            if matches!(report, Report::Unsaved { .. }) {
+                reports.retain(|(_, other)| !matches!(other, Report::Unsaved { .. }));
+            }
+            if reports.len() > MAX_CARRIED_RECEIPTS {
+                reports.pop_front();
+            }
+            reports.push_back((channel, report));
+            self.apply_pending_reports(scope, channel.connection, tangle);
+        }
+    }
+
+    /// Takes a commit to `tangle`, of posts that this device signed if `is_local`.
+    pub(super) fn report_commit(&mut self, scope: &mut Scope, tangle: &TangleId, is_local: bool) {
+        let mut channels = scope.context.engine.list_channels(tangle);
+        channels.retain(|channel| self.connections.contains_key(&channel.connection));
+        // The authors may be several hops away.
+        if !is_local && !channels.is_empty() && scope.gateway.network.is_some() && !scope.gateway.is_connected() {
+            self.courier.add_tangle(scope.context.get_store_mut(), *tangle);
+        }
+        for channel in channels {
+            self.apply_pending_reports(scope, channel.connection, *tangle);
+            if is_local && let Some(report) = create_unsaved_report(scope, tangle) {
+                self.send_report(scope, channel, tangle, report);
+            }
+        }
+    }
+
+    fn apply_pending_reports(&mut self, scope: &mut Scope, connection: ConnectionId, tangle: TangleId) {
+        let peer = self.connections.get_mut(&connection);
+        let Some(mut reports) = peer.and_then(|peer| peer.pending_reports.remove(&tangle)) else { return };
+        reports.retain(|(channel, report)| {
+            let index = find_newest_index(scope, &tangle, report.get_post_ids());
+            if index.is_some() && self.is_peer_reader(scope, connection, &tangle) {
+                self.apply_report(scope, *channel, tangle, report);
+            }
+            index.is_none()
+        });
+        if let Some(peer) = self.connections.get_mut(&connection).filter(|_| !reports.is_empty()) {
+            peer.pending_reports.insert(tangle, reports);
+        }
+    }
+
+    fn apply_report(&mut self, scope: &mut Scope, channel: ChannelId, tangle: TangleId, report: &Report) {
+        match *report {
+            Report::Unsaved { post, needs_receipts } => {
+                self.send_report(scope, channel, &tangle, Report::Committed(post));
+                if needs_receipts {
+                    self.courier.add_tangle(scope.context.get_store_mut(), tangle);
+                }
+            }
+            Report::Committed(post) => self.events.push_back(PeerEvent::PostCopied { tangle, post }),
+            Report::Receipt(ref receipt) => _ = self.forward_receipt(scope, tangle, receipt, Some(channel)),
+        }
+    }
+
+    /// Takes any receipt from the gateway.
+    pub fn handle_gateway_receipt(&mut self, scope: &mut Scope, receipt: &Receipt) {
+        if let Some(tangle) = self.courier.find_requested_tangle(receipt)
+            && self.forward_receipt(scope, tangle, receipt, None)
+        {
+            self.courier.record_answer(scope.context.get_store_mut(), receipt.relay_key);
+        }
+    }
+
+    /// Passes a valid `receipt` to the outbox and, if it is new, to the peers other than `source`. Returns whether it is valid.
+    fn forward_receipt(
+        &mut self,
+        scope: &mut Scope,
+        tangle: TangleId,
+        receipt: &Receipt,
+        source: Option<ChannelId>,
+    ) -> bool {
+        if !scope.gateway.is_in_roster(&receipt.relay_key) || receipt.verify_coverage() != Some(Coverage::CausalPast) {
+            return false;
+        }
+        let Some(index) = find_newest_index(scope, &tangle, &receipt.post_ids) else { return false };
+        self.events.push_back(PeerEvent::CarriedReceipt { tangle, receipt: receipt.clone() });
+        if keep_carried_receipt(scope.context.get_store_mut(), &tangle, index, receipt) {
+            for channel in
+                scope.context.engine.list_channels(&tangle).into_iter().filter(|other| Some(*other) != source)
+            {
+                self.send_report(scope, channel, &tangle, Report::Receipt(receipt.clone()));
+            }
+        }
+        true
+    }
+}
+
+fn create_unsaved_report(scope: &Scope, tangle: &TangleId) -> Option<Report> {
+    let post = scope.outbox.find_newest_post(tangle, scope.context.get_store().get_durable_count(tangle))?;
+    Some(Report::Unsaved { post, needs_receipts: scope.gateway.network.is_some() && !scope.gateway.is_connected() })
+}
+
+/// Returns the highest log index of `posts`, if all of them are committed in `tangle`.
+fn find_newest_index(scope: &mut Scope, tangle: &TangleId, posts: &[PostId]) -> Option<u32> {
+    let result = scope.context.get_store_mut().read_graph(tangle, |graph| {
+        posts.iter().map(|post| graph.get_index(post)).collect::<Option<Vec<_>>>()?.into_iter().max()
+    });
+    log_failure("look up a peer's report", result.map_err(Into::into)).flatten()
+}
