@@ -224,7 +224,7 @@ pub fn check_graphs(history: &History, shown: &ShownPosts, report: &mut Report) 
         }
         for (device, posts) in shown {
             for (&id, first) in posts {
-                // A post that was lost with a wiped device before any export cannot be reference.
+                // A post that was lost with a wiped device before any export cannot be checked.
                 let is_exported_later = exports.get(device).is_some_and(|(export, _)| export.start_us > first.end_us);
                 if !reference.posts.contains_key(id) && !is_exported_later {
                     unchecked_ids.insert(id);

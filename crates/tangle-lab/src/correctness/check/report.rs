@@ -1,4 +1,4 @@
-//! What the checks found, and how much each of them reference.
+//! What the checks found, and how much each of them examined.
 
 use std::collections::{BTreeMap, HashSet};
 

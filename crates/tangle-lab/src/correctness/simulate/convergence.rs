@@ -31,6 +31,7 @@ impl World {
         }
         self.check_graphs(&hosts)?;
         self.check_rollback_reports()?;
+        self.machines.iter_mut().for_each(|machine| machine.has_failing_calls = false);
         self.record_settled_posts(&fleet_posts);
         if !self.list_dishonest_relays().is_empty() {
             self.exposed_posts.extend(self.ledger.model.iterate_valid_posts().map(|post| post.id()));
@@ -58,7 +59,7 @@ impl World {
         for &host in hosts.iter().filter(|host| self.machines[host.0].is_damaged) {
             for (tangle, _) in self.ledger.list_logs(host) {
                 match self.machines[host.0].get_store(&mut self.network).read_graph(tangle, |_| ()) {
-                    Err(StoreError::Damaged { .. } | StoreError::Io(_)) => {
+                    Err(StoreError::Damaged { .. } | StoreError::DamagedGraph { .. } | StoreError::Io(_)) => {
                         self.network.request_flush(host);
                         needs_repair = true;
                     }

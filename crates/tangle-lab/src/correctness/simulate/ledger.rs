@@ -246,7 +246,11 @@ fn read_log(
     let mut read_posts = || store.read_posts(tangle, first_index as u32..u32::MAX, usize::MAX);
     // An injected I/O failure affects one call.
     match read_posts().or_else(|_| read_posts()) {
-        Err(StoreError::Damaged { .. } | StoreError::Io(_)) if retention == Retention::Damaged => Ok(None),
+        Err(StoreError::Damaged { .. } | StoreError::DamagedGraph { .. } | StoreError::Io(_))
+            if retention == Retention::Damaged =>
+        {
+            Ok(None)
+        }
         result => Ok(Some(result?)),
     }
 }

@@ -127,17 +127,18 @@ impl World {
         if expected_verdicts.is_empty() || store.get_statistics().pending_bytes > 0 {
             return Ok(());
         }
-        let is_deleted =
-            |feed: &TangleId| self.ledger.left_feeds.contains(&(identity, *feed)) && !store.contains_tangle(feed);
-        expected_verdicts.retain(|expected| !is_deleted(&expected.tangle));
+        // Held posts are deleted with their feed.
+        expected_verdicts.retain(|expected| !self.ledger.left_feeds.contains(&(identity, expected.tangle)));
         for expected in expected_verdicts.iter_mut() {
             let Ok(verdict) = store.read_uncommitted_graph(&expected.tangle, |graph| graph.get_verdict(&expected.id))
             else {
                 continue;
             };
+            // A store that cannot read a post's ancestors refuses it, and holds its descendants.
+            let may_be_refused = *has_failing_calls && !expected.is_durable;
+            expected.may_be_held |= may_be_refused;
             let is_correct = match verdict {
-                // A store that cannot read the post's ancestors refuses the submission.
-                None => *has_failing_calls && !expected.is_durable,
+                None => may_be_refused,
                 Some(Verdict::Held) => expected.may_be_held,
                 Some(Verdict::Valid) => expected.is_valid,
                 Some(Verdict::Rejected(_)) => !expected.is_valid,

@@ -30,7 +30,7 @@ pub const WORKLOAD: Workload = Workload {
 
 #[derive(Default)]
 pub struct State {
-    victim: Option<usize>,
+    pub victim: Option<usize>,
 }
 
 /// The thief uploads for some seconds, and then destroys the device.
