@@ -191,7 +191,7 @@ fn refused_posts_are_saved_soon_after_their_author_is_granted_again() {
 }
 
 #[test]
-fn a_member_who_is_removed_a_second_time_gets_a_new_drain_window() {
+fn a_member_who_is_removed_a_second_time_gets_a_new_grace_period() {
     let mut world = World::start();
     let (admin, member) = (world.add_person(), world.add_person());
     let (feed, identity) = (world.create_feed(admin), world.get_node(member).get_identity());

@@ -1,4 +1,4 @@
-//! The cost of judging histories that are built to be expensive.
+//! The cost of authorizing histories that are built to be expensive.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! The CPU time of verifying and of judging posts, on one thread.
+//! The CPU time of verifying and of authorizing posts, on one thread.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ pub fn measure_signatures(posts: &[VerifiedPost]) -> anyhow::Result<Duration> {
     measure_verification(&posts.iter().cloned().map(Post::from).collect::<Vec<_>>(), BATCH_SIZE)
 }
 
-/// Times all of `Graph::insert` on a copy of `graph`: deduplicating, holding, judging and indexing.
+/// Times all of `Graph::insert` on a copy of `graph`: deduplicating, holding, authorizing and indexing.
 pub fn measure_authorization(graph: &Graph, posts: &[VerifiedPost]) -> anyhow::Result<Duration> {
     let mut graph = graph.clone();
     let batches: Vec<Vec<VerifiedPost>> = posts.chunks(BATCH_SIZE).map(<[_]>::to_vec).collect();

@@ -74,7 +74,7 @@ struct CpuReport {
 struct Cost {
     variant: Variant,
     verify_only_cpu_s: f64,
-    /// All of `Graph::insert`: deduplicating, holding, judging and indexing.
+    /// All of `Graph::insert`: deduplicating, holding, authorizing and indexing.
     authorization_cpu_s: f64,
     authorization_share: f64,
     /// `authorization_cpu_s` after ten times the posts, grants and revocations, divided by the above.

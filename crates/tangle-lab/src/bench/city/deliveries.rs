@@ -16,7 +16,7 @@ use super::theft::{StolenPosts, parse_stolen_text};
 /// Starts the text of a contested member's posts. They may be refused, so the plan does not expect them.
 const RACE_TEXT_PREFIX: &str = "racing revocation ";
 
-/// Further missing deliveries are judged at once, which bounds the size of a result file.
+/// Further missing deliveries are classified at once, which bounds the size of a result file.
 const MAX_DEFERRED_DELIVERY_COUNT: usize = 2000;
 
 pub fn create_race_text(race: usize) -> String {

@@ -146,7 +146,7 @@ pub struct Measurements {
     /// The live deliveries whose author and follower share a clock.
     pub shown_live_same_host: FineHistogram,
     pub shown_backlog: FineHistogram,
-    /// The post and the follower of deliveries that never happened. They are judged once it is known whether the
+    /// The post and the follower of deliveries that never happened. They are classified once it is known whether the
     /// author's host ran.
     pub missing_deliveries: Vec<(u32, u32)>,
     /// Indexed by laptop.

@@ -216,7 +216,7 @@ impl From<GroupUsage> for UsageReport {
 }
 
 /// Records each missing delivery as infinitely late, unless its post was not published. Returns the number of those.
-fn judge_missing_deliveries(plan: &Plan, first_actions_s: &[f64], measurements: &mut Measurements) -> u64 {
+fn classify_missing_deliveries(plan: &Plan, first_actions_s: &[f64], measurements: &mut Measurements) -> u64 {
     let mut unpublished_count = 0;
     for delivery in std::mem::take(&mut measurements.missing_deliveries) {
         let post = plan.posts[delivery.0 as usize];
@@ -234,7 +234,7 @@ impl Report {
     /// from which it followed the plan: 0 normally, and infinite if its host is missing.
     pub fn new(plan: &Plan, first_actions_s: &[f64], mut measurements: Measurements) -> Self {
         let summary = plan.summarize();
-        let unpublished_delivery_count = judge_missing_deliveries(plan, first_actions_s, &mut measurements);
+        let unpublished_delivery_count = classify_missing_deliveries(plan, first_actions_s, &mut measurements);
         let thefts = std::mem::take(&mut measurements.thefts);
         thefts.iter().enumerate().for_each(|(laptop, theft)| theft.check_outcome(laptop, &mut measurements));
         measurements.phases.resize_with(plan.phases.phases.len(), Latencies::default);

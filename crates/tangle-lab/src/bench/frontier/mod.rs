@@ -56,7 +56,7 @@ struct CaseReport {
     total_bytes: usize,
     /// Until both ends know the difference and the acceptor's posts start to arrive.
     round_trips: usize,
-    /// The larger of the two ends' event-loop times, which include reading, decoding and judging the missing posts.
+    /// The larger of the two ends' event-loop times, which include reading, decoding and authorizing the missing posts.
     cpu_ms: f64,
     negentropy_bytes: usize,
     negentropy_round_trips: usize,

@@ -33,7 +33,7 @@ pub struct Measurement {
 pub struct CpuTime {
     /// Creating the `Open`, and handling it and the reconciliation messages.
     pub reconciliation: Duration,
-    /// The rest of the event-loop thread: reading, encoding, decoding and judging the posts.
+    /// The rest of the event-loop thread: reading, encoding, decoding and authorizing the posts.
     pub engine: Duration,
     /// Signature verification and commits.
     pub jobs: Duration,

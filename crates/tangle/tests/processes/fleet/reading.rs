@@ -1,4 +1,4 @@
-//! Who may read a members-only feed through a relay, and the drain window.
+//! Who may read a members-only feed through a relay, and the grace period.
 
 use tangle_core::{Graph, Header, Post, PostEncoder, PostId, encode_posts};
 use tangle_harness::Result;
@@ -156,7 +156,7 @@ fn revoking_a_key_ends_its_reading_on_open_connections() -> Result<()> {
 ///         └─ chain[0] ── … chain[n]   after it: taken with a receipt for the last post
 /// ```
 #[test]
-fn a_revoked_key_uploads_only_in_its_drain_window_or_with_a_receipt() -> Result<()> {
+fn a_revoked_key_uploads_only_in_its_grace_period_or_with_a_receipt() -> Result<()> {
     let mut scenario = Scenario::start_configured("[limits]\ndrain_window_seconds = 1")?;
     let (relay, feed_id) = (scenario.get_endpoint(0), scenario.feed.parse().unwrap());
     let mut laptop = scenario.fleet.harness.link_device("laptop", &scenario.owner, "standard")?;

@@ -106,7 +106,7 @@ fn post_after_own_revocation_is_rejected_by_every_peer() -> Result<()> {
     for (endpoint, member) in
         [(&phone_endpoint, &member), (&member_phone_endpoint, &owner)].into_iter().chain(relay_uploads)
     {
-        // A peer may turn the revoked key away at once. From a member it must take the posts and judge them.
+        // A peer may turn the revoked key away at once. From a member it must take the posts and authorize them.
         Connection::open(endpoint, &thief).upload(feed_id, data.clone());
         assert!(Connection::open(endpoint, member).upload(feed_id, data.clone()), "{}", endpoint.address);
     }
