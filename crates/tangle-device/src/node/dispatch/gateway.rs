@@ -73,7 +73,10 @@ impl DeviceNode {
             Ok(Frame::Control(message)) => match gateway.handle_message(context, now, message) {
                 None => {}
                 Some(ControlMessage::Homes(homes)) => self.access.deliveries.handle_homes(homes),
-                Some(ControlMessage::ReceiptsOutdated) => self.audit.restart(),
+                Some(ControlMessage::ReceiptsOutdated) => {
+                    self.audit.restart();
+                    self.invites.handle_home_loss();
+                }
                 Some(ControlMessage::Receipt(receipt)) => {
                     self.handle_receipt(now, &receipt);
                     self.call_peers(now, io, |peers, scope| peers.handle_gateway_receipt(scope, &receipt));

@@ -97,6 +97,10 @@ impl Joins {
         self.next_timeout
     }
 
+    pub fn repeat_requests(&mut self) {
+        self.attempts.values_mut().for_each(|attempt| attempt.repeat_timer = RepeatTimer::default());
+    }
+
     pub fn iterate_feeds(&self) -> impl Iterator<Item = &TangleId> {
         self.joins.keys()
     }

@@ -53,6 +53,10 @@ impl Mailboxes {
         (!self.watched.is_empty()).then_some(self.repeat_timer.due_time)
     }
 
+    pub fn repeat_watches(&mut self) {
+        self.repeat_timer = RepeatTimer::default();
+    }
+
     pub fn has_queued_messages(&self) -> bool {
         !self.queue.is_empty()
     }

@@ -153,6 +153,12 @@ impl Invites {
         self.joins.handle_control_posts(context, feed)
     }
 
+    /// Repeats the requests and watches, which the lost home may have been the only one to get.
+    pub fn handle_home_loss(&mut self) {
+        self.joins.repeat_requests();
+        self.mailboxes.repeat_watches();
+    }
+
     pub fn handle_damage(&mut self, context: &mut Context, tangle: TangleId) {
         self.ledger.handle_renumbering(context.get_store_mut(), tangle);
     }
