@@ -5,7 +5,7 @@ define_error! {
     pub enum FeedError {
         #[error("this device does not follow a feed with the ID {feed}")]
         NotFollowed { feed: TangleId } => (NotFound, "feed_not_followed"),
-        #[error("{id} is an identity or a feed list; expected the ID of a feed")]
+        #[error("{id} is an identity, a key, a post or a feed list; expected the ID of a feed")]
         NotAFeed { id: TangleId } => (InvalidInput, "not_a_feed"),
         #[error("the limit is {limit} followed feeds; leave one first")]
         TooManyFeeds { limit: usize } => (TooLarge, "too_many_feeds"),

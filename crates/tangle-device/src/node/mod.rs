@@ -29,6 +29,8 @@ mod repair;
 mod setup;
 mod status;
 mod subscriptions;
+#[cfg(test)]
+mod tests;
 pub(crate) mod values;
 
 use std::time::Duration;

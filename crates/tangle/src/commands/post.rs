@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::http::Method;
-use tangle_api::types::{CreatePostRequest, EditPostRequest, Post, PostDetail, VisibilityRequest};
+use tangle_api::types::{CreatePostRequest, EditPostRequest, Post, PostDetail, Status, VisibilityRequest};
 
 use super::log::format_own_state;
 use super::status::format_delivery_problem;
@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::error::create_error;
 use crate::input::read_text;
 use crate::output::format::shorten_id;
-use crate::session::{BRIEF_TIMEOUT, Session, encode_component, run_synced};
+use crate::session::{BRIEF_TIMEOUT, Session, encode_component};
 
 const POST_EXAMPLES: &str = "\
 Examples:
@@ -78,13 +78,8 @@ pub async fn run_post(args: PostArgs, context: &Context) -> anyhow::Result<()> {
         session.catch_up().await?;
         let path = format!("/v1/feeds/{}/posts", encode_component(&args.feed));
         let mut post: Post = session.client.post(&path, &request).await?;
-        let path = format!("/v1/posts/{}", post.id);
-        let check_saved = async |_: &_| {
-            post = session.client.get::<PostDetail>(&path).await?.post;
-            Ok(post.is_saved == Some(true))
-        };
         let timeout = if args.wait { Duration::MAX } else { BRIEF_TIMEOUT };
-        let status = session.get_relay_wait().wait_until(timeout, check_saved).await;
+        let status = wait_until_saved(session, &mut post, timeout).await;
         // The post is on disk, so a daemon that stops now must not make the command look as if it had not posted.
         context.output.print_result(&post, || {
             format!(
@@ -113,26 +108,52 @@ pub async fn run_post(args: PostArgs, context: &Context) -> anyhow::Result<()> {
 pub async fn run_edit(args: EditArgs, context: &Context) -> anyhow::Result<()> {
     let request = EditPostRequest { text: read_text(args.text)? };
     let path = format!("/v1/posts/{}", encode_component(&args.post));
-    let post =
-        run_synced(context, async |session| session.client.call_with(Method::PATCH, &path, &request).await).await?;
-    print_change(&post, "Edited", context)
+    run_change(context, "Edited", async |session| session.client.call_with(Method::PATCH, &path, &request).await).await
 }
 
 pub async fn run_delete(args: DeleteArgs, context: &Context) -> anyhow::Result<()> {
     let path = format!("/v1/posts/{}", encode_component(&args.post));
     let (method, path) = if args.undo { (Method::POST, path + "/restorations") } else { (Method::DELETE, path) };
-    let post = run_synced(context, async |session| session.client.call(method, &path).await).await?;
-    print_change(&post, if args.undo { "Restored" } else { "Deleted" }, context)
+    run_change(context, if args.undo { "Restored" } else { "Deleted" }, async |session| {
+        session.client.call(method, &path).await
+    })
+    .await
 }
 
 pub async fn run_hide(args: HideArgs, context: &Context) -> anyhow::Result<()> {
     let request = VisibilityRequest { is_hidden: !args.undo };
     let path = format!("/v1/posts/{}/visibility", encode_component(&args.post));
-    let post =
-        run_synced(context, async |session| session.client.call_with(Method::PUT, &path, &request).await).await?;
-    print_change(&post, if args.undo { "No longer hiding" } else { "Hid" }, context)
+    run_change(context, if args.undo { "No longer hiding" } else { "Hid" }, async |session| {
+        session.client.call_with(Method::PUT, &path, &request).await
+    })
+    .await
 }
 
-fn print_change(post: &Post, verb: &str, context: &Context) -> anyhow::Result<()> {
-    context.output.print_result(post, || format!("{verb} {}.", shorten_id(&post.id)))
+/// Makes a change, and prints how far it has spread after a brief wait.
+async fn run_change(
+    context: &Context,
+    verb: &str,
+    change: impl AsyncFnOnce(&Session) -> anyhow::Result<Post>,
+) -> anyhow::Result<()> {
+    let run = async |session: &Session| {
+        session.catch_up().await?;
+        let mut post = change(session).await?;
+        // The change is on disk, so a failure to wait is no failure of the command.
+        let _ = wait_until_saved(session, &mut post, BRIEF_TIMEOUT).await;
+        context.output.print_result(&post, || match format_own_state(&post, context.output.palette) {
+            Some(state) => format!("{verb} {}: {state}", shorten_id(&post.id)),
+            None => format!("{verb} {}.", shorten_id(&post.id)),
+        })
+    };
+    Session::open(context, None).await?.run(run).await
+}
+
+/// Updates `post` until it is saved or the wait ends, and returns the last status.
+async fn wait_until_saved(session: &Session, post: &mut Post, timeout: Duration) -> anyhow::Result<Status> {
+    let path = format!("/v1/posts/{}", post.id);
+    let check_saved = async |status: &Status| {
+        *post = session.client.get::<PostDetail>(&path).await?.post;
+        Ok(post.is_saved.unwrap_or(status.unsaved_count == 0))
+    };
+    session.get_relay_wait().wait_until(timeout, check_saved).await
 }

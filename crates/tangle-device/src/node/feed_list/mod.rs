@@ -9,7 +9,7 @@ mod root;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tangle_core::{Graph, KeyLevel, TangleId};
+use tangle_core::{Graph, KeyLevel, PrincipalError, PublicKey, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
@@ -23,7 +23,7 @@ use crate::limits::{MAX_FOLLOWED_FEEDS, READ_RETRY_INTERVAL};
 
 /// The changes that are not in the feed list yet. Release 0.1 stored a `bool`, which encodes like the first two actions.
 const PENDING_FOLLOWS: Table<Action> = Table::new("follow/1/");
-/// The followed feeds in which a new ID is looked up, to refuse an identity's without a connection.
+/// The followed feeds in which a new ID is looked up, to refuse an identity's or a post's without a connection.
 const MAX_SEARCHED_FEEDS: usize = 64;
 
 /// An own change that the committed lists do not show yet.
@@ -102,7 +102,7 @@ impl FeedList {
             return Ok(());
         }
         self.check_capacity()?;
-        if context.identity.feed_lists.contains(&feed) || self.is_known_identity(context.get_store_mut(), &feed)? {
+        if context.identity.feed_lists.contains(&feed) || self.is_other_id(context, &feed)? {
             return Err(FeedError::NotAFeed { id: feed }.into());
         }
         self.add_entry(context, now, Entry { feed, action: Action::Follow });
@@ -172,12 +172,18 @@ impl FeedList {
         }
     }
 
-    fn is_known_identity(&self, store: &mut Store, id: &TangleId) -> Result<bool> {
+    /// Tells whether `id` is known as that of a key, an identity or a post.
+    fn is_other_id(&self, context: &mut Context, id: &TangleId) -> Result<bool> {
+        let log = &context.identity.log;
+        if log.get_index(id).is_some() || log.get_principal(&PublicKey(id.0)) != Err(PrincipalError::Unknown) {
+            return Ok(true);
+        }
+        let store = context.get_store_mut();
         if store.contains_tangle(id) {
             return Ok(store.read_uncommitted_graph(id, Graph::is_identity_log)?);
         }
         let mut feeds = self.followed.iter().take(MAX_SEARCHED_FEEDS);
-        Ok(feeds.any(|feed| store.read_graph(feed, |graph| graph.get_role(id).is_some()).unwrap_or(false)))
+        Ok(feeds.any(|feed| store.read_graph(feed, |graph| graph.get_index(id).is_some()).unwrap_or(false)))
     }
 
     /// It cannot fail, so an operation that ends with it applies wholly.
