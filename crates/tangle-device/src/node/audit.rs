@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tangle_core::{PostId, PublicKey, Receipt, TangleId};
+use tangle_core::{Coverage, Graph, PostId, PublicKey, Receipt, TangleId};
 use tangle_sync::{ConnectionId, Io, Time};
 
 use super::outbox::send_receipt_requests;
@@ -56,8 +56,8 @@ pub(super) struct Audit {
     due: BTreeSet<TangleId>,
     /// The posts of the present batch that lack receipts.
     requests: BTreeMap<PostId, Request>,
-    /// The tangles of the present batch with [`Goal::Delete`].
-    deletion_candidates: BTreeSet<TangleId>,
+    /// The tangles of the present batch with [`Goal::Delete`], each with the length of the log that is audited.
+    deletion_candidates: BTreeMap<TangleId, u32>,
     deadline: Option<Duration>,
     uploading: BTreeSet<TangleId>,
 }
@@ -69,9 +69,9 @@ impl Audit {
         }
         self.goals.remove(&tangle);
         self.requests.retain(|_, request| request.tangle != tangle);
-        for tangles in [&mut self.due, &mut self.uploading, &mut self.deletion_candidates] {
-            tangles.remove(&tangle);
-        }
+        self.due.remove(&tangle);
+        self.uploading.remove(&tangle);
+        self.deletion_candidates.remove(&tangle);
         if let Some(goal) = goal {
             self.goals.insert(tangle, goal);
             self.due.insert(tangle);
@@ -116,10 +116,15 @@ impl Audit {
 
     /// Takes a verified receipt of a relay of the roster.
     pub fn handle_receipt(&mut self, receipt: &Receipt) {
+        let lacks_bodies =
+            !self.deletion_candidates.is_empty() && receipt.verify_coverage() != Some(Coverage::CausalPast);
         for id in &receipt.post_ids {
             let Some(request) = self.requests.get_mut(id) else { continue };
             request.relays.insert(receipt.relay_key);
-            let is_candidate = self.deletion_candidates.contains(&request.tangle);
+            if lacks_bodies {
+                self.deletion_candidates.remove(&request.tangle);
+            }
+            let is_candidate = self.deletion_candidates.contains_key(&request.tangle);
             if request.relays.len() >= if is_candidate { DELETION_RECEIPT_COUNT } else { SAVED_RECEIPT_COUNT } {
                 self.requests.remove(id);
             }
@@ -136,7 +141,7 @@ impl Audit {
     ) -> Vec<Finding> {
         let mut findings = Vec::new();
         if self.deadline.is_some() && (self.requests.is_empty() || take_due_timer(&mut self.deadline, now)) {
-            self.end_batch(&mut findings);
+            self.end_batch(context, &mut findings);
             context.record_change();
         }
         if let Some(gateway) = gateway.filter(|_| self.deadline.is_none() && !self.due.is_empty()) {
@@ -155,7 +160,7 @@ impl Audit {
         findings
     }
 
-    fn end_batch(&mut self, findings: &mut Vec<Finding>) {
+    fn end_batch(&mut self, context: &mut Context, findings: &mut Vec<Finding>) {
         self.deadline = None;
         for request in std::mem::take(&mut self.requests).into_values() {
             self.deletion_candidates.remove(&request.tangle);
@@ -163,22 +168,60 @@ impl Audit {
                 findings.push(Finding::LacksOwnPosts(request.tangle));
             }
         }
-        findings.extend(std::mem::take(&mut self.deletion_candidates).into_iter().map(Finding::Deletable));
+        for (tangle, audited_count) in std::mem::take(&mut self.deletion_candidates) {
+            match context.get_store_mut().read_uncommitted_graph(&tangle, Graph::len) {
+                Ok(entry_count) if entry_count == audited_count => findings.push(Finding::Deletable(tangle)),
+                // No receipt covers the posts that have arrived meanwhile.
+                Ok(_) => drop(self.due.insert(tangle)),
+                Err(_) => {}
+            }
+        }
     }
 
     /// Adds the latest post of each key that signs on this device, and for a deletion the heads.
     fn add_requests(&mut self, context: &mut Context, tangle: TangleId) -> Result<()> {
         let is_candidate = self.goals.get(&tangle) == Some(&Goal::Delete);
         let keys = context.other_local_keys.iter().chain([&context.key]);
-        let posts = context.engine.get_store_mut().read_graph(&tangle, |graph| {
+        let (posts, entry_count) = context.engine.get_store_mut().read_graph(&tangle, |graph| {
             let own_posts = keys.filter_map(|key| graph.get_latest_post(&context.identity.id, key));
             let heads = is_candidate.then(|| graph.list_heads()).into_iter().flatten();
             let posts = heads.map(|index| (index, false)).chain(own_posts.map(|index| (index, true)));
-            Vec::from_iter(posts.map(|(index, is_own)| (graph.get_id(index), is_own)))
+            (Vec::from_iter(posts.map(|(index, is_own)| (graph.get_id(index), is_own))), graph.len())
         })?;
         self.requests
             .extend(posts.into_iter().map(|(id, is_own)| (id, Request { tangle, is_own, relays: BTreeSet::new() })));
-        self.deletion_candidates.extend(is_candidate.then_some(tangle));
+        self.deletion_candidates.extend((is_candidate && entry_count > 0).then_some((tangle, entry_count)));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use tangle_core::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn a_post_that_arrives_during_the_audit_prevents_the_deletion() {
+        for has_new_post in [false, true] {
+            let (mut context, mut audit, mut findings) = (Context::create_for_test(1), Audit::default(), Vec::new());
+            let feed = context.identity.personal_feed.unwrap();
+            audit.set_goal(feed, Some(Goal::Delete));
+            audit.add_requests(&mut context, feed).unwrap();
+            let ids = Vec::from_iter(audit.requests.keys().copied());
+            (1..=3).for_each(|relay| {
+                audit.handle_receipt(&Receipt::sign(ids.clone(), &SecretKey::from_bytes([relay; 32])))
+            });
+            if has_new_post {
+                context
+                    .sign_posts(Time::default(), feed, None, |composer, graph| {
+                        composer.compose_content(graph, vec![Bytes::new()])
+                    })
+                    .unwrap();
+            }
+            audit.end_batch(&mut context, &mut findings);
+            assert_eq!(matches!(findings[..], [Finding::Deletable(_)]), !has_new_post);
+        }
     }
 }

@@ -152,9 +152,15 @@ impl Context {
     }
 
     pub fn insert_composition(&mut self, Composition { tangle, posts, ids }: Composition) -> Result<Vec<PostId>> {
+        let identity_posts = (tangle == self.identity.id).then(|| posts.clone());
         self.get_store_mut().insert_verified(tangle, posts, LOCAL_SOURCE)?;
-        if tangle == self.identity.id {
-            self.refresh_identity()?;
+        // The posts are stored, so a read error must not fail the call.
+        if let Some(posts) = identity_posts
+            && self.refresh_identity().is_err()
+        {
+            let mut log = self.identity.log.clone();
+            log.insert(posts);
+            self.replace_identity_log(log);
         }
         self.record_change();
         Ok(ids)
@@ -170,7 +176,13 @@ impl Context {
     pub fn refresh_identity(&mut self) -> Result<()> {
         let clone_if_longer = |log: &Graph| (log.len() > self.identity.log.len()).then(|| log.clone());
         let store = self.engine.get_store_mut();
-        let Some(log) = store.read_uncommitted_graph(&self.identity.id, clone_if_longer)? else { return Ok(()) };
+        if let Some(log) = store.read_uncommitted_graph(&self.identity.id, clone_if_longer)? {
+            self.replace_identity_log(log);
+        }
+        Ok(())
+    }
+
+    fn replace_identity_log(&mut self, log: Graph) {
         let previous = std::mem::replace(&mut self.identity, IdentityState::new(log, &self.key));
         if self.identity.is_revoked() && !previous.is_revoked() {
             tracing::warn!(key = %self.key, "this device's key has been revoked; it signs no more posts");
@@ -182,7 +194,6 @@ impl Context {
         });
         self.identity_change = changes.chain([IdentityChange::Other]).chain(self.identity_change).max();
         self.record_change();
-        Ok(())
     }
 }
 
