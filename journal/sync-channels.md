@@ -71,4 +71,4 @@ These are the causes that tests on the virtual network found, in the order in wh
 
 Live posts beside a download exceeded their 25 ms of added delay in 3 of 24 seeds. The window had grown from 608 to 886 KB on
 one low sample. A slower growth alone made it 7 of 60, now right after each probe of the idle round trip. Restoring the window
-without its target queue gave 1 of 60.
+without its target queue gave 1 of 60, and the smaller chunks above gave none.

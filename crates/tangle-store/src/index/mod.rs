@@ -181,7 +181,10 @@ impl Index {
         // Only the rows of a tangle that has done nothing but grow are certain to be new.
         let is_fresh = extent.epoch == 0 && extent.first_index >= indexed.count;
         indexed.has_gap |= extent.first_index != indexed.count;
-        indexed.has_detached_entries |= !entries.detached_indexes.is_empty();
+        if let Some(last_index) = entries.detached_indexes.iter().max() {
+            indexed.has_detached_entries = true;
+            indexed.missing_end_index.update(|end_index| Some(end_index?.max(last_index + 1)));
+        }
         indexed.stored_bytes += u64::from(extent.location.length);
         (indexed.count, indexed.digest) = (extent.get_range().end, entries.digest);
         for &(first_sequence, count) in entries.sequences.list_runs() {

@@ -76,6 +76,9 @@ pub(crate) struct IndexedTangle {
     pub last_sequence: u64,
     /// Some entry was stored without its body.
     pub has_detached_entries: bool,
+    /// If known, an index from which on no body is missing. Scans start there, past the tombstones of fetched bodies.
+    #[serde(skip)]
+    pub missing_end_index: std::cell::Cell<Option<u32>>,
     /// Some entries below `count` are lost.
     pub has_gap: bool,
 }

@@ -39,6 +39,7 @@ fn parse_erasure_key(key: &[u8]) -> Option<(TangleNumber, Erasure)> {
 impl TangleReader {
     /// Yields the entries below `end_index` that lack their bodies and are not erased, newest first.
     fn scan_missing_indexes(&self, end_index: u32) -> impl Iterator<Item = io::Result<u32>> {
+        let end_index = end_index.min(self.indexed.missing_end_index.get().unwrap_or(u32::MAX));
         let last_index = end_index.checked_sub(1).filter(|_| self.indexed.has_detached_entries);
         let rows = last_index.map(|index| Table::Missing.scan_rows(&self.tree.pin_version(), self.number, !index));
         let get_live_index =
@@ -61,7 +62,8 @@ impl Store {
         end_index: u32,
         max_count: usize,
     ) -> Result<Vec<MissingBody>> {
-        let Some(reader) = self.get_reader(tangle) else { return Ok(Vec::new()) };
+        let reader = self.find_newest_missing_body(tangle, u32::MAX)?.and_then(|_| self.get_reader(tangle));
+        let Some(reader) = reader else { return Ok(Vec::new()) };
         let indexes = reader.scan_missing_indexes(end_index).take(max_count).collect::<io::Result<_>>()?;
         let entries = self.read_content_entries(&reader, indexes)?.into_iter().rev();
         Ok(entries.map(|(index, id, (_, body))| MissingBody { index, id, digest: body.compute_digest() }).collect())
@@ -69,8 +71,15 @@ impl Store {
 
     /// Returns the index of the first entry that `list_missing_bodies` would list, without reading that entry.
     pub fn find_newest_missing_body(&self, tangle: &TangleId, end_index: u32) -> Result<Option<u32>> {
-        let reader = self.may_lack_bodies(tangle).then(|| self.get_reader(tangle)).flatten();
-        Ok(reader.and_then(|reader| reader.scan_missing_indexes(end_index).next()).transpose()?)
+        let Some(indexed) = self.get_indexed(tangle).filter(|indexed| indexed.has_detached_entries) else {
+            return Ok(None);
+        };
+        let index =
+            self.get_reader(tangle).and_then(|reader| reader.scan_missing_indexes(end_index).next()).transpose()?;
+        if end_index >= indexed.missing_end_index.get().unwrap_or(indexed.count) {
+            indexed.missing_end_index.set(Some(index.map_or(0, |index| index + 1)));
+        }
+        Ok(index)
     }
 
     /// Counts what `list_missing_bodies` would list. It takes time in proportion to the count.

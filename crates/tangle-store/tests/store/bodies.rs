@@ -48,6 +48,21 @@ fn bodies_follow_their_headers_and_a_wrong_one_is_skipped() {
 }
 
 #[test]
+fn a_new_header_is_listed_after_all_earlier_bodies_have_arrived() {
+    let (disk, feed) = (create_disk(), create_feed(3));
+    let mut store = open_store(&disk);
+    ingest_posts(&mut store, feed.id, feed.get_posts(..SETUP_COUNT));
+    for index in SETUP_COUNT..feed.posts.len() {
+        ingest_posts(&mut store, feed.id, feed.get_posts(index..=index).iter().map(Post::without_body).collect());
+        assert_eq!(store.find_newest_missing_body(&feed.id, index as u32).unwrap(), None);
+        assert_eq!(list_missing_indexes(&mut store, &feed), [index as u32]);
+        store.put_bodies(&feed.id, vec![(index as u32, create_text("body", index))]).unwrap();
+        store.run_until_idle().unwrap();
+        assert!(list_missing_indexes(&mut store, &feed).is_empty());
+    }
+}
+
+#[test]
 fn erasure_also_removes_the_copy_from_when_the_post_was_held() {
     let (disk, feed) = (create_disk(), create_feed(2));
     let mut store = open_store(&disk);
