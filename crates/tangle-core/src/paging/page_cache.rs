@@ -34,11 +34,12 @@ struct Slot<P> {
     is_used: Cell<bool>,
 }
 
-type Group<P> = [OnceCell<Slot<P>>; GROUP_PAGE_COUNT];
+/// The slots of [`GROUP_PAGE_COUNT`] pages, or of the remaining ones.
+type Group<P> = Box<[OnceCell<Slot<P>>]>;
 
 /// A shared reference can only add pages, so the references that it hands out stay valid.
 pub(super) struct PageCache<P> {
-    groups: Box<[OnceCell<Box<Group<P>>>]>,
+    groups: Box<[OnceCell<Group<P>>]>,
     page_count: u32,
     table: u8,
     pager: Option<Arc<Pager>>,
@@ -52,10 +53,26 @@ impl<P: Page> PageCache<P> {
     }
 
     fn grow(&mut self, page_count: u32) {
-        self.page_count = self.page_count.max(page_count);
+        if page_count <= self.page_count {
+            return;
+        }
+        self.page_count = page_count;
         let mut groups = Vec::from(std::mem::take(&mut self.groups));
-        groups.resize_with((self.page_count as usize).div_ceil(GROUP_PAGE_COUNT), OnceCell::new);
+        let slot_count = self.count_slots(groups.len().saturating_sub(1));
+        if let Some(group) = groups.last_mut().and_then(OnceCell::get_mut) {
+            let added_count = slot_count - group.len();
+            self.get_pager().cached_bytes.fetch_add(added_count * size_of::<OnceCell<Slot<P>>>(), Relaxed);
+            *group = std::mem::take(group)
+                .into_iter()
+                .chain(std::iter::repeat_with(OnceCell::new).take(added_count))
+                .collect();
+        }
+        groups.resize_with((page_count as usize).div_ceil(GROUP_PAGE_COUNT), OnceCell::new);
         self.groups = groups.into();
+    }
+
+    fn count_slots(&self, group_index: usize) -> usize {
+        (self.page_count as usize - group_index * GROUP_PAGE_COUNT).min(GROUP_PAGE_COUNT)
     }
 
     pub fn get_page_count(&self) -> u32 {
@@ -69,7 +86,7 @@ impl<P: Page> PageCache<P> {
     #[inline]
     fn get_cached_page(&self, number: u32) -> Option<&P> {
         let group = self.groups.get(number as usize / GROUP_PAGE_COUNT)?.get()?;
-        let slot = group[number as usize % GROUP_PAGE_COUNT].get()?;
+        let slot = group.get(number as usize % GROUP_PAGE_COUNT)?.get()?;
         slot.is_used.set(true);
         Some(&slot.page)
     }
@@ -102,8 +119,9 @@ impl<P: Page> PageCache<P> {
     fn insert_page(&self, number: u32, page: P) -> &P {
         let (cached_bytes, byte_count) = (&self.get_pager().cached_bytes, page.estimate_memory_bytes() as u32);
         let group = self.groups[number as usize / GROUP_PAGE_COUNT].get_or_init(|| {
-            cached_bytes.fetch_add(size_of::<Group<P>>(), Relaxed);
-            Box::new(std::array::from_fn(|_| OnceCell::new()))
+            let slot_count = self.count_slots(number as usize / GROUP_PAGE_COUNT);
+            cached_bytes.fetch_add(slot_count * size_of::<OnceCell<Slot<P>>>(), Relaxed);
+            std::iter::repeat_with(OnceCell::new).take(slot_count).collect()
         });
         cached_bytes.fetch_add(byte_count as usize, Relaxed);
         let slot = Slot { page, byte_count, is_used: Cell::new(true) };
@@ -113,7 +131,7 @@ impl<P: Page> PageCache<P> {
     /// Removes a page from memory, and returns it if it was there.
     pub fn take_page(&mut self, number: u32) -> Option<P> {
         let group = self.groups.get_mut(number as usize / GROUP_PAGE_COUNT)?.get_mut()?;
-        let slot = group[number as usize % GROUP_PAGE_COUNT].take()?;
+        let slot = group.get_mut(number as usize % GROUP_PAGE_COUNT)?.take()?;
         self.get_pager().cached_bytes.fetch_sub(slot.byte_count as usize, Relaxed);
         Some(slot.page)
     }
@@ -141,8 +159,8 @@ impl<P: Page> CachedPages for PageCache<P> {
                 freed_bytes += slot.take().map_or(0, |slot| slot.byte_count as usize);
             }
             if group.iter().all(|slot| slot.get().is_none()) {
+                freed_bytes += size_of_val(&group[..]);
                 cell.take();
-                freed_bytes += size_of::<Group<P>>();
             }
         }
         pager.cached_bytes.fetch_sub(freed_bytes, Relaxed);

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use std::task::Poll;
+
 use bytes::Bytes;
 use foldhash::HashMap;
-use tangle_core::{IdentityId, KeyProof, PrincipalError, PublicKey};
+use tangle_core::{Graph, IdentityId, KeyProof, PrincipalError, PublicKey};
 use tangle_sync::{ConnectionId, Reader, Readiness, RefusalCode, decode_key_proof};
 
 use super::{Client, list_clients_on};
@@ -78,11 +80,17 @@ impl Authenticator {
             return;
         }
         let Watch { identity, key, .. } = *watch;
-        let result = context.engine.get_store_mut().read_graph(&identity, |log| {
+        let authenticate = |log: &Graph| {
             let is_key_logged = log.get_principal(&key) != Err(PrincipalError::Unknown);
             (!log.is_feed())
                 .then(|| (Reader::authenticate(identity, key, log, watch.key_proof.as_ref()), is_key_logged))
-        });
+        };
+        // The end of the load answers the identity's clients again.
+        let Poll::Ready(result) =
+            context.engine.get_store_mut().try_read(|store| store.read_graph(&identity, authenticate))
+        else {
+            return;
+        };
         match result {
             Ok(Some((reader, is_key_logged))) => {
                 watch.key_proof.take_if(|_| is_key_logged);

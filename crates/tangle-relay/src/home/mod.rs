@@ -124,7 +124,10 @@ impl Home {
                     tracing::warn!(%tangle, %error, "cannot copy key revocations to their identity logs");
                 }
             }
-            StoreEvent::Loaded { tangle } => self.receipts.check_loaded_tangle(context, tangle),
+            StoreEvent::Loaded { tangle } => {
+                self.receipts.check_loaded_tangle(context, tangle);
+                self.authenticator.answer_clients(context, replication, tangle);
+            }
             _ => {}
         }
     }

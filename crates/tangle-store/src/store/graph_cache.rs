@@ -201,18 +201,17 @@ impl Store {
         source.record_write(self.get_row_reader(tangle));
     }
 
-    /// Tells whether a graph should be written before it is closed. A short log is only ever replayed.
-    fn is_worth_writing(&self, tangle: &TangleId) -> bool {
+    /// Tells whether a graph should be written before it is closed. A log below `min_length` is only ever replayed.
+    fn is_worth_writing(&self, tangle: &TangleId, min_length: u32) -> bool {
         self.get_loaded(tangle).is_some_and(|loaded| {
-            loaded.graph.len() >= self.options.max_replayed_records
-                && loaded.get_unwritten_count() >= MIN_WRITTEN_ENTRIES
+            loaded.graph.len() >= min_length && loaded.get_unwritten_count() >= MIN_WRITTEN_ENTRIES
         })
     }
 
     /// Writes the open graphs, so that the next start replays few entries.
     pub(super) fn write_all_graphs(&mut self) {
         for tangle in self.graph_cache.tangles.clone() {
-            if self.is_worth_writing(&tangle) {
+            if self.is_worth_writing(&tangle, self.options.max_replayed_records) {
                 self.write_graph(&tangle, true);
                 self.evict_pages();
             }
@@ -251,10 +250,10 @@ impl Store {
             {
                 continue;
             }
-            if self.is_worth_writing(&tangle) {
+            if self.is_worth_writing(&tangle, self.options.max_replayed_records / 4) {
+                // That makes nearly all of its memory evictable, so it can stay open for another round.
                 self.write_graph(&tangle, false);
-            }
-            if self.is_settled(&self.tangles[&tangle]) && !self.is_damaged(&tangle) && !self.loads.is_loading(&tangle) {
+            } else if self.is_settled(&self.tangles[&tangle]) && !self.is_damaged(&tangle) {
                 self.refresh_checkpoint(&tangle);
                 self.unload_graph(&tangle);
             }

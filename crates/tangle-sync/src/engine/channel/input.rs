@@ -237,8 +237,15 @@ impl Channel {
 
     fn submit_decoded(&mut self, context: &mut Context, admission: &mut Admission) -> Result {
         if self.receiver.decoded.iter().any(|input| matches!(input, DecodedInput::Posts(_))) {
-            // The admission cannot be repeated, so the uploader's rights are loaded beforehand.
-            context.store.read_uncommitted_graph(&self.tangle, |graph| get_read_access(graph, &self.reader))?;
+            // The admission cannot be repeated, so the uploader's rights and the first posts' IDs are loaded beforehand.
+            context.store.read_uncommitted_graph(&self.tangle, |graph| {
+                get_read_access(graph, &self.reader);
+                if let Some(DecodedInput::Posts(input)) =
+                    self.receiver.decoded.front().filter(|_| graph.get_stored_count() > 0)
+                {
+                    graph.list_new_posts(&input.posts);
+                }
+            })?;
         }
         loop {
             if let Some(DecodedInput::Posts(DecodedPosts { priority, .. })) = self.receiver.decoded.front()
