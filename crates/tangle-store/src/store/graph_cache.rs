@@ -251,9 +251,13 @@ impl Store {
                 continue;
             }
             if self.is_worth_writing(&tangle, self.options.max_replayed_records / 4) {
-                // That makes nearly all of its memory evictable, so it can stay open for another round.
                 self.write_graph(&tangle, false);
-            } else if self.is_settled(&self.tangles[&tangle]) && !self.is_damaged(&tangle) {
+                // Nearly all of its memory is evictable now, so it can stay open for another round.
+                if self.graph_cache.resident_bytes <= self.options.max_graph_memory_bytes {
+                    continue;
+                }
+            }
+            if self.is_settled(&self.tangles[&tangle]) && !self.is_damaged(&tangle) && !self.loads.is_loading(&tangle) {
                 self.refresh_checkpoint(&tangle);
                 self.unload_graph(&tangle);
             }
