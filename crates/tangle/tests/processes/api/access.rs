@@ -73,8 +73,13 @@ fn an_app_token_reaches_only_its_scope() -> Result<()> {
     let created: Value = owner.api.call("POST", "/v1/apps", json!({"name": "bot", "feeds": ["Garden"]}))?;
     let app = ApiClient::new(&owner.api.url, created["token"].as_str().unwrap());
 
+    let document: Value = app.get("/v1/openapi.json")?;
     for (method, template) in list_routes(&app)? {
-        let body = if template.ends_with("/batch") { json!({"posts": [{"text": "x"}]}) } else { json!({"text": "x"}) };
+        let body = match &document["paths"][&template][method.to_lowercase()]["requestBody"] {
+            Value::Null => json!({}),
+            _ if template.ends_with("/batch") => json!({"posts": [{"text": "x"}]}),
+            _ => json!({"text": "x"}),
+        };
         if method == "GET" && ["/v1/status", "/v1/feeds", "/v1/events"].contains(&template.as_str()) {
             continue;
         }

@@ -19,10 +19,11 @@ fn every_route_refuses_an_unknown_field_and_an_unknown_parameter() -> Result<()>
             let method = method.to_uppercase();
             let response = owner.api.send_request(&method, &format!("{path}?read_only=true"), &[], b"")?;
             assert_contains(&assert_problem(response, 400), "read_only");
-            if operation["requestBody"]["content"]["application/json"].is_object() {
+            let has_json_body = operation["requestBody"]["content"]["application/json"].is_object();
+            if has_json_body || operation["requestBody"].is_null() {
                 let response = send_json(&owner.api, &method, &path, json!({"read_only": true}))?;
                 assert_contains(&assert_problem(response, 400), "read_only");
-                body_count += 1;
+                body_count += usize::from(has_json_body);
             }
         }
     }
