@@ -87,6 +87,9 @@ impl Replication {
         if !mesh.is_available(RelayId::LOCAL) {
             return Readiness::Stale;
         }
+        if self.ingest_barriers.contains_key(tangle) {
+            return Readiness::Syncing;
+        }
         let homes = RelaySet::from_slice(mesh.get_homes(&tangle.0, &mut state.homes));
         let is_home = homes.contains(&RelayId::LOCAL);
         // Inventories cover only a relay's own share, and say nothing about posts that it has lost since.

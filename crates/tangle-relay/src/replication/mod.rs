@@ -29,10 +29,11 @@ mod tangles;
 mod targets;
 mod transfers;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tangle_core::{IdentityId, PublicKey};
-use tangle_store::{Store, StoreEvent};
+use tangle_core::{IdentityId, PublicKey, TangleId};
+use tangle_store::{Source, Store, StoreEvent, SubmissionId};
 use tangle_sync::{ConnectionId, Readiness};
 
 use self::disk::LocalClaim;
@@ -65,6 +66,8 @@ pub(crate) struct Replication {
     history: DiskHistory,
     former_homes: FormerHomes,
     reads: ReadTable,
+    /// The tangles whose posts from a lost relay await their commit. No other reachable home may have those.
+    ingest_barriers: BTreeMap<TangleId, SubmissionId>,
     scan: Scan,
     schedule: Schedule,
     transfers: Transfers,
@@ -90,6 +93,7 @@ impl Replication {
             history: DiskHistory::start_run(store, seed),
             former_homes: FormerHomes::default(),
             reads: ReadTable::default(),
+            ingest_barriers: BTreeMap::new(),
             scan: Scan::default(),
             schedule: Schedule::default(),
             transfers: Transfers::default(),
@@ -106,7 +110,12 @@ impl Replication {
 
     pub fn handle_disconnected(&mut self, context: &mut Context, relay: RelayId, peer_connection: ConnectionId) {
         for (channel, tangle) in context.engine.remove_connection(peer_connection) {
-            self.remove_channel(&tangle, channel);
+            // A tangle's submissions end in order, so an empty one marks the end of what the relay has sent.
+            if self.remove_channel(&tangle, channel).is_some()
+                && let Ok(submission) = context.engine.get_store_mut().submit(tangle, Vec::new(), Source::NONE)
+            {
+                self.ingest_barriers.insert(tangle, submission);
+            }
         }
         // A new connection starts with inventories.
         for tangle in self.peers[relay.to_index()].disconnect() {
@@ -197,7 +206,13 @@ impl Replication {
                 }
                 self.offer_commit(context, tangle);
             }
-            StoreEvent::Ingested { tangle, .. } => self.count_pending_votes(context, tangle),
+            StoreEvent::Ingested { tangle, submission, .. } => {
+                if self.ingest_barriers.get(tangle) == Some(submission) {
+                    self.ingest_barriers.remove(tangle);
+                    self.schedule.mark_due(tangle);
+                }
+                self.count_pending_votes(context, tangle);
+            }
             StoreEvent::Loaded { tangle } => {
                 self.count_pending_votes(context, tangle);
                 if self.transfers.is_waiting(tangle) {

@@ -86,6 +86,9 @@ impl Replication {
     /// Applies `vote` to its reads if its log is committed here, and tells whether it did.
     fn count_vote(&mut self, context: &mut Context, voter: RelayId, vote: &Vote) -> bool {
         let tangle = &vote.tangle;
+        if self.ingest_barriers.contains_key(tangle) {
+            return false;
+        }
         let replica = self.tangles.find_state(tangle).and_then(|state| state.find_replica(voter));
         let channel = replica.filter(|replica| replica.is_synced).and_then(|replica| replica.channel);
         let is_received = channel.zip(vote.offset).is_some_and(|(channel, offset)| {

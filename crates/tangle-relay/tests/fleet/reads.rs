@@ -103,3 +103,24 @@ fn replaced_disks_count_as_complete_while_two_other_relays_stay_absent() {
     assert_eq!(fleet.count_shown_posts(follower, &feeds), 60);
     assert_eq!(fleet.sum_statuses(|status| status.is_store_complete.into()), 10);
 }
+
+#[test]
+fn a_home_commits_what_two_lost_homes_had_sent_before_it_accepts_an_empty_ones_vote() {
+    let mut fleet = Fleet::start(3);
+    let (author, feeds) = fleet.start_author(1);
+    let follower = fleet.start_follower(&feeds);
+    fleet.wait_until_device_is_current(follower);
+    fleet.network.set_disk_delay(fleet.hosts[0], Duration::from_millis(1400));
+    fleet.publish_post(author, feeds[0], 200);
+    fleet.network.run_for(Duration::from_secs(8));
+    fleet.set_online(follower, false);
+    fleet.publish_post(author, feeds[0], 200);
+    fleet.wait_until_saved(author);
+    fleet.set_online(author, false);
+    fleet.kill_relay(1);
+    fleet.wipe_relay(2);
+    fleet.start_relay(2);
+    fleet.set_online(follower, true);
+    fleet.wait_until(|fleet| fleet.get_device(follower).get_feed(feeds[0]).unwrap().is_current);
+    assert_eq!(fleet.count_shown_posts(follower, &feeds), 2);
+}
