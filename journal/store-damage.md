@@ -19,7 +19,8 @@ not be rebuilt. If those were a device's unsaved posts, they and all later ones 
 Hints were not enough: compaction merges a parent and its children under one head checksum, so one flipped bit took them
 all. The simulator's device damage showed it. A checksum for each entry would cost 4 bytes and need a way to find the next
 entry. CRC-32 can locate one damaged byte for no bytes at all, and IDs and signatures check the result. Wider damage to a head still
-costs that record.
+costs that record: two adjacent bad bytes took 100 unsaved posts that had been written one by one. Compaction therefore
+does not merge the records in the outbox's range. Posts that were committed together still share a head.
 
 ## The last commit
 

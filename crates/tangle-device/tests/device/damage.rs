@@ -189,3 +189,22 @@ fn a_repair_signs_the_descendants_of_a_destroyed_unsaved_post_again() {
     let page = world.get_node(phone).list_posts(feed, PageCursor::After(None), 10).unwrap();
     assert_eq!(Vec::from_iter(page.posts.iter().map(|post| post.text.as_str())), ["first", "", "third"]);
 }
+
+#[test]
+fn unsaved_posts_survive_the_loss_of_their_parents_compacted_record() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feed = world.create_feed(phone);
+    let parent = world.publish(phone, feed, 1).unwrap()[0];
+    world.wait_until_settled(phone);
+    let ids = publish_and_kill(&mut world, phone, feed, 500);
+    let disk = world.devices[&phone].1.clone();
+    let (name, offset) = find_bytes(&disk, parent.as_bytes());
+    assert!(matches!(name, FileName::Pack(_)) && find_bytes(&disk, ids[0].as_bytes()).0 == name, "{name}");
+    disk.write_at(name, offset, &[0; 32]).and_then(|()| disk.sync_file(name)).unwrap();
+
+    world.start_device(phone, true);
+    world.wait_until_settled(phone);
+    world.wait_for_post_count(phone, feed, 501);
+    assert!(world.count_relay_copies(feed, ids[499]) >= 2);
+}

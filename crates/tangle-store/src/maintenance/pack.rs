@@ -125,7 +125,8 @@ impl PackWriter {
         Ok(())
     }
 
-    fn close_entries(&mut self) {
+    /// Ends the present record, so that no later entries are merged into it.
+    pub fn close_entries(&mut self) {
         let MergedEntries { first_index, count, sequences, encoded, slots, .. } = std::mem::take(&mut self.entries);
         if count > 0 {
             let (tangle, epoch) = (self.tangle, self.truncations.get_epoch());

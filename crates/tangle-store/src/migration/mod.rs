@@ -110,6 +110,10 @@ impl Migration {
             let kind = RecordKind::Entries { tangle: number, first_index: range.start, count: range.len() as u32 };
             let record = location.read_record(&self.disk, kind)?;
             let copied_bytes = record.and_then(|record| self.copy_entries(&tangle, range.clone(), &record, &mut hints));
+            if self.tracks_arrivals {
+                // Any record of a device may have unsaved posts, which must not come to share a head.
+                self.pack.close_entries();
+            }
             self.is_damaged |= copied_bytes.is_none();
             indexed.stored_bytes += copied_bytes.unwrap_or(0) as u64;
             self.write_pack()?;

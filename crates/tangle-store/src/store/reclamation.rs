@@ -1,13 +1,17 @@
 //! Frees space: releases the records of dropped tangles, and drives compactions.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
+
+use tangle_core::TangleId;
 
 use super::Store;
 use super::maintenance::{MaintenanceTask, create_task};
 use crate::StoreOptions;
 use crate::disk::{Disk, FileName};
 use crate::index::schema::{FileUsage, get_space};
-use crate::log::record::LogFile;
+use crate::log::record::{LogFile, TangleNumber};
 use crate::maintenance::compaction::{Compaction, CompactionError};
 use crate::maintenance::erasure::release_tangle;
 use crate::maintenance::selection::{is_sealing_due, select_sources};
@@ -26,6 +30,7 @@ pub(super) struct Reclamation {
     is_catalog_requested: bool,
     pub catalog_bytes: u64,
     last_pack_number: u32,
+    unsaved_ranges: BTreeMap<TangleNumber, Range<u32>>,
     /// Files that the index does not need, and that the catalog may.
     unused_files: Vec<LogFile>,
     /// Files that the catalog does not need, and that the index needs until its next flush.
@@ -75,6 +80,14 @@ pub(super) fn create_reserve(disk: &dyn Disk, options: &StoreOptions) {
 }
 
 impl Store {
+    /// Names the entries of a stored tangle among which are posts with no other copy. Compaction does not merge their
+    /// records, since damage to one head would then take them all. The setting does not survive a restart.
+    pub fn set_unsaved_range(&mut self, tangle: &TangleId, range: Range<u32>) {
+        if let Some(number) = self.tangles.get(tangle).and_then(|state| state.number) {
+            self.maintenance.reclamation.unsaved_ranges.insert(number, range);
+        }
+    }
+
     /// Returns whether the disk may have a copy of a body or part that the index does not refer to.
     pub(super) fn may_have_second_copies(&self) -> bool {
         let reclamation = &self.maintenance.reclamation;
@@ -129,7 +142,9 @@ impl Store {
         let Some(sources) = sources.or(reclamation.is_catalog_requested.then(Vec::new)) else { return };
         let sources: Vec<_> = sources.into_iter().map(|file| (file, header.files[&file].length)).collect();
         reclamation.last_pack_number += 1;
-        let compaction = Compaction::new(&sources, reclamation.last_pack_number, header.marker);
+        let mut compaction = Compaction::new(&sources, reclamation.last_pack_number, header.marker);
+        reclamation.unsaved_ranges.retain(|_, range| range.start < range.end);
+        compaction.unsaved_ranges = reclamation.unsaved_ranges.clone();
         reclamation.state = CompactionState::BetweenSteps(Box::new(compaction));
         self.maintenance.is_flush_requested = true;
     }

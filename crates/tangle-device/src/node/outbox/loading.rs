@@ -51,6 +51,7 @@ impl Outbox {
             Ok(()) => drop(self.unread_tangles.remove(&tangle)),
             Err(error) => self.mark_unread(tangle, context.get_store().get_durable_count(&tangle), error),
         }
+        self.report_unsaved_range(context, &tangle);
         self.changed_tangles.insert(tangle);
     }
 

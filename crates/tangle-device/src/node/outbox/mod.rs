@@ -153,6 +153,13 @@ impl Outbox {
         if let Some(unread) = self.unread_tangles.get_mut(&tangle) {
             unread.candidate_count += range.len() as u32;
         }
+        self.report_unsaved_range(context, &tangle);
+    }
+
+    /// Tells the store which entries may be the only copies of their posts.
+    fn report_unsaved_range(&self, context: &mut Context, tangle: &TangleId) {
+        let range = if self.unread_tangles.contains_key(tangle) { 0..u32::MAX } else { self.get_range(tangle) };
+        context.get_store_mut().set_unsaved_range(tangle, range);
     }
 
     /// Forgets a tangle without unsaved posts that the store has dropped.
@@ -180,6 +187,7 @@ impl Outbox {
             let Some(&(tangle, _)) = self.locations.get(id) else { continue };
             if self.apply_receipt(context, tangle, id, receipt, coverage)? {
                 has_progressed = true;
+                self.report_unsaved_range(context, &tangle);
                 let count = context.get_store().get_durable_count(&tangle);
                 if !self.receipts.keep_receipt(context.get_store_mut(), now, tangle, receipt)
                     || self.are_bounds_lagging(&tangle, count)
