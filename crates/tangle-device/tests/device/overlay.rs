@@ -235,3 +235,17 @@ fn a_device_at_its_connection_limit_still_syncs_admits_and_pairs() {
     let laptop = pair_device(world, &ticket).unwrap();
     world.wait_for_post_count(laptop, feed, 1);
 }
+
+#[test]
+fn anti_entropy_connects_two_trees_that_only_the_highest_key_reaches() {
+    let mut lan = Lan::start(5);
+    let hosts = lan.list_hosts_by_key();
+    let feed = lan.create_feed(&hosts);
+    lan.world.sync_directly(hosts[2], hosts[0]).unwrap();
+    for pair in hosts[..4].chunks(2) {
+        lan.announce_one_by_one(&[pair, &hosts[4..]].concat());
+    }
+    hosts.iter().for_each(|&host| drop(lan.world.publish(host, feed, 1).unwrap()));
+    lan.world.network.run_for(Duration::from_secs(300));
+    assert!(hosts.iter().all(|&host| lan.count_posts(feed, host) == 5));
+}

@@ -34,6 +34,9 @@ impl Peers {
         let store = scope.context.get_store_mut();
         let reader = find_reader(store, identity, peer.key, key_proof.as_ref())?;
         let is_log_synced = matches!(peer.mode, Mode::DirectOpener(_)) || store.get_durable_count(&identity) > 0;
+        if matches!(peer.mode, Mode::Live(_)) {
+            self.overlay.add_neighbor(peer.key, reader.clone());
+        }
         peer.authentication = Some(Authentication { identity, reader, key_proof, is_log_synced: false });
         peer.handshake_deadline = None;
         if let Mode::Live(live) = &mut peer.mode {
@@ -77,6 +80,7 @@ impl Peers {
     /// Applies a commit to `tangle`, a feed or a peer's identity log, to the peers' rights and reports. `is_local` says
     /// that this device signed the posts.
     pub fn handle_commit(&mut self, scope: &mut Scope, tangle: &TangleId, is_local: bool) {
+        self.probe_new_readers(scope, tangle);
         if self.connections.is_empty() {
             return;
         }
@@ -105,11 +109,12 @@ impl Peers {
     }
 }
 
-/// Tells whether `reader` may read all of `tangle`.
+/// Tells whether `reader` may read all of `tangle`. An empty graph lets everyone read, and so proves nothing.
 pub(super) fn is_reader(store: &mut Store, reader: &Reader, tangle: &TangleId) -> bool {
     let Reader::Key(principal) = reader else { return false };
-    let access = store.read_graph(tangle, |graph| graph.get_read_access(principal));
-    log_failure("read a peer's access", access.map_err(Into::into)) == Some(ReadAccess::Full)
+    let result =
+        store.read_graph(tangle, |graph| !graph.is_empty() && graph.get_read_access(principal) == ReadAccess::Full);
+    log_failure("read a peer's access", result.map_err(Into::into)) == Some(true)
 }
 
 fn find_reader(

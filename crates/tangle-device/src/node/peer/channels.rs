@@ -8,7 +8,6 @@ use tangle_sync::{
 
 use super::authentication::Authentication;
 use super::{Mode, Peer, Peers, Scope, create_refusal};
-use crate::error::log_failure;
 use crate::limits::MAX_PEER_TANGLE_CHANNELS;
 
 impl Peers {
@@ -40,7 +39,7 @@ impl Peers {
                     reader: reader.clone(),
                     salt: peer.salt,
                     gateway_features: None,
-                    readiness: find_readiness(scope, tangle),
+                    readiness: Readiness::Current,
                 };
                 if scope.context.engine.accept_channel(scope.io, channel, open, options)
                     && let Mode::Live(live) = &mut peer.mode
@@ -81,7 +80,7 @@ impl Peers {
                 batch_size,
                 has_hint: false,
                 always_sends_synced: true,
-                readiness: find_readiness(scope, tangle),
+                readiness: Readiness::Current,
             };
             let channel = scope.context.engine.open_channel(scope.io, connection, options);
             self.send_first_reports(scope, channel, &tangle);
@@ -120,10 +119,4 @@ impl Peers {
             self.close(scope, connection, &cause);
         }
     }
-}
-
-/// Between devices, `is_current` says that the sender has a role in `tangle`, so that new grants will reach it.
-fn find_readiness(scope: &mut Scope, tangle: TangleId) -> Readiness {
-    let role = log_failure("read the own role", scope.context.find_role(tangle)).flatten();
-    if role.is_some() { Readiness::Current } else { Readiness::Stale }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::Rng;
 use tangle_core::TangleId;
 use tangle_store::Store;
-use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, EngineEvent, Reader, Salt, SyncStatus, Time};
+use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, EngineEvent, Reader, Salt, Time};
 
 use super::authentication::is_reader;
 use super::selection::ChannelState;
@@ -47,8 +47,8 @@ pub(super) struct LivePeer {
 
 struct LiveChannel {
     id: ChannelId,
-    /// From the peer's last `Synced`.
-    status: Option<SyncStatus>,
+    /// What the peer lets this end read, from its last `Synced`.
+    access: Option<Access>,
     /// Whether the peer passes this end's read check.
     is_peer_reader: bool,
 }
@@ -64,35 +64,33 @@ impl LivePeer {
     }
 
     pub fn add_channel(&mut self, tangle: TangleId, id: ChannelId) {
-        self.channels.insert(tangle, LiveChannel { id, status: None, is_peer_reader: false });
+        self.channels.insert(tangle, LiveChannel { id, access: None, is_peer_reader: false });
     }
 
     pub fn get_channel_state(&self, now: Time, tangle: &TangleId) -> ChannelState {
         match (self.channels.get(tangle), self.selection.get(tangle)) {
-            (Some(LiveChannel { status: None, .. }), _) => ChannelState::Syncing,
-            (Some(LiveChannel { status: Some(status), is_peer_reader, .. }), _) => match status.access {
+            (Some(LiveChannel { access: None, .. }), _) => ChannelState::Syncing,
+            (Some(LiveChannel { access: Some(access), is_peer_reader, .. }), _) => match access {
                 Access::Full if *is_peer_reader => ChannelState::Forwarding,
-                _ => ChannelState::Declined { is_peer_member: status.is_current },
+                _ => ChannelState::Declined,
             },
             (None, None) => ChannelState::Unopened,
             (None, Some(time)) if now.monotonic < *time + OPEN_TIMEOUT => ChannelState::Syncing,
-            (None, Some(_)) => ChannelState::Declined { is_peer_member: false },
+            (None, Some(_)) => ChannelState::Declined,
         }
     }
 
     /// Returns whether the event may have changed a [`ChannelState`].
     pub fn handle_event(&mut self, now: Time, store: &mut Store, reader: &Reader, event: EngineEvent) -> bool {
-        let (id, tangle, status) = match event {
-            EngineEvent::Synced { channel, tangle, status } => (channel, tangle, Some(status)),
-            EngineEvent::Refused { channel, tangle, .. } => {
-                (channel, tangle, Some(SyncStatus { access: Access::None, is_current: false }))
-            }
+        let (id, tangle, access) = match event {
+            EngineEvent::Synced { channel, tangle, status } => (channel, tangle, Some(status.access)),
+            EngineEvent::Refused { channel, tangle, .. } => (channel, tangle, Some(Access::None)),
             EngineEvent::Closed { channel, tangle, .. } => (channel, tangle, None),
             EngineEvent::Store(_) | EngineEvent::Delivered { .. } => return false,
         };
         let Some(channel) = self.channels.get_mut(&tangle).filter(|channel| channel.id == id) else { return false };
-        channel.status = status;
-        if status.is_none() {
+        channel.access = access;
+        if access.is_none() {
             self.channels.remove(&tangle);
             self.refresh_time.get_or_insert(now.monotonic + REOPEN_DELAY);
         }

@@ -10,8 +10,9 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tangle_core::{PublicKey, TangleId};
-use tangle_sync::Time;
+use tangle_sync::{Reader, Time};
 
+use super::authentication::is_reader;
 use super::live::OPEN_TIMEOUT;
 use super::selection::{Candidate, ChannelState, select_peers};
 use super::{Mode, Peers, Scope};
@@ -27,8 +28,8 @@ const ANTI_ENTROPY_PIN_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Overlay {
-    /// The devices that have a tangle in common with this one, and those tangles.
-    neighbors: BTreeMap<PublicKey, BTreeMap<TangleId, Option<Decline>>>,
+    /// The devices that have a tangle in common with this one.
+    neighbors: BTreeMap<PublicKey, Neighbor>,
     /// The feed list's generation for which probes have been scheduled.
     probed_generation: u64,
     update_time: Option<Duration>,
@@ -36,8 +37,16 @@ pub(super) struct Overlay {
     anti_entropy_time: Option<Duration>,
 }
 
+struct Neighbor {
+    /// As of the last connection. It decides only when to probe.
+    reader: Reader,
+    common_tangles: BTreeMap<TangleId, Option<Decline>>,
+}
+
 #[derive(Clone, Copy)]
 struct Decline {
+    /// Whether a commit has since let the neighbor pass the read check, which causes one probe.
+    is_probe_scheduled: bool,
     first_time: Duration,
     retry_time: Duration,
 }
@@ -52,12 +61,18 @@ impl Overlay {
         self.update_time = Some(self.update_time.map_or(time, |other| other.min(time)));
     }
 
+    /// Takes an authenticated connection. The neighbor may have dialed because it no longer declines.
+    pub fn add_neighbor(&mut self, key: PublicKey, reader: Reader) {
+        let mut common_tangles =
+            self.neighbors.remove(&key).map(|neighbor| neighbor.common_tangles).unwrap_or_default();
+        common_tangles.values_mut().flatten().for_each(|decline| decline.retry_time = Duration::ZERO);
+        self.neighbors.insert(key, Neighbor { reader, common_tangles });
+    }
+
     pub fn set_common_tangles(&mut self, now: Time, key: PublicKey, tangles: impl IntoIterator<Item = TangleId>) {
-        let previous = self.neighbors.remove(&key).unwrap_or_default();
-        let add_decline = |tangle| (tangle, previous.get(&tangle).copied().flatten());
-        let tangles: BTreeMap<_, _> = tangles.into_iter().map(add_decline).collect();
-        if !tangles.is_empty() {
-            self.neighbors.insert(key, tangles);
+        if let Some(Neighbor { common_tangles, .. }) = self.neighbors.get_mut(&key) {
+            let add_decline = |tangle| (tangle, common_tangles.get(&tangle).copied().flatten());
+            *common_tangles = tangles.into_iter().map(add_decline).collect();
         }
         self.schedule_update(now.monotonic);
     }
@@ -84,6 +99,20 @@ impl Peers {
         if self.overlay.anti_entropy_time.is_none() && self.overlay.neighbors.len() > 1 {
             let interval = scope.context.rng.random_range(ANTI_ENTROPY_INTERVAL);
             self.overlay.anti_entropy_time = Some(scope.now.monotonic + interval);
+        }
+    }
+
+    /// After a commit to `tangle`, probes the neighbors with a declined channel that now pass its read check.
+    pub(super) fn probe_new_readers(&mut self, scope: &mut Scope, tangle: &TangleId) {
+        for (key, neighbor) in &mut self.overlay.neighbors {
+            if let Some(Some(decline)) = neighbor.common_tangles.get_mut(tangle)
+                && !decline.is_probe_scheduled
+                && is_reader(scope.context.get_store_mut(), &neighbor.reader, tangle)
+            {
+                (decline.is_probe_scheduled, decline.retry_time) = (true, Duration::ZERO);
+                self.addresses.schedule_probes(scope.now, Some(*key));
+                self.overlay.update_time = Some(scope.now.monotonic);
+            }
         }
     }
 
@@ -127,18 +156,21 @@ impl Peers {
             _ => None,
         });
         let (live_peers, known_keys) = (BTreeMap::from_iter(live_peers), self.addresses.list_keys());
-        self.overlay.neighbors.retain(|key, _| known_keys.contains(key) || live_peers.contains_key(key));
+        self.overlay.neighbors.retain(|key, neighbor| {
+            live_peers.contains_key(key) || (known_keys.contains(key) && !neighbor.common_tangles.is_empty())
+        });
         let mut candidates = BTreeMap::<_, Vec<_>>::new();
-        for (&key, tangles) in &mut self.overlay.neighbors {
+        for (&key, neighbor) in &mut self.overlay.neighbors {
             let live = live_peers.get(&key);
-            for (tangle, decline) in tangles {
+            for (tangle, decline) in &mut neighbor.common_tangles {
                 let state = live.map_or(ChannelState::Disconnected, |live| live.get_channel_state(now, tangle));
                 if state == ChannelState::Forwarding {
                     *decline = None;
-                } else if matches!(state, ChannelState::Declined { .. }) {
+                } else if state == ChannelState::Declined {
                     let first_time = decline.map_or(now.monotonic, |decline| decline.first_time);
                     let backoff = (now.monotonic - first_time).clamp(DECLINE_BACKOFF.start, DECLINE_BACKOFF.end);
-                    *decline = Some(Decline { first_time, retry_time: now.monotonic + backoff });
+                    *decline =
+                        Some(Decline { first_time, retry_time: now.monotonic + backoff, is_probe_scheduled: false });
                 }
                 let selection_time = live.and_then(|live| live.selection.get(tangle).copied());
                 let retry_time = decline.map_or(Duration::ZERO, |decline| decline.retry_time);

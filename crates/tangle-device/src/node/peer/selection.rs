@@ -19,9 +19,7 @@ pub(super) enum ChannelState {
     /// Posts pass in both directions.
     Forwarding,
     /// An end fails the other's read check, or the peer does not serve the channel.
-    Declined {
-        is_peer_member: bool,
-    },
+    Declined,
 }
 
 /// Another device that follows the tangle.
@@ -62,8 +60,7 @@ pub(super) fn select_peers(now: Duration, own_key: PublicKey, mut candidates: Ve
         if children.iter().all(|child| child.selection_time.is_some()) {
             selected.extend(children.first());
         }
-        let declined = [true, false].map(|is_peer_member| filter_by_state(ChannelState::Declined { is_peer_member }));
-        selected.extend(declined.into_iter().flatten().filter(is_eligible).take(MAX_DECLINED_CHANNELS));
+        selected.extend(filter_by_state(ChannelState::Declined).filter(is_eligible).take(MAX_DECLINED_CHANNELS));
         // Candidates are tried one at a time, so that a backlog is transferred once.
         if !is_awaiting_answer {
             let mut unopened = filter_by_state(ChannelState::Unopened).filter(is_eligible);
