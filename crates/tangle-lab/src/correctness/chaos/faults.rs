@@ -158,8 +158,10 @@ impl FaultInjector {
         self.cluster.router.set_cuts(&cuts)
     }
 
+    /// Limits only relays, since a limit on a device's host would also slow its clients' calls.
     fn narrow_links(&mut self) -> Result<()> {
-        let hosts = (0..self.cluster.host_count).choose_multiple(&mut self.rng, self.cluster.host_count.div_ceil(8));
+        let host_count = self.cluster.relay_host_count;
+        let hosts = (0..host_count).choose_multiple(&mut self.rng, host_count.div_ceil(3));
         let kilobits_per_second = self.rng.random_range(32..400);
         self.record_fault(format!("limit hosts {hosts:?} to {kilobits_per_second} kbit/s"));
         self.narrow_hosts.extend(&hosts);

@@ -49,9 +49,6 @@ const WORKLOADS: &[&Workload] = &[
     &unfollowing::WORKLOAD,
 ];
 
-/// These find faults that are not fixed yet, so they run only when `--workloads` names them.
-const FAILING_WORKLOADS: &[&str] = &["device-damage"];
-
 pub type Hook = fn(&mut World) -> Result<()>;
 
 pub struct Workload {
@@ -109,7 +106,7 @@ pub fn create_name_parser() -> PossibleValuesParser {
 pub fn select_workloads(names: Option<&[String]>, rng: &mut impl Rng) -> Vec<&'static Workload> {
     let is_selected = |workload: &&Workload| match names {
         Some(names) => names.iter().any(|name| name == workload.name),
-        None => rng.random_bool(workload.probability) && !FAILING_WORKLOADS.contains(&workload.name),
+        None => rng.random_bool(workload.probability),
     };
     let workloads: Vec<_> = WORKLOADS.iter().copied().filter(is_selected).collect();
     tracing::info!("workloads: {:?}", workloads.iter().map(|workload| workload.name).collect::<Vec<_>>());
