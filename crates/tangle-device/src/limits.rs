@@ -16,6 +16,10 @@ pub const MAX_REQUEST_IDENTITIES: usize = 10_000;
 pub const MAX_LISTED_SUBJECTS: usize = 20;
 /// The most posts in an identity log that a contact or an invite message presents.
 pub const MAX_PRESENTED_IDENTITY_POSTS: usize = 4096;
+/// The stored size of another person's identity log from which a peer's uploads to it are refused.
+pub const MAX_PEER_IDENTITY_BYTES: u64 = 8 << 20;
+/// The same for a peer above `standard`, so that its revocation fits after a stolen device has reached the lower limit.
+pub const MAX_PEER_IDENTITY_BYTES_FROM_MANAGER: u64 = 64 << 20;
 /// Idempotency keys are remembered for this many of the most recent posts that were published with one.
 pub const MAX_IDEMPOTENT_POSTS: usize = 100_000;
 /// The most open feed invites that a device has issued, and the most open device invites.

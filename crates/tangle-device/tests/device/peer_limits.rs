@@ -3,8 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tangle_core::{Graph, KeyProof, Post, PublicKey, SecretKey, TangleId, decode_ticket, encode_posts};
-use tangle_device::limits::MAX_PEER_QUEUE_BYTES;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use tangle_core::{
+    Composer, Graph, KeyProof, Kind, Post, PublicKey, Role, SecretKey, TangleId, decode_ticket, encode_posts,
+};
+use tangle_device::limits::{MAX_PEER_IDENTITY_BYTES_FROM_MANAGER, MAX_PEER_QUEUE_BYTES};
 use tangle_device::{Contact, DeviceNode, NodeOptions};
 use tangle_store::MemoryDisk;
 use tangle_sync::pair::RecordingIo;
@@ -148,6 +152,30 @@ fn strangers_read_a_public_feed_and_leave_no_identity_log_behind() {
     });
     assert_eq!(target.node.get_store().list_tangles(), tangles);
     assert!(usage.bytes_current < 50_000, "{} bytes remain allocated", usage.bytes_current);
+}
+
+// root ─ add(key) ┬ merge 1 (100 kB), uploaded on the first connection
+//                 └ merge 2 (100 kB), uploaded on the second, and so on
+#[test]
+fn forks_of_a_members_identity_log_are_refused_at_the_limit_and_its_feeds_still_sync() {
+    const BODY_BYTES: u64 = 100_000;
+    let (mut target, (mut member, key)) = (Target::start(), create_node(1));
+    let contact = get_contact(&mut member);
+    target.node.grant_role(NOW, target.feed, vec![contact.clone()], Role::Reader).unwrap();
+    let mut identity_log = Graph::new(contact.identity);
+    identity_log.insert(contact.posts.clone());
+    let rng = &mut ChaCha20Rng::seed_from_u64(1);
+    let mut composer = Composer { secret_key: &key, identity_log: &identity_log, timestamp: NOW.unix_ms, rng };
+    for _ in 0..MAX_PEER_IDENTITY_BYTES_FROM_MANAGER / BODY_BYTES + 20 {
+        composer.timestamp += 1;
+        let fork = composer.compose_identity_post(Kind::IdentityMerge, vec![0; BODY_BYTES as usize].into()).unwrap();
+        let mut forked_contact = target.connect_person(1);
+        forked_contact.posts.extend(fork.posts);
+        assert!(target.sync_feed());
+        target.upload_identity_log(&forked_contact);
+    }
+    let stored_bytes = target.node.get_store().get_stored_bytes(&contact.identity);
+    assert!(stored_bytes.abs_diff(MAX_PEER_IDENTITY_BYTES_FROM_MANAGER) < 2 * BODY_BYTES, "{stored_bytes} bytes");
 }
 
 #[test]

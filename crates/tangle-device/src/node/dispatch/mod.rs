@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use tangle_core::TangleId;
 use tangle_store::StoreEvent;
-use tangle_sync::{EngineEvent, Event, Frame, Io, MailboxId, Node, Time, admit_all};
+use tangle_sync::{EngineEvent, Event, Frame, Io, MailboxId, Node, Time};
 
 use super::audit::Goal;
 use super::context::IdentityChange;
 use super::invite::{Connectivity, Route};
-use super::peer::{PeerEvent, Peers, Scope};
+use super::peer::{PeerEvent, Peers, Scope, create_admission};
 use super::subscriptions::Purpose;
 use super::{DeviceNode, IMPORT_SOURCE};
 use crate::Error;
@@ -41,7 +41,7 @@ impl Node for DeviceNode {
                 }
             }
             Event::JobDone(result) => {
-                self.context.engine.complete_job(io, result, &mut admit_all);
+                self.context.engine.complete_job(io, result, &mut create_admission(self.context.identity.id));
                 // A repair may have shortened a log, and no call before the next flush may find it current.
                 self.handle_engine_events(now, io);
             }

@@ -6,6 +6,7 @@
 //! connections and channels exist.
 
 mod addresses;
+mod admission;
 mod authentication;
 mod channels;
 mod courier;
@@ -23,9 +24,10 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{PostId, PublicKey, Receipt, TangleId};
 use tangle_sync::{
     ChannelId, ChannelMessage, ConnectionId, ConnectionInfo, ControlMessage, Frame, FrameError, Io, MailboxId, Refusal,
-    RefusalCode, Salt, Time, Violation, admit_all, send_control_message,
+    RefusalCode, Salt, Time, Violation, send_control_message,
 };
 
+pub(super) use self::admission::create_admission;
 pub(super) use self::direct::PeerTicket;
 pub use self::direct::SyncId;
 use super::Context;
@@ -295,7 +297,12 @@ impl Peers {
             Ok(Frame::Channel { channel, body }) if peer.authentication.is_some() => {
                 match ChannelMessage::decode(&body) {
                     Ok(ChannelMessage::Open(open)) => self.accept_channel(scope, channel, &open),
-                    _ => scope.context.engine.handle_message(scope.io, channel, &body, &mut admit_all),
+                    _ => scope.context.engine.handle_message(
+                        scope.io,
+                        channel,
+                        &body,
+                        &mut create_admission(scope.context.identity.id),
+                    ),
                 }
                 Ok(())
             }
