@@ -7,6 +7,8 @@ use crate::tree::TreeOptions;
 pub struct StoreOptions {
     /// The memory of the open graphs and their cached pages. Any value gives the same results.
     pub max_graph_memory_bytes: usize,
+    /// The part of that which cached pages may take. They fill any limit, unlike the graphs of feeds.
+    pub max_graph_page_bytes: usize,
     /// A graph's changes are written to its pages after this many commits, which bounds what opening it replays.
     pub max_replayed_records: u32,
     /// A graph whose pages lack more entries than this is opened in a job.
@@ -48,6 +50,7 @@ impl StoreOptions {
     pub fn for_device() -> Self {
         Self {
             max_graph_memory_bytes: 12 << 20,
+            max_graph_page_bytes: 12 << 20,
             max_replayed_records: 32,
             max_inline_page_reads: 256,
             max_inline_load_entries: 128,
@@ -69,7 +72,8 @@ impl StoreOptions {
 
     pub fn for_relay() -> Self {
         Self {
-            max_graph_memory_bytes: 160 << 20,
+            max_graph_memory_bytes: 288 << 20,
+            max_graph_page_bytes: 80 << 20,
             max_held_bytes: 2 << 30,
             tracks_arrivals: false,
             index_cache_bytes: 16 << 20,

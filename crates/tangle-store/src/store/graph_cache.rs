@@ -14,6 +14,8 @@ use crate::limits::MAX_UNWRITTEN_GRAPH_BYTES;
 
 /// The most recently used graphs stay open whatever their size, so that many held posts are not read on every use.
 const MIN_OPEN_GRAPHS: usize = 4;
+/// The budget for each identity log that may be open. Every connection opens one, which is rarely used again.
+const BUDGET_BYTES_PER_IDENTITY_LOG: usize = 128 << 10;
 const READS_PER_MEASUREMENT: u32 = 16;
 /// After a load, its graph keeps its pages for this many turns, so that the parked operations can be repeated first.
 const RETRY_TURN_COUNT: u64 = 32;
@@ -43,6 +45,7 @@ pub(super) struct LoadedGraph {
     resident_bytes: usize,
     page_bytes: usize,
     is_in_clock: bool,
+    is_in_identity_logs: bool,
     load_count: u32,
     /// The last turn in which the graph is exempt from eviction.
     retry_turn: u64,
@@ -63,6 +66,7 @@ impl LoadedGraph {
             resident_bytes: 0,
             page_bytes: 0,
             is_in_clock: false,
+            is_in_identity_logs: false,
             load_count: 0,
             retry_turn: 0,
         }
@@ -92,6 +96,8 @@ pub(super) struct GraphCache {
     clock: VecDeque<TangleId>,
     /// The least recently used graphs at some earlier time, each with its last use then. The oldest is last.
     closing_candidates: Vec<(u64, TangleId)>,
+    /// In the order in which they were opened. Some may have been closed since.
+    identity_logs: VecDeque<TangleId>,
     /// The graphs that got posts in this turn.
     changed_tangles: BTreeSet<TangleId>,
     use_count: u64,
@@ -123,6 +129,9 @@ impl GraphCache {
         self.resident_bytes -= loaded.resident_bytes;
         (loaded.resident_bytes, loaded.read_count) = (loaded.graph.estimate_memory_bytes() - loaded.page_bytes, 0);
         self.resident_bytes += loaded.resident_bytes;
+        if loaded.graph.is_identity_log() && !std::mem::replace(&mut loaded.is_in_identity_logs, true) {
+            self.identity_logs.push_back(loaded.graph.tangle());
+        }
     }
 
     fn measure_pages(&mut self, loaded: &mut LoadedGraph) {
@@ -168,6 +177,7 @@ impl Store {
                 self.write_graph(&tangle, false);
             }
         }
+        self.close_identity_logs();
         self.close_graphs();
         self.evict_pages();
     }
@@ -236,6 +246,27 @@ impl Store {
         }
     }
 
+    fn close_identity_logs(&mut self) {
+        let max_count = (self.options.max_graph_memory_bytes / BUDGET_BYTES_PER_IDENTITY_LOG).max(MIN_OPEN_GRAPHS);
+        for _ in max_count..self.graph_cache.identity_logs.len().min(max_count + 8 * MAX_CLOSED_GRAPHS_PER_TURN) {
+            let Some(tangle) = self.graph_cache.identity_logs.pop_front() else { return };
+            if self.is_graph_open(&tangle) && !self.try_close_graph(&tangle) {
+                self.graph_cache.identity_logs.push_back(tangle);
+            }
+        }
+    }
+
+    /// Closes an open graph unless something still needs it, and returns whether it did.
+    fn try_close_graph(&mut self, tangle: &TangleId) -> bool {
+        let is_idle =
+            self.is_settled(&self.tangles[tangle]) && !self.is_damaged(tangle) && !self.has_parked_operations(tangle);
+        if is_idle {
+            self.refresh_checkpoint(tangle);
+            self.unload_graph(tangle);
+        }
+        is_idle
+    }
+
     fn has_excess_graphs(&self) -> bool {
         let budget = self.options.max_graph_memory_bytes;
         self.graph_cache.resident_bytes > budget - self.graph_cache.page_bytes.min(budget / 2)
@@ -257,17 +288,15 @@ impl Store {
                     continue;
                 }
             }
-            if self.is_settled(&self.tangles[&tangle]) && !self.is_damaged(&tangle) && !self.loads.is_loading(&tangle) {
-                self.refresh_checkpoint(&tangle);
-                self.unload_graph(&tangle);
-            }
+            self.try_close_graph(&tangle);
         }
     }
 
     /// Evicts pages by the clock algorithm while they exceed the rest of the budget.
     fn evict_pages(&mut self) {
         for _ in 0..2 * self.graph_cache.clock.len() {
-            let has_excess = self.graph_cache.has_excess_pages(self.options.max_graph_memory_bytes);
+            let has_excess = self.graph_cache.has_excess_pages(self.options.max_graph_memory_bytes)
+                || self.graph_cache.page_bytes > self.options.max_graph_page_bytes;
             let Some(tangle) = self.graph_cache.clock.pop_front_if(|_| has_excess) else { return };
             let is_exempt = self.has_parked_operations(&tangle);
             let Some(loaded) = self.tangles.get_mut(&tangle).and_then(|state| state.loaded.as_mut()) else { continue };
