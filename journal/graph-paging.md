@@ -72,6 +72,8 @@ The changes of a row were not timed separately, and the last run's greater lengt
 - The kernel read 8 MiB ahead on this disk. Turning that off alone gained no time: each miss then cost two thread switches,
   and each retry read the records again.
 - Closing the least recently used graphs doubled the cost of `bench ingest`, from 24 to 53-58 µs a post. Its 10,000 small
-  feeds exceed the budget, and each was replayed again and again.
+  feeds exceed the budget, and each was replayed again and again. Writing them instead of closing them still cost 38 µs.
+  Pages and identity logs, which fill any budget, now have limits of their own, and the total is 288 MiB: 27 µs against 25.
+  One hot feed still takes 3.2 µs a post on the node's thread, against 1.7 before paging, format 2 and protocol 3.
 - A read error in the middle of a release left posts held, and their next copies counted as duplicates. The simulator found
   it, with a cache of no pages.
