@@ -148,7 +148,7 @@ impl From<tangle_device::SyncReport> for SyncResponse {
 impl From<tangle_device::Check> for DoctorCheck {
     fn from(check: tangle_device::Check) -> Self {
         let severity = if check.is_ok { Severity::Ok } else { Severity::Error };
-        Self { name: check.name, severity, detail: check.detail, fix: check.fix }
+        Self { name: check.name, severity, detail: check.detail, cause: check.cause, fix: check.fix }
     }
 }
 

@@ -297,6 +297,8 @@ pub struct Check {
     pub name: String,
     pub is_ok: bool,
     pub detail: String,
+    /// A stable identifier of a failure whose fix an interface can give as a command, such as `no_network`.
+    pub cause: Option<String>,
     /// What to do about a failed check.
     pub fix: Option<String>,
 }

@@ -127,6 +127,8 @@ pub struct DoctorCheck {
     pub severity: Severity,
     pub detail: String,
     pub fix: Option<String>,
+    /// A stable identifier of some failures, such as `no_network`.
+    pub cause: Option<String>,
 }
 
 /// The outcome of a diagnostic check.

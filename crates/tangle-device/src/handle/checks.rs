@@ -24,8 +24,14 @@ struct Scan {
     post_count: u64,
 }
 
-/// The detail of a passed check, or the detail and the fix of a failed one.
-type Finding = std::result::Result<String, (String, String)>;
+/// The detail of a passed check, or a failure.
+type Finding = std::result::Result<String, Failure>;
+
+struct Failure {
+    cause: Option<&'static str>,
+    detail: String,
+    fix: String,
+}
 
 impl Device {
     /// Checks the keys, the disk, the clock, the relays and the outbox.
@@ -51,8 +57,10 @@ impl Device {
                 ("outbox", check_outbox(&status)),
             ];
             let create_check = |(name, finding): (&str, Finding)| match finding {
-                Ok(detail) => Check { name: name.into(), is_ok: true, detail, fix: None },
-                Err((detail, fix)) => Check { name: name.into(), is_ok: false, detail, fix: Some(fix) },
+                Ok(detail) => Check { name: name.into(), is_ok: true, detail, cause: None, fix: None },
+                Err(Failure { cause, detail, fix }) => {
+                    Check { name: name.into(), is_ok: false, detail, cause: cause.map(Into::into), fix: Some(fix) }
+                }
             };
             Ok(findings.into_iter().map(create_check).collect())
         })
@@ -88,11 +96,15 @@ impl Device {
 }
 
 fn create_failure(detail: impl Into<String>, fix: impl Into<String>) -> Finding {
-    Err((detail.into(), fix.into()))
+    Err(Failure { cause: None, detail: detail.into(), fix: fix.into() })
+}
+
+fn create_failure_with_cause(cause: &'static str, detail: impl Into<String>, fix: impl Into<String>) -> Finding {
+    create_failure(detail, fix).map_err(|failure| Failure { cause: Some(cause), ..failure })
 }
 
 fn check_keys(status: &Status, key_file: &Path) -> Finding {
-    let (path, relink) = (key_file.display(), "link or recover this device in a new data directory");
+    let (path, relink) = (key_file.display(), "pair or recover this device in a new data directory");
     let Some(level) = status.level else {
         let cause = if status.is_revoked { "has been revoked" } else { "is not in the identity log" };
         return create_failure(format!("this device's key {cause}"), relink);
@@ -105,13 +117,15 @@ fn check_keys(status: &Status, key_file: &Path) -> Finding {
             format!("{path} has mode {mode:o}, so others can access it"),
             format!("run `chmod 600 {path}`"),
         ),
-        Ok(_) if status.access_warnings.contains(&AccessWarning::IncompleteRecovery) => create_failure(
+        Ok(_) if status.access_warnings.contains(&AccessWarning::IncompleteRecovery) => create_failure_with_cause(
+            "incomplete_recovery",
             "the recovery phrase has not revoked the keys that the relays know",
-            "run `tangle init --recover --network TICKET` on this data directory",
+            "repeat the recovery in this data directory, with a network",
         ),
-        Ok(_) if status.access_warnings.iter().any(AccessWarning::is_pending_revocation) => create_failure(
+        Ok(_) if status.access_warnings.iter().any(AccessWarning::is_pending_revocation) => create_failure_with_cause(
+            "pending_revocation",
             "a revocation has not reached the relays",
-            "keep this device online until it is current; without a relay, run `tangle device notify`",
+            "keep this device online until it is current; without a relay, post the key notices by hand",
         ),
         Ok(_) => Ok(format!("this device has a live key of level `{level}`")),
     }
@@ -127,10 +141,17 @@ fn check_disk(
     if let Some(error) = write_error {
         return create_failure(format!("the last commit failed: {error}"), free_space);
     }
-    let repair = "check the disk, and stay online; if posts or feeds stay missing, run `tangle doctor --repair`";
-    let Scan { read_count, post_count } = scan.map_err(|error| (error.to_string(), repair.to_owned()))?;
+    let repair = "check the disk, and stay online; if posts or feeds stay missing, repair them";
+    let Scan { read_count, post_count } = match scan {
+        Ok(scan) => scan,
+        Err(error) => return create_failure_with_cause("damage", error.to_string(), repair),
+    };
     if let Some(age) = damage_age.filter(|age| *age < DAMAGE_REPORT_DURATION) {
-        return create_failure(format!("damaged records were found {} h ago", age.as_secs() / 3600), repair);
+        return create_failure_with_cause(
+            "damage",
+            format!("damaged records were found {} h ago", age.as_secs() / 3600),
+            repair,
+        );
     }
     match rustix::fs::statvfs(directory).map(|statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize)) {
         Err(error) => create_failure(
@@ -167,27 +188,29 @@ fn check_clock(status: &Status) -> Finding {
 
 fn check_relays(status: &Status, relay_error: Option<String>) -> Finding {
     match &status.relay_address {
-        _ if status.network.is_none() => create_failure(
+        _ if status.network.is_none() => create_failure_with_cause(
+            "no_network",
             "this device has no relay network",
-            "run `tangle feed join INVITE` or `tangle connect TICKET`",
+            "join one with an invite or its ticket",
         ),
         _ if !status.is_online => {
-            create_failure("this device is set to offline", "run the daemon without `--offline`, or set it online")
+            create_failure_with_cause("offline", "this device is set to offline", "set it online")
         }
         None if let Some(reason) = &status.relay_refusal => {
             create_failure(format!("a relay refused this device: {reason}"), "show this message to the operator")
         }
-        None => create_failure(
+        None => create_failure_with_cause(
+            "relays_unreachable",
             format!("no relay is reachable: {}", relay_error.as_deref().unwrap_or("none has answered yet")),
             "check the connection; if the relays were replaced, ask the operator or a member for the network's present \
-             ticket, and run `tangle connect TICKET`",
+             ticket, and connect with it",
         ),
         Some(address) if !status.is_current => create_failure(
             format!(
                 "connected to {address}, with {} of {} feeds current",
                 status.current_feed_count, status.feed_count
             ),
-            "wait for the transfer; if the count does not grow, ask the operator to run `tangle network status`",
+            "wait for the transfer; if the count does not grow, ask the operator to check the network's status",
         ),
         Some(address) => Ok(format!("connected to {address}, and every feed is current")),
     }

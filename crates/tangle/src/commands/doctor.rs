@@ -26,11 +26,16 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
             run_synced(context, async |session| session.client.call(Method::POST, "/v1/repairs").await).await?;
         return context.output.print_result(&report, || format_repair(&report));
     }
-    let report: DoctorReport = run_synced(context, async |session| {
+    let mut report: DoctorReport = run_synced(context, async |session| {
         session.flush_outbox().await?;
         session.client.get("/v1/doctor").await
     })
     .await?;
+    for check in &mut report.checks {
+        if let Some((fix, command)) = check.fix.as_mut().zip(check.cause.as_deref().and_then(find_command)) {
+            *fix = format!("{fix}: run {command}");
+        }
+    }
     context.output.print_result(&report, || {
         report.checks.iter().map(|check| format_check(check, context.output.palette)).collect::<Vec<_>>().join("\n")
     })?;
@@ -38,6 +43,19 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         0 => Ok(()),
         count => Err(create_error(format!("{} failed", format_count(count as u64, "check")), "apply the fixes above")),
     }
+}
+
+/// Returns the command that applies the fix of a failure's `cause`.
+fn find_command(cause: &str) -> Option<&'static str> {
+    Some(match cause {
+        "incomplete_recovery" => "`tangle init --recover --network TICKET`",
+        "pending_revocation" => "`tangle device notify`",
+        "damage" => "`tangle doctor --repair`",
+        "no_network" => "`tangle feed join INVITE` or `tangle connect TICKET`",
+        "offline" => "the daemon without `--offline`",
+        "relays_unreachable" => "`tangle connect TICKET`",
+        _ => return None,
+    })
 }
 
 fn format_repair(report: &RepairResponse) -> String {
