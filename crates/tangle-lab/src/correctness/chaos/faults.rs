@@ -46,8 +46,8 @@ pub struct FaultInjector {
     faults: BTreeMap<Node, Fault>,
     /// Dropping a node's guard ends its stall or starvation.
     guards: BTreeMap<Node, Box<dyn Send + Sync>>,
-    /// The hosts with a bandwidth limit.
-    narrow_hosts: BTreeSet<usize>,
+    /// Bytes per second, by host.
+    bandwidth_limits: BTreeMap<usize, u32>,
     wiped_devices: BTreeSet<usize>,
     /// Stolen laptops that stay offline, and get no other fault.
     hidden_laptops: BTreeSet<usize>,
@@ -58,7 +58,7 @@ pub struct FaultInjector {
 
 impl FaultInjector {
     pub fn new(cluster: Cluster, state: &Arc<SharedState>, rng: ChaCha8Rng) -> Self {
-        let (faults, guards, narrow_hosts, wiped_devices, hidden_laptops) = Default::default();
+        let (faults, guards, bandwidth_limits, wiped_devices, hidden_laptops) = Default::default();
         let (state, roster) = (state.clone(), RosterChanger::default());
         Self {
             cluster,
@@ -66,7 +66,7 @@ impl FaultInjector {
             rng,
             faults,
             guards,
-            narrow_hosts,
+            bandwidth_limits,
             wiped_devices,
             hidden_laptops,
             were_two_relays_wiped: false,
@@ -158,21 +158,18 @@ impl FaultInjector {
         self.cluster.router.set_cuts(&cuts)
     }
 
-    /// Limits only relays, since a limit on a device's host would also slow its clients' calls.
     fn narrow_links(&mut self) -> Result<()> {
-        let host_count = self.cluster.relay_host_count;
-        let hosts = (0..host_count).choose_multiple(&mut self.rng, host_count.div_ceil(3));
+        let hosts = (0..self.cluster.host_count).choose_multiple(&mut self.rng, self.cluster.host_count.div_ceil(8));
         let kilobits_per_second = self.rng.random_range(32..400);
         self.record_fault(format!("limit hosts {hosts:?} to {kilobits_per_second} kbit/s"));
-        self.narrow_hosts.extend(&hosts);
-        hosts.into_iter().try_for_each(|host| self.cluster.router.set_bandwidth(host, Some(kilobits_per_second)))
+        self.bandwidth_limits.extend(hosts.into_iter().map(|host| (host, kilobits_per_second * 1000 / 8)));
+        self.cluster.router.set_bandwidth_limits(&self.bandwidth_limits)
     }
 
     fn heal_network(&mut self) -> Result<()> {
         self.record_fault("remove all cuts and bandwidth limits".to_owned());
-        std::mem::take(&mut self.narrow_hosts)
-            .into_iter()
-            .try_for_each(|host| self.cluster.router.set_bandwidth(host, None))?;
+        self.bandwidth_limits.clear();
+        self.cluster.router.set_bandwidth_limits(&self.bandwidth_limits)?;
         self.cluster.router.set_cuts(&Cuts::new())
     }
 

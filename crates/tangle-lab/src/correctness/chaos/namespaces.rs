@@ -3,7 +3,7 @@
 //! This process is the router, in a namespace of its own. Each host's namespace belongs to a child process of the
 //! harness. No namespace has a name, so runs cannot collide, and the kernel removes everything when the processes end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write as _;
 use std::io::Read;
 use std::os::unix::process::CommandExt;
@@ -34,14 +34,14 @@ pub fn find_unshare_options() -> Result<&'static [&'static str]> {
     let mut last_error = None;
     for options in [&["--net"][..], &["--net", "--map-root-user"]] {
         let script = "ip link add name probe0 type veth peer name probe1 && nft add table ip probe && nsenter --version \
-             && tc qdisc add dev probe0 root tbf rate 1mbit burst 4k limit 32k && strace -o /dev/null true";
+             && strace -o /dev/null true";
         match run_program(Command::new("unshare").args(options).args(["sh", "-c", script]), "") {
             Ok(()) => return Ok(options),
             Err(error) => last_error = Some(error),
         }
     }
     Err(last_error.context("no options were tried")?).context(
-        "this command needs the privilege to create network namespaces, and unshare, nsenter, ip, tc, nft and strace",
+        "this command needs the privilege to create network namespaces, and unshare, nsenter, ip, nft and strace",
     )
 }
 
@@ -106,20 +106,25 @@ impl Router {
         vec!["nsenter".to_owned(), format!("--net=/proc/{}/ns/net", self.holders[host].id())]
     }
 
-    /// Limits both directions of `host`, with a queue of 32 kB. `None` removes a limit that was set.
-    pub fn set_bandwidth(&self, host: usize, kilobits_per_second: Option<u32>) -> Result<()> {
-        let create_command = |interface: &str| match kilobits_per_second {
-            Some(rate) => format!("qdisc replace dev {interface} root tbf rate {rate}kbit burst 4k limit 32k\n"),
-            None => format!("qdisc del dev {interface} root\n"),
-        };
-        run_program(Command::new("tc").args(["-batch", "-"]), &create_command(&format!("host{host}")))?;
-        let prefix = self.create_prefix(host);
-        run_program(Command::new(&prefix[0]).args(&prefix[1..]).args(["tc", "-batch", "-"]), &create_command("eth0"))
+    /// Atomically replaces the bytes per second that each host may send and receive. Like cuts, the limits drop only
+    /// forwarded packets.
+    pub fn set_bandwidth_limits(&self, limits: &BTreeMap<usize, u32>) -> Result<()> {
+        let mut script = "add table ip limits\ndelete table ip limits\nadd table ip limits\n\
+                          add chain ip limits forward { type filter hook forward priority 1; }\n"
+            .to_owned();
+        for (&host, rate) in limits {
+            for field in ["saddr", "daddr"] {
+                let rule =
+                    format!("ip {field} {} limit rate over {rate} bytes/second burst 65536 bytes", get_host_ip(host));
+                writeln!(script, "add rule ip limits forward {rule} drop")?;
+            }
+        }
+        run_program(Command::new("nft").args(["-f", "-"]), &script)
     }
 
     /// Atomically replaces the cuts. They apply to forwarded packets, so this process still reaches every API.
     pub fn set_cuts(&self, cuts: &Cuts) -> Result<()> {
-        let mut script = "flush ruleset\nadd table ip chaos\n\
+        let mut script = "add table ip chaos\ndelete table ip chaos\nadd table ip chaos\n\
                           add set ip chaos cuts { type ipv4_addr . ipv4_addr; }\n\
                           add chain ip chaos forward { type filter hook forward priority 0; }\n\
                           add rule ip chaos forward ip saddr . ip daddr @cuts drop\n"
