@@ -67,3 +67,8 @@ run beside it and arrange just that. The same short run, once for each bug, at b
   copies, so their passing is weak evidence for durability; the scenarios are the evidence.
 - An unmodified device uploads ancestors first, so its relays hold none of its posts, and no call of the HTTP API reveals a
   receipt without ancestors. That bug needs the simulator or a modified client, so the simulator's sample must stay in CI.
+
+## With the simulator's workloads
+
+At bd1196f, `simulate` caught all 15 bugs, each by seed 55 and with a message that fits it. The control failed at seed 342,
+on a real fault of invites, so only the seeds below that count as evidence.

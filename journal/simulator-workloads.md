@@ -68,3 +68,39 @@ ended period of the first.
 has not seen. Only those end when weeks pass, and only their posts and the descendants are excused. One wrong clock ends
 none. With the fix for 616730 taken out again, 7 of the first 500 seeds of `removed-writers` fail, the first being 3.
 With the fix, 5 of seeds 1,000 to 8,999 still fail on 0.1.1, the first being 2740.
+
+Those had two causes, both fixed in 540e74c or before. A home refused a whole upload for one post with an ended period. And a home
+that committed a new grant together with the next removal never started a new period.
+
+## Faults in the fixes
+
+The workloads ran while the store, the graphs and replication were being replaced. They found these, among others:
+
+| Fault | Seed and commit |
+| --- | --- |
+| A wiped home and a partitioned one were current without the third | 21205 at 690614d |
+| Torn padding was taken for a later commit, so a power loss looked like damage | 443 of `names` at 3f9d9c0 |
+| A time report that waited through a suspend set a right clock back by 55 days | 243 of `clock-steps,names,removed-writers` at 3f9d9c0 |
+| A full ingest queue closed its channel, so 4,000 posts missed the 10 s | 375 at fb8f310 |
+| After a read error during ingest, later copies were acknowledged without a commit, and another relay dropped its copy | 170 at 94d6662 |
+| A held post answered 404 while its release waited for a full disk | The `full-disk` scenario at bd1196f |
+| A feed that was left, deleted and downloaded again showed another edit's text | 60849 at 3d8d1a2 |
+
+Some of these seeds ran with simulator changes that were committed later, so they may not repeat on exactly that commit.
+
+## Faults in the checks
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| A home lagged 10 s after a narrow link had healed | Packets kept the delivery time that they got when sent. | Healing limits it to 2 s. |
+| "Signed posts and then failed" without a signature | The call took up an own post that had just come from a peer. | The node is flushed before the count. |
+| A new home never got a tangle | The restart of all relays killed the only one that had the new roster. | It is announced again. |
+| A revoked key's name was expected to be ignored | The revocation had been lost with its device. | Only revocations that the device has count. |
+| A volume that returned was current without a post | Real relays detect that by a run file, which the simulator lacked. No protocol can. | Simulated relays have the file. |
+| Never current with an absent relay | It had stopped under 1.5 s before another home's torn commit, so the two might have saved a post. | The others get 10 s to notice. |
+| No verdict, or `held`, during failing reads | The store had refused the submission. | Allowed until the post is on disk. |
+| "Saved, but one relay has it" | The checker could not read a relay whose index was being rebuilt. | It reads again, and counts that relay meanwhile. |
+| Unsaved after 60 s at 32 kbit/s, 16 of 100,000 | In the two that we traced, the post carried a thief's 1.2 MB of identity posts into its feed, at the link's full speed. | The timeout includes that transfer. The cost itself remains. |
+| `chaos` lost API calls | `tc` on a host's interface also slowed its clients. Limiting only relays would have hidden slow devices. | nftables limits forwarded packets. |
+
+No second reader has reviewed these changes.
