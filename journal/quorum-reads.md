@@ -34,13 +34,16 @@ A disk became complete only once nearly all relays had answered, so two absent r
 mark for each tangle would take 70,000 values, and says nothing about the tangles that the relay has never stored. Two sets of
 relays say the same: those not yet fetched, and those that have not vouched for them.
 
-The simulator found three faults in the first version:
+The simulator found these faults in the first versions:
 
 - A claim was a snapshot at the end of an inventory. A relay that was still catching up vouched for nothing, for good. Claims
   that grow are now sent again, as soon as any relay is absent.
 - After a one-way cut, the cut relay saw only closed connections, stayed current, and vouched for a wiped partner. A closed
   connection now counts as silence unless the next attempt is refused.
 - A power loss during a commit made a disk incomplete, even for tangles whose third home had long been absent.
+- A home that lagged, by a pending commit, a hung disk or a failed channel, vouched for a wiped partner when both other homes had
+  stopped at once.
+- A new home inherited currentness from a relay with an older roster, although two former homes were missing.
 
 One case remains by necessity. If a disk is lost, its partner was away since the two last met, and the third home is absent,
 then the first and the third may have saved a post. Those tangles wait for the third.

@@ -35,6 +35,8 @@ impl Roles {
         } else if is_writable {
             // The channels stay open, so that a fleet whose disks are all overloaded gets no further work.
             self.replication.start_epoch(context, None);
+        } else {
+            self.replication.stop_vouching(context.mesh);
         }
     }
 

@@ -115,7 +115,9 @@ impl Replication {
         if state.current_epoch == self.epoch.number {
             return Readiness::Current;
         }
-        if !self.epoch.is_settled() {
+        // After a roster change, only the inventories tell which homes are newcomers.
+        let is_inherited = state.inherited_epoch == self.epoch.number;
+        if !self.epoch.is_settled() && (!is_inherited || self.epoch.follows_roster_change()) {
             return Readiness::Syncing;
         }
         let mut reconciled_count = usize::from(is_home);
@@ -127,9 +129,9 @@ impl Replication {
                 complete_count += usize::from(evidence.is_some_and(|evidence| evidence.is_complete(&homes)));
             }
         }
-        let has_quorum = complete_count >= QUORUM_COUNT || reconciled_count == homes.len();
-        if !has_quorum || self.lacks_former_homes(mesh, tangle, &homes, uses_inventories) {
-            return Readiness::Stale;
+        let has_quorum = is_inherited || complete_count >= QUORUM_COUNT || reconciled_count == homes.len();
+        if !has_quorum || self.lacks_former_homes(mesh, tangle, &homes, (uses_inventories, is_inherited)) {
+            return if self.epoch.is_settled() { Readiness::Stale } else { Readiness::Syncing };
         }
         self.tangles.get_or_add_state(tangle).current_epoch = self.epoch.number;
         Readiness::Current
@@ -155,7 +157,13 @@ impl Replication {
     }
 
     /// Tells whether two former homes may have saved a post that this relay lacks, and one of them may still bring it.
-    fn lacks_former_homes(&self, mesh: &Mesh, tangle: &TangleId, homes: &RelaySet, uses_inventories: bool) -> bool {
+    fn lacks_former_homes(
+        &self,
+        mesh: &Mesh,
+        tangle: &TangleId,
+        homes: &RelaySet,
+        (uses_inventories, is_inherited): (bool, bool),
+    ) -> bool {
         let is_established = |relay: RelayId| self.is_established(mesh, tangle, relay);
         if !self.former_homes.has_departures() && homes.iter().all(|&home| is_established(home)) {
             return false;
@@ -165,6 +173,11 @@ impl Replication {
             let evidence = self.find_evidence(relay);
             let is_synced = self.tangles.find_state(tangle).is_some_and(|state| state.is_synced_with(relay));
             let is_complete = match relay {
+                // The current relay vouches for lost copies, but it may have had an older roster.
+                _ if is_inherited && is_listed(relay) && mesh.get_connection(relay).is_none() => {
+                    return FormerCopy::Missing;
+                }
+                _ if is_inherited => true,
                 RelayId::LOCAL => uses_inventories && self.local.claim.complete.covers_homes(relays),
                 _ if !is_listed(relay) => uses_inventories && self.former_homes.was_current_at_removal(relay, relays),
                 _ if is_synced || (uses_inventories && evidence.is_some()) => {
@@ -194,7 +207,7 @@ impl Replication {
     /// since the other one may be isolated with it and not know yet.
     pub(super) fn inherit_currentness(&mut self, tangle: &TangleId) {
         if let Some(state) = self.tangles.find_state_mut(tangle).filter(|_| !self.epoch.is_isolated) {
-            state.current_epoch = self.epoch.number;
+            state.inherited_epoch = self.epoch.number;
         }
     }
 }

@@ -13,7 +13,7 @@ use super::message::{DiskProgress, RepairMessage, StoreClaim};
 use super::peers::{InventoryPhase, PeerState};
 use super::scan::Scope;
 use crate::context::Context;
-use crate::limits::INVENTORY_TIMEOUT;
+use crate::limits::{INVENTORY_TIMEOUT, JOINT_SILENCE_WINDOW};
 use crate::mesh::Mesh;
 use crate::message::Health;
 use crate::placement::RelayId;
@@ -40,6 +40,10 @@ impl Epoch {
     pub fn continues(&self, number: u64, roster_version: u64) -> bool {
         let version = number.checked_sub(self.base_number).and_then(|index| self.roster_versions.get(index as usize));
         version.is_some_and(|version| *version >= roster_version)
+    }
+
+    pub fn follows_roster_change(&self) -> bool {
+        self.number != self.base_number
     }
 
     pub fn is_settled(&self) -> bool {
@@ -197,16 +201,42 @@ impl Replication {
     /// Two relays that fall silent together may save posts behind a partition, and one may then lose its disk.
     /// So this relay stops vouching for both before `relay` returns or is removed.
     pub(super) fn handle_joint_silence(&mut self, context: &mut Context, relay: RelayId) {
+        let (mesh, now) = (&*context.mesh, context.now.monotonic);
+        let partners: Vec<_> = mesh.list_peers().filter(|&other| mesh.are_silent_together(now, relay, other)).collect();
+        self.doubt_pairs(context, relay, &partners);
+    }
+
+    /// The same holds for two relays that stop together while this one has yet to fetch posts from either.
+    pub(super) fn handle_joint_loss(&mut self, context: &Context, relay: RelayId) {
         let now = context.now.monotonic;
-        if context.mesh.list_peers().any(|other| context.mesh.are_silent_together(now, relay, other)) {
-            for other in context.mesh.list_other_relays() {
-                if other == relay || context.mesh.are_silent_together(now, relay, other) {
-                    self.peers[other.to_index()].evidence = None;
-                    self.local.claim.current.set_unknown(other, true);
-                }
-            }
-            self.doubt_tangles(context, relay, |other, mesh| mesh.are_silent_together(now, relay, other));
+        self.peers[relay.to_index()].loss_time = Some(now);
+        let is_recent = |time: Option<Duration>| time.is_some_and(|time| now <= time + JOINT_SILENCE_WINDOW);
+        let has_lagged = |relay: RelayId| is_recent(self.peers[relay.to_index()].lag_time);
+        let is_partner = |&other: &RelayId| {
+            other != relay
+                && is_recent(self.peers[other.to_index()].loss_time)
+                && (has_lagged(relay) || has_lagged(other))
+        };
+        let partners: Vec<_> = context.mesh.list_peers().filter(is_partner).collect();
+        self.doubt_pairs(context, relay, &partners);
+    }
+
+    fn doubt_pairs(&mut self, context: &Context, relay: RelayId, partners: &[RelayId]) {
+        if partners.is_empty() {
+            return;
         }
+        for &doubted in
+            partners.iter().chain([&relay]).filter(|&&id| id == relay || context.mesh.get_connection(id).is_none())
+        {
+            self.peers[doubted.to_index()].evidence = None;
+            self.local.claim.current.set_unknown(doubted, true);
+        }
+        self.doubt_tangles(context, relay, |other, _| partners.contains(&other));
+    }
+
+    /// A relay whose commit hangs gets no new posts.
+    pub fn stop_vouching(&mut self, mesh: &Mesh) {
+        self.local.forget_currentness(mesh);
     }
 
     /// Ends the currentness of the tangles whose homes include `relay` and one for which `is_partner` holds.
@@ -216,7 +246,7 @@ impl Replication {
             let state = self.tangles.get_or_add_state(&tangle);
             let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
             if homes.contains(&relay) && homes.iter().any(|&home| home != relay && is_partner(home, context.mesh)) {
-                state.current_epoch = 0;
+                state.forget_currentness();
             }
         }
     }

@@ -61,7 +61,8 @@ impl Replication {
         }
         tracing::debug!(%tangle, "handed off a copy");
         context.counters.handoff_count += 1;
-        (state.current_epoch, state.copy) = (0, LocalCopy::HandedOff);
+        state.forget_currentness();
+        state.copy = LocalCopy::HandedOff;
         for channel in state.peers.iter().filter_map(|peer| peer.channel).collect::<Vec<_>>() {
             self.close_channel(context, tangle, channel);
         }

@@ -105,17 +105,24 @@ impl Replication {
 
     pub fn handle_connected(&mut self, context: &mut Context, relay: RelayId) {
         self.handle_joint_silence(context, relay);
+        self.peers[relay.to_index()].loss_time = None;
         self.request_inventory(context, relay, None);
     }
 
     pub fn handle_disconnected(&mut self, context: &mut Context, relay: RelayId, peer_connection: ConnectionId) {
+        let mut is_lagging = !self.peers[relay.to_index()].offered_tangles.is_empty();
         for (channel, tangle) in context.engine.remove_connection(peer_connection) {
+            let state = self.tangles.find_state(&tangle).filter(|state| state.get_channel(relay) == Some(channel));
+            is_lagging |= state.is_some_and(|state| !state.is_synced_with(relay));
             // A tangle's submissions end in order, so an empty one marks the end of what the relay has sent.
             if self.remove_channel(&tangle, channel).is_some()
                 && let Ok(submission) = context.engine.get_store_mut().submit(tangle, Vec::new(), Source::NONE)
             {
                 self.ingest_barriers.insert(tangle, submission);
             }
+        }
+        if is_lagging {
+            self.peers[relay.to_index()].lag_time = Some(context.now.monotonic);
         }
         // A new connection starts with inventories.
         for tangle in self.peers[relay.to_index()].disconnect() {
@@ -124,6 +131,7 @@ impl Replication {
         self.outbox.remove_relay(relay);
         self.scan.cancel_request(relay);
         self.history.remove_recipient(relay);
+        self.handle_joint_loss(context, relay);
         self.handle_joint_silence(context, relay);
     }
 
@@ -225,7 +233,8 @@ impl Replication {
                 self.local.set_damaged(context.engine.get_store_mut(), context.mesh, tangle, true);
                 self.publish_health(context);
                 let state = self.tangles.get_or_add_state(tangle);
-                (state.current_epoch, state.readiness) = (0, Readiness::Syncing);
+                state.forget_currentness();
+                state.readiness = Readiness::Syncing;
                 state.peers.iter_mut().for_each(|peer| peer.is_synced = false);
                 self.schedule.mark_due(tangle);
             }

@@ -1,6 +1,7 @@
 //! What this relay has learnt from each other relay's inventory.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tangle_core::TangleId;
 
@@ -39,6 +40,10 @@ pub(super) struct PeerState {
     pub evidence: Option<Evidence>,
     /// Whether this relay became current by a claim of completeness on the present connection.
     pub is_claim_used: bool,
+    /// When the last connection ended, unless there is a new one.
+    pub loss_time: Option<Duration>,
+    /// When posts from the relay last failed to arrive here.
+    pub lag_time: Option<Duration>,
     /// The tangles of the relay's open offers.
     pub offered_tangles: BTreeSet<TangleId>,
     /// How many of those came in an inventory.
@@ -80,7 +85,7 @@ impl PeerState {
     pub fn disconnect(&mut self) -> BTreeSet<TangleId> {
         // An inventory that was not fetched in full is no evidence.
         let evidence = self.evidence.take().filter(|_| self.missing_count == 0);
-        let next = Self { request_number: self.request_number, evidence, ..Self::default() };
+        let next = Self { request_number: self.request_number, evidence, lag_time: self.lag_time, ..Self::default() };
         std::mem::replace(self, next).offered_tangles
     }
 }

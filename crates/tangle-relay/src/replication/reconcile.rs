@@ -115,7 +115,7 @@ impl Replication {
             return Need::None;
         }
         if state.peers.iter().all(|peer| peer.channel.is_none() || peer.direction == Direction::Outbound) {
-            state.current_epoch = 0;
+            state.forget_currentness();
         }
         if self.is_handoff_due(context, tangle) { Need::Handoff } else { Need::None }
     }

@@ -66,8 +66,9 @@ pub(super) struct TangleState {
     /// The relays under which [`TangleTable`] lists the tangle.
     indexed_relays: RelaySet,
     pub peers: Vec<Replica>,
-    /// The epoch in which this relay, or one that it then caught up with, was current; 0 if there is none.
+    /// The last epoch in which this relay was current, and in which it caught up with one that was; 0 for none.
     pub current_epoch: u64,
+    pub inherited_epoch: u64,
     /// The lowest readiness of any channel or watcher. `Current` means that none waits.
     pub readiness: Readiness,
     /// Since when a device waits for the tangle to become current.
@@ -92,6 +93,7 @@ impl Default for TangleState {
             indexed_relays: RelaySet::new(),
             peers: Vec::new(),
             current_epoch: 0,
+            inherited_epoch: 0,
             readiness: Readiness::Current,
             waiting_time: None,
             watcher_count: 0,
@@ -103,6 +105,10 @@ impl Default for TangleState {
 }
 
 impl TangleState {
+    pub fn forget_currentness(&mut self) {
+        (self.current_epoch, self.inherited_epoch) = (0, 0);
+    }
+
     pub fn find_replica(&self, relay: RelayId) -> Option<&Replica> {
         self.peers.iter().find(|peer| peer.relay == relay)
     }
