@@ -26,3 +26,9 @@ Only `content` may be detached. Otherwise a peer could pass on a deletion withou
 
 An event is sent once, so a program would never get the text of a post whose event came first. The stream therefore waits at
 such a post until the feed has asked a home. The web page reads pages, and does not wait.
+
+## Tombstones of fetched bodies
+
+Each commit asks for the newest missing body. After a headers-first sync that scan passed one tombstone for every post,
+and live posts of the new device took a median of 7.6 s in `bench aged-device --day-count 60`. The index now remembers in
+memory where the last scan ended: 17 ms. Both are single runs on a loaded machine.
