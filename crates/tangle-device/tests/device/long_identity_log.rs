@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tangle_core::{Role, TangleId};
+use tangle_device::limits::MAX_PEER_IDENTITY_BYTES;
 
 use crate::support::*;
 
@@ -43,4 +44,31 @@ fn the_owner_still_connects_in_the_same_time_shares_a_contact_syncs_directly_and
     let recovered = world.recover_identity(&phrase, Some(world.ticket.clone()), &[]);
     world.wait_until_settled(recovered);
     world.wait_until(stolen, |node| node.get_status().is_revoked);
+}
+
+#[test]
+fn a_direct_sync_completes_in_both_directions_when_the_identity_log_exceeds_the_peers_limit() {
+    let mut world = World::start();
+    let (phone, neighbor) = (world.add_person(), world.add_person());
+    let laptop = world.link_device(phone);
+    let feed = world.create_feed(neighbor);
+    world.add_member(neighbor, feed, phone, Role::Writer);
+    world.network.run_for(TIMEOUT);
+    world.publish(laptop, feed, 1).unwrap();
+    [phone, laptop, neighbor].into_iter().for_each(|host| world.set_online(host, false));
+    let scope: Vec<_> = (0..=255).map(|byte| TangleId::from([byte; 32])).collect();
+    scope.iter().for_each(|feed| world.call(laptop, |node, now| node.follow_feed(now, *feed)).unwrap());
+    let app_count = MAX_PEER_IDENTITY_BYTES as usize / size_of_val(&scope[..]);
+    let syncs = [(laptop, neighbor, app_count), (laptop, neighbor, 1), (neighbor, laptop, 1)];
+    let (identity, mut log_lengths) = (world.get_status(laptop).identity, Vec::new());
+    for (round, (opener, acceptor, app_count)) in syncs.into_iter().enumerate() {
+        for index in 0..app_count {
+            world.call(laptop, |node, now| node.add_app(now, &format!("app {round} {index}"), scope.clone())).unwrap();
+        }
+        world.publish(neighbor, feed, 1).unwrap();
+        world.sync_directly(opener, acceptor).unwrap();
+        assert_eq!(world.get_node(laptop).get_feed(feed).unwrap().post_count as usize, round + 2);
+        log_lengths.push(world.get_node(neighbor).get_store().get_durable_count(&identity));
+    }
+    assert_eq!(log_lengths, [log_lengths[0]; 3]);
 }

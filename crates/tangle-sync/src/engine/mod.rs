@@ -311,6 +311,11 @@ impl Engine {
         self.find_active_channel(channel).is_some_and(Channel::is_delivered)
     }
 
+    /// Tells whether this end's [`Admission`] has ended the channel's uploads. The peer's `Synced` is then discarded.
+    pub fn is_refusing_uploads(&self, channel: ChannelId) -> bool {
+        self.find_active_channel(channel).is_some_and(Channel::is_refusing_uploads)
+    }
+
     /// Returns `None` for a channel that is closed, or only takes broadcasts.
     pub fn get_stream_offsets(&self, channel: ChannelId) -> Option<StreamOffsets> {
         let channel = self.find_active_channel(channel)?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tangle_core::{PublicKey, TangleId, decode_ticket, encode_ticket};
-use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, EngineEvent, Io};
+use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, EngineEvent, Io, RefusalCode};
 
 use super::authentication::Authentication;
 use super::{Mode, Peer, Peers, Scope, Token};
@@ -135,6 +135,12 @@ impl DirectSync {
                     _ => return Err(reason.to_string()),
                 };
             }
+            // The peer has as much of this identity log as it takes, and the feeds sync without the rest.
+            EngineEvent::Refused { tangle, refusal, .. } if refusal.code == RefusalCode::IdentityStorage => {
+                self.channels.remove(&tangle);
+                self.unsynced.remove(&tangle);
+                self.declined.remove(&tangle);
+            }
             EngineEvent::Refused { refusal, .. } => return Err(refusal.reason),
             _ => {}
         }
@@ -177,7 +183,9 @@ impl Peers {
         else {
             return;
         };
-        if !sync.unsynced.is_empty()
+        let is_refused =
+            |tangle| sync.channels.get(tangle).is_some_and(|id| scope.context.engine.is_refusing_uploads(*id));
+        if !sync.unsynced.iter().all(is_refused)
             || !sync.channels.values().all(|channel| scope.context.engine.is_delivered(*channel))
         {
             return;

@@ -143,6 +143,10 @@ impl Channel {
         self.receiver.has_finished()
     }
 
+    pub fn is_refusing_uploads(&self) -> bool {
+        self.receiver.state == receiver::ReceiveState::Refusing
+    }
+
     pub fn is_delivered(&self) -> bool {
         self.phase.is_streaming() && self.sender.is_delivered() && !self.bodies.is_fetch_announced
     }
