@@ -16,7 +16,7 @@ use super::LOCAL_SOURCE;
 use super::clock::Clock;
 use super::identity::IdentityState;
 use crate::Result;
-use crate::error::FeedError;
+use crate::error::{ErrorKind, FeedError};
 
 /// The most significant of the identity log's new posts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -164,6 +164,19 @@ impl Context {
         }
         self.record_change();
         Ok(ids)
+    }
+
+    /// Posts an empty `merge`, which links the identity log's new posts, if this device may post in `feed`.
+    pub fn link_identity_log(&mut self, now: Time, feed: TangleId) -> Result<()> {
+        if self.find_role(feed)?.is_none() {
+            return Ok(());
+        }
+        match self
+            .sign_posts(now, feed, None, |composer, graph| composer.compose_feed_post(graph, Kind::Merge, Bytes::new()))
+        {
+            Err(error) if error.get_kind() != ErrorKind::Forbidden => Err(error),
+            _ => Ok(()),
+        }
     }
 
     pub fn post_to_identity_log(&mut self, now: Time, kind: Kind, body: Bytes) -> Result<PostId> {

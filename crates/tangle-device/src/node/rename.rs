@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use tangle_core::{Kind, PostId, TangleId};
 use tangle_store::{BarrierId, Store};
 use tangle_sync::Time;
@@ -14,7 +13,7 @@ use super::publish::check_name;
 use super::values::Setting;
 use super::{Context, DeviceNode};
 use crate::Result;
-use crate::error::{ErrorKind, log_failure};
+use crate::error::log_failure;
 use crate::profile::ProfileRecord;
 
 const NEXT_FEED: Setting<Option<TangleId>> = Setting::new("rename/1");
@@ -51,24 +50,12 @@ impl Rename {
         while linked_count < FEEDS_PER_COMMIT
             && let Some(feed) = feeds.next_if(|feed| context.is_ready_to_compose(*feed))
         {
-            log_failure("link the display name", link_name(context, now, feed));
+            log_failure("link the display name", context.link_identity_log(now, feed));
             linked_count += 1;
         }
         self.next_feed = feeds.next();
         NEXT_FEED.put(context.get_store_mut(), &self.next_feed);
         self.barrier = (linked_count > 0).then(|| context.request_barrier());
-    }
-}
-
-fn link_name(context: &mut Context, now: Time, feed: TangleId) -> Result<()> {
-    if context.find_role(feed)?.is_none() {
-        return Ok(());
-    }
-    match context
-        .sign_posts(now, feed, None, |composer, graph| composer.compose_feed_post(graph, Kind::Merge, Bytes::new()))
-    {
-        Err(error) if error.get_kind() != ErrorKind::Forbidden => Err(error),
-        _ => Ok(()),
     }
 }
 
@@ -89,6 +76,7 @@ impl DeviceNode {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use bytes::Bytes;
 
     #[test]
     fn rename_links_one_batch_in_each_commit_and_continues_after_a_restart() {

@@ -9,9 +9,10 @@ use tangle_device::{AccessChange, AccessWarning, DeliveryProblemCause, PublishRe
 use tangle_relay::limits::{READER_POST_BYTES_PER_DAY, REVOCATION_READER_POST_BYTES_PER_DAY, RelayLimits};
 use tangle_relay::{RelayNode, RelayOptions};
 use tangle_store::Source;
+use tangle_sync::Event;
 use tangle_virtual::{HostId, Stop};
 
-use crate::support::{TIMEOUT, World};
+use crate::support::{TIMEOUT, World, get_address};
 
 const STORAGE_LIMIT: u64 = 100_000;
 
@@ -233,4 +234,36 @@ fn sign_directly(
         });
         store.insert_verified(tangle, composition.unwrap().posts, Source(1)).unwrap();
     });
+}
+
+/// With many members, the overlay connects the laptop to devices that are not connected to the phone.
+#[test]
+fn a_device_that_is_revoked_without_relays_gets_no_later_post_from_local_members() {
+    for (member_count, role) in [(2, Role::Writer), (10, Role::Reader), (30, Role::Writer)] {
+        let mut world = World::start();
+        let (phone, _) = world.add_person_with(None);
+        let members: Vec<_> = (0..member_count).map(|_| world.add_person_with(None).0).collect();
+        let feed = world.create_feed(members[0]);
+        members[1..].iter().for_each(|member| world.add_member(members[0], feed, *member, Role::Writer));
+        world.add_member(members[0], feed, phone, role);
+        let laptop = world.link_device(phone);
+        let hosts = [&[phone, laptop], &members[..]].concat();
+        for &host in &hosts {
+            for &peer in hosts.iter().filter(|peer| **peer != host) {
+                world.network.deliver_event(host, Event::Discovered { address: get_address(peer) });
+            }
+        }
+        world.publish(members[0], feed, 1).unwrap();
+        world.network.run_for(Duration::from_secs(120));
+        world.wait_for_post_count(laptop, feed, 1);
+
+        assert!(!world.revoke_device(phone, laptop).is_confirmed);
+        world.network.run_for(Duration::from_secs(1));
+        for &member in &members {
+            world.publish(member, feed, 1).unwrap();
+        }
+        world.wait_for_post_count(phone, feed, 1 + member_count);
+        world.network.run_for(TIMEOUT);
+        assert_eq!(world.get_node(laptop).get_feed(feed).unwrap().post_count, 1, "with {member_count} members");
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tangle_core::{Composition, KeyLevel, Kind, PostId, TangleId};
+use tangle_core::{Composition, Graph, KeyLevel, Kind, PostId, TangleId};
 use tangle_sync::Time;
 
 use crate::Result;
@@ -89,12 +89,14 @@ impl Notices {
     pub fn post_due_notices(&mut self, context: &mut Context, now: Time, is_current: impl Fn(&TangleId) -> bool) {
         while let Some(&(_, feed)) = self.scheduled.first().filter(|(time, _)| *time <= now.monotonic) {
             self.scheduled.pop_first();
-            let is_due = self.pending.get(&feed).is_some_and(|time| *time <= now.monotonic);
-            if is_due
-                && is_current(&context.identity.id)
-                && is_current(&feed)
-                && log_failure("post a key notice", self.post_notices(context, now, &[feed])).is_none()
-            {
+            if self.pending.get(&feed).is_none_or(|time| *time > now.monotonic) {
+                continue;
+            }
+            let result = match is_current(&context.identity.id) && is_current(&feed) {
+                true => self.post_notices(context, now, &[feed]).map(drop),
+                false => link_revocations(context, now, feed),
+            };
+            if log_failure("announce a key revocation", result).is_none() {
                 self.scheduled.insert((now.monotonic + RETRY_DELAY, feed));
             }
         }
@@ -126,6 +128,17 @@ fn get_rank_delay(context: &Context) -> Duration {
 fn is_notice_due(context: &mut Context, feed: TangleId) -> Result<bool> {
     let (store, log) = (context.engine.get_store_mut(), &context.identity.log);
     Ok(store.read_uncommitted_graph(&feed, |graph| !graph.list_due_key_notices(log).is_empty())?)
+}
+
+/// Posts an empty `merge` if `feed` lacks a `revoke_key` whose notice is due. Members stop serving the key once they have
+/// that link. Unlike a notice, it makes no grant lapse, so it need not wait until the device has caught up.
+fn link_revocations(context: &mut Context, now: Time, feed: TangleId) -> Result<()> {
+    let (store, log) = (context.engine.get_store_mut(), &context.identity.log);
+    let are_linked = |graph: &Graph| graph.list_due_key_notices(log).iter().all(|id| graph.get_index(id).is_some());
+    if store.read_uncommitted_graph(&feed, are_linked)? {
+        return Ok(());
+    }
+    context.link_identity_log(now, feed)
 }
 
 fn compose_due_notice(context: &mut Context, now: Time, feed: TangleId) -> Result<Option<Composition>> {
