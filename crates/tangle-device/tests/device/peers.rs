@@ -350,4 +350,8 @@ fn a_neighbor_with_an_uplink_makes_posts_saved_only_while_two_relays_run() {
     world.network.run_for(3 * TIMEOUT);
     let expected = OwnPostState { receipt_count: 1, is_saved: false, has_peer_copy: true };
     assert_eq!(world.get_node(author).get_own_post_state(&feed, &post), Some(expected));
+    world.network.take_traffic();
+    world.network.run_for(Duration::from_secs(300));
+    let frame_count = world.network.take_traffic().frame_count;
+    assert!(frame_count < 50, "{frame_count} frames were sent while idle; the neighbor still requests receipts");
 }

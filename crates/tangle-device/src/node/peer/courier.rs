@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tangle_core::{Graph, PostId, PublicKey, Receipt, TangleId};
 use tangle_store::Store;
-use tangle_sync::{ControlMessage, send_control_message};
+use tangle_sync::{ConnectionId, ControlMessage, send_control_message};
 
 use super::Scope;
 use crate::error::log_failure;
@@ -20,12 +20,15 @@ const CARRIED_TANGLES: Table<bool> = Table::new("carried-tangles/1/");
 const CARRIED_RECEIPTS: Table<Vec<(u32, Receipt)>> = Table::new("carried-receipts/1/");
 /// Exceeds the round trip of the slowest mobile links.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// A tangle that this many requests have not settled waits for the next post or gateway connection.
+const MAX_REQUEST_COUNT: u32 = 8;
 /// The receipts that make a post saved.
 const REQUIRED_RECEIPT_COUNT: usize = 2;
 
 pub(super) struct Courier {
-    /// The entries of [`CARRIED_TANGLES`], in the order of their turns.
-    queue: VecDeque<TangleId>,
+    /// The entries of [`CARRIED_TANGLES`], in the order of their turns, each with its count of requests.
+    queue: VecDeque<(TangleId, u32)>,
+    gateway: Option<ConnectionId>,
     /// A relay signs simultaneous requests together, and a receipt may reveal the IDs of only one tangle.
     request: Option<Request>,
 }
@@ -40,8 +43,12 @@ struct Request {
 
 impl Courier {
     pub fn load(store: &Store) -> Self {
-        let queue = CARRIED_TANGLES.list(store).into_iter().map(|(tangle, _)| TangleId::from_bytes(tangle)).collect();
-        Self { queue, request: None }
+        let tangles = CARRIED_TANGLES.list(store).into_iter();
+        Self {
+            queue: tangles.map(|(tangle, _)| (TangleId::from_bytes(tangle), 0)).collect(),
+            gateway: None,
+            request: None,
+        }
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -52,16 +59,29 @@ impl Courier {
     pub fn add_tangle(&mut self, store: &mut Store, tangle: TangleId) {
         if CARRIED_TANGLES.get(store, &tangle.0).is_none() {
             CARRIED_TANGLES.put(store, &tangle.0, &true);
-            self.queue.push_back(tangle);
+        }
+        match self.queue.iter_mut().find(|(other, _)| *other == tangle) {
+            Some((_, request_count)) => *request_count = 0,
+            None => self.queue.push_back((tangle, 0)),
         }
     }
 
     pub fn flush(&mut self, scope: &mut Scope) {
         self.request.take_if(|request| request.deadline <= scope.now.monotonic);
         let Some(gateway) = scope.gateway.get_trusted_connection().filter(|_| self.request.is_none()) else { return };
-        let Some(index) = self.queue.iter().position(|tangle| scope.subscriptions.is_current(tangle)) else { return };
-        let tangle = self.queue[index];
-        self.queue.rotate_left(index + 1);
+        if self.gateway != Some(gateway) {
+            *self = Self { gateway: Some(gateway), ..Self::load(scope.context.get_store()) };
+        }
+        let Some(index) = self.queue.iter().position(|(tangle, _)| scope.subscriptions.is_current(tangle)) else {
+            return;
+        };
+        let Some((tangle, request_count)) = self.queue.remove(index) else { return };
+        let engine = &scope.context.engine;
+        let mut channels = engine.list_channels(&tangle).into_iter();
+        let is_uploading = channels.any(|channel| channel.connection == gateway && !engine.is_delivered(channel));
+        let request_count =
+            request_count + u32::from(!is_uploading || scope.subscriptions.get_refusal(&tangle).is_some());
+        self.queue.extend((request_count < MAX_REQUEST_COUNT).then_some((tangle, request_count)));
         let result = scope.context.get_store_mut().read_graph(&tangle, |graph| (graph.len(), list_newest_heads(graph)));
         let (entry_count, heads) = log_failure("read a feed's heads", result.map_err(Into::into)).unwrap_or_default();
         let posts = heads.iter().map(|&head| (tangle, head)).collect();
@@ -85,7 +105,7 @@ impl Courier {
             && store.get_durable_count(&request.tangle) == request.entry_count
         {
             CARRIED_TANGLES.delete(store, &request.tangle.0);
-            self.queue.retain(|tangle| *tangle != request.tangle);
+            self.queue.retain(|(tangle, _)| *tangle != request.tangle);
             self.request = None;
         }
     }
