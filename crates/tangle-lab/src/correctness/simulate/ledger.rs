@@ -46,8 +46,6 @@ pub struct Ledger {
     relay_holders: BTreeMap<(TangleId, PostId), BTreeMap<HostId, bool>>,
     /// The feeds that each person has ever asked to leave.
     pub left_feeds: BTreeSet<(IdentityId, TangleId)>,
-    /// The feeds that each device has deleted after its person left them.
-    pub deleted_feeds: BTreeSet<(HostId, TangleId)>,
     /// The logs that cannot be read until injected damage is repaired, so that their newest entries are unknown.
     unreadable_relay_logs: BTreeSet<(HostId, TangleId)>,
     pub saved_posts: BTreeSet<(TangleId, PostId)>,
@@ -114,7 +112,6 @@ impl Ledger {
                     log.ids.is_empty() && self.left_feeds.contains(&(identity, *tangle)),
                     "promise 4: shown post {id} of tangle {tangle} disappeared"
                 );
-                self.deleted_feeds.insert((host, *tangle));
             }
             for id in previous.ids.difference(&log.ids) {
                 self.check_removal(host, *tangle, *id, retention)?;

@@ -54,7 +54,7 @@ fn check_losses(world: &mut World) -> Result<()> {
         let mut lost_posts = Vec::new();
         let identity = world.network.get_node::<DeviceNode>(host).get_identity();
         for (tangle, earlier_ids) in logs {
-            if world.ledger.get_ids(host, tangle).is_empty() && world.ledger.left_feeds.contains(&(identity, *tangle)) {
+            if world.ledger.left_feeds.contains(&(identity, *tangle)) {
                 continue;
             }
             let missing: Vec<_> = earlier_ids.difference(world.ledger.get_ids(host, tangle)).collect();

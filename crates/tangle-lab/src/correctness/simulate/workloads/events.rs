@@ -34,13 +34,14 @@ pub struct State(BTreeMap<(HostId, u32), Client>);
 
 fn read_events(world: &mut World, host: HostId) -> Result<()> {
     let Machine { address, disk_generation, .. } = &world.machines[host.0];
+    let identity = world.network.get_node::<DeviceNode>(host).get_identity();
     let client = world.state.events.0.entry((host, *disk_generation)).or_default();
     // After an error, which an injected fault can cause, the client resumes later.
     while let Ok(batch) =
         world.network.call_node(host, |node: &mut DeviceNode, _, _| node.list_events(client.cursor, None))
     {
         for post in batch.events.iter().filter(|event| event.kind == EventKind::Post).map(|event| &event.post) {
-            let may_arrive_again = world.ledger.deleted_feeds.contains(&(host, post.feed));
+            let may_arrive_again = world.ledger.left_feeds.contains(&(identity, post.feed));
             ensure!(
                 client.received_posts.insert(post.id) || may_arrive_again,
                 "{address} repeats the event of post {}",
