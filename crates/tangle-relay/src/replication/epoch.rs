@@ -98,6 +98,7 @@ impl Replication {
         removed_keys.iter().for_each(|key| record_removal_coverage(store, mesh, key, &self.local.claim.current));
         let previous_relays: BTreeSet<_> = mesh.list_roster_relays().collect();
         context.mesh.adopt_roster(context.now.monotonic, context.io, roster);
+        self.reads.record_roster_change();
         self.local.record_roster(context.engine.get_store_mut(), context.mesh, &previous_relays);
         self.start_epoch(context, context.mesh.get_previous_roster_version());
     }

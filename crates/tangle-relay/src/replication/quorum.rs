@@ -138,7 +138,15 @@ impl Replication {
         let (mesh, mut uncached_homes) = (&*context.mesh, CachedHomes::default());
         let cache = self.tangles.find_state_mut(tangle).map_or(&mut uncached_homes, |state| &mut state.homes);
         let is_reachable = |relay| mesh.get_connection(relay).is_some();
-        let readiness = read.evaluate(mesh.get_homes(&tangle.0, cache), is_reachable, context.now.monotonic);
+        let mut readiness = read.evaluate(mesh.get_homes(&tangle.0, cache), is_reachable, context.now.monotonic);
+        // A quorum of the new homes need not intersect one of the former homes, so the local copy must be current
+        // under the new roster too.
+        if readiness == Readiness::Current && self.reads.find_read_of_earlier_roster(tangle, channel).is_some() {
+            readiness = self.prepare_to_serve(context, tangle);
+            if let Some(read) = self.reads.find_read_of_earlier_roster(tangle, channel) {
+                read.local_readiness = readiness;
+            }
+        }
         context.engine.raise_readiness(context.io, channel, readiness);
         if readiness == Readiness::Current {
             self.reads.remove_read(tangle, channel);

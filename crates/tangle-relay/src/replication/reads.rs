@@ -17,7 +17,7 @@ pub(super) struct Read {
     /// The value of `ReadTable::read_count` that this read raised it to.
     number: u64,
     pub start_time: Duration,
-    /// The readiness of this relay's own copy, which only rises.
+    /// The readiness of this relay's own copy, which only a roster change can lower.
     pub local_readiness: Readiness,
     /// The homes whose logs, as of a time after the read began, are committed here, and whether each was current.
     voters: SmallVec<[(RelayId, bool); 4]>,
@@ -73,6 +73,8 @@ pub(super) struct ReadTable {
     /// Ascending, since all timers have one delay.
     retry_timers: VecDeque<(Duration, TangleId)>,
     read_count: u64,
+    /// The value of `read_count` at the last roster change.
+    roster_change_read_count: u64,
 }
 
 impl ReadTable {
@@ -104,6 +106,16 @@ impl ReadTable {
 
     pub fn find_reads(&mut self, tangle: &TangleId) -> Option<&mut TangleReads> {
         self.tangles.get_mut(tangle)
+    }
+
+    pub fn record_roster_change(&mut self) {
+        self.roster_change_read_count = self.read_count;
+    }
+
+    /// Returns the read of `channel` if it began under an earlier roster.
+    pub fn find_read_of_earlier_roster(&mut self, tangle: &TangleId, channel: ChannelId) -> Option<&mut Read> {
+        let read = self.tangles.get_mut(tangle)?.reads.get_mut(&channel)?;
+        (read.number <= self.roster_change_read_count).then_some(read)
     }
 
     pub fn list_tangles(&self) -> Vec<TangleId> {
