@@ -39,6 +39,7 @@ impl Device {
         let is_settled = |node: &mut DeviceNode| node.is_current() && node.get_unsaved_count() == 0;
         self.wait_while(SETTLE_TIMEOUT, DeviceNode::is_relay_expected, is_settled).await?;
         let scan = self.scan_posts().await;
+        let scan = self.check_log().await.and(scan);
         let status = self.get_status().await?;
         let facts = self.call(|node, now| {
             let write_error = node.get_store().get_write_error().map(str::to_owned);
@@ -71,6 +72,22 @@ impl Device {
     pub async fn repair_posts(&self) -> Result<crate::RepairReport> {
         self.catch_up(|node| node.is_current()).await?;
         self.call_and_commit(|node, now| node.repair_posts(now)).await
+    }
+
+    /// Checks the records of the store's log for up to `SCAN_DURATION`. The store rewrites the damaged files.
+    async fn check_log(&self) -> Result<()> {
+        let mut check = self.call(|node, _| Ok(node.get_store().start_log_check())).await?;
+        let check = run_blocking(move || {
+            let start_time = Instant::now();
+            while start_time.elapsed() < SCAN_DURATION && check.check_next_record()? {}
+            Ok(check)
+        })
+        .await?;
+        self.call(|node, now| {
+            node.finish_log_check(now, check);
+            Ok(())
+        })
+        .await
     }
 
     /// Reads stored posts for up to `SCAN_DURATION`, the smallest tangles first. The store repairs the damage that

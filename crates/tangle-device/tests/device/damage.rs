@@ -109,6 +109,17 @@ fn damage_to_the_start_of_the_log_is_repaired() {
         let status = world.get_status(phone);
         assert_eq!((status.name.as_deref(), status.feed_count), (Some("person"), 2), "offset {offset}");
         assert!(world.count_relay_copies(feed, id) >= 2, "offset {offset}");
+
+        let run_log_check = |world: &mut World| {
+            let mut check = world.get_node(phone).get_store().start_log_check();
+            while check.check_next_record().unwrap() {}
+            world.call(phone, |node, now| node.finish_log_check(now, check));
+            world.network.run_for(10 * SECOND);
+            world.get_node(phone).get_damage_time_ms()
+        };
+        let damage_time_ms = run_log_check(&mut world);
+        assert!(damage_time_ms.is_some(), "offset {offset} is unreported");
+        assert_eq!(run_log_check(&mut world), damage_time_ms, "offset {offset} is unrepaired");
     }
 }
 

@@ -9,6 +9,7 @@ mod graphs;
 mod held;
 mod ingest;
 pub(crate) mod loading;
+pub(crate) mod log_check;
 mod lost_posts;
 pub(crate) mod maintenance;
 mod opening;

@@ -75,25 +75,28 @@ fn damage_to_the_start_of_the_log_is_reported_and_repaired() -> Result<()> {
     phone.run_json(&["sync"])?;
     let (backup, export) = (harness.allocate_path("backup"), harness.allocate_path("export"));
     copy_directory(&phone.data_directory, &backup);
-    let mut report_count = 0;
-    for offset in (20..2048).step_by(230) {
+    assert_contains(&phone.run_command(&["doctor"])?.stdout, "all intact");
+    let (mut unreported_offsets, mut unrepaired_offsets) = (Vec::new(), Vec::new());
+    // Offsets 3 and 9 are in the first record's marker and checksum.
+    for offset in [3, 9].into_iter().chain((20..2048).step_by(230)) {
         phone.wipe()?;
         copy_directory(&backup, &phone.data_directory);
         let segment = phone.data_directory.join("store/00000001.log");
         let mut bytes = std::fs::read(&segment)?;
         bytes[offset] ^= 4;
-        std::fs::write(&segment, bytes)?;
-        // A frame's header or an outdated value is never read again, so damage there takes nothing.
-        let report = phone.run_command(&["doctor"])?.stdout;
-        let expected = if report.contains("damaged") { "damaged" } else { "all intact" };
-        assert_contains(&report, expected);
-        report_count += usize::from(expected == "damaged");
+        std::fs::write(&segment, &bytes)?;
+        let first_report = phone.run_command(&["doctor"])?.stdout;
         phone.run_json(&["sync"])?;
         phone.run_json(&["export", "--force", export.to_str().unwrap()])?;
         assert_eq!(phone.run_json(&["log", "Garden"])?["posts"][0]["text"], "text");
-        assert_contains(&phone.run_command(&["doctor"])?.stdout, expected);
+        if std::fs::read(&segment).is_ok_and(|current| current.starts_with(&bytes[..=offset])) {
+            unrepaired_offsets.push(offset);
+        }
+        if !first_report.contains("damaged") || !phone.run_command(&["doctor"])?.stdout.contains("damaged") {
+            unreported_offsets.push(offset);
+        }
     }
-    assert!(report_count >= 3, "{report_count} of 9 flips were reported");
+    assert_eq!((unreported_offsets, unrepaired_offsets), (vec![], vec![]), "unreported and unrepaired offsets");
     Ok(())
 }
 
