@@ -69,7 +69,7 @@ has not seen. Only those end when weeks pass, and only their posts and the desce
 none. With the fix for 616730 taken out again, 7 of the first 500 seeds of `removed-writers` fail, the first being 3.
 With the fix, 5 of seeds 1,000 to 8,999 still fail on 0.1.1, the first being 2740.
 
-Those had two causes, both fixed in 540e74c or before. A home refused a whole upload for one post with an ended period. And a home
+We traced such failures to two causes, both fixed in 540e74c or before. A home refused a whole upload for one post with an ended period. And a home
 that committed a new grant together with the next removal never started a new period.
 
 ## Faults in the fixes
@@ -104,3 +104,17 @@ Some of these seeds ran with simulator changes that were committed later, so the
 | `chaos` lost API calls | `tc` on a host's interface also slowed its clients. Limiting only relays would have hidden slow devices. | nftables limits forwarded packets. |
 
 No second reader has reviewed these changes.
+
+## The large runs
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| 6e477e5, without `device-damage` | At least 96,600 from 4,000,000 | 91: 25 left feeds deleted too early, 22 joins, 16 narrow links, 9 calls that signed and then failed, 6 wrong `is_current`, 13 others |
+| 6899d25 | At least 84,000 from 5,000,000 | 57, listed in [docs/simulation.md](../docs/simulation.md#results) |
+
+The longer timeout on narrow links changed little. It covers only the thief's victim, and other devices download the
+flood too. So a stolen key can probably still delay a whole feed's slow devices by minutes.
+
+`chaos` passed at 16 to 24 devices, and failed 15 of 20 runs at 200. The late devices appeared with the bandwidth limits, and we
+suspect that TCP keeps the low rate after healing. In seeds 409 and 420 a revoked key was welcomed as live during faults, probably
+by a relay that lacked its identity log. Neither cause is confirmed.
