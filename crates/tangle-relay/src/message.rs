@@ -58,6 +58,9 @@ pub(crate) enum RelayMessage {
     Clock {
         unix_ms: u64,
     },
+    /// Asks which process listens at a relay's address. Unlike `PeerHello`, it replaces no peer connection.
+    IncarnationRequest,
+    Incarnation(u64),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,

@@ -14,6 +14,13 @@ use crate::options::RelayOptions;
 use crate::placement::RelayId;
 use crate::status::DuplicateRelay;
 
+impl Peer {
+    fn dial_address(&self, io: &mut dyn Io, options: &RelayOptions) -> Option<ConnectionId> {
+        let address = options.peer_addresses.get(&self.key).or(self.address.as_ref())?;
+        Some(io.connect(address, Some(self.key)))
+    }
+}
+
 impl Mesh {
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.next_timeout
@@ -57,8 +64,7 @@ impl Mesh {
         due.sort_by_key(|&relay| self.get_peer(relay).dial_time);
         for &relay in due.iter().take(free_count) {
             let peer = &mut self.peers[relay.to_index()];
-            let Some(address) = options.peer_addresses.get(&peer.key).or(peer.address.as_ref()) else { continue };
-            let connection = io.connect(address, Some(peer.key));
+            let Some(connection) = peer.dial_address(io, options) else { continue };
             (peer.attempt, peer.has_sent_hello) = (Some(connection), false);
             peer.dial_time = now + get_attempt_timeout(options);
             self.connections.insert(connection, relay);
@@ -86,7 +92,7 @@ impl Mesh {
         next_time
     }
 
-    /// Sends the `PeerHello` if `connection` is an attempt to reach a relay.
+    /// Sends the `PeerHello` if `connection` is an attempt, or the `IncarnationRequest` if it is a verification.
     pub fn handle_connected(
         &mut self,
         now: Duration,
@@ -99,6 +105,26 @@ impl Mesh {
             let peer = &mut self.peers[relay.to_index()];
             (peer.has_sent_hello, peer.dial_time) = (true, now + get_attempt_timeout(options));
             self.send_hello(io, connection);
+        } else if self.find_relay_under_verification(connection).is_some() {
+            send_relay_message(io, connection, &RelayMessage::IncarnationRequest);
+        }
+    }
+
+    fn find_relay_under_verification(&self, connection: ConnectionId) -> Option<RelayId> {
+        self.list_other_relays().find(|&relay| self.get_peer(relay).duplicates.is_verifying_on(connection))
+    }
+
+    pub fn send_incarnation(&self, io: &mut dyn Io, connection: ConnectionId) {
+        send_relay_message(io, connection, &RelayMessage::Incarnation(self.incarnation));
+    }
+
+    /// Closes the peer connection if it belongs to another process than `incarnation`, which is at the address.
+    pub fn handle_incarnation(&mut self, now: Duration, io: &mut dyn Io, connection: ConnectionId, incarnation: u64) {
+        let Some(relay) = self.find_relay_under_verification(connection) else { return };
+        let peer = &mut self.peers[relay.to_index()];
+        peer.duplicates.finish_verification(incarnation);
+        if peer.peer_connection.is_some_and(|peer_connection| peer_connection.incarnation != incarnation) {
+            self.disconnect_relay(now, io, relay);
         }
     }
 
@@ -139,8 +165,12 @@ impl Mesh {
             let verdict = peer.duplicates.check_inbound(times, (incarnation, info.remote_ip), connected);
             if verdict != Verdict::Accept {
                 io.close(connection);
-                if verdict == Verdict::RefuseBoth {
-                    self.disconnect_relay(now, io, relay);
+                if verdict == Verdict::RefuseAndVerify
+                    && let Some(verification) = peer.dial_address(io, options)
+                    && let Some(expired) =
+                        peer.duplicates.start_verification(verification, now + 2 * get_attempt_timeout(options))
+                {
+                    io.close(expired);
                 }
                 return false;
             }

@@ -3,6 +3,8 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
+use tangle_sync::ConnectionId;
+
 use crate::limits::DUPLICATE_EXPIRY;
 
 /// A process that has dialled in while another incarnation of its relay was connected.
@@ -16,14 +18,16 @@ struct Contender {
 pub(super) enum Verdict {
     Accept,
     Refuse,
-    /// Neither process is known to be at the roster's address, so this relay disconnects both and dials it.
-    RefuseBoth,
+    /// Neither process is known to be at the roster's address, so this relay requests the incarnation there.
+    RefuseAndVerify,
 }
 
 #[derive(Default)]
 pub(super) struct DuplicateDetector {
     /// The incarnation that last answered at the roster's address.
     verified_incarnation: Option<u64>,
+    /// The connection of the last unanswered `IncarnationRequest`, and its deadline.
+    verification: Option<(ConnectionId, Duration)>,
     contender: Option<Contender>,
     /// Until this time, only `verified_incarnation` may dial in.
     restriction_time: Duration,
@@ -33,6 +37,20 @@ impl DuplicateDetector {
     pub fn record_outbound(&mut self, incarnation: u64) {
         self.verified_incarnation = Some(incarnation);
         self.contender.take_if(|contender| contender.incarnation == incarnation);
+    }
+
+    /// Returns the connection of the expired verification that `connection` replaces.
+    pub fn start_verification(&mut self, connection: ConnectionId, deadline: Duration) -> Option<ConnectionId> {
+        self.verification.replace((connection, deadline)).map(|(expired, _)| expired)
+    }
+
+    pub fn is_verifying_on(&self, connection: ConnectionId) -> bool {
+        self.verification.is_some_and(|(pending, _)| pending == connection)
+    }
+
+    pub fn finish_verification(&mut self, incarnation: u64) {
+        self.verification = None;
+        self.record_outbound(incarnation);
     }
 
     /// Decides on an inbound connection. A restarted relay looks like a duplicate until its old connection has ended,
@@ -54,7 +72,9 @@ impl DuplicateDetector {
             return Verdict::Refuse;
         }
         self.restriction_time = now + DUPLICATE_EXPIRY;
-        if connected_incarnation == self.verified_incarnation { Verdict::Refuse } else { Verdict::RefuseBoth }
+        let is_verified = connected_incarnation == self.verified_incarnation;
+        let is_verifying = self.verification.is_some_and(|(_, deadline)| now < deadline);
+        if is_verified || is_verifying { Verdict::Refuse } else { Verdict::RefuseAndVerify }
     }
 
     /// Returns the address from which a duplicate has recently dialled in.

@@ -110,6 +110,14 @@ impl Roles {
                     self.connections.remove_connection(connection);
                 }
             }
+            RelayMessage::IncarnationRequest if context.mesh.find_listed_relay(&info.peer_key).is_some() => {
+                context.mesh.send_incarnation(context.io, connection);
+            }
+            RelayMessage::Incarnation(incarnation) if info.is_outbound => {
+                context.mesh.handle_incarnation(context.now.monotonic, context.io, connection, incarnation);
+                context.io.close(connection);
+                self.connections.remove_connection(connection);
+            }
             RelayMessage::StatusRequest if is_operator => {
                 let status =
                     self.get_status((context.mesh, context.engine), &context.options.limits, *context.counters);
@@ -176,6 +184,8 @@ impl Roles {
             RelayMessage::RosterVersion(version) => compare_roster_versions(context, peer_connection, version),
             RelayMessage::Roster(roster) => drop(self.offer_roster(context, roster)?),
             RelayMessage::PeerHello { .. }
+            | RelayMessage::IncarnationRequest
+            | RelayMessage::Incarnation(_)
             | RelayMessage::StatusRequest
             | RelayMessage::Status(_)
             | RelayMessage::ReserveRoster { .. }

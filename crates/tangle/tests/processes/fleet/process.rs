@@ -80,7 +80,7 @@ fn devices_cannot_use_up_the_file_descriptors_that_the_operator_needs() -> Resul
 }
 
 #[test]
-fn a_copy_of_a_relay_leaves_the_connections_stable_and_fails_the_status() -> Result<()> {
+fn a_copy_of_a_relay_disturbs_no_connection_and_fails_the_status() -> Result<()> {
     let mut scenario = Scenario::start(3)?;
     let original = &scenario.fleet.network.relays[0];
     let mut copy = scenario.fleet.harness.create_relay(&original.address, &original.config_path);
@@ -94,8 +94,7 @@ fn a_copy_of_a_relay_leaves_the_connections_stable_and_fails_the_status() -> Res
             && output.stderr.contains(&expected)
             && start_time.elapsed() > Duration::from_secs(3))
     })?;
-    // Each of the two others may disconnect once, to learn which process is at the address. Both ends count that.
-    assert!(scenario.sum_metric("lost_links_total")? <= lost_count + 4);
+    assert_eq!(scenario.sum_metric("lost_links_total")?, lost_count);
 
     // If the copy has connected first, the relay at the roster's address still takes over.
     scenario.fleet.network.relays.iter_mut().for_each(|relay| relay.process.kill());
