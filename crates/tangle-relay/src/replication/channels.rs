@@ -78,6 +78,8 @@ impl Replication {
             readiness: self.get_replica_readiness(context, tangle),
         };
         let channel = context.engine.open_channel(context.io, peer_connection.id, options);
+        // The peer counts this copy only while its commits are acknowledged.
+        context.engine.enable_commit_acks(context.io, channel);
         self.record_channel(context, tangle, relay, channel, sends_posts);
         Some(channel)
     }

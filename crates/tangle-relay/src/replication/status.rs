@@ -22,12 +22,8 @@ impl Replication {
         };
         let compared: Vec<bool> = (0..).map(RelayId).zip(&self.peers).map(is_compared).collect();
         let is_lagging = |replica: &Replica| {
-            // Only an acceptor acknowledges every commit, so an opener's silence counts only if its disk is slow.
-            let is_slow = mesh.get_health(replica.relay).slow_resource.is_some();
-            let offsets = replica
-                .channel
-                .filter(|channel| channel.is_opener || is_slow)
-                .and_then(|channel| engine.get_stream_offsets(channel));
+            let channel = replica.channel.filter(|&channel| !engine.is_delivered(channel));
+            let offsets = channel.and_then(|channel| engine.get_stream_offsets(channel));
             replica.unacknowledged.zip(offsets).is_some_and(|((commit_time, sent_bytes), offsets)| {
                 now >= commit_time + MAX_COUNTED_COPY_LAG && offsets.acknowledged_bytes <= sent_bytes
             })

@@ -7,7 +7,7 @@ use tangle_core::TangleId;
 use tangle_device::DeviceNode;
 use tangle_virtual::{DutyCycle, HostId, Network, NetworkOptions};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, create_posts, get_tangle};
 
 const AUTHOR_COUNT: usize = 60;
 const RECONNECTOR_COUNT: usize = 60;
@@ -224,4 +224,22 @@ fn posts_in_30_feeds_are_saved_while_a_commit_hangs_and_the_status_names_the_rel
     fleet.wait_until(|fleet| {
         fleet.sum_statuses(|status| status.under_replicated_count + u64::from(status.problem.is_some())) == 0
     });
+}
+
+/// Each relay gets the first post of one tangle, so the slow one is the opener of some channels and accepts others.
+#[test]
+fn a_slow_relays_copies_count_once_it_has_committed_them() {
+    let mut fleet = Fleet::start(3);
+    for index in 0..3 {
+        fleet.save_posts(&[index, 0, 1, 2], create_posts(index, &[]));
+    }
+    fleet.network.set_disk_delay(fleet.hosts[0], Duration::from_millis(300));
+    for label in 1..=30 {
+        (0..3).for_each(|index| fleet.insert_posts(1, create_posts(index, &[label])));
+        fleet.network.run_for(Duration::from_millis(200));
+    }
+    fleet.wait_until(|fleet| (0..3).all(|index| fleet.get_post_count(0, &get_tangle(index)) == 31));
+    fleet.network.run_for(Duration::from_millis(600));
+    assert!(fleet.get_status(0).slow_resource.is_some());
+    assert_eq!(fleet.sum_statuses(|status| status.under_replicated_count), 0);
 }

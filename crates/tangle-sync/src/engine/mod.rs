@@ -253,6 +253,13 @@ impl Engine {
         }
     }
 
+    /// Makes channel `id` acknowledge every commit, which by default only an acceptor does.
+    pub fn enable_commit_acks(&mut self, io: &mut dyn Io, id: ChannelId) {
+        if let Some(key) = self.connections.find_channel(id) {
+            self.update_channel(io, key, |channel, _| channel.enable_commit_acks());
+        }
+    }
+
     /// Makes a channel that was opened or accepted since the last flush send no posts. Its `Synced` has `Access::None`.
     pub fn set_receive_only(&mut self, io: &mut dyn Io, id: ChannelId) {
         if let Some(key) = self.connections.find_channel(id) {

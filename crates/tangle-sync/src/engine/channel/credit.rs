@@ -43,6 +43,8 @@ pub(super) struct ReceiveCredit {
     pub limit_bytes: u64,
     /// Whether anything has changed that may call for an `Ack`.
     pub is_update_due: bool,
+    /// Whether every commit is acknowledged even if this end is the opener.
+    pub has_commit_acks: bool,
     stream: Option<Box<StreamCredit>>,
 }
 
@@ -83,7 +85,7 @@ impl ReceiveCredit {
     }
 
     /// An acceptor acknowledges its commits, since the opener waits for that; within a stream, along with its grants. An
-    /// opener only keeps the window open, so an ordinary reconnect sends no acknowledgement at all.
+    /// opener without `has_commit_acks` only keeps the window open, so an ordinary reconnect sends no `Ack` at all.
     pub fn create_ack(
         &mut self,
         now: Duration,
@@ -93,7 +95,7 @@ impl ReceiveCredit {
     ) -> Option<ChannelMessage<'static>> {
         self.is_update_due = false;
         let pipeline_bytes = (worker_count * UNCOMMITTED_BYTES_PER_WORKER).min(MAX_UNCOMMITTED_BYTES);
-        let is_commit_due = !id.is_opener
+        let is_commit_due = (!id.is_opener || self.has_commit_acks)
             && self.committed_bytes > self.acknowledged_bytes
             && (self.stream.is_none() || self.committed_bytes == self.received_bytes);
         let raised_limit = match self.stream {

@@ -88,6 +88,10 @@ impl Channel {
         Ok(())
     }
 
+    pub fn enable_commit_acks(&mut self) {
+        self.receiver.credit.has_commit_acks = true;
+    }
+
     pub fn is_ack_due(&self) -> bool {
         self.receiver.credit.is_update_due && self.phase.is_streaming()
     }
