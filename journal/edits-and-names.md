@@ -69,6 +69,8 @@ the largest one. Each feed's figures are now stored with the length of the log t
 damage. Checking the digest instead failed: the store has it without the graph only after an index snapshot. Only those
 two calls write the record, since writing it on every commit would put it on the ingest path.
 
+Since graphs are paged, only the name is stored. Listing feeds opens each followed graph again.
+
 ## The page
 
 Applying events to the page would repeat the rendering rules in JavaScript, and would miss labels and receipts, which

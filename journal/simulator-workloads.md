@@ -98,12 +98,12 @@ Some of these seeds ran with simulator changes that were committed later, so the
 | A revoked key's name was expected to be ignored | The revocation had been lost with its device. | Only revocations that the device has count. |
 | A volume that returned was current without a post | Real relays detect that by a run file, which the simulator lacked. No protocol can. | Simulated relays have the file. |
 | Never current with an absent relay | It had stopped under 1.5 s before another home's torn commit, so the two might have saved a post. | The others get 10 s to notice. |
-| No verdict, or `held`, during failing reads | The store had refused the submission. | Allowed until the post is on disk. |
+| No verdict, or `held`, during failing reads | The store had refused the submission. | If the store counted such a refusal, the post is submitted again after healing and must get its verdict. |
 | "Saved, but one relay has it" | The checker could not read a relay whose index was being rebuilt. | It reads again, and counts that relay meanwhile. |
-| Unsaved after 60 s at 32 kbit/s, 16 of 100,000 | In the two that we traced, the post carried a thief's 1.2 MB of identity posts into its feed, at the link's full speed. | The timeout includes that transfer. The cost itself remains. |
 | `chaos` lost API calls | `tc` on a host's interface also slowed its clients. Limiting only relays would have hidden slow devices. | nftables limits forwarded packets. |
 
-No second reader has reviewed these changes.
+The 10 s for an absent relay avoid a real loss of liveness: if it stops just before another home's torn commit, the feed
+does not become current while it is absent.
 
 ## The large runs
 
@@ -112,8 +112,10 @@ No second reader has reviewed these changes.
 | 6e477e5, without `device-damage` | At least 96,600 from 4,000,000 | 91: 25 left feeds deleted too early, 22 joins, 16 narrow links, 9 calls that signed and then failed, 6 wrong `is_current`, 13 others |
 | 6899d25 | At least 84,000 from 5,000,000 | 57, listed in [docs/simulation.md](../docs/simulation.md#results) |
 
-The longer timeout on narrow links changed little. It covers only the thief's victim, and other devices download the
-flood too. So a stolen key can probably still delay a whole feed's slow devices by minutes.
+In the two narrow-link failures that we traced, the post carried a thief's 1.2 MB of identity posts into its feed, at the
+link's full speed. The run at 6899d25 gave the victim 300 s more for each feed. That exempted a fault of the product, so the
+timeout is 60 s again. Other devices download the flood too, so a stolen key can probably delay a whole feed's slow devices
+by minutes.
 
 `chaos` passed at 16 to 24 devices, and failed 15 of 20 runs at 200. The late devices appeared with the bandwidth limits, and we
 suspect that TCP keeps the low rate after healing. In seeds 409 and 420 a revoked key was welcomed as live during faults, probably

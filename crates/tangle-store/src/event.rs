@@ -120,6 +120,8 @@ pub struct StoreStatistics {
     pub committed_post_count: u64,
     pub commit_count: u64,
     pub write_failure_count: u64,
+    /// Times that submitted posts were refused with [`IngestReport::read_error`].
+    pub ingest_read_error_count: u64,
     pub damage_count: u64,
     /// Jobs that read from the disk for parked operations.
     pub load_count: u64,

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
-use tangle_core::{IdentityId, PostId, PublicKey, TangleId, Verdict};
+use tangle_core::{Graph, IdentityId, PostId, PublicKey, TangleId, Verdict};
 
 use super::limits::MIN_PREFIX_LENGTH;
 use crate::error::ViewError;
@@ -47,8 +47,9 @@ impl DeviceNode {
             Err(_) => {
                 let mut matches = Vec::new();
                 if let Some(ids) = parse_id_prefix(query) {
+                    let list_matches = |graph: &Graph| Some(graph.list_known_ids(&ids)).filter(|ids| !ids.is_empty());
                     for tangle in &tangles {
-                        matches.extend(self.get_store_mut().read_graph(tangle, |graph| graph.list_known_ids(&ids))?);
+                        matches.extend(self.get_store_mut().search_graph(tangle, list_matches)?.unwrap_or_default());
                     }
                 }
                 select_unique_match("post", query, matches)?
@@ -57,7 +58,7 @@ impl DeviceNode {
         // An identity post can be held in one feed and valid in another tangle.
         let mut tangles_with_post = Vec::new();
         for tangle in tangles {
-            match self.get_store_mut().read_graph(&tangle, |graph| graph.get_verdict(&id))? {
+            match self.get_store_mut().search_graph(&tangle, |graph| graph.get_verdict(&id))? {
                 Some(Verdict::Valid) => return Ok((tangle, id)),
                 Some(_) => tangles_with_post.push((tangle, id)),
                 None => {}

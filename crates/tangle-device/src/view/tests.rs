@@ -266,7 +266,36 @@ async fn a_read_returns_only_what_is_durable_and_misses_no_post_that_awaits_its_
 }
 
 #[tokio::test]
-async fn a_lookup_after_a_restart_searches_the_graphs_that_are_not_open() {
+async fn a_feed_name_opens_no_graph_and_the_status_follows_changes_after_a_restart() {
+    let owner = Peer::create("Wu Lin", None).await;
+    owner.publish_body(Body::from_text("first")).await;
+    let member = owner.add_member("Zhao Min", Role::Reader).await;
+    let feed = member.feed;
+    let get_overview = async |device: &Device| {
+        let read_overview = move |node: &mut crate::DeviceNode, _| {
+            let name = node.get_feed_name(feed)?.unwrap();
+            let is_open = node.get_store().is_graph_open(&feed);
+            let status = node.get_feed(feed)?;
+            assert_eq!(status.name, Some(name));
+            Ok((status.role, node.get_unread_count(feed)?, is_open))
+        };
+        device.call_and_commit(read_overview).await.unwrap()
+    };
+    assert_eq!(get_overview(&member.device).await, (Some(Role::Reader), 1, true));
+    member.device.shutdown().await;
+    let device = Device::open(member.device.get_data_directory(), DeviceOptions::offline()).await.unwrap();
+    assert_eq!(get_overview(&device).await, (Some(Role::Reader), 1, false));
+
+    device.call(move |node, _| node.mark_read(feed)).await.unwrap();
+    assert_eq!(get_overview(&device).await, (Some(Role::Reader), 0, true));
+    owner.device.grant_role(feed, vec![device.get_identity().to_string()], Role::Writer).await.unwrap();
+    owner.publish_body(Body::from_text("second")).await;
+    device.import_posts(feed, owner.read_log().await).await.unwrap();
+    assert_eq!(get_overview(&device).await, (Some(Role::Writer), 1, true));
+}
+
+#[tokio::test]
+async fn a_lookup_after_a_restart_leaves_only_the_graph_with_the_post_open() {
     let owner = Peer::create("Wu Lin", None).await;
     let (feed, id) = (owner.feed, owner.publish_body(Body::from_text("first")).await);
     let other_feed = owner.device.create_feed("Garden".to_owned(), false).await.unwrap();
@@ -278,9 +307,13 @@ async fn a_lookup_after_a_restart_searches_the_graphs_that_are_not_open() {
     member.device.shutdown().await;
     let device = Device::open(member.device.get_data_directory(), DeviceOptions::offline()).await.unwrap();
     let look_up = move |node: &mut crate::DeviceNode, _| {
-        assert_eq!([feed, other_feed].map(|feed| node.get_store().is_graph_open(&feed)), [false, false]);
+        let list_open_states =
+            |node: &crate::DeviceNode| [feed, other_feed].map(|feed| node.get_store().is_graph_open(&feed));
+        assert_eq!(list_open_states(node), [false, false]);
         assert_eq!(node.find_post(&PostId([7; 32]).to_string(), None).unwrap_err().get_kind(), ErrorKind::NotFound);
+        assert_eq!(list_open_states(node), [false, false]);
         assert_eq!(node.find_post(&id.to_string()[..6].to_uppercase(), None)?, (feed, id));
+        assert_eq!(list_open_states(node), [true, false]);
         assert_eq!(node.find_post(&other_feed.to_string()[..51], None)?, (other_feed, other_feed));
         Ok(())
     };

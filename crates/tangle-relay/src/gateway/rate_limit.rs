@@ -248,6 +248,35 @@ mod tests {
     }
 
     #[test]
+    fn each_key_has_its_own_bucket_until_that_is_full() {
+        let (mut buckets, rate) = (Buckets::default(), Rate::per_second(100, 1000));
+        assert_eq!(buckets.get_bucket(1).take_tokens(1300, rate, NOW), Ok(()));
+        assert_eq!(buckets.get_bucket(1).take_tokens(1, rate, NOW), Err(Duration::from_secs(3)));
+        assert_eq!(buckets.get_bucket(2).take_tokens(1, rate, NOW), Ok(()));
+        assert_eq!(buckets.get_bucket(1).take_tokens(1, rate, NOW + Duration::from_secs(3)), Ok(()));
+        buckets.remove_full_buckets(NOW + Duration::from_secs(5));
+        assert_eq!(Vec::from_iter(buckets.0.into_keys()), [1]);
+    }
+
+    #[test]
+    fn cleanup_removes_the_full_buckets_of_every_limit() {
+        let mut fixture = Fixture::new();
+        assert_eq!(fixture.charge(NOW, 0, Traffic::Upload, 2 << 20), Ok(()));
+        assert_eq!(fixture.charge(NOW, 1, Traffic::RevocationUpload, 1000), Ok(()));
+        let limiter = &mut fixture.limiter;
+        for (now, expected_counts) in [(NOW, [1; 4]), (NOW + DAY, [0, 0, 1, 0]), (NOW + 2 * DAY, [0; 4])] {
+            limiter.remove_full_buckets(now);
+            let bucket_counts = [
+                limiter.identity_rates.0.len(),
+                limiter.address_rates.0.len(),
+                limiter.address_storage.0.len(),
+                limiter.address_reserves.0.len(),
+            ];
+            assert_eq!(bucket_counts, expected_counts);
+        }
+    }
+
+    #[test]
     fn one_ipv6_network_is_one_address() {
         let get = |text: &str| get_limited_address(text.parse().unwrap());
         assert_eq!(get("2001:db8::1"), get("2001:db8::2"));

@@ -257,7 +257,7 @@ impl Store {
     }
 
     /// Closes an open graph unless something still needs it, and returns whether it did.
-    fn try_close_graph(&mut self, tangle: &TangleId) -> bool {
+    pub(super) fn try_close_graph(&mut self, tangle: &TangleId) -> bool {
         let is_idle =
             self.is_settled(&self.tangles[tangle]) && !self.is_damaged(tangle) && !self.has_parked_operations(tangle);
         if is_idle {

@@ -24,6 +24,21 @@ impl Store {
         self.read_graph_prefix(tangle, None, read)
     }
 
+    /// Like [`read_graph`](Self::read_graph), but closes a graph that it opened if `search` returns `None`. A search of
+    /// all tangles thus does not evict the graphs that are in use.
+    pub fn search_graph<T>(
+        &mut self,
+        tangle: &TangleId,
+        search: impl FnOnce(&Graph) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let was_open = self.is_graph_open(tangle);
+        let result = self.read_graph(tangle, search)?;
+        if result.is_none() && !was_open && self.is_graph_open(tangle) {
+            self.try_close_graph(tangle);
+        }
+        Ok(result)
+    }
+
     fn read_graph_prefix<T>(
         &mut self,
         tangle: &TangleId,

@@ -295,6 +295,7 @@ impl Store {
                     Err(error) => {
                         submission.report.refused_count += chunk.valid.len() as u32;
                         submission.report.read_error = Some(error.to_string());
+                        self.counters.ingest_read_error_count += 1;
                         false
                     }
                 };

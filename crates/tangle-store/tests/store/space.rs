@@ -67,14 +67,16 @@ fn space_of_a_dropped_tangle_is_reclaimed() {
 
 #[test]
 fn small_commits_overwrite_the_padding_also_after_a_restart() {
-    let (disk, feed) = (create_disk(), Feed::new(1, 5, 10));
-    ingest_posts(&mut open_store(&disk), feed.id, feed.get_posts(..SETUP_COUNT));
-    let length = disk.get_length(FileName::Segment(1)).unwrap();
-    for end in SETUP_COUNT + 1..=feed.posts.len() {
+    // A new store flushes its index when its log has doubled, so the first commit exceeds the sum of the others.
+    const INITIAL_POST_COUNT: usize = SETUP_COUNT + 15;
+    let (disk, feed) = (create_disk(), Feed::new(1, 20, 10));
+    ingest_posts(&mut open_store(&disk), feed.id, feed.get_posts(..INITIAL_POST_COUNT));
+    let used_bytes = disk.get_used_bytes();
+    for end in INITIAL_POST_COUNT + 1..=feed.posts.len() {
         let mut store = open_store(&disk);
         assert_eq!((store.get_open_report().torn_bytes, store.get_open_report().is_damaged), (0, false));
         assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(..end)).accepted_count, 1);
-        assert_eq!(disk.get_length(FileName::Segment(1)).unwrap(), length);
+        assert_eq!(disk.get_used_bytes(), used_bytes);
     }
     assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
 }

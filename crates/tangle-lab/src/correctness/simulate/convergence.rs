@@ -31,7 +31,6 @@ impl World {
         }
         self.check_graphs(&hosts)?;
         self.check_rollback_reports()?;
-        self.machines.iter_mut().for_each(|machine| machine.has_failing_calls = false);
         self.record_settled_posts(&fleet_posts);
         if !self.list_dishonest_relays().is_empty() {
             self.exposed_posts.extend(self.ledger.model.iterate_valid_posts().map(|post| post.id()));

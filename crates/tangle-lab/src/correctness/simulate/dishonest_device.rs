@@ -6,7 +6,7 @@ use anyhow::Result;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tangle_core::{Header, Kind, Post, PostId, Role, Signature, TangleId, sign_post};
-use tangle_store::Source;
+use tangle_store::{Source, Store};
 use tangle_virtual::{HostId, START_UNIX_MS};
 
 use super::machine::Machine;
@@ -23,11 +23,20 @@ pub struct WithheldPost {
 
 /// A post that a device was given, and must authorize like the reference rules or keep held.
 pub struct ExpectedVerdict {
-    pub tangle: TangleId,
-    pub id: PostId,
+    pub post: Post,
+    withheld_parent: Option<PostId>,
+    /// The store's `ingest_read_error_count` before the submission.
+    read_error_count: u64,
     pub is_valid: bool,
     pub may_be_held: bool,
     pub is_durable: bool,
+}
+
+impl ExpectedVerdict {
+    /// Returns whether `store` has refused posts for a read error since this unconfirmed submission.
+    pub fn needs_resubmission(&self, store: &Store) -> bool {
+        !self.is_durable && store.get_statistics().ingest_read_error_count > self.read_error_count
+    }
 }
 
 impl World {
@@ -70,6 +79,24 @@ impl World {
             self.deliver_post(host, post, None);
         }
         Ok(())
+    }
+
+    /// Repeats the submissions that a store refused for a read error, as their sender must.
+    pub fn resubmit_refused_posts(&mut self) {
+        for host in self.list_hosts(Machine::is_awake_device) {
+            let machine = &mut self.machines[host.0];
+            let mut expected_verdicts = std::mem::take(&mut machine.expected_verdicts);
+            let store = machine.get_store(&mut self.network);
+            let refused: Vec<_> =
+                expected_verdicts.extract_if(.., |expected| expected.needs_resubmission(store)).collect();
+            machine.expected_verdicts = expected_verdicts;
+            for ExpectedVerdict { post, withheld_parent, .. } in refused {
+                if !self.ledger.get_ids(host, &post.tangle()).is_empty() {
+                    *self.outcome.counts.entry("resubmitted_posts").or_default() += 1;
+                    self.deliver_post(host, post, withheld_parent);
+                }
+            }
+        }
     }
 
     /// Signs a post on random posts that `host` has, with random proofs and a random time.
@@ -124,12 +151,14 @@ impl World {
 
     /// Submits `post` with whatever `host` lacks of its causal past, except the post `withheld`.
     fn deliver_post(&mut self, host: HostId, post: Post, withheld: Option<PostId>) {
-        let (tangle, id, is_valid) = (post.tangle(), post.id(), self.ledger.model.insert_post(&post));
+        let (tangle, is_valid) = (post.tangle(), self.ledger.model.insert_post(&post));
         let (model, known_ids) = (&self.ledger.model, self.ledger.get_ids(host, &tangle));
         let ancestors = post.header().parents.iter().chain(&post.header().links);
         let past: History = ancestors.flat_map(|id| model.list_past(id).into_iter().flatten().chain([*id])).collect();
         let missing = past.difference(known_ids).filter(|id| Some(**id) != withheld);
-        let posts = missing.filter_map(|id| model.get_valid_post(id)).cloned().chain([post]).collect();
+        let posts = missing.filter_map(|id| model.get_valid_post(id)).cloned().chain([post.clone()]).collect();
+        let read_error_count =
+            self.machines[host.0].get_store(&mut self.network).get_statistics().ingest_read_error_count;
         *self
             .outcome
             .counts
@@ -137,7 +166,14 @@ impl World {
             .or_default() += 1;
         if self.submit_posts(host, tangle, posts) && !self.machines[host.0].is_relay() {
             let may_be_held = withheld.is_some() || self.machines[host.0].is_damaged;
-            let expected = ExpectedVerdict { tangle, id, is_valid, may_be_held, is_durable: false };
+            let expected = ExpectedVerdict {
+                post,
+                withheld_parent: withheld,
+                read_error_count,
+                is_valid,
+                may_be_held,
+                is_durable: false,
+            };
             self.machines[host.0].expected_verdicts.push(expected);
         }
     }

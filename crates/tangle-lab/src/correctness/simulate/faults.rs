@@ -72,6 +72,7 @@ impl World {
                 self.set_online(host, true);
             }
         }
+        self.resubmit_refused_posts();
         // The only relay with the newest roster may have lost it.
         self.announce_roster()
     }
@@ -234,7 +235,6 @@ impl World {
         let disk = &self.machines[host.0].disk;
         let call = disk.get_call_count() + self.rng.random_range(0..8);
         disk.set_failing_calls(call..call + 1);
-        self.machines[host.0].has_failing_calls = true;
         Ok(())
     }
 

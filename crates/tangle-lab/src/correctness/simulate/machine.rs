@@ -30,8 +30,6 @@ pub struct Machine {
     pub disk: Arc<MemoryDisk>,
     /// The numbers of the reads that fail.
     failing_reads: Range<u64>,
-    /// Whether a read or another call was made to fail in this run of the node.
-    pub has_failing_calls: bool,
     /// A snapshot of the whole machine: the disk and `run_id`.
     pub backup: Option<(MemoryDisk, Vec<u8>)>,
     /// The file beside a relay's configuration, which is on another volume than its store.
@@ -101,7 +99,6 @@ impl Machine {
             zone: String::new(),
             disk: Arc::default(),
             failing_reads: 0..0,
-            has_failing_calls: false,
             backup: None,
             run_id: Vec::new(),
             store_options,
@@ -193,7 +190,6 @@ impl World {
         let machine = &mut self.machines[host.0];
         let Some(secret_key) = machine.secret_key.clone().filter(|_| !machine.is_absent) else { return Ok(()) };
         machine.repair_disk();
-        machine.has_failing_calls = !failing_reads.is_empty();
         machine.replace_failing_reads(failing_reads);
         let (key, mut store) =
             (secret_key.public_key(), Store::open(machine.disk.clone(), machine.store_options.clone())?);

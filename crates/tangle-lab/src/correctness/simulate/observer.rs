@@ -6,7 +6,6 @@ use tangle_device::DeviceNode;
 use tangle_virtual::HostId;
 
 use super::ledger::{Entry, Retention};
-use super::machine::Machine;
 use super::world::World;
 
 impl World {
@@ -123,22 +122,24 @@ impl World {
     fn check_verdicts(&mut self, host: HostId) -> Result<()> {
         let node = self.network.get_node::<DeviceNode>(host);
         let (identity, store) = (node.get_identity(), node.get_store_mut());
-        let Machine { expected_verdicts, has_failing_calls, .. } = &mut self.machines[host.0];
+        let expected_verdicts = &mut self.machines[host.0].expected_verdicts;
         if expected_verdicts.is_empty() || store.get_statistics().pending_bytes > 0 {
             return Ok(());
         }
         // Held posts are deleted with their feed.
-        expected_verdicts.retain(|expected| !self.ledger.left_feeds.contains(&(identity, expected.tangle)));
+        expected_verdicts.retain(|expected| !self.ledger.left_feeds.contains(&(identity, expected.post.tangle())));
         for expected in expected_verdicts.iter_mut() {
-            let Ok(verdict) = store.read_uncommitted_graph(&expected.tangle, |graph| graph.get_verdict(&expected.id))
+            let Ok(verdict) =
+                store.read_uncommitted_graph(&expected.post.tangle(), |graph| graph.get_verdict(&expected.post.id()))
             else {
                 continue;
             };
-            // A store that cannot read a post's ancestors refuses it, and holds its descendants.
-            let may_be_refused = *has_failing_calls && !expected.is_durable;
-            expected.may_be_held |= may_be_refused;
+            // `resubmit_refused_posts` repeats this submission after healing, and the verdict is due then.
+            if matches!(verdict, None | Some(Verdict::Held)) && expected.needs_resubmission(store) {
+                continue;
+            }
             let is_correct = match verdict {
-                None => may_be_refused,
+                None => false,
                 Some(Verdict::Held) => expected.may_be_held,
                 Some(Verdict::Valid) => expected.is_valid,
                 Some(Verdict::Rejected(_)) => !expected.is_valid,
@@ -146,7 +147,7 @@ impl World {
             ensure!(
                 is_correct,
                 "promise 3: post {} has the verdict {verdict:?}; by the rules, is_valid is {}",
-                expected.id,
+                expected.post.id(),
                 expected.is_valid
             );
             expected.is_durable = true;

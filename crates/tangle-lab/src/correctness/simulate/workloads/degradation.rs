@@ -17,8 +17,6 @@ use crate::correctness::simulate::world::World;
 
 const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 const NARROW_LINK_SAVE_TIMEOUT: Duration = Duration::from_secs(60);
-/// A person's next post in each feed carries the flooded identity log, 1.2 MB, at 32 kbit/s.
-const FLOOD_UPLOAD_TIME: Duration = Duration::from_secs(300);
 
 pub const STALLED_DISKS: Workload = Workload {
     name: "stalled-disks",
@@ -117,11 +115,7 @@ fn save_over_narrow_link(world: &mut World) -> Result<()> {
         world.set_online(host, true);
     }
     let lengths = if world.rng.random() { &[10_000][..] } else { &[20; 30] };
-    let mut timeout = NARROW_LINK_SAVE_TIMEOUT;
-    if world.state.identity_flood.victim == world.machines[host.0].person {
-        timeout += FLOOD_UPLOAD_TIME * world.network.get_node::<DeviceNode>(host).list_followed_feeds().len() as u32;
-    }
-    publish_and_save(world, &[host], lengths, timeout).context("over a narrow link")?;
+    publish_and_save(world, &[host], lengths, NARROW_LINK_SAVE_TIMEOUT).context("over a narrow link")?;
     world.heal_faults()?;
     world.check_convergence()
 }

@@ -30,7 +30,7 @@ pub const WORKLOAD: Workload = Workload {
 
 #[derive(Default)]
 pub struct State {
-    pub victim: Option<usize>,
+    victim: Option<usize>,
 }
 
 /// The thief uploads for some seconds, and then destroys the device.

@@ -27,7 +27,6 @@ fn fail_reads(world: &mut World) -> Result<()> {
     let reads = draw_failing_reads(world, 2);
     world.record_action("failing_reads", host, &reads);
     world.machines[host.0].replace_failing_reads(reads);
-    world.machines[host.0].has_failing_calls = true;
     Ok(())
 }
 
