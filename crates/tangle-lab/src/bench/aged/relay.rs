@@ -186,6 +186,9 @@ impl DataSet {
         let mut store = open_store(directory, StoreOptions::for_relay())?;
         let stored_counts = feeds.iter().map(|feed| store.read_graph(&feed.id, |graph| graph.len()));
         let stored_counts = stored_counts.collect::<Result<Vec<_>, _>>()?;
+        // Each run has a network of its own, so the relay must not find the last one's roster.
+        let keys: Vec<_> = store.list_values(b"relay/").into_iter().map(|(key, _)| key.to_vec()).collect();
+        keys.iter().for_each(|key| store.delete_value(key));
         store.close()?;
         if stored_counts[0] > 0 {
             feeds.par_iter_mut().zip(stored_counts).for_each(|(feed, stored_count)| {
