@@ -18,7 +18,7 @@ check that could notice them. Its one exception to convergence had also grown wi
 
 ## What finds what on 0.1.1
 
-Commit b274411, on the branch `simulator-on-0.1.1`, has the workloads on the released product code, with only `EIO` added to
+Commit b274411 has the workloads on the released product code, with only `EIO` added to
 the memory disk. The command is `tangle-lab simulate --seed 0 --count 200 --workloads NAMES`. Without workloads, all 200 pass.
 
 | Workloads | Failed | First seed | Fault |
