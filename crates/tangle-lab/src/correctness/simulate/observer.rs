@@ -127,7 +127,10 @@ impl World {
             return Ok(());
         }
         // Held posts are deleted with their feed.
-        expected_verdicts.retain(|expected| !self.ledger.left_feeds.contains(&(identity, expected.post.tangle())));
+        expected_verdicts.retain(|expected| {
+            let feed = expected.post.tangle();
+            store.contains_tangle(&feed) || !self.ledger.left_feeds.contains(&(identity, feed))
+        });
         for expected in expected_verdicts.iter_mut() {
             let Ok(verdict) =
                 store.read_uncommitted_graph(&expected.post.tangle(), |graph| graph.get_verdict(&expected.post.id()))
