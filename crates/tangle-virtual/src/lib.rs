@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tangle_core::PublicKey;
-use tangle_store::Job;
+use tangle_store::{Job, Lane};
 use tangle_sync::{ConnectionId, Event, Io, Keepalive, Node, Time};
 
 pub use options::{NetworkOptions, START_UNIX_MS};
@@ -44,12 +44,37 @@ impl<T: Node + Any> AnyNode for T {}
 #[derive(Default)]
 struct Host {
     node: Option<Box<dyn AnyNode>>,
-    clock_offset_ms: i64,
+    conditions: Conditions,
     /// The time of the flush that is scheduled, if any.
     flush_time: Option<Duration>,
     /// Events that arrived while the node was paused.
     backlog: VecDeque<Event>,
-    jobs: BTreeMap<u64, Job>,
+    /// Each with the time at which it was spawned.
+    jobs: BTreeMap<u64, (Duration, Job)>,
+}
+
+/// The state of a machine that outlasts its node.
+#[derive(Clone, Copy, Default)]
+struct Conditions {
+    clock_offset_ms: i64,
+    disk_delay: Duration,
+    duty_cycle: Option<DutyCycle>,
+}
+
+/// The CPU share of a starved node: it runs only during the first `run_time` of each `period`.
+#[derive(Clone, Copy, Debug)]
+pub struct DutyCycle {
+    pub run_time: Duration,
+    /// Must be below the keepalive timeouts, since the node's heartbeats count as delivered.
+    pub period: Duration,
+}
+
+impl DutyCycle {
+    /// Returns the start of the next period, unless the node runs at `now`.
+    fn find_resume_time(self, now: Duration) -> Option<Duration> {
+        let phase = Duration::from_nanos((now.as_nanos() % self.period.as_nanos()) as u64);
+        (phase >= self.run_time).then(|| now - phase + self.period)
+    }
 }
 
 pub struct Network {
@@ -84,9 +109,9 @@ impl Network {
     /// failing disk simulates a write that the stop interrupted.
     pub fn stop_node(&mut self, host: HostId, stop: Stop) -> Vec<Job> {
         self.transport.stop_host(host, stop);
-        let clock_offset_ms = self.hosts[host.0].clock_offset_ms;
-        let stopped = std::mem::replace(&mut self.hosts[host.0], Host { clock_offset_ms, ..Host::default() });
-        stopped.jobs.into_values().collect()
+        let conditions = self.hosts[host.0].conditions;
+        let stopped = std::mem::replace(&mut self.hosts[host.0], Host { conditions, ..Host::default() });
+        stopped.jobs.into_values().map(|(_, job)| job).collect()
     }
 
     pub fn is_running(&self, host: HostId) -> bool {
@@ -119,14 +144,44 @@ impl Network {
         self.cut_links(others.flat_map(|other| side.iter().flat_map(move |&host| [(host, other), (other, host)])));
     }
 
-    /// Ends all cuts and extra delays.
+    /// Ends all cuts, extra delays, packet loss and bandwidth limits.
     pub fn heal_links(&mut self) {
         self.transport.heal_links();
     }
 
     /// Adds `delay` to everything that `host` sends, until `heal_links`.
     pub fn set_extra_delay(&mut self, host: HostId, delay: Duration) {
-        self.transport.set_extra_delay(host, delay);
+        self.transport.get_access_link(host).extra_delay = delay;
+    }
+
+    /// Loses `fraction` of the packets to and from `host`, until `heal_links`. Each loss delays its frame and the later
+    /// ones by a retransmission timeout.
+    pub fn set_packet_loss(&mut self, host: HostId, fraction: f64) {
+        assert!((0.0..1.0).contains(&fraction), "fraction is {fraction}; expected at least 0 and less than 1");
+        self.transport.get_access_link(host).loss_fraction = fraction;
+    }
+
+    /// Limits each direction of `host` to `bytes_per_second`, which its busy connections share, until `heal_links`.
+    pub fn set_bandwidth(&mut self, host: HostId, bytes_per_second: u64) {
+        self.transport.get_access_link(host).bytes_per_second = Some(bytes_per_second);
+    }
+
+    /// Makes each disk job of `host` take at least `delay`, also those that have started.
+    pub fn set_disk_delay(&mut self, host: HostId, delay: Duration) {
+        self.hosts[host.0].conditions.disk_delay = delay;
+        for (number, _) in self.hosts[host.0].jobs.iter().filter(|(_, (_, job))| job.lane() == Lane::Disk) {
+            self.transport.schedule.push_action(self.get_elapsed(), host, Action::FinishJob(*number));
+        }
+    }
+
+    /// Starves the host's node of CPU time, or with `None` ends that.
+    pub fn set_duty_cycle(&mut self, host: HostId, duty_cycle: Option<DutyCycle>) {
+        self.hosts[host.0].conditions.duty_cycle = duty_cycle;
+    }
+
+    /// Returns the virtual time at which `host` dialled its oldest established connection to `address`.
+    pub fn get_connection_start(&self, host: HostId, address: &str) -> Option<Duration> {
+        self.transport.get_connection_start(host, address)
     }
 
     /// Makes the host's node dishonest until it stops: it withholds, alters or repeats a third of its frames.
@@ -136,7 +191,7 @@ impl Network {
 
     /// Sets the error of the host's wall clock. Its monotonic clock is unaffected.
     pub fn set_clock_offset(&mut self, host: HostId, offset_ms: i64) {
-        self.hosts[host.0].clock_offset_ms = offset_ms;
+        self.hosts[host.0].conditions.clock_offset_ms = offset_ms;
     }
 
     /// Advances all clocks at once with nothing running in between, as if every machine had been suspended.
@@ -153,7 +208,7 @@ impl Network {
     pub fn get_time(&self, host: HostId) -> Time {
         let monotonic = self.get_elapsed();
         let unix_ms = START_UNIX_MS + monotonic.as_millis() as u64;
-        Time { monotonic, unix_ms: unix_ms.saturating_add_signed(self.hosts[host.0].clock_offset_ms) }
+        Time { monotonic, unix_ms: unix_ms.saturating_add_signed(self.hosts[host.0].conditions.clock_offset_ms) }
     }
 
     pub fn get_step_count(&self) -> u64 {
@@ -208,15 +263,17 @@ impl Network {
     pub fn run_step(&mut self, deadline: Duration) -> Option<HostId> {
         let (host, time, action) = self.transport.schedule.pop_due(deadline)?;
         self.step_count += 1;
-        match action {
-            Action::Flush if self.hosts[host.0].flush_time == Some(time) => self.flush_node(host),
-            Action::Flush => {}
-            Action::FinishJob(number) => {
-                if let Some(job) = self.hosts[host.0].jobs.remove(&number) {
-                    self.deliver_event(host, Event::JobDone(job.run()));
-                }
+        let duty_cycle = self.hosts[host.0].conditions.duty_cycle;
+        match (action, duty_cycle.and_then(|cycle| cycle.find_resume_time(self.get_elapsed()))) {
+            (Action::Flush, _) if self.hosts[host.0].flush_time != Some(time) => {}
+            (Action::Flush, Some(resume_time)) => {
+                self.hosts[host.0].flush_time = None;
+                self.schedule_flush(host, resume_time);
             }
-            Action::Connection(connection, action) => {
+            (_, Some(resume_time)) => self.transport.schedule.push_action(resume_time, host, action),
+            (Action::Flush, None) => self.flush_node(host),
+            (Action::FinishJob(number), None) => self.finish_job(host, number),
+            (Action::Connection(connection, action), None) => {
                 if let Some(event) = self.transport.run_action(connection, action) {
                     self.deliver_event(host, event);
                 }
@@ -228,6 +285,16 @@ impl Network {
     pub fn run_for(&mut self, duration: Duration) {
         let deadline = self.get_elapsed() + duration;
         while self.run_step(deadline).is_some() {}
+    }
+
+    fn finish_job(&mut self, host: HostId, number: u64) {
+        let Some((start_time, job)) = self.hosts[host.0].jobs.remove(&number) else { return };
+        let end_time = start_time.saturating_add(self.hosts[host.0].conditions.disk_delay);
+        if job.lane() == Lane::Disk && end_time > self.get_elapsed() {
+            self.hosts[host.0].jobs.insert(number, (start_time, job));
+            return self.transport.schedule.push_action(end_time, host, Action::FinishJob(number));
+        }
+        self.deliver_event(host, Event::JobDone(job.run()));
     }
 
     fn flush_node(&mut self, host: HostId) {
@@ -273,7 +340,7 @@ fn downcast_node<N: Any>(node: Option<&mut dyn AnyNode>) -> &mut N {
 struct HostIo<'a> {
     host: HostId,
     transport: &'a mut Transport,
-    jobs: &'a mut BTreeMap<u64, Job>,
+    jobs: &'a mut BTreeMap<u64, (Duration, Job)>,
     job_count: &'a mut u64,
 }
 
@@ -310,6 +377,6 @@ impl Io for HostIo<'_> {
         *self.job_count += 1;
         let time = self.transport.schedule.get_now() + self.transport.draw_job_delay(job.lane());
         self.transport.schedule.push_action(time, self.host, Action::FinishJob(*self.job_count));
-        self.jobs.insert(*self.job_count, job);
+        self.jobs.insert(*self.job_count, (self.transport.schedule.get_now(), job));
     }
 }

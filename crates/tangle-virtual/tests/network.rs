@@ -5,7 +5,7 @@ use std::time::Duration;
 use tangle_core::PublicKey;
 use tangle_sync::limits::SEND_QUEUE_BYTES;
 use tangle_sync::{ConnectionId, Event, Io, Keepalive, Node, Time};
-use tangle_virtual::{HostId, Network, NetworkOptions, Stop};
+use tangle_virtual::{DutyCycle, HostId, Network, NetworkOptions, Stop};
 
 const SECOND: Duration = Duration::from_secs(1);
 const CLIENT: HostId = HostId(0);
@@ -98,4 +98,32 @@ fn kill_resets_connections_while_power_loss_and_pause_are_silent() {
         assert!(take_events(&mut network, CLIENT, 2 * SECOND).is_empty());
         assert_eq!(take_events(&mut network, CLIENT, 3 * SECOND), [TIMED_OUT]);
     }
+}
+
+#[test]
+fn bandwidth_limit_spaces_frames() {
+    let (mut network, connection) = connect_pair(1);
+    network.set_bandwidth(SERVER, 1000);
+    send_frames(&mut network, connection, 900);
+    for expected in ["1", "2", "3"] {
+        assert_eq!(take_events(&mut network, SERVER, SECOND), [expected]);
+    }
+}
+
+#[test]
+fn packet_loss_delays_frames_and_keeps_their_order() {
+    let (mut network, connection) = connect_pair(1);
+    network.set_packet_loss(CLIENT, 0.3);
+    send_frames(&mut network, connection, 30_000);
+    assert!(take_events(&mut network, SERVER, SECOND / 5).is_empty());
+    assert_eq!(take_events(&mut network, SERVER, 600 * SECOND), ["1", "2", "3"]);
+}
+
+#[test]
+fn starved_node_receives_frames_in_its_next_period() {
+    let (mut network, connection) = connect_pair(1);
+    network.set_duty_cycle(SERVER, Some(DutyCycle { run_time: SECOND / 1000, period: 2 * SECOND }));
+    send_frames(&mut network, connection, 1);
+    assert!(take_events(&mut network, SERVER, SECOND).is_empty());
+    assert_eq!(take_events(&mut network, SERVER, SECOND), ["1", "2", "3"]);
 }

@@ -19,6 +19,9 @@ const SYN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const HANDSHAKE_TRIP_COUNT: u32 = 4;
 /// What the kernel accepts, so that it does not count as queued.
 const SOCKET_BUFFER_BYTES: usize = 128 << 10;
+const SEGMENT_BYTES: usize = 1400;
+/// Linux's minimum. It doubles with each further loss of the same segment.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 enum Packet {
     Handshake(ConnectionInfo),
@@ -38,6 +41,8 @@ pub(super) struct Endpoint {
     /// `None` if no host has the dialled address.
     peer_host: Option<HostId>,
     dial: Option<Dial>,
+    /// `None` at the accepting end.
+    dial_time: Option<Duration>,
     /// Whether the node has the connection's ID, and so must be told when it ends.
     is_known_to_node: bool,
     keepalive: Keepalive,
@@ -69,6 +74,15 @@ impl Transport {
         let time = now + self.draw_latency(host) * HANDSHAKE_TRIP_COUNT;
         self.schedule_action(time, id, ConnectionAction::TryHandshake);
         id
+    }
+
+    pub fn get_connection_start(&self, host: HostId, address: &str) -> Option<Duration> {
+        let established = self.endpoints.values().filter(|endpoint| endpoint.host == host && endpoint.dial.is_none());
+        let has_address = |peer_host| self.get_address(peer_host) == address;
+        established
+            .filter(|endpoint| endpoint.peer_host.is_some_and(has_address))
+            .filter_map(|endpoint| endpoint.dial_time)
+            .min()
     }
 
     pub fn send_frame(&mut self, id: ConnectionId, frame: Bytes) {
@@ -206,6 +220,7 @@ impl Transport {
             host,
             peer_host,
             is_known_to_node: dial.is_some(),
+            dial_time: dial.is_some().then(|| self.schedule.get_now()),
             dial,
             keepalive: self.options.default_keepalive,
             inbox: VecDeque::new(),
@@ -258,15 +273,41 @@ impl Transport {
     }
 
     fn send_packet(&mut self, receiver: ConnectionId, packet: Packet) {
-        let Some(sender_host) = self.endpoints.get(&receiver).and_then(|endpoint| endpoint.peer_host) else { return };
-        let earliest_time = self.schedule.get_now() + self.draw_latency(sender_host);
-        let Some(endpoint) = self.endpoints.get_mut(&receiver) else { return };
+        let Some(&Endpoint { host, peer_host: Some(sender_host), .. }) = self.endpoints.get(&receiver) else { return };
         let length = if let Packet::Frame(frame) = &packet { frame.len() } else { 0 };
-        let transfer_time = Duration::from_nanos(length as u64 * 1_000_000_000 / self.options.bytes_per_second);
+        let delay = self.draw_latency(sender_host) + self.draw_loss_delay([sender_host, host], length);
+        let earliest_time = self.schedule.get_now() + delay;
+        let transfer_time = Duration::from_nanos(length as u64 * 1_000_000_000 / self.get_bandwidth(receiver));
+        let Some(endpoint) = self.endpoints.get_mut(&receiver) else { return };
         let time = endpoint.inbox.back().map_or(earliest_time, |(time, _)| earliest_time.max(*time)) + transfer_time;
         endpoint.inbox.push_back((time, packet));
         endpoint.inbox_bytes += length;
         self.schedule_receive(receiver);
+    }
+
+    /// Returns the delay of the last of a frame's segments, whose retransmissions overlap.
+    fn draw_loss_delay(&mut self, hosts: [HostId; 2], frame_length: usize) -> Duration {
+        let delivered_fraction: f64 =
+            hosts.iter().map(|host| 1.0 - self.machines[host.0].access_link.loss_fraction).product();
+        let draw_segment_delay = |_| {
+            let mut delay = Duration::ZERO;
+            while !self.rng.random_bool(delivered_fraction) {
+                delay = delay * 2 + RETRANSMISSION_TIMEOUT;
+            }
+            delay
+        };
+        (0..frame_length.div_ceil(SEGMENT_BYTES).max(1)).map(draw_segment_delay).max().unwrap_or_default()
+    }
+
+    /// Returns the bytes per second towards `receiver`, which gets an equal share of each limited access link.
+    fn get_bandwidth(&self, receiver: ConnectionId) -> u64 {
+        let get_ends = |endpoint: &Endpoint| [Some(endpoint.host), endpoint.peer_host];
+        let shares = get_ends(&self.endpoints[&receiver]).into_iter().enumerate().filter_map(|(index, host)| {
+            let limit = self.machines[host?.0].access_link.bytes_per_second?;
+            let busy = self.endpoints.iter().filter(|(id, endpoint)| **id == receiver || !endpoint.inbox.is_empty());
+            Some(limit / busy.filter(|(_, endpoint)| get_ends(endpoint)[index] == host).count() as u64)
+        });
+        shares.fold(self.options.bytes_per_second, u64::min).max(1)
     }
 
     fn schedule_receive(&mut self, id: ConnectionId) {

@@ -23,7 +23,16 @@ struct Machine {
     is_powered_off: bool,
     is_paused: bool,
     is_tampering: bool,
-    extra_delay: Duration,
+    access_link: AccessLink,
+}
+
+/// The impairments of all traffic of one machine.
+#[derive(Default)]
+pub(crate) struct AccessLink {
+    /// Applies only to what the machine sends.
+    pub extra_delay: Duration,
+    pub loss_fraction: f64,
+    pub bytes_per_second: Option<u64>,
 }
 
 pub(crate) struct Transport {
@@ -89,12 +98,12 @@ impl Transport {
 
     pub fn heal_links(&mut self) {
         self.cut_links.clear();
-        self.machines.iter_mut().for_each(|machine| machine.extra_delay = Duration::ZERO);
+        self.machines.iter_mut().for_each(|machine| machine.access_link = AccessLink::default());
         self.refresh_endpoints();
     }
 
-    pub fn set_extra_delay(&mut self, host: HostId, delay: Duration) {
-        self.machines[host.0].extra_delay = delay;
+    pub fn get_access_link(&mut self, host: HostId) -> &mut AccessLink {
+        &mut self.machines[host.0].access_link
     }
 
     pub fn start_tampering(&mut self, host: HostId) {
@@ -127,7 +136,7 @@ impl Transport {
     }
 
     fn draw_latency(&mut self, sender: HostId) -> Duration {
-        self.rng.random_range(self.options.latency.clone()) + self.machines[sender.0].extra_delay
+        self.rng.random_range(self.options.latency.clone()) + self.machines[sender.0].access_link.extra_delay
     }
 
     /// Returns whether packets from `sender` reach `receiver`.
