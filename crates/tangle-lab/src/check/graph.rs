@@ -123,7 +123,7 @@ impl JudgedFeed {
         // An exported identity post that no valid post links has no effect.
         let history = feed_ids.iter().rev().fold(BTreeSet::new(), |mut history, id| {
             if history.insert(*id) {
-                history.extend(self.model.get_past(id).into_iter().flatten());
+                history.extend(self.model.list_past(id).into_iter().flatten());
             }
             history
         });

@@ -72,7 +72,7 @@ fn check_revoked_key(judged: &JudgedFeed, account: &Account, posts: &[(&Post, &R
         |kind| matches!(kind, Kind::RevokeKey { keys } if keys.iter().any(|key| key.to_string() == account.key)),
     );
     for (post, first) in posts.iter().filter(|_| !revocations.is_empty()) {
-        let Some(past) = judged.model.get_past(&post.id()) else { continue };
+        let Some(past) = judged.model.get_control_past(&post.id()) else { continue };
         report.assert(Promise::ReadAccess, first, !revocations.iter().any(|id| past.contains(id)), || {
             format!("post {} is shown to a key whose revocation is in its past", abbreviate_id(post.id()))
         });
@@ -100,7 +100,7 @@ fn check_removed_member(
     );
     let request_times: Vec<_> = requests.map(|(record, _)| record.start_us).collect();
     for (post, first) in posts {
-        let Some(past) = judged.model.get_past(&post.id()) else { continue };
+        let Some(past) = judged.model.get_control_past(&post.id()) else { continue };
         let request_count = request_times.iter().filter(|&&time_us| time_us < first.end_us).count();
         if grants.iter().filter(|id| past.contains(id)).count() >= request_count {
             let has_role = judged.model.has_live_role(judged.feed, identity, past);
@@ -114,7 +114,7 @@ fn check_removed_member(
 /// A removed member's connected devices get the past of the removal.
 fn check_past_of_removal(history: &History, judged: &JudgedFeed, removal: &Record, report: &mut Report) {
     let Operation::MemberRemoved { feed, identity, id } = &removal.operation else { return };
-    let Some(past) = judged.posts.get(id).and_then(|post| judged.model.get_past(&post.id())) else { return };
+    let Some(past) = judged.posts.get(id).and_then(|post| judged.model.list_past(&post.id())) else { return };
     let Some(replicated_us) = find_replication_time(history, removal) else { return };
     let content = past.iter().filter_map(|id| judged.model.get_valid_post(id));
     let content = content.filter(|post| *post.kind() == Kind::Content);

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use bytes::Bytes;
+use anyhow::{Result, ensure};
+use rand::Rng;
+use rand::distr::Alphanumeric;
 use rand::seq::IndexedRandom;
-use rand::{Rng, RngCore};
-use tangle_core::{KeyLevel, Role, SecretKey, TangleId, VerifiedPost};
-use tangle_device::{Contact, DeviceNode, InviteOptions, PublishRequest};
+use tangle_core::{KeyLevel, PostId, Role, SecretKey, TangleId, VerifiedPost};
+use tangle_device::body::Body;
+use tangle_device::{Contact, DeviceNode, PublishRequest};
 use tangle_store::MemoryDisk;
 use tangle_sync::{Event, Time};
 use tangle_virtual::{HostId, Stop};
@@ -15,7 +16,9 @@ use tangle_virtual::{HostId, Stop};
 use super::machine::Machine;
 use super::world::{Person, World};
 
+pub const INITIAL_NAME: &str = "name";
 const MAX_DEVICE_COUNT: usize = 6;
+const COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// An operation with its relative frequency.
@@ -41,7 +44,8 @@ const ACTIONS: [Weighted; 15] = [
 
 impl World {
     pub fn perform_action(&mut self) -> Result<()> {
-        self.perform_weighted(&ACTIONS)
+        let added = self.workloads.iter().flat_map(|workload| workload.actions);
+        self.perform_weighted(&ACTIONS.iter().chain(added).copied().collect::<Vec<_>>())
     }
 
     pub fn perform_weighted(&mut self, operations: &[Weighted]) -> Result<()> {
@@ -54,7 +58,8 @@ impl World {
             let (host, seed) = (self.add_device_machine(person), self.rng.random());
             let (now, options, store) =
                 (self.network.get_time(host), self.draw_node_options(host), self.machines[host.0].open_store()?);
-            let (node, phrase) = DeviceNode::create(now, store, seed, "name", Some(self.ticket.clone()), options)?;
+            let (node, phrase) =
+                DeviceNode::create(now, store, seed, INITIAL_NAME, Some(self.ticket.clone()), options)?;
             let key = DeviceNode::derive_device_key(&seed);
             self.people.push(Person { identity: node.get_identity(), phrase, keys: vec![key.clone()] });
             self.start_device(host, key, node)?;
@@ -65,25 +70,54 @@ impl World {
         self.run_for(delay)
     }
 
-    fn add_device_machine(&mut self, person: usize) -> HostId {
+    pub fn add_device_machine(&mut self, person: usize) -> HostId {
         let machine = Machine::create_device(&mut self.network, self.machines.len(), person, &mut self.rng);
         self.machines.push(machine);
         HostId(self.machines.len() - 1)
     }
 
-    /// Makes a call on a device, and records it as `name` if it succeeds.
-    fn call_device<T: std::fmt::Debug>(
+    /// Makes a call on a device, and records it as `name` if it succeeds. A call that fails must sign nothing.
+    pub fn call_device<T: std::fmt::Debug>(
         &mut self,
         name: &'static str,
         host: HostId,
         call: impl FnOnce(&mut DeviceNode, Time) -> tangle_device::Result<T>,
     ) -> Option<T> {
-        let result = self.network.call_node(host, |node, now, _| call(node, now));
+        let result = self.network.call_node(host, |node: &mut DeviceNode, now, _| {
+            let unsaved_count = node.get_unsaved_count();
+            call(node, now).inspect_err(|error| {
+                assert!(node.get_unsaved_count() <= unsaved_count, "`{name}` signed posts and then failed: {error}");
+            })
+        });
         self.record_action(if result.is_ok() { name } else { "refused_action" }, host, (name, &result));
         result.ok()
     }
 
-    fn choose_device_and_feed(&mut self) -> Option<(HostId, TangleId)> {
+    /// Runs until the device has committed its calls, as a client waits for the response. Returns false on a timeout.
+    pub fn wait_for_commit(&mut self, host: HostId) -> Result<bool> {
+        let barrier = self.network.call_node(host, |node: &mut DeviceNode, _, _| node.request_barrier());
+        let result = self.run_until(COMMIT_TIMEOUT, |world| {
+            ensure!(world.network.get_node::<DeviceNode>(host).is_barrier_reached(barrier));
+            Ok(())
+        })?;
+        Ok(result.is_ok())
+    }
+
+    pub fn draw_text(&mut self) -> String {
+        format!("{:016x}", self.rng.random::<u64>())
+    }
+
+    /// Publishes a random text of each of `lengths`, and returns their IDs unless the device refuses.
+    pub fn publish_texts(&mut self, host: HostId, feed: TangleId, lengths: &[usize]) -> Option<Vec<PostId>> {
+        let bodies = lengths.iter().map(|&length| {
+            let text: String = (&mut self.rng).sample_iter(Alphanumeric).take(length).map(char::from).collect();
+            Body::from_text(text).encode()
+        });
+        let request = PublishRequest { bodies: bodies.collect(), ..PublishRequest::default() };
+        self.call_device("publish", host, |node, now| node.publish(now, feed, request))
+    }
+
+    pub fn choose_device_and_feed(&mut self) -> Option<(HostId, TangleId)> {
         Some((self.choose_host(Machine::is_awake_device)?, self.feeds.choose(&mut self.rng)?.0))
     }
 
@@ -97,19 +131,14 @@ impl World {
             .map_or(Vec::new(), |log| log.list_identity_posts(&identity))
     }
 
-    fn publish_posts(&mut self) -> Result<()> {
+    pub fn publish_posts(&mut self) -> Result<()> {
         let Some((host, feed)) = self.choose_device_and_feed() else { return Ok(()) };
         let count = if self.rng.random_ratio(1, 40) { 40 } else { self.rng.random_range(1..=2) };
-        let mut draw_body = || {
-            let mut body = vec![0; if self.rng.random_ratio(1, 30) { 40_000 } else { 20 }];
-            self.rng.fill_bytes(&mut body[..20]);
-            Bytes::from(body)
-        };
-        let request = PublishRequest { bodies: (0..count).map(|_| draw_body()).collect(), ..PublishRequest::default() };
-        if self.call_device("publish", host, |node, now| node.publish(now, feed, request.clone())).is_none()
+        let lengths: Vec<_> = (0..count).map(|_| if self.rng.random_ratio(1, 30) { 40_000 } else { 20 }).collect();
+        if self.publish_texts(host, feed, &lengths).is_none()
             && let Some(feed) = self.network.get_node::<DeviceNode>(host).get_status().personal_feed
         {
-            self.call_device("publish", host, |node, now| node.publish(now, feed, request));
+            self.publish_texts(host, feed, &lengths);
         }
         Ok(())
     }
@@ -132,7 +161,7 @@ impl World {
         Ok(())
     }
 
-    fn follow_feed(&mut self) -> Result<()> {
+    pub fn follow_feed(&mut self) -> Result<()> {
         let Some((host, feed)) = self.choose_device_and_feed() else { return Ok(()) };
         match self.rng.random_ratio(1, 3) {
             true => self.call_device("unfollow_feed", host, |node, now| node.unfollow_feed(now, feed)),
@@ -141,7 +170,7 @@ impl World {
         Ok(())
     }
 
-    fn grant_role(&mut self) -> Result<()> {
+    pub fn grant_role(&mut self) -> Result<()> {
         if let (Some((host, feed)), Some(subject)) =
             (self.choose_device_and_feed(), self.choose_host(Machine::is_awake_device))
         {
@@ -150,7 +179,7 @@ impl World {
         Ok(())
     }
 
-    fn grant_role_to(&mut self, host: HostId, feed: TangleId, subject: HostId) {
+    pub fn grant_role_to(&mut self, host: HostId, feed: TangleId, subject: HostId) {
         let role = *[Role::Reader, Role::Writer, Role::Writer, Role::Admin, Role::Admin]
             .choose(&mut self.rng)
             .expect("there are roles");
@@ -158,21 +187,11 @@ impl World {
             identity: self.network.get_node::<DeviceNode>(subject).get_identity(),
             posts: self.list_identity_posts(subject),
         };
-        self.call_device("grant_role", host, |node, now| node.grant_role(now, feed, vec![contact], role));
+        let id = self.call_device("grant_role", host, |node, now| node.grant_role(now, feed, vec![contact], role));
+        self.explicit_grants.extend(id);
     }
 
-    fn invite_member(&mut self) -> Result<()> {
-        let Some((host, feed)) = self.choose_device_and_feed() else { return Ok(()) };
-        let invite = |node: &mut DeviceNode, now| Ok(node.invite_to_feed(now, feed, InviteOptions::default())?.ticket);
-        if let (Some(ticket), Some(invitee)) =
-            (self.call_device("invite", host, invite), self.choose_host(Machine::is_awake_device))
-        {
-            self.call_device("join", invitee, |node, now| node.start_join(now, &ticket));
-        }
-        Ok(())
-    }
-
-    fn revoke_member(&mut self) -> Result<()> {
+    pub fn revoke_member(&mut self) -> Result<()> {
         let Some((host, feed)) = self.choose_device_and_feed() else { return Ok(()) };
         let identities = self.people.choose(&mut self.rng).map(|person| person.identity).into_iter().collect();
         self.call_device("revoke_member", host, |node, now| {
@@ -181,7 +200,7 @@ impl World {
         Ok(())
     }
 
-    fn revoke_device(&mut self) -> Result<()> {
+    pub fn revoke_device(&mut self) -> Result<()> {
         let Some(host) = self.choose_host(Machine::is_awake_device) else { return Ok(()) };
         let node = self.network.get_node::<DeviceNode>(host);
         let keys: Vec<_> =
@@ -192,7 +211,7 @@ impl World {
         Ok(())
     }
 
-    fn toggle_online(&mut self) -> Result<()> {
+    pub fn toggle_online(&mut self) -> Result<()> {
         let Some(host) = self.choose_host(Machine::is_awake_device) else { return Ok(()) };
         let is_online = !self.network.get_node::<DeviceNode>(host).get_status().is_online;
         self.set_online(host, is_online);
@@ -216,7 +235,7 @@ impl World {
         Ok(())
     }
 
-    fn sync_directly(&mut self) -> Result<()> {
+    pub fn sync_directly(&mut self) -> Result<()> {
         let [Some(host), Some(peer)] = [(); 2].map(|()| self.choose_host(Machine::is_awake_device)) else {
             return Ok(());
         };
@@ -233,7 +252,7 @@ impl World {
     }
 
     /// Adds a key without the exchange of an invite.
-    fn link_device(&mut self) -> Result<()> {
+    pub fn link_device(&mut self) -> Result<()> {
         let Some(inviter) = self.choose_host(Machine::is_awake_device) else { return Ok(()) };
         let Some(person) = self.machines[inviter.0].person else { return Ok(()) };
         let Some(host) = self.find_blank_device(person) else { return Ok(()) };
@@ -250,16 +269,20 @@ impl World {
         self.start_device(host, key, node)
     }
 
-    /// Recovers an identity from its phrase, which revokes all of its other keys.
-    pub fn recover_device(&mut self) -> Result<()> {
+    fn recover_device(&mut self) -> Result<()> {
         let person = self.rng.random_range(0..self.people.len());
         let Some(host) = self.find_blank_device(person) else { return Ok(()) };
+        self.recover_identity(host, person, RECOVERY_TIMEOUT).map(drop)
+    }
+
+    /// Recovers an identity from its phrase, which revokes all of its other keys. Returns false on a timeout.
+    pub fn recover_identity(&mut self, host: HostId, person: usize, timeout: Duration) -> Result<bool> {
         let phrase = self.people[person].phrase.clone();
         let (now, options, store) =
             (self.network.get_time(host), self.draw_node_options(host), self.machines[host.0].open_store()?);
         let node = DeviceNode::start_recovery(now, store, &phrase, Some(self.ticket.clone()), options)?;
         self.network.start_node(host, node.get_key(), node);
-        let deadline = self.network.get_elapsed() + RECOVERY_TIMEOUT;
+        let deadline = self.network.get_elapsed() + timeout;
         while !self.network.get_node::<DeviceNode>(host).is_current() && self.network.get_elapsed() < deadline {
             self.run_for(Duration::from_millis(50))?;
         }
@@ -267,7 +290,7 @@ impl World {
         let log = node.get_recovered_log().ok().filter(|_| node.is_current());
         self.stop_machine(host, Stop::Kill);
         self.replace_disk(host, MemoryDisk::new());
-        let Some(log) = log else { return Ok(()) };
+        let Some(log) = log else { return Ok(false) };
 
         let key = SecretKey::generate(&mut self.rng);
         self.record_action("recover_device", host, key.public_key());
@@ -275,7 +298,7 @@ impl World {
             (self.network.get_time(host), self.draw_node_options(host), self.machines[host.0].open_store()?);
         let node = DeviceNode::create_recovered(now, store, key.clone(), &phrase, log, &[], options)?;
         self.people[person].keys.push(key.clone());
-        self.start_device(host, key, node)
+        self.start_device(host, key, node).map(|()| true)
     }
 
     fn back_up_disk(&mut self) -> Result<()> {

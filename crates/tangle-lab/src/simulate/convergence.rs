@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use tangle_core::{Post, TangleId};
+use anyhow::{Context, Result, ensure};
+use tangle_core::TangleId;
 use tangle_device::DeviceNode;
 use tangle_relay::{RelayNode, list_homes};
 use tangle_store::StoreError;
@@ -14,7 +14,7 @@ use super::machine::Machine;
 use super::world::World;
 use crate::reference::History;
 
-const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl World {
@@ -31,6 +31,7 @@ impl World {
         }
         self.check_graphs(&hosts)?;
         self.check_rollback_reports()?;
+        self.record_settled_posts(&fleet_posts);
         if !self.list_dishonest_relays().is_empty() {
             self.exposed_posts.extend(self.ledger.model.iterate_valid_posts().map(|post| post.id()));
         }
@@ -73,9 +74,13 @@ impl World {
         let start = self.network.get_elapsed();
         loop {
             self.run_for(POLL_INTERVAL)?;
+            if self.has_several_wrong_relay_clocks() {
+                self.expire_grace_periods();
+            }
             let (fleet_posts, elapsed) = (self.list_fleet_posts(), self.network.get_elapsed() - start);
-            let result = self.check_links().and_then(|()| self.check_homes(&fleet_posts));
-            match result.and_then(|()| self.check_devices(&fleet_posts)) {
+            let result = self.check_peer_connections().and_then(|()| self.check_homes(&fleet_posts));
+            let result = result.and_then(|()| self.check_devices(&fleet_posts));
+            match result.and_then(|()| self.run_hooks(|workload| workload.check_convergence)) {
                 Ok(()) => {
                     self.outcome.max_convergence_time = self.outcome.max_convergence_time.max(elapsed);
                     tracing::info!("{:.3?} converged", self.network.get_elapsed());
@@ -89,7 +94,7 @@ impl World {
         }
     }
 
-    /// Returns whether the device on `host` may read `tangle`, judging its key by `key_history` and its role by
+    /// Returns whether the device on `host` may read `tangle`, given its key in `key_history` and its role in
     /// `role_history`.
     pub fn can_read(&self, host: HostId, tangle: TangleId, key_history: &History, role_history: &History) -> bool {
         let (machine, model) = (&self.machines[host.0], &self.ledger.model);
@@ -102,7 +107,7 @@ impl World {
     }
 
     /// Returns the union of all relays' posts, by tangle.
-    fn list_fleet_posts(&self) -> BTreeMap<TangleId, History> {
+    pub fn list_fleet_posts(&self) -> BTreeMap<TangleId, History> {
         let mut posts: BTreeMap<_, History> = BTreeMap::new();
         for host in self.list_hosts(|machine, network| machine.is_awake_relay(network)) {
             for (tangle, log) in self.ledger.list_logs(host) {
@@ -112,27 +117,32 @@ impl World {
         posts
     }
 
-    /// Until its last link has healed, a substitute may not know that the homes no longer send it their posts.
-    fn check_links(&mut self) -> Result<()> {
+    /// Until its last peer connection has healed, a substitute may not know that the homes no longer send it their posts.
+    fn check_peer_connections(&mut self) -> Result<()> {
+        let absent_count = self.machines.iter().filter(|machine| machine.is_absent).count();
         for host in self.list_hosts(Machine::is_awake_relay) {
             let count = self.network.get_node::<RelayNode>(host).get_linked_relay_count();
-            let (address, expected_count) = (&self.machines[host.0].address, self.roster.roster.relays.len());
-            ensure!(count == expected_count, "{address} has links to {count} of the {expected_count} relays");
+            let (address, expected_count) =
+                (&self.machines[host.0].address, self.roster.roster.relays.len() - absent_count);
+            ensure!(count == expected_count, "{address} is connected to {count} of the {expected_count} relays");
         }
         Ok(())
     }
 
+    pub fn list_home_hosts(&self, tangle: &TangleId) -> Vec<HostId> {
+        let homes = list_homes(&self.roster.roster, tangle.as_bytes());
+        self.list_hosts(|machine, _| {
+            !machine.is_absent && machine.secret_key.as_ref().is_some_and(|key| homes.contains(&key.public_key()))
+        })
+    }
+
     fn check_homes(&self, fleet_posts: &BTreeMap<TangleId, History>) -> Result<()> {
         for (tangle, posts) in fleet_posts {
-            let homes = list_homes(&self.roster.roster, tangle.as_bytes());
-            let is_home =
-                |machine: &&Machine| machine.secret_key.as_ref().is_some_and(|key| homes.contains(&key.public_key()));
-            for home in self.machines.iter().filter(is_home) {
-                let count = self.ledger.get_ids(home.host, tangle).len();
+            for home in self.list_home_hosts(tangle) {
+                let (address, count) = (&self.machines[home.0].address, self.ledger.get_ids(home, tangle).len());
                 ensure!(
                     count == posts.len(),
-                    "home {} has {count} of the {} posts of tangle {tangle}",
-                    home.address,
+                    "home {address} has {count} of the {} posts of tangle {tangle}",
                     posts.len()
                 );
             }
@@ -165,34 +175,29 @@ impl World {
         let own_logs = self.ledger.list_logs(host).filter(|(tangle, _)| **tangle == identity);
         let key_history = own_logs.flat_map(|(_, log)| &log.ids).chain(fleet_history).copied().collect();
         let is_key_live = self.can_read(host, identity, &key_history, fleet_history);
-        let mut excepted_tangles = BTreeSet::new();
         for tangle in feeds.iter().chain(&feed_list).chain([&identity]).chain(current_tangles).collect::<BTreeSet<_>>()
         {
             let (ids, empty) = (self.ledger.get_ids(host, tangle), History::new());
             let expected = fleet_posts.get(tangle).unwrap_or(&empty);
             if !self.can_read(host, *tangle, &key_history, &ids.union(expected).copied().collect()) {
-                excepted_tangles.insert(*tangle);
                 continue;
             }
-            let (missing_count, extra_count) = (expected.difference(ids).count(), ids.difference(expected).count());
-            let is_refused = extra_count > 0 && self.is_upload_refusable(identity, *tangle, ids, fleet_history);
-            if is_refused {
-                excepted_tangles.insert(*tangle);
-            }
+            let missing_count = expected.difference(ids).count();
+            let extra: Vec<_> =
+                ids.difference(expected).filter(|id| !self.may_refuse_upload(host, *tangle, id, expected)).collect();
             ensure!(
-                missing_count == 0 && (extra_count == 0 || is_refused),
-                "it lacks {missing_count} posts of tangle {tangle}, and the relays lack {extra_count}"
+                missing_count == 0 && extra.is_empty(),
+                "it lacks {missing_count} posts of tangle {tangle}, and the relays lack {}: {:?}",
+                extra.len(),
+                &extra[..extra.len().min(3)]
             );
             let is_current = self.network.get_node::<DeviceNode>(host).is_tangle_current(tangle);
             ensure!(is_current || ids.is_empty(), "tangle {tangle} is not current");
         }
         for (tangle, id) in &self.machines[host.0].unsaved_posts {
-            // The stated exception: relays refuse a key that can no longer write once its drain window has ended.
-            if !self.has_relay_clock_jumped
-                || (is_key_live && !excepted_tangles.contains(tangle) && feeds.contains(tangle))
-            {
-                bail!("own post {id} of tangle {tangle} is not saved");
-            }
+            let may_be_refused =
+                self.may_refuse_upload(host, *tangle, id, fleet_posts.get(tangle).unwrap_or(&History::new()));
+            ensure!(may_be_refused, "own post {id} of tangle {tangle} is not saved");
         }
         if is_key_live {
             ensure!(
@@ -201,20 +206,6 @@ impl World {
             );
         }
         Ok(())
-    }
-
-    /// Tells whether the relays may refuse the posts `ids` of a public feed from a device of `identity`: it is no member,
-    /// and they lack a post whose author can no longer write and may have used up its drain window.
-    fn is_upload_refusable(&self, identity: TangleId, feed: TangleId, ids: &History, fleet_history: &History) -> bool {
-        let model = &self.ledger.model;
-        let is_revoked = |post: &Post| {
-            !model.is_key_live(post.identity(), post.header().key, fleet_history)
-                || !model.has_live_role(feed, post.identity(), fleet_history)
-        };
-        self.has_relay_clock_jumped
-            && self.feeds.contains(&(feed, true))
-            && !model.has_live_role(feed, identity, fleet_history)
-            && ids.difference(fleet_history).filter_map(|id| model.get_valid_post(id)).any(is_revoked)
     }
 
     /// Checks each graph's order, and that digests are equal exactly for equal sets of posts.

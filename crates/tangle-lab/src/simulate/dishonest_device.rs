@@ -21,7 +21,7 @@ pub struct WithheldPost {
     post: Post,
 }
 
-/// A post that a device was given, and must judge like the reference rules or keep held.
+/// A post that a device was given, and must authorize like the reference rules or keep held.
 pub struct ExpectedVerdict {
     pub tangle: TangleId,
     pub id: PostId,
@@ -117,7 +117,9 @@ impl World {
                 _ => Kind::Content,
             },
         };
-        Ok(Some(sign_post(header, rng.random::<[u8; 8]>().to_vec().into(), key)?.into()))
+        let post: Post = sign_post(header, rng.random::<[u8; 8]>().to_vec().into(), key)?.into();
+        self.explicit_grants.insert(post.id());
+        Ok(Some(post))
     }
 
     /// Submits `post` with whatever `host` lacks of its causal past, except the post `withheld`.
@@ -125,8 +127,7 @@ impl World {
         let (tangle, id, is_valid) = (post.tangle(), post.id(), self.ledger.model.insert_post(&post));
         let (model, known_ids) = (&self.ledger.model, self.ledger.get_ids(host, &tangle));
         let ancestors = post.header().parents.iter().chain(&post.header().links);
-        let past: History =
-            ancestors.flat_map(|id| model.get_past(id).into_iter().flatten().chain([id])).copied().collect();
+        let past: History = ancestors.flat_map(|id| model.list_past(id).into_iter().flatten().chain([*id])).collect();
         let missing = past.difference(known_ids).filter(|id| Some(**id) != withheld);
         let posts = missing.filter_map(|id| model.get_valid_post(id)).cloned().chain([post]).collect();
         *self
@@ -141,7 +142,7 @@ impl World {
     }
 
     /// Returns whether the store accepted the submission.
-    fn submit_posts(&mut self, host: HostId, tangle: TangleId, posts: Vec<Post>) -> bool {
+    pub fn submit_posts(&mut self, host: HostId, tangle: TangleId, posts: Vec<Post>) -> bool {
         if self.machines[host.0].leaked_feeds.contains(&tangle) {
             self.exposed_posts.extend(posts.iter().map(Post::id));
         }

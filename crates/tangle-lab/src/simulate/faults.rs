@@ -1,10 +1,11 @@
 //! The faults of networks, machines, disks and clocks, roster changes, and the healing at the end of a round.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use tangle_core::{Roster, SignedRoster};
 use tangle_device::DeviceNode;
 use tangle_relay::RelayNode;
@@ -19,7 +20,7 @@ use super::world::World;
 const MAX_LOSSES_PER_ROUND: usize = 2;
 const MAX_RELAY_COUNT: usize = 8;
 const MIN_RELAY_COUNT: usize = 3;
-const DAY: Duration = Duration::from_secs(24 * 3600);
+pub const DAY: Duration = Duration::from_secs(24 * 3600);
 
 const FAULTS: [Weighted; 21] = [
     (8, World::partition_network),
@@ -47,7 +48,8 @@ const FAULTS: [Weighted; 21] = [
 
 impl World {
     pub fn inject_fault(&mut self) -> Result<()> {
-        self.perform_weighted(&FAULTS)
+        let added = self.workloads.iter().flat_map(|workload| workload.faults);
+        self.perform_weighted(&FAULTS.iter().chain(added).copied().collect::<Vec<_>>())
     }
 
     /// Ends every fault. Only a node that was dishonest is restarted, so peers must recover by themselves.
@@ -55,6 +57,8 @@ impl World {
         self.heal_network()?;
         for host in self.list_hosts(|_, _| true) {
             self.machines[host.0].repair_disk();
+            self.network.set_disk_delay(host, Duration::ZERO);
+            self.network.set_duty_cycle(host, None);
             self.network.set_paused(host, false);
             if self.round.dishonest_hosts.contains(&host) {
                 self.stop_machine(host, Stop::Kill);
@@ -116,12 +120,20 @@ impl World {
         self.restart_sometimes(host)
     }
 
-    fn restart_sometimes(&mut self, host: HostId) -> Result<()> {
+    pub fn restart_sometimes(&mut self, host: HostId) -> Result<()> {
         if self.rng.random() {
             self.record_action("restart", host, ());
             self.start_machine(host)?;
         }
         Ok(())
+    }
+
+    /// Kills all running relays, and starts them again.
+    pub fn restart_relays(&mut self) -> Result<()> {
+        self.record_action("restart_all_relays", HostId(0), ());
+        let hosts = self.list_hosts(Machine::is_awake_relay);
+        hosts.iter().for_each(|host| self.stop_machine(*host, Stop::Kill));
+        hosts.into_iter().try_for_each(|host| self.start_machine(host))
     }
 
     fn cut_all_power(&mut self) -> Result<()> {
@@ -146,13 +158,22 @@ impl World {
         Ok(())
     }
 
+    /// Returns how many more copies the round may lose. A post may have been saved on an absent relay.
+    pub fn count_remaining_losses(&self) -> usize {
+        if self.has_absent_relays() { 0 } else { MAX_LOSSES_PER_ROUND - self.round.loss_count }
+    }
+
+    pub fn has_absent_relays(&self) -> bool {
+        self.machines.iter().any(|machine| machine.is_absent)
+    }
+
     /// Chooses a machine that loses its copies, if the round has a loss left.
-    fn choose_loss(
+    pub fn choose_loss(
         &mut self,
         name: &'static str,
         is_selected: impl Fn(&Machine, &tangle_virtual::Network) -> bool,
     ) -> Option<HostId> {
-        let host = self.choose_host(is_selected).filter(|_| self.round.loss_count < MAX_LOSSES_PER_ROUND)?;
+        let host = self.choose_host(is_selected).filter(|_| self.count_remaining_losses() > 0)?;
         self.round.loss_count += 1;
         self.record_action(name, host, ());
         Some(host)
@@ -186,18 +207,35 @@ impl World {
         if self.rng.random_ratio(1, 3) {
             self.stop_machine(host, Stop::Kill);
         }
-        let machine = &mut self.machines[host.0];
-        machine.repair_disk();
-        let mut segments = machine.disk.list_files()?;
-        segments.retain(|name| matches!(name, FileName::Segment(_)));
-        let Some(&segment) = segments.choose(&mut self.rng) else { return Ok(()) };
-        machine.disk.corrupt_byte(segment, self.rng.random_range(0..machine.disk.get_length(segment)?))?;
-        (machine.is_damaged, machine.has_lost_posts, self.round.has_stale_relay_disk) = (true, true, true);
+        self.corrupt_log(host)?;
+        self.round.has_stale_relay_disk = true;
         if !self.network.is_running(host) {
             return self.start_machine(host);
         }
         self.network.request_flush(host);
         self.observe_machine(host, true)
+    }
+
+    /// Inverts a random byte of the log, and finds the posts whose record it can be in by their signatures.
+    pub fn corrupt_log(&mut self, host: HostId) -> Result<()> {
+        let machine = &mut self.machines[host.0];
+        machine.repair_disk();
+        let mut segments = machine.disk.list_files()?;
+        segments.retain(|name| matches!(name, FileName::Segment(_)));
+        let Some(&segment) = segments.choose(&mut self.rng) else { return Ok(()) };
+        let bytes = machine.disk.read_to_end(segment, 0)?;
+        let Some(offset) = (0..bytes.len()).choose(&mut self.rng) else { return Ok(()) };
+        machine.disk.corrupt_byte(segment, offset as u64)?;
+        (machine.is_damaged, machine.has_lost_posts) = (true, true);
+        self.replicated_posts.remove_holder(host);
+
+        let ids: BTreeMap<_, _> =
+            self.ledger.model.iterate_valid_posts().map(|post| (post.signature().0, post.id())).collect();
+        let find_id = |start: usize| bytes[start..].first_chunk().and_then(|signature| ids.get(signature));
+        let neighbors = [(0..=offset).rev().find_map(find_id), (offset..bytes.len()).find_map(find_id)];
+        machine.posts_near_damage = neighbors.into_iter().flatten().copied().collect();
+        tracing::info!("inverted byte {offset} of {segment}, near {:?}", machine.posts_near_damage);
+        Ok(())
     }
 
     fn fill_disk(&mut self) -> Result<()> {
@@ -223,26 +261,24 @@ impl World {
             .choose(&mut self.rng)
             .expect("there are choices");
         let offset_ms = self.rng.random_range(-max_offset_ms..max_offset_ms);
-        self.record_action("wrong_clock", host, offset_ms);
-        self.has_relay_clock_jumped |= self.machines[host.0].is_relay();
-        self.network.set_clock_offset(host, offset_ms);
+        self.step_clock(host, offset_ms);
         Ok(())
     }
 
     /// Keeps a device offline while weeks pass.
-    fn skip_weeks(&mut self) -> Result<()> {
+    pub fn skip_weeks(&mut self) -> Result<()> {
         let Some(host) = self.choose_host(Machine::is_awake_device) else { return Ok(()) };
         self.set_online(host, false);
         self.run_for(Duration::from_millis(100))?;
         let duration = DAY * self.rng.random_range(7..60);
         self.record_action("weeks_offline", host, duration);
-        self.has_relay_clock_jumped = true;
+        self.expire_grace_periods();
         self.network.skip_time(duration);
         Ok(())
     }
 
     fn add_relay(&mut self) -> Result<()> {
-        if self.roster.roster.relays.len() >= MAX_RELAY_COUNT {
+        if self.roster.roster.relays.len() >= MAX_RELAY_COUNT || self.has_absent_relays() {
             return Ok(());
         }
         let mut machine = Machine::create_relay(&mut self.network, self.machines.len(), &mut self.rng);
@@ -250,6 +286,7 @@ impl World {
         machine.configured_roster = Some(self.roster.clone());
         let host = machine.host;
         self.machines.push(machine);
+        self.round.has_placement_changed = true;
         self.record_action("add_relay", host, ());
         self.start_machine(host)
     }
@@ -263,9 +300,12 @@ impl World {
     }
 
     fn drain_address(&mut self, address: &str) -> Result<()> {
-        if self.roster.roster.relays.iter().filter(|relay| !relay.is_draining).count() <= MIN_RELAY_COUNT {
+        if self.roster.roster.relays.iter().filter(|relay| !relay.is_draining).count() <= MIN_RELAY_COUNT
+            || self.has_absent_relays()
+        {
             return Ok(());
         }
+        self.round.has_placement_changed = true;
         self.record_action("drain_relay", HostId(0), address);
         self.change_roster(|roster| {
             roster.relays.iter_mut().for_each(|relay| relay.is_draining |= relay.address == address)

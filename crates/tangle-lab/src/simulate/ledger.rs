@@ -13,6 +13,9 @@ use crate::reference::{History, ReferenceModel};
 const RECEIPT_COUNT: usize = 2;
 const HOME_COUNT: usize = 3;
 
+/// A post with the tangle whose log has it, which for an identity post can be a feed.
+pub type Entry = (TangleId, Post);
+
 /// What may make a durable post disappear from a machine.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Retention<'a> {
@@ -22,7 +25,7 @@ pub enum Retention<'a> {
     UntilHandoff { dishonest_relays: &'a [HostId] },
     /// A dishonest relay, which may corrupt its own handoff: anything, but its store must stay readable.
     Dishonest,
-    /// A relay with injected damage: anything.
+    /// A machine with injected damage: anything, until the checks after healing.
     Damaged,
 }
 
@@ -53,7 +56,7 @@ impl Ledger {
     }
 
     /// Reads what became durable on `host`, or everything if `is_full`, and checks promises 1, 3 and 4 on it.
-    /// Returns the posts that it read, each with the tangle whose log has it.
+    /// Returns the entries that it read.
     pub fn observe_store(
         &mut self,
         host: HostId,
@@ -61,7 +64,7 @@ impl Ledger {
         is_relay: bool,
         retention: Retention,
         is_full: bool,
-    ) -> Result<Vec<(TangleId, Post)>> {
+    ) -> Result<Vec<Entry>> {
         let mut entries = Vec::new();
         let mut logs = self.logs.remove(&host).unwrap_or_default();
         for tangle in store.list_tangles() {
@@ -99,6 +102,11 @@ impl Ledger {
         logs.retain(|_, log| !log.entries.is_empty());
         self.logs.insert(host, logs);
         Ok(entries)
+    }
+
+    /// Counts the relays that ever had the entry on disk.
+    pub fn count_relay_holders(&self, tangle: TangleId, id: PostId) -> usize {
+        self.relay_holders.get(&(tangle, id)).map_or(0, BTreeSet::len)
     }
 
     pub fn forget_host(&mut self, host: HostId) {
@@ -139,7 +147,7 @@ impl Ledger {
 
     /// Records that the device on `author` reports a post as saved, and checks that it has its three copies.
     pub fn record_saved(&mut self, author: HostId, tangle: TangleId, id: PostId) -> Result<()> {
-        let relay_count = self.relay_holders.get(&(tangle, id)).map_or(0, BTreeSet::len);
+        let relay_count = self.count_relay_holders(tangle, id);
         let is_on_device = self.get_ids(author, &tangle).contains(&id);
         ensure!(
             relay_count >= RECEIPT_COUNT && is_on_device,

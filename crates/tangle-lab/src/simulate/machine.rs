@@ -1,14 +1,16 @@
 //! A simulated machine: its disk, and starting and stopping the node on it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{PostId, RelayInfo, SecretKey, SignedRoster, TangleId};
 use tangle_device::{DeviceNode, NodeOptions};
-use tangle_relay::{RelayNode, RelayOptions};
+use tangle_relay::RelayNode;
 use tangle_store::{Lane, MemoryDisk, Store, StoreOptions};
 use tangle_virtual::{HostId, Network, Stop};
 
@@ -30,14 +32,22 @@ pub struct Machine {
     pub store_options: StoreOptions,
     /// Whether a damaged record may still remove posts.
     pub is_damaged: bool,
+    /// The posts whose record the latest injected damage can be in.
+    pub posts_near_damage: Vec<PostId>,
     /// Whether the disk was ever wiped, rolled back or damaged.
     pub has_lost_posts: bool,
+    /// Whether the relay stays in the roster and never runs again.
+    pub is_absent: bool,
+    /// Grows each time that the disk is replaced.
+    pub disk_generation: u32,
+    /// The start of the connection on which each tangle was last found to be rightly called current.
+    pub verified_claims: BTreeMap<TangleId, Duration>,
     /// Whether the running device tampers with its own frames.
     pub is_dishonest_device: bool,
     /// The node's counters of commits and other changes when it was last observed.
     pub observed_counts: (u64, u64),
-    /// Durable posts of the device's own key that it has not yet called saved.
-    pub unsaved_posts: Vec<(TangleId, PostId)>,
+    /// Durable posts of the device's own key and app keys that it has not yet called saved.
+    pub unsaved_posts: BTreeSet<(TangleId, PostId)>,
     pub expected_verdicts: Vec<ExpectedVerdict>,
     /// Members-only feeds that the device got without a role while a relay, which can read them, was dishonest.
     pub leaked_feeds: BTreeSet<TangleId>,
@@ -83,10 +93,14 @@ impl Machine {
             backup: None,
             store_options,
             is_damaged: false,
+            posts_near_damage: Vec::new(),
             has_lost_posts: false,
+            is_absent: false,
+            disk_generation: 0,
+            verified_claims: BTreeMap::new(),
             is_dishonest_device: false,
             observed_counts: (0, 0),
-            unsaved_posts: Vec::new(),
+            unsaved_posts: BTreeSet::new(),
             expected_verdicts: Vec::new(),
             leaked_feeds: BTreeSet::new(),
         }
@@ -127,6 +141,7 @@ impl Machine {
     pub fn repair_disk(&self) {
         self.disk.set_capacity(None);
         self.disk.set_failing_calls(0..0);
+        self.disk.replace_failing_reads(0..0);
     }
 
     pub fn get_store<'a>(&self, network: &'a mut Network) -> &'a mut Store {
@@ -148,17 +163,33 @@ impl World {
 
     /// Starts the node of a stopped machine from its disk, unless the machine has no key.
     pub fn start_machine(&mut self, host: HostId) -> Result<()> {
-        let machine = &self.machines[host.0];
-        let Some(secret_key) = machine.secret_key.clone() else { return Ok(()) };
-        let store = machine.open_store()?;
-        let Some(roster) = machine.configured_roster.clone() else {
-            let node = DeviceNode::open(store, secret_key.clone(), self.draw_node_options(host))?;
-            return self.start_device(host, secret_key, node);
-        };
-        let key = secret_key.public_key();
-        let node = RelayNode::new(secret_key, roster, RelayOptions::default(), store, self.rng.random())?;
-        self.network.start_node(host, key, node);
+        self.open_node(host, 0..0).with_context(|| format!("{} does not start", self.machines[host.0].address))?;
         self.observe_machine(host, true)
+    }
+
+    /// Does what `start_machine` does, without checks, while `failing_reads` fail.
+    pub fn open_node(&mut self, host: HostId, failing_reads: Range<u64>) -> Result<()> {
+        let machine = &self.machines[host.0];
+        let Some(secret_key) = machine.secret_key.clone().filter(|_| !machine.is_absent) else { return Ok(()) };
+        machine.repair_disk();
+        machine.disk.replace_failing_reads(failing_reads);
+        let (key, store) = (secret_key.public_key(), Store::open(machine.disk.clone(), machine.store_options.clone())?);
+        if let Some(roster) = machine.configured_roster.clone() {
+            let node = RelayNode::new(secret_key, roster, self.relay_options.clone(), store, self.rng.random())?;
+            self.network.start_node(host, key, node);
+        } else {
+            let node = DeviceNode::open(store, secret_key, self.draw_node_options(host))?;
+            self.network.start_node(host, key, node);
+        }
+        Ok(())
+    }
+
+    /// Runs the checks `inspect` without the read errors of `host`, which are left for the node's own reads.
+    pub fn suspend_read_errors<T>(&mut self, host: HostId, inspect: impl FnOnce(&mut Self) -> T) -> T {
+        let failing_reads = self.machines[host.0].disk.replace_failing_reads(0..0);
+        let result = inspect(self);
+        self.machines[host.0].disk.replace_failing_reads(failing_reads);
+        result
     }
 
     pub fn start_device(&mut self, host: HostId, secret_key: SecretKey, node: DeviceNode) -> Result<()> {
@@ -194,6 +225,8 @@ impl World {
         machine.disk = Arc::new(disk);
         (machine.is_damaged, machine.has_lost_posts) = (false, true);
         machine.expected_verdicts.clear();
+        machine.disk_generation += 1;
+        self.replicated_posts.remove_holder(host);
         self.ledger.forget_host(host);
     }
 }

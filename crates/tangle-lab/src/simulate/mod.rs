@@ -2,11 +2,14 @@
 
 mod actions;
 mod convergence;
+mod currentness;
 mod dishonest_device;
 mod faults;
+mod grace_periods;
 mod ledger;
 mod machine;
 mod observer;
+mod workloads;
 mod world;
 
 use std::collections::BTreeMap;
@@ -36,6 +39,9 @@ pub struct Args {
     /// Start no further seed after this many have failed.
     #[arg(long, default_value_t = 20)]
     max_failures: usize,
+    /// Run exactly these workloads in every seed. By default each seed draws its own.
+    #[arg(long, value_delimiter = ',', num_args = 0.., value_parser = workloads::create_name_parser())]
+    workloads: Option<Vec<String>>,
 }
 
 /// What a simulation did. Equal seeds give equal outcomes.
@@ -60,8 +66,8 @@ struct Report {
 }
 
 /// Runs one simulation. The error names the violated promise, or the panic of a node.
-pub fn simulate_seed(seed: u64) -> anyhow::Result<Outcome> {
-    catch_unwind(|| World::create(seed)?.run_rounds()).unwrap_or_else(|panic| {
+pub fn simulate_seed(seed: u64, workload_names: Option<&[String]>) -> anyhow::Result<Outcome> {
+    catch_unwind(|| World::create(seed, workload_names)?.run_rounds()).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(anyhow!("panic: {}", message.unwrap_or("no message")))
     })
@@ -77,7 +83,10 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
                 return;
             }
             let seed = args.seed.wrapping_add(number);
-            let result = simulate_seed(seed);
+            let result = simulate_seed(seed, args.workloads.as_deref());
+            if let Err(error) = &result {
+                print_failure(seed, args.workloads.as_deref(), error);
+            }
             let mut report = report.lock().expect("no thread panics while it holds the report");
             report.add_result(seed, result, args.count == 1);
             if report.failed_seeds.len() >= args.max_failures {
@@ -95,6 +104,11 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn print_failure(seed: u64, workload_names: Option<&[String]>, error: &anyhow::Error) {
+    let flag = workload_names.map_or(String::new(), |names| format!(" --workloads {}", names.join(",")));
+    eprintln!("seed {seed} failed: {error:#}\n  reproduce: TANGLE_LOG=info tangle-lab simulate --seed {seed}{flag}");
+}
+
 impl Report {
     fn add_result(&mut self, seed: u64, result: anyhow::Result<Outcome>, is_only_seed: bool) {
         self.seed_count += 1;
@@ -106,12 +120,7 @@ impl Report {
                     *self.counts.entry(name).or_default() += count;
                 }
             }
-            Err(error) => {
-                eprintln!(
-                    "seed {seed} failed: {error:#}\n  reproduce: TANGLE_LOG=info tangle-lab simulate --seed {seed}"
-                );
-                self.failed_seeds.push(seed);
-            }
+            Err(_) => self.failed_seeds.push(seed),
         }
     }
 }
@@ -123,7 +132,10 @@ mod tests {
     #[test]
     fn fixed_sample_keeps_the_promises() {
         let mut report = Report::default();
-        (0..100).for_each(|seed| report.add_result(seed, simulate_seed(seed), false));
+        (0..100).for_each(|seed| {
+            let result = simulate_seed(seed, None).inspect_err(|error| print_failure(seed, None, error));
+            report.add_result(seed, result, false)
+        });
         assert_eq!(report.failed_seeds, [0; 0]);
         for name in ["saved_posts", "dishonest_rejected_posts", "wipe", "rollback", "remove_relay", "weeks_offline"] {
             assert!(report.counts.contains_key(name), "the sample has no `{name}`");
@@ -132,8 +144,8 @@ mod tests {
 
     #[test]
     fn one_seed_gives_one_trace() {
-        let outcomes: Vec<_> = (100..110).map(|seed| simulate_seed(seed).unwrap()).collect();
-        assert_eq!(outcomes, (100..110).map(|seed| simulate_seed(seed).unwrap()).collect::<Vec<_>>());
+        let outcomes: Vec<_> = (100..110).map(|seed| simulate_seed(seed, None).unwrap()).collect();
+        assert_eq!(outcomes, (100..110).map(|seed| simulate_seed(seed, None).unwrap()).collect::<Vec<_>>());
         assert_ne!(outcomes[0].trace_digest, outcomes[1].trace_digest);
     }
 }

@@ -1,15 +1,12 @@
 //! The checks that run after every step of a machine.
 
-use anyhow::{Context, Result, bail, ensure};
-use tangle_core::{TangleId, Verdict};
+use anyhow::{Context, Result, ensure};
+use tangle_core::{PostId, PublicKey, TangleId, Verdict};
 use tangle_device::DeviceNode;
-use tangle_relay::RelayNode;
 use tangle_virtual::HostId;
 
-use super::ledger::Retention;
-use super::machine::Machine;
+use super::ledger::{Entry, Retention};
 use super::world::World;
-use crate::reference::History;
 
 impl World {
     /// Checks what changed on `host`, or with `is_full` everything that it stores.
@@ -25,17 +22,24 @@ impl World {
         if !is_full && counts == previous_counts {
             return Ok(());
         }
-        let result = (|| {
+        let result = self.suspend_read_errors(host, |world| {
             if is_full || counts.0 != previous_counts.0 {
-                self.observe_posts(host, is_full)?;
+                let entries = world.observe_posts(host, is_full)?;
+                world.record_stored_posts(host, &entries);
+                world.check_read_access(host, &entries)?;
+                world.record_own_posts(host, &entries, is_full);
+                for workload in world.workloads.clone() {
+                    (workload.after_commit)(world, host, &entries).context(workload.name)?;
+                }
             }
-            if !self.machines[host.0].is_relay() {
-                self.check_saved_claims(host)?;
-                self.check_current_claims(host)?;
-                self.check_verdicts(host)?;
+            if !world.machines[host.0].is_relay() {
+                world.record_offered_posts(host);
+                world.check_saved_claims(host)?;
+                world.check_current_claims(host)?;
+                world.check_verdicts(host)?;
             }
             anyhow::Ok(())
-        })();
+        });
         result.with_context(|| self.machines[host.0].address.clone())
     }
 
@@ -43,26 +47,44 @@ impl World {
         self.round.dishonest_hosts.iter().copied().filter(|host| self.machines[host.0].is_relay()).collect()
     }
 
-    fn observe_posts(&mut self, host: HostId, is_full: bool) -> Result<()> {
+    fn observe_posts(&mut self, host: HostId, is_full: bool) -> Result<Vec<Entry>> {
         let dishonest_relays = self.list_dishonest_relays();
         let machine = &mut self.machines[host.0];
         let retention = match machine.is_relay() {
+            _ if machine.is_damaged => Retention::Damaged,
             false => Retention::Forever,
-            true if machine.is_damaged => Retention::Damaged,
             true if dishonest_relays.contains(&host) => Retention::Dishonest,
             true => Retention::UntilHandoff { dishonest_relays: &dishonest_relays },
         };
         let store = machine.get_store(&mut self.network);
-        let entries = self.ledger.observe_store(host, store, machine.is_relay(), retention, is_full)?;
-        let (Some(person), Some(key)) = (machine.person, &machine.secret_key) else { return Ok(()) };
-        let identity = self.people[person].identity;
-        if is_full {
-            machine.unsaved_posts.clear();
+        self.ledger.observe_store(host, store, machine.is_relay(), retention, is_full)
+    }
+
+    /// Lists the key of the running device on `host`, and those of its apps.
+    pub fn list_local_keys(&mut self, host: HostId) -> Vec<PublicKey> {
+        let node = self.network.get_node::<DeviceNode>(host);
+        node.list_apps().iter().map(|app| app.key).chain([node.get_key()]).collect()
+    }
+
+    fn record_own_posts(&mut self, host: HostId, entries: &[Entry], is_full: bool) {
+        if self.machines[host.0].is_relay() {
+            return;
         }
-        for (tangle, post) in entries.into_iter().filter(|(tangle, post)| post.tangle() == *tangle) {
-            if post.header().key == key.public_key() {
-                machine.unsaved_posts.push((tangle, post.id()));
-            }
+        let keys = self.list_local_keys(host);
+        let unsaved_posts = &mut self.machines[host.0].unsaved_posts;
+        if is_full {
+            unsaved_posts.clear();
+        }
+        let own = entries.iter().filter(|(tangle, post)| post.tangle() == *tangle && keys.contains(&post.header().key));
+        unsaved_posts.extend(own.map(|(tangle, post)| (*tangle, post.id())));
+        unsaved_posts.retain(|(tangle, id)| self.ledger.get_ids(host, tangle).contains(id));
+    }
+
+    fn check_read_access(&mut self, host: HostId, entries: &[Entry]) -> Result<()> {
+        let dishonest_relays = self.list_dishonest_relays();
+        let machine = &mut self.machines[host.0];
+        let Some(identity) = machine.person.map(|person| self.people[person].identity) else { return Ok(()) };
+        for &(tangle, ref post) in entries.iter().filter(|(tangle, post)| post.tangle() == *tangle) {
             let may_read =
                 !self.feeds.contains(&(tangle, false)) || self.ledger.model.was_ever_granted(tangle, identity);
             if !may_read && !dishonest_relays.is_empty() {
@@ -80,79 +102,13 @@ impl World {
 
     fn check_saved_claims(&mut self, host: HostId) -> Result<()> {
         let node = self.network.get_node::<DeviceNode>(host);
-        let is_saved = |(tangle, id): &mut _| node.get_own_post_state(tangle, id).is_some_and(|state| state.is_saved);
+        let is_saved =
+            |(tangle, id): &(TangleId, PostId)| node.get_own_post_state(tangle, id).is_some_and(|state| state.is_saved);
         let mut saved_posts = self.machines[host.0].unsaved_posts.extract_if(.., is_saved);
-        saved_posts.try_for_each(|(tangle, id)| self.ledger.record_saved(host, tangle, id))
-    }
-
-    /// Tells whether the round has a fault against which the rule of currentness does not protect.
-    fn may_mislead_relays(&self) -> bool {
-        // The rule needs two homes that kept their disks, so one stale disk misleads only with a second loss.
-        (self.round.has_stale_relay_disk && self.round.loss_count > 1) || !self.list_dishonest_relays().is_empty()
-    }
-
-    /// Asks a relay about every tangle, as a new device would. Those that it calls current must have what all of their
-    /// homes had before this round's faults.
-    pub fn probe_relay(&mut self) -> Result<()> {
-        let Some(host) = self.choose_host(Machine::is_awake_relay).filter(|_| !self.may_mislead_relays()) else {
-            return Ok(());
-        };
-        self.record_action("probe_relay", host, ());
-        self.network.request_flush(host);
-        for (tangle, settled) in &self.round.settled_posts {
-            let is_current = self.network.get_node::<RelayNode>(host).is_current(tangle);
-            let missing_count = settled.difference(self.ledger.get_ids(host, tangle)).count();
-            ensure!(
-                !is_current || missing_count == 0,
-                "{} calls tangle {tangle} current, but lacks {missing_count} posts that all homes had",
-                self.machines[host.0].address
-            );
-        }
+        saved_posts.try_for_each(|(tangle, id)| self.ledger.record_saved(host, tangle, id))?;
+        let (count, expected_count) = (node.get_unsaved_count(), self.machines[host.0].unsaved_posts.len() as u64);
+        ensure!(count >= expected_count, "unsaved_count is {count}, but {expected_count} own posts are not saved");
         Ok(())
-    }
-
-    /// A device that calls a feed current must have what all of its homes had before this round's faults.
-    fn check_current_claims(&mut self, host: HostId) -> Result<()> {
-        if self.may_mislead_relays() || self.machines[host.0].is_dishonest_device {
-            return Ok(());
-        }
-        let mut wrong_claims = Vec::new();
-        for (feed, settled) in &self.round.settled_posts {
-            let ids = self.ledger.get_ids(host, feed);
-            if !self.network.get_node::<DeviceNode>(host).is_tangle_current(feed) || settled.is_subset(ids) {
-                continue;
-            }
-            // Access that any post has ever cancelled may be the reason.
-            let all_posts: History = self.ledger.model.iterate_valid_posts().map(|post| post.id()).collect();
-            let settled_posts: History = self.round.settled_posts.values().flatten().copied().collect();
-            let revocations = self.ledger.model.iterate_valid_posts().filter(|post| post.kind().is_revocation());
-            let history = settled_posts.into_iter().chain(revocations.map(|post| post.id())).collect();
-            if self.can_read(host, *feed, &all_posts, &history) {
-                wrong_claims.push((*feed, settled.difference(ids).count()));
-            }
-        }
-        for (feed, missing_count) in wrong_claims {
-            // The model learns of a revocation once it is on some disk, and a relay ends the reading before that. The
-            // claim is judged again at the device's next step.
-            let identity = self.machines[host.0].person.map(|person| self.people[person].identity);
-            if identity.into_iter().chain([feed]).any(|tangle| self.has_uncommitted_revocation(&tangle)) {
-                *self.outcome.counts.entry("deferred_claims").or_default() += 1;
-                self.machines[host.0].observed_counts.1 = u64::MAX;
-            } else {
-                bail!("tangle {feed} is called current, but lacks {missing_count} posts that all homes had");
-            }
-        }
-        Ok(())
-    }
-
-    fn has_uncommitted_revocation(&mut self, tangle: &TangleId) -> bool {
-        self.list_hosts(|machine, network| machine.is_relay() && machine.is_running(network)).into_iter().any(|host| {
-            let store = self.machines[host.0].get_store(&mut self.network);
-            let durable_count = store.get_durable_count(tangle);
-            store.get_loaded_graph(tangle).is_some_and(|graph| {
-                graph.iterate_control_posts(durable_count..graph.len()).any(|post| post.kind().is_revocation())
-            })
-        })
     }
 
     /// Checks promises 3 and 4 for the posts of dishonest devices, once the store has nothing pending.

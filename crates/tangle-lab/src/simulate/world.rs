@@ -9,12 +9,16 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{IdentityId, NetworkTicket, Roster, SecretKey, SignedRoster, TangleId};
 use tangle_device::RecoveryPhrase;
+use tangle_relay::RelayOptions;
 use tangle_virtual::{HostId, Network, NetworkOptions};
 
 use super::Outcome;
+use super::currentness::ReplicatedPosts;
 use super::dishonest_device::WithheldPost;
+use super::grace_periods::GracePeriods;
 use super::ledger::Ledger;
 use super::machine::Machine;
+use super::workloads::{self, Hook, Workload, WorkloadState};
 use crate::reference::History;
 
 const ROUND_COUNT: usize = 2;
@@ -36,6 +40,8 @@ pub struct Round {
     pub dishonest_hosts: Vec<HostId>,
     /// Whether a relay's disk was rolled back or damaged, which the relay may be unable to detect.
     pub has_stale_relay_disk: bool,
+    /// Whether relays were added or drained, so that they may disagree about a tangle's homes.
+    pub has_placement_changed: bool,
     /// The posts that every home had when the round began.
     pub settled_posts: BTreeMap<TangleId, History>,
 }
@@ -56,8 +62,13 @@ pub struct World {
     pub withheld_posts: Vec<WithheldPost>,
     /// The posts that a dishonest relay could leak, or that the simulator submitted to a device with a leaked feed.
     pub exposed_posts: History,
-    /// Whether a relay's wall clock has jumped, which may end a drain window.
-    pub has_relay_clock_jumped: bool,
+    /// Includes every grant that a call or a dishonest device signed. The others answer invites.
+    pub explicit_grants: History,
+    pub grace_periods: GracePeriods,
+    pub replicated_posts: ReplicatedPosts,
+    pub relay_options: RelayOptions,
+    pub workloads: Vec<&'static Workload>,
+    pub state: WorkloadState,
     /// Whether any relay has been dishonest, so that others may remember a false report of its disk.
     pub has_relay_lied: bool,
     pub outcome: Outcome,
@@ -77,12 +88,14 @@ fn draw_network_options(rng: &mut ChaCha8Rng) -> NetworkOptions {
 }
 
 impl World {
-    pub fn create(seed: u64) -> Result<Self> {
+    pub fn create(seed: u64, workload_names: Option<&[String]>) -> Result<Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut network = Network::new(rng.random(), draw_network_options(&mut rng));
         let operator_key = SecretKey::generate(&mut rng);
         let mut machines: Vec<Machine> = Vec::new();
-        for _ in 0..rng.random_range(3..=6) {
+        let workloads = workloads::select_workloads(workload_names, &mut rng);
+        let extra_relay_count: usize = workloads.iter().map(|workload| workload.extra_relay_count).sum();
+        for _ in 0..rng.random_range(3..=6) + extra_relay_count {
             machines.push(Machine::create_relay(&mut network, machines.len(), &mut rng));
         }
         let relays: Vec<_> = machines.iter().map(Machine::get_relay_info).collect();
@@ -91,6 +104,7 @@ impl World {
             ticket: NetworkTicket { operator_key: operator_key.public_key(), addresses },
             roster: SignedRoster::sign(Roster { version: 1, relays }, &operator_key)?,
             operator_key,
+            workloads,
             rng,
             network,
             machines,
@@ -100,7 +114,11 @@ impl World {
             round: Round::default(),
             withheld_posts: Vec::new(),
             exposed_posts: History::new(),
-            has_relay_clock_jumped: false,
+            explicit_grants: History::new(),
+            grace_periods: GracePeriods::default(),
+            replicated_posts: ReplicatedPosts::default(),
+            relay_options: RelayOptions::default(),
+            state: WorkloadState::default(),
             has_relay_lied: false,
             outcome: Outcome::default(),
         };
@@ -109,6 +127,7 @@ impl World {
             world.start_machine(host)?;
         }
         world.create_population()?;
+        world.run_hooks(|workload| workload.set_up)?;
         Ok(world)
     }
 
@@ -116,6 +135,7 @@ impl World {
         for number in 1..=ROUND_COUNT {
             self.run_round().with_context(|| format!("round {number}, at {:.3?}", self.network.get_elapsed()))?;
         }
+        self.outcome.counts.extend(self.workloads.iter().map(|workload| (workload.name, 1)));
         self.outcome.trace_digest = self.network.get_trace_digest();
         self.outcome.counts.insert("steps", self.network.get_step_count());
         self.outcome.counts.insert("valid_posts", self.ledger.model.iterate_valid_posts().count() as u64);
@@ -135,14 +155,39 @@ impl World {
             let max_delay_ms = *[2, 30, 30, 300, 300, 1500, 4000].choose(&mut self.rng).expect("there are choices");
             let delay = Duration::from_micros(self.rng.random_range(0..max_delay_ms * 1000));
             self.run_for(delay)?;
+            self.run_hooks(|workload| workload.after_action)?;
             // A probe makes the relay review its tangles, which could hide a missing review, so most rounds have none.
             if has_probes {
                 self.probe_relay()?;
             }
         }
         self.heal_faults()?;
+        self.run_hooks(|workload| workload.after_healing)?;
         self.check_convergence()?;
+        self.run_hooks(|workload| workload.after_convergence)?;
         self.remove_drained_relays()
+    }
+
+    pub fn run_hooks(&mut self, select_hook: fn(&Workload) -> Hook) -> Result<()> {
+        let mut workloads = self.workloads.clone().into_iter();
+        workloads.try_for_each(|workload| select_hook(workload)(self).context(workload.name))
+    }
+
+    /// Runs until `check` passes, and fails with its error if that takes longer than `timeout`. The outer error is a
+    /// violation by one of the steps.
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        mut check: impl FnMut(&mut Self) -> Result<()>,
+    ) -> Result<Result<()>> {
+        let deadline = self.network.get_elapsed() + timeout;
+        loop {
+            let result = check(self);
+            if result.is_ok() || self.network.get_elapsed() >= deadline {
+                return Ok(result.with_context(|| format!("after {timeout:?}")));
+            }
+            self.run_for(timeout / 100)?;
+        }
     }
 
     /// Advances the virtual time, and checks each machine after each of its steps.

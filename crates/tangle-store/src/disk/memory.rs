@@ -30,6 +30,7 @@ struct State {
     capacity: Option<u64>,
     call_count: u64,
     failing_calls: Range<u64>,
+    failing_reads: Range<u64>,
     marker_count: u64,
 }
 
@@ -132,7 +133,14 @@ impl MemoryDisk {
 
     /// Returns an independent copy with no injected faults. Crash it and open it later to simulate a rollback.
     pub fn copy_contents(&self) -> Self {
-        Self { state: Mutex::new(State { capacity: None, failing_calls: 0..0, ..self.lock_state().clone() }) }
+        Self {
+            state: Mutex::new(State {
+                capacity: None,
+                failing_calls: 0..0,
+                failing_reads: 0..0,
+                ..self.lock_state().clone()
+            }),
+        }
     }
 
     /// Limits the total size of the files. A write past the limit is partial and fails with `StorageFull`.
@@ -143,6 +151,11 @@ impl MemoryDisk {
     /// Makes the calls whose numbers are in `calls` fail. `get_call_count` returns the next call's number.
     pub fn set_failing_calls(&self, calls: Range<u64>) {
         self.lock_state().failing_calls = calls;
+    }
+
+    /// Makes `reads`, counted from the next read, fail with `EIO`. Returns what was left of the previous range.
+    pub fn replace_failing_reads(&self, reads: Range<u64>) -> Range<u64> {
+        std::mem::replace(&mut self.lock_state().failing_reads, reads)
     }
 
     pub fn get_call_count(&self) -> u64 {
@@ -180,6 +193,11 @@ impl Disk for MemoryDisk {
     }
 
     fn read_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let reads = self.replace_failing_reads(0..0);
+        self.replace_failing_reads(reads.start.saturating_sub(1)..reads.end.saturating_sub(1));
+        if reads.contains(&0) {
+            return Err(io::Error::from_raw_os_error(5));
+        }
         let range = offset as usize..offset as usize + buffer.len();
         buffer
             .copy_from_slice(self.start_call()?.get_inode(name)?.data.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);

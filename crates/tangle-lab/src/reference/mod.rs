@@ -1,8 +1,11 @@
 //! The validity rules and the display order, stated as directly as possible, as an oracle for checkers.
 //!
-//! It shares no logic with the product's graph. It materializes every causal past, so it suits a few thousand posts.
+//! It shares no logic with the product's graph. It has a bit for each pair of posts, so it suits some ten thousand.
+
+pub mod changes;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tangle_core::{IdentityId, KeyLevel, Kind, Post, PostId, PublicKey, Role, TangleId};
 
@@ -42,15 +45,26 @@ impl Grant {
 
 struct ValidPost {
     post: Post,
-    past: History,
+    /// The position in `ReferenceModel::insertion_order`.
+    index: usize,
+    /// The causal past, with one bit for each index.
+    past_bits: Vec<u64>,
+    control_past: Arc<History>,
     /// Order time, depth, timestamp and ID.
     sort_key: (u64, u64, u64, PostId),
 }
 
-/// Judges the posts of any number of tangles. Signatures and size limits are taken as checked.
+impl ValidPost {
+    fn has_ancestor(&self, index: usize) -> bool {
+        self.past_bits.get(index / 64).is_some_and(|word| word >> (index % 64) & 1 == 1)
+    }
+}
+
+/// Authorizes the posts of any number of tangles. Signatures and size limits are taken as checked.
 #[derive(Default)]
 pub struct ReferenceModel {
     valid: BTreeMap<PostId, ValidPost>,
+    insertion_order: Vec<PostId>,
     /// In insertion order, so a proof precedes the grants issued under it.
     grants: Vec<Grant>,
     revocations: Vec<Post>,
@@ -68,21 +82,30 @@ fn list_subjects(post: &Post) -> Vec<Subject> {
 }
 
 impl ReferenceModel {
-    /// Judges `post` and returns whether it is valid. An ancestor that was not inserted before counts as rejected.
+    /// Authorizes `post` and returns whether it is valid. An ancestor that was not inserted before counts as rejected.
     pub fn insert_post(&mut self, post: &Post) -> bool {
         if self.valid.contains_key(&post.id()) {
             return true;
         }
-        let Some(past) = self.compute_past(post).filter(|past| self.is_authorized(post, past).unwrap_or(false)) else {
+        let Some((past_bits, control_past)) = self.compute_past(post) else { return false };
+        if !self.is_authorized(post, &control_past).unwrap_or(false) {
             return false;
-        };
+        }
+        let index = self.insertion_order.len();
+        self.insertion_order.push(post.id());
         let timestamp = post.header().timestamp;
         let parent_keys = post.header().parents.iter().map(|parent| self.valid[parent].sort_key);
         let (order_time, depth) =
             parent_keys.fold((timestamp, 0), |(time, depth), key| (time.max(key.0), depth.max(key.1 + 1)));
         self.valid.insert(
             post.id(),
-            ValidPost { post: post.clone(), past, sort_key: (order_time, depth, timestamp, post.id()) },
+            ValidPost {
+                post: post.clone(),
+                index,
+                past_bits,
+                control_past,
+                sort_key: (order_time, depth, timestamp, post.id()),
+            },
         );
 
         for mut grant in self.create_grants(post) {
@@ -110,8 +133,52 @@ impl ReferenceModel {
     }
 
     /// Returns the causal past of a valid post, without the post itself.
-    pub fn get_past(&self, id: &PostId) -> Option<&History> {
-        self.valid.get(id).map(|valid| &valid.past)
+    pub fn list_past(&self, id: &PostId) -> Option<History> {
+        let valid = self.valid.get(id)?;
+        Some(
+            (0..valid.index)
+                .filter(|index| valid.has_ancestor(*index))
+                .map(|index| self.insertion_order[index])
+                .collect(),
+        )
+    }
+
+    /// Returns the control posts in the causal past of a valid post.
+    pub fn get_control_past(&self, id: &PostId) -> Option<&History> {
+        self.valid.get(id).map(|valid| &*valid.control_past)
+    }
+
+    pub fn is_ancestor(&self, ancestor: &PostId, descendant: &PostId) -> bool {
+        let pair = self.valid.get(ancestor).zip(self.valid.get(descendant));
+        pair.is_some_and(|(ancestor, descendant)| descendant.has_ancestor(ancestor.index))
+    }
+
+    /// Returns the grants and revocations of all tangles, which is the history that decides every right.
+    pub fn list_control_posts(&self) -> History {
+        self.grants.iter().map(|grant| &grant.post).chain(&self.revocations).map(Post::id).collect()
+    }
+
+    pub fn list_revocations(&self) -> &[Post] {
+        &self.revocations
+    }
+
+    /// Iterates over the revocations that cancel the `key_proof` of `post`.
+    pub fn iterate_key_revocations(&self, post: &Post) -> impl Iterator<Item = &PostId> {
+        self.get_key_grant(post).into_iter().flat_map(|grant| &grant.cancelled_by)
+    }
+
+    /// Iterates over the revocations that cancel the `role_proof` of `post`.
+    pub fn iterate_role_revocations(&self, post: &Post) -> impl Iterator<Item = &PostId> {
+        self.get_role_grant(post).into_iter().flat_map(|grant| &grant.cancelled_by)
+    }
+
+    pub fn is_signed_by_app(&self, post: &Post) -> bool {
+        self.get_key_grant(post).is_some_and(|grant| grant.rank == KeyLevel::App as u8)
+    }
+
+    /// Returns whether the `role_proof` of `post` grants at least `role`.
+    pub fn proves_role(&self, post: &Post, role: Role) -> bool {
+        self.get_role_grant(post).is_some_and(|grant| grant.rank >= role as u8)
     }
 
     /// Iterates over the valid posts of all tangles in ID order.
@@ -130,7 +197,12 @@ impl ReferenceModel {
     }
 
     pub fn has_live_role(&self, feed: TangleId, identity: IdentityId, history: &History) -> bool {
-        self.list_grants(feed, Subject::Identity(identity)).any(|grant| grant.is_live(history))
+        self.has_role_at_least(feed, identity, Role::Reader, history)
+    }
+
+    pub fn has_role_at_least(&self, feed: TangleId, identity: IdentityId, role: Role, history: &History) -> bool {
+        self.list_grants(feed, Subject::Identity(identity))
+            .any(|grant| grant.rank >= role as u8 && grant.is_live(history))
     }
 
     /// Returns whether any inserted post gives `identity` a role in `feed`, whether or not it was cancelled.
@@ -176,8 +248,9 @@ impl ReferenceModel {
     }
 
     /// Returns `None` if an ancestor is not valid or is of the wrong tangle or kind.
-    fn compute_past(&self, post: &Post) -> Option<History> {
-        let (header, mut past) = (post.header(), History::new());
+    fn compute_past(&self, post: &Post) -> Option<(Vec<u64>, Arc<History>)> {
+        let header = post.header();
+        let (mut bits, mut control_past) = (vec![0; self.valid.len().div_ceil(64)], Arc::<History>::default());
         for id in header.parents.iter().chain(&header.links) {
             let ancestor = self.valid.get(id)?;
             let is_identity_post = ancestor.post.kind().is_in_identity_log();
@@ -186,9 +259,18 @@ impl ReferenceModel {
             if (header.parents.contains(id) && !is_valid_parent) || (header.links.contains(id) && !is_identity_post) {
                 return None;
             }
-            past.extend(ancestor.past.iter().chain([id]));
+            bits.iter_mut().zip(&ancestor.past_bits).for_each(|(word, ancestor_word)| *word |= ancestor_word);
+            bits[ancestor.index / 64] |= 1 << (ancestor.index % 64);
+            if control_past.is_empty() {
+                control_past = ancestor.control_past.clone();
+            } else if control_past != ancestor.control_past {
+                Arc::make_mut(&mut control_past).extend(ancestor.control_past.iter());
+            }
+            if ancestor.post.kind().is_control() {
+                Arc::make_mut(&mut control_past).insert(*id);
+            }
         }
-        Some(past)
+        Some((bits, control_past))
     }
 
     /// Returns `None` if a proof is missing or cancelled.
@@ -244,9 +326,9 @@ impl ReferenceModel {
         if post.kind().is_root() || post.tangle() != revocation.tangle() {
             return false;
         }
-        let (grant_past, revocation_past) = (&self.valid[&post.id()].past, &self.valid[&revocation.id()].past);
+        let grant_past = &self.valid[&post.id()].control_past;
         let is_named = list_subjects(revocation).contains(&grant.subject);
-        let is_unseen = !revocation_past.contains(&post.id());
+        let is_unseen = !self.is_ancestor(&post.id(), &revocation.id());
         let cancels_proof =
             |proof: Option<&Grant>| proof.is_some_and(|proof| proof.cancelled_by.contains(&revocation.id()));
         if matches!(post.kind(), Kind::AddKey { .. }) {
@@ -262,25 +344,29 @@ impl ReferenceModel {
                 .iter()
                 .flatten()
                 .all(|proof| !proof.is_cancelled(grant_past));
-        is_r2 || self.is_late(post, revocation)
+        is_r2 || self.is_concurrent_with_revocation(post, revocation)
     }
 
     /// Returns whether `revocation` ends a proof of `post` without having seen it: rules R3 and R4 in a feed.
-    fn is_late(&self, post: &Post, revocation: &Post) -> bool {
-        let revocation_past = &self.valid[&revocation.id()].past;
+    fn is_concurrent_with_revocation(&self, post: &Post, revocation: &Post) -> bool {
+        let revocation_past = &self.valid[&revocation.id()].control_past;
         let is_r3 = self.get_role_grant(post).is_some_and(|proof| proof.cancelled_by.contains(&revocation.id()));
         let is_r4 = *revocation.kind() == Kind::KeyNotice
             && revocation.identity() == post.identity()
             && self.get_key_grant(post).is_some_and(|proof| proof.is_cancelled(revocation_past));
-        !revocation_past.contains(&post.id()) && (is_r3 || is_r4)
+        !self.is_ancestor(&post.id(), &revocation.id()) && (is_r3 || is_r4)
     }
 
     /// Returns whether a peer that has the valid posts `history` labels the content `post`.
     pub fn is_labelled(&self, post: &Post, history: &History) -> bool {
-        let mut roles = self.list_grants(post.tangle(), Subject::Identity(post.identity()));
-        let can_write = roles.any(|grant| grant.rank >= Role::Writer as u8 && grant.is_live(history))
+        let can_write = self.has_role_at_least(post.tangle(), post.identity(), Role::Writer, history)
             && self.get_key_grant(post).is_some_and(|grant| grant.is_live(history));
         let is_known = |revocation: &&Post| revocation.tangle() == post.tangle() && history.contains(&revocation.id());
-        !can_write && self.revocations.iter().filter(is_known).any(|revocation| self.is_late(post, revocation))
+        !can_write
+            && self
+                .revocations
+                .iter()
+                .filter(is_known)
+                .any(|revocation| self.is_concurrent_with_revocation(post, revocation))
     }
 }

@@ -1,0 +1,140 @@
+//! Checks what devices and relays call current.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use tangle_core::{Post, PostId, TangleId};
+use tangle_device::DeviceNode;
+use tangle_relay::RelayNode;
+use tangle_virtual::HostId;
+
+use super::ledger::Entry;
+use super::machine::Machine;
+use super::world::World;
+use crate::reference::History;
+
+struct Replication {
+    /// When two homes first had the post on disk.
+    time: Duration,
+    /// Those of the two that have not lost their disks since.
+    holders: Vec<HostId>,
+}
+
+#[derive(Default)]
+pub struct ReplicatedPosts(BTreeMap<TangleId, BTreeMap<PostId, Replication>>);
+
+impl ReplicatedPosts {
+    pub fn remove_holder(&mut self, host: HostId) {
+        for posts in self.0.values_mut() {
+            posts.retain(|_, replication| {
+                replication.holders.retain(|holder| *holder != host);
+                !replication.holders.is_empty()
+            });
+        }
+    }
+
+    fn list_before(&self, tangle: &TangleId, time: Duration) -> History {
+        let posts = self.0.get(tangle).into_iter().flatten();
+        posts.filter(|(_, replication)| replication.time < time).map(|(id, _)| *id).collect()
+    }
+}
+
+impl World {
+    pub fn record_replicated_posts(&mut self, host: HostId, entries: &[Entry]) {
+        if !self.machines[host.0].is_relay() || self.round.has_placement_changed {
+            return;
+        }
+        for entries in entries.chunk_by(|left, right| left.0 == right.0) {
+            let (tangle, time) = (entries[0].0, self.network.get_elapsed());
+            let homes = self.list_home_hosts(&tangle);
+            for (_, post) in entries {
+                let has_post = |home: &&HostId| self.ledger.get_ids(**home, &tangle).contains(&post.id());
+                let holders: Vec<_> = homes.iter().filter(has_post).copied().collect();
+                if holders.len() >= 2 {
+                    let posts = self.replicated_posts.0.entry(tangle).or_default();
+                    posts.entry(post.id()).or_insert(Replication { time, holders });
+                }
+            }
+        }
+    }
+
+    /// Tells whether the round has a fault against which the rule of currentness does not protect.
+    fn may_mislead_relays(&self) -> bool {
+        // The rule needs two homes that kept their disks, so one stale disk misleads only with a second loss.
+        (self.round.has_stale_relay_disk && self.round.loss_count > 1) || !self.list_dishonest_relays().is_empty()
+    }
+
+    /// Asks a relay about every tangle, as a new device would. Those that it calls current must have what all of their
+    /// homes had before this round's faults.
+    pub fn probe_relay(&mut self) -> Result<()> {
+        let Some(host) = self.choose_host(Machine::is_awake_relay).filter(|_| !self.may_mislead_relays()) else {
+            return Ok(());
+        };
+        self.record_action("probe_relay", host, ());
+        self.network.request_flush(host);
+        for (tangle, settled) in &self.round.settled_posts {
+            let is_current = self.network.get_node::<RelayNode>(host).is_current(tangle);
+            let missing_count = settled.difference(self.ledger.get_ids(host, tangle)).count();
+            ensure!(
+                !is_current || missing_count == 0,
+                "{} calls tangle {tangle} current, but lacks {missing_count} posts that all homes had",
+                self.machines[host.0].address
+            );
+        }
+        Ok(())
+    }
+
+    /// A device that calls a tangle current must have what all of its homes had before this round's faults, and what
+    /// two of them had when its connection began.
+    pub fn check_current_claims(&mut self, host: HostId) -> Result<()> {
+        if self.may_mislead_relays() || self.machines[host.0].is_dishonest_device {
+            return Ok(());
+        }
+        let address = self.network.get_node::<DeviceNode>(host).get_status().relay_address;
+        let start = address.and_then(|address| self.network.get_connection_start(host, &address)).unwrap_or_default();
+        let tangles = self.round.settled_posts.keys().chain(self.replicated_posts.0.keys());
+        for tangle in tangles.copied().collect::<BTreeSet<_>>() {
+            if !self.network.get_node::<DeviceNode>(host).is_tangle_current(&tangle) {
+                continue;
+            }
+            let is_verified = self.machines[host.0].verified_claims.insert(tangle, start) == Some(start);
+            let replicated =
+                if is_verified { History::new() } else { self.replicated_posts.list_before(&tangle, start) };
+            let (ids, settled) = (self.ledger.get_ids(host, &tangle), self.round.settled_posts.get(&tangle));
+            let (missing_id, holders) = match settled.and_then(|settled| settled.difference(ids).next()) {
+                Some(id) => (*id, "all homes had before the round"),
+                None => match replicated.difference(ids).next() {
+                    Some(id) => (*id, "two homes had before the connection began"),
+                    None => continue,
+                },
+            };
+            // Access that any post has ever cancelled may be the reason.
+            let revocations = self.ledger.model.list_revocations().iter().map(Post::id);
+            let history = settled.into_iter().flatten().copied().chain(replicated).chain(revocations).collect();
+            if !self.can_read(host, tangle, &self.ledger.model.list_control_posts(), &history) {
+                continue;
+            }
+            // The model learns of a revocation once it is on some disk, and a relay ends the reading before that. The
+            // claim is checked again at the device's next step.
+            let identity = self.machines[host.0].person.map(|person| self.people[person].identity);
+            if !identity.into_iter().chain([tangle]).any(|tangle| self.has_uncommitted_revocation(&tangle)) {
+                bail!("tangle {tangle} is called current, but lacks post {missing_id}, which {holders}");
+            }
+            *self.outcome.counts.entry("deferred_claims").or_default() += 1;
+            self.machines[host.0].observed_counts.1 = u64::MAX;
+            self.machines[host.0].verified_claims.remove(&tangle);
+        }
+        Ok(())
+    }
+
+    fn has_uncommitted_revocation(&mut self, tangle: &TangleId) -> bool {
+        self.list_hosts(|machine, network| machine.is_relay() && machine.is_running(network)).into_iter().any(|host| {
+            let store = self.machines[host.0].get_store(&mut self.network);
+            let durable_count = store.get_durable_count(tangle);
+            store.get_loaded_graph(tangle).is_some_and(|graph| {
+                graph.iterate_control_posts(durable_count..graph.len()).any(|post| post.kind().is_revocation())
+            })
+        })
+    }
+}

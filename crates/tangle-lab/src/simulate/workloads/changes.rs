@@ -1,0 +1,134 @@
+//! Edits, deletions and hidings race with revocations. After each commit, a device must show the text and the labels
+//! that the reference rules give for its posts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use tangle_core::{Kind, Post, PostId, TangleId};
+use tangle_device::DeviceNode;
+use tangle_device::body::Body;
+use tangle_device::view::{PageCursor, PostChange, RenderedPost, TextState};
+use tangle_virtual::HostId;
+
+use super::{Workload, app_keys};
+use crate::reference::History;
+use crate::reference::changes::{Change, ChangeType, compute_outcome};
+use crate::simulate::ledger::Entry;
+use crate::simulate::machine::Machine;
+use crate::simulate::world::World;
+
+/// Few targets, so that their changes compete.
+const TARGET_COUNT: usize = 3;
+const PAGE_POST_COUNT: usize = 100;
+
+pub const WORKLOAD: Workload = Workload {
+    name: "changes",
+    probability: 0.25,
+    actions: &[
+        (70, change_post),
+        (6, World::revoke_device),
+        (6, World::revoke_member),
+        (4, World::grant_role),
+        (8, World::toggle_online),
+    ],
+    set_up: publish_targets,
+    after_commit: check_commit,
+    ..Workload::DEFAULT
+};
+
+#[derive(Default)]
+pub struct State {
+    /// By target, then by the change's ID.
+    changes: BTreeMap<PostId, BTreeMap<PostId, Change>>,
+    /// How any device has shown each target when it had exactly these changes of it.
+    renderings: BTreeMap<(PostId, History), (TextState, String)>,
+}
+
+fn publish_targets(world: &mut World) -> Result<()> {
+    world.link_device()?;
+    for host in world.list_hosts(Machine::is_awake_device) {
+        world.publish_texts(host, world.feeds[0].0, &[20]);
+    }
+    Ok(())
+}
+
+fn change_post(world: &mut World) -> Result<()> {
+    let Some((host, feed)) = world.choose_device_and_feed() else { return Ok(()) };
+    let (name, change) = match world.rng.random_range(0..10) {
+        0..5 => ("edit", PostChange::Edit { text: world.draw_text() }),
+        5 => ("delete", PostChange::Delete),
+        _ => ("set_visibility", PostChange::SetHidden { is_hidden: world.rng.random() }),
+    };
+    let identity = world.network.get_node::<DeviceNode>(host).get_identity();
+    let posts = world.ledger.get_ids(host, &feed).iter().filter_map(|id| world.ledger.model.get_valid_post(id));
+    let is_target =
+        |post: &&Post| *post.kind() == Kind::Content && (name == "set_visibility" || post.identity() == identity);
+    let targets: Vec<_> = posts.filter(is_target).map(Post::id).take(TARGET_COUNT).collect();
+    let Some(&target) = targets.choose(&mut world.rng) else { return Ok(()) };
+    let app_key = app_keys::choose_app_key(world, host).filter(|_| world.rng.random_ratio(1, 4));
+    world.call_device(name, host, |node, now| node.change_post(now, feed, target, change, app_key).map(|_| target));
+    Ok(())
+}
+
+fn decode_change(post: &Post) -> Option<(PostId, Change)> {
+    let (target, change_type) = match Body::decode(post.body())? {
+        Body::Edit { target, text } => (target, ChangeType::Edit(text)),
+        Body::Deletion { target } => (target, ChangeType::Delete),
+        Body::Hiding { target, is_hidden } => (target, if is_hidden { ChangeType::Hide } else { ChangeType::Show }),
+        _ => return None,
+    };
+    Some((target, Change { post: post.clone(), change_type }))
+}
+
+fn check_commit(world: &mut World, host: HostId, entries: &[Entry]) -> Result<()> {
+    for (target, change) in entries.iter().filter_map(|(_, post)| decode_change(post)) {
+        world.state.changes.changes.entry(target).or_default().insert(change.post.id(), change);
+    }
+    if world.machines[host.0].is_relay() || world.machines[host.0].is_damaged {
+        return Ok(());
+    }
+    let tangles: BTreeSet<_> = entries.iter().map(|(tangle, _)| *tangle).collect();
+    for (feed, _) in world.feeds.clone().into_iter().filter(|(feed, _)| tangles.contains(feed)) {
+        let node = world.network.get_node::<DeviceNode>(host);
+        // The call fails for a feed that is not followed, and with an injected disk fault.
+        let Ok(page) = node.list_posts(feed, PageCursor::After(None), PAGE_POST_COUNT) else { continue };
+        page.posts.iter().try_for_each(|post| check_rendering(world, host, feed, post))?;
+    }
+    Ok(())
+}
+
+fn check_rendering(world: &mut World, host: HostId, feed: TangleId, rendered: &RenderedPost) -> Result<()> {
+    let (state, model, ids) = (&mut world.state.changes, &world.ledger.model, world.ledger.get_ids(host, &feed));
+    let Some(target) = model.get_valid_post(&rendered.id).filter(|_| ids.contains(&rendered.id)) else {
+        anyhow::bail!("post {} is shown before it is on disk", rendered.id);
+    };
+    let changes = state.changes.get(&rendered.id).into_iter().flatten();
+    let changes: Vec<_> = changes.filter(|(id, _)| ids.contains(id)).map(|(_, change)| change).collect();
+    let (Some(Body::Text { text, .. }), false) = (Body::decode(target.body()), changes.is_empty()) else {
+        return Ok(());
+    };
+    *world.outcome.counts.entry("checked_renderings").or_default() += 1;
+
+    let actual = (rendered.state, rendered.text.clone());
+    let change_ids = changes.iter().map(|change| change.post.id()).collect();
+    let earlier = state.renderings.entry((rendered.id, change_ids)).or_insert_with(|| actual.clone());
+    ensure!(
+        *earlier == actual,
+        "post {} was {:?} and is {:?}, with the same changes",
+        rendered.id,
+        earlier.0,
+        actual.0
+    );
+
+    let outcome = compute_outcome(model, target, &changes);
+    let expected = match outcome.edited_text {
+        _ if outcome.is_deleted => (TextState::Deleted, String::new()),
+        _ if outcome.visibility != ChangeType::Show => (TextState::Hidden, String::new()),
+        Some(text) => (TextState::Edited, text),
+        None => (TextState::Original, text),
+    };
+    ensure!(actual == expected, "promise 2: post {} is shown as {actual:.40?}; expected {expected:.40?}", rendered.id);
+    Ok(())
+}

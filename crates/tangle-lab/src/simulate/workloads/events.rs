@@ -1,0 +1,69 @@
+//! A client of each device resumes its event stream from time to time, across restarts and damage. It must get each
+//! message once, and nothing else.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use tangle_core::Kind;
+use tangle_device::DeviceNode;
+use tangle_device::view::EventKind;
+use tangle_virtual::HostId;
+
+use super::Workload;
+use crate::reference::History;
+use crate::simulate::machine::Machine;
+use crate::simulate::world::World;
+
+pub const WORKLOAD: Workload = Workload {
+    name: "events",
+    probability: 0.3,
+    after_action: |world| world.choose_host(Machine::is_awake_device).map_or(Ok(()), |host| read_events(world, host)),
+    check_convergence: check_completeness,
+    ..Workload::DEFAULT
+};
+
+#[derive(Default)]
+struct Client {
+    cursor: u64,
+    received_posts: History,
+}
+
+/// By host and disk generation.
+#[derive(Default)]
+pub struct State(BTreeMap<(HostId, u32), Client>);
+
+fn read_events(world: &mut World, host: HostId) -> Result<()> {
+    let Machine { address, disk_generation, .. } = &world.machines[host.0];
+    let client = world.state.events.0.entry((host, *disk_generation)).or_default();
+    // After an error, which an injected fault can cause, the client resumes later.
+    while let Ok(batch) =
+        world.network.call_node(host, |node: &mut DeviceNode, _, _| node.list_events(client.cursor, None))
+    {
+        for post in batch.events.iter().filter(|event| event.kind == EventKind::Post).map(|event| &event.post) {
+            ensure!(client.received_posts.insert(post.id), "{address} repeats the event of post {}", post.id);
+            let is_message = world.feeds.iter().any(|(feed, _)| *feed == post.feed) || !post.text.is_empty();
+            ensure!(is_message, "{address} has an event for post {}, which is no message", post.id);
+        }
+        client.cursor = batch.sequence;
+        if !batch.has_more {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn check_completeness(world: &mut World) -> Result<()> {
+    for host in world.list_hosts(Machine::is_awake_device) {
+        read_events(world, host)?;
+        let Machine { address, disk_generation, .. } = &world.machines[host.0];
+        let received_posts = &world.state.events.0[&(host, *disk_generation)].received_posts;
+        for feed in world.network.get_node::<DeviceNode>(host).list_followed_feeds() {
+            for id in world.ledger.get_ids(host, &feed).difference(received_posts) {
+                let is_message =
+                    world.ledger.model.get_valid_post(id).is_some_and(|post| *post.kind() == Kind::Content);
+                ensure!(!is_message, "{address} has no event for post {id} of feed {feed}");
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,246 @@
+//! Invites are issued, used much later, and withdrawn, while members are removed, demoted and leave. Every admission
+//! needs an invite that still permits it, and every request ends in a role or a reason.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail, ensure};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use tangle_core::{IdentityId, Kind, Post, PostId, PublicKey, Role, TangleId};
+use tangle_device::{DeviceNode, InviteOptions, JoinState};
+use tangle_virtual::HostId;
+
+use super::Workload;
+use crate::reference::History;
+use crate::simulate::ledger::Entry;
+use crate::simulate::machine::Machine;
+use crate::simulate::world::World;
+
+pub const WORKLOAD: Workload = Workload {
+    name: "invites",
+    probability: 0.25,
+    actions: &[
+        (12, |world| issue_invite(world).map(drop)),
+        (35, use_any_invite),
+        (3, withdraw_invite),
+        (6, leave_feed),
+        (14, World::revoke_member),
+        (6, World::toggle_online),
+    ],
+    set_up: |world| (0..2).try_for_each(|_| issue_invite(world).map(drop)),
+    after_commit: check_admissions,
+    check_convergence: check_requests,
+    ..Workload::DEFAULT
+};
+
+struct Invite {
+    ticket: String,
+    feed: TangleId,
+    options: InviteOptions,
+    issuer: (IdentityId, PublicKey),
+    /// The issuer's posts of the feed once the invite was committed.
+    known_posts: History,
+    /// The true expiry, if the issuer knew the time.
+    expires_ms: Option<u64>,
+    requesters: BTreeSet<IdentityId>,
+    /// The grants that no other invite explains, with their subjects.
+    admissions: Vec<(PostId, IdentityId)>,
+    /// The disks, by host and generation, that have committed a withdrawal.
+    withdrawn_on: BTreeSet<(HostId, u32)>,
+}
+
+struct Request {
+    invite_index: usize,
+    /// The posts of the feed that all homes had before the request.
+    settled_posts: History,
+}
+
+#[derive(Default)]
+pub struct State {
+    invites: Vec<Invite>,
+    /// The latest committed request, by host, disk generation and feed.
+    requests: BTreeMap<(HostId, u32, TangleId), Request>,
+    checked_grants: History,
+}
+
+impl World {
+    /// Issues an invite, which a device uses at once.
+    pub fn invite_member(&mut self) -> Result<()> {
+        issue_invite(self)?.map_or(Ok(()), |index| use_invite(self, index))
+    }
+}
+
+fn issue_invite(world: &mut World) -> Result<Option<usize>> {
+    let Some((host, feed)) = world.choose_device_and_feed() else { return Ok(None) };
+    let role =
+        *[Role::Reader, Role::Writer, Role::Writer, Role::Admin].choose(&mut world.rng).expect("there are roles");
+    let options = InviteOptions { role, max_use_count: world.rng.random_range(1..=3), ..InviteOptions::default() };
+    let expires_ms =
+        world.has_reliable_time(host).then(|| world.get_true_unix_ms() + options.lifetime.as_millis() as u64);
+    let ticket = world.call_device("invite", host, |node, now| Ok(node.invite_to_feed(now, feed, options)?.ticket));
+    let Some(ticket) = ticket else { return Ok(None) };
+    if !world.wait_for_commit(host)? {
+        return Ok(None);
+    }
+    let node = world.network.get_node::<DeviceNode>(host);
+    world.state.invites.invites.push(Invite {
+        ticket,
+        feed,
+        options,
+        issuer: (node.get_identity(), node.get_key()),
+        known_posts: world.ledger.get_ids(host, &feed).clone(),
+        expires_ms,
+        requesters: BTreeSet::new(),
+        admissions: Vec::new(),
+        withdrawn_on: BTreeSet::new(),
+    });
+    Ok(Some(world.state.invites.invites.len() - 1))
+}
+
+fn choose_invite(world: &mut World) -> Option<usize> {
+    let count = world.state.invites.invites.len();
+    (count > 0).then(|| world.rng.random_range(0..count))
+}
+
+fn use_any_invite(world: &mut World) -> Result<()> {
+    choose_invite(world).map_or(Ok(()), |index| use_invite(world, index))
+}
+
+fn use_invite(world: &mut World, invite_index: usize) -> Result<()> {
+    let Some(host) = world.choose_host(Machine::is_awake_device) else { return Ok(()) };
+    let ticket = world.state.invites.invites[invite_index].ticket.clone();
+    let join = |node: &mut DeviceNode, now| Ok((node.start_join(now, &ticket)?, node.get_identity(), invite_index));
+    let Some((feed, identity, _)) = world.call_device("join", host, join) else { return Ok(()) };
+    world.state.invites.invites[invite_index].requesters.insert(identity);
+    let key = (host, world.machines[host.0].disk_generation, feed);
+    world.state.invites.requests.remove(&key);
+    if world.wait_for_commit(host)? {
+        let settled_posts = world.round.settled_posts.get(&feed).cloned().unwrap_or_default();
+        world.state.invites.requests.insert(key, Request { invite_index, settled_posts });
+    }
+    Ok(())
+}
+
+fn withdraw_invite(world: &mut World) -> Result<()> {
+    let Some((index, host)) = choose_invite(world).zip(world.choose_host(Machine::is_awake_device)) else {
+        return Ok(());
+    };
+    let Invite { feed, ref ticket, .. } = world.state.invites.invites[index];
+    let ticket = ticket.clone();
+    let withdraw = |node: &mut DeviceNode, _| node.withdraw_feed_invite(feed, &ticket).map(|_| index);
+    if world.call_device("withdraw_invite", host, withdraw).is_some() && world.wait_for_commit(host)? {
+        world.state.invites.invites[index].withdrawn_on.insert((host, world.machines[host.0].disk_generation));
+    }
+    Ok(())
+}
+
+fn leave_feed(world: &mut World) -> Result<()> {
+    if let Some((host, feed)) = world.choose_device_and_feed() {
+        world.call_device("leave_feed", host, |node, now| node.leave_feed(now, feed));
+    }
+    Ok(())
+}
+
+/// Returns why `invite` does not let the device on `host` admit `subject` by `grant`.
+fn find_objection(
+    world: &World,
+    host: HostId,
+    invite: &Invite,
+    grant: &Post,
+    subject: IdentityId,
+) -> Option<&'static str> {
+    let (model, machine) = (&world.ledger.model, &world.machines[host.0]);
+    let past = model.get_control_past(&grant.id())?;
+    let is_later_removal = |post: &Post| {
+        matches!(post.kind(), Kind::Revoke { identities, kept_role } if identities.contains(&subject) && *kept_role < Some(invite.options.role))
+            && post.identity() != subject
+            && past.contains(&post.id())
+            && !invite.known_posts.contains(&post.id())
+    };
+    let earlier_admissions = invite.admissions.iter().filter(|(id, other)| past.contains(id) && *other != subject);
+    let use_count = earlier_admissions.map(|(_, other)| other).collect::<BTreeSet<_>>().len();
+    let (issuer, issuer_key) = invite.issuer;
+    let revokes_issuer_key = |post: &Post| {
+        matches!(post.kind(), Kind::RevokeKey { keys } if keys.contains(&issuer_key)) && past.contains(&post.id())
+    };
+    let objections = [
+        (model.list_revocations().iter().any(is_later_removal), "it predates the person's removal or demotion"),
+        (model.list_revocations().iter().any(revokes_issuer_key), "its issuer's key is revoked"),
+        (!model.has_role_at_least(invite.feed, issuer, Role::Admin, past), "its issuer is no admin"),
+        (use_count >= invite.options.max_use_count as usize, "it is used up"),
+        (invite.withdrawn_on.contains(&(host, machine.disk_generation)) && !machine.is_damaged, "it is withdrawn"),
+    ];
+    objections.into_iter().find_map(|(applies, objection)| applies.then_some(objection))
+}
+
+/// A grant is first durable on the device that signed it.
+fn check_admissions(world: &mut World, host: HostId, entries: &[Entry]) -> Result<()> {
+    for (feed, grant) in entries {
+        let Kind::Grant { identities, role } = grant.kind() else { continue };
+        if world.explicit_grants.contains(&grant.id()) || !world.state.invites.checked_grants.insert(grant.id()) {
+            continue;
+        }
+        for &subject in identities {
+            let invites = world.state.invites.invites.iter().enumerate();
+            let requested = invites.filter(|(_, invite)| {
+                invite.feed == *feed && invite.options.role == *role && invite.requesters.contains(&subject)
+            });
+            let objections: Vec<_> =
+                requested.map(|(index, invite)| (index, find_objection(world, host, invite, grant, subject))).collect();
+            match objections.iter().filter(|(_, objection)| objection.is_none()).collect::<Vec<_>>()[..] {
+                [] => bail!("grant {} admits {subject}, which no requested invite permits: {objections:?}", grant.id()),
+                [&(index, _)] => world.state.invites.invites[index].admissions.push((grant.id(), subject)),
+                _ => {}
+            }
+            world.record_action("admission", host, (grant.id(), subject));
+        }
+    }
+    Ok(())
+}
+
+/// Tells whether a running device with a live key follows `feed` as an admin.
+fn has_admin_device(world: &mut World, feed: TangleId, history: &History) -> bool {
+    world.list_hosts(Machine::is_awake_device).into_iter().any(|host| {
+        let node = world.network.get_node::<DeviceNode>(host);
+        let identity = node.get_identity();
+        node.is_feed_followed(&feed)
+            && world.can_read(host, feed, history, history)
+            && world.ledger.model.has_role_at_least(feed, identity, Role::Admin, world.ledger.get_ids(host, &feed))
+    })
+}
+
+fn check_requests(world: &mut World) -> Result<()> {
+    let history = world.ledger.model.list_control_posts();
+    for key @ (host, generation, feed) in world.state.invites.requests.keys().copied().collect::<Vec<_>>() {
+        if world.machines[host.0].disk_generation != generation || !has_admin_device(world, feed, &history) {
+            continue;
+        }
+        let node = world.network.get_node::<DeviceNode>(host);
+        let (identity, join) = (node.get_identity(), node.get_join(&feed));
+        let Some(join) = join.filter(|_| world.can_read(host, identity, &history, &history)) else { continue };
+        let (request, model) = (&world.state.invites.requests[&key], &world.ledger.model);
+        let (address, invite) = (&world.machines[host.0].address, &world.state.invites.invites[request.invite_index]);
+        match join.state {
+            JoinState::Pending => bail!("the request of {address} with invite {} has no answer", request.invite_index),
+            JoinState::Joined { .. } => {
+                let mut revocations = model.list_revocations().iter().filter(|post| post.tangle() == feed);
+                let may_be_revoked_since = revocations.any(|post| !request.settled_posts.contains(&post.id()));
+                ensure!(
+                    may_be_revoked_since || model.has_live_role(feed, identity, &history),
+                    "{address} reports that it joined feed {feed}, and has no role"
+                );
+            }
+            JoinState::Refused { reason } => {
+                let is_unexpired = invite.expires_ms.is_some_and(|expires_ms| world.get_true_unix_ms() < expires_ms);
+                ensure!(
+                    !(reason.contains("expired")
+                        && is_unexpired
+                        && world.has_reliable_time(host)
+                        && !world.has_relay_lied),
+                    "with one wrong clock, {address} is refused before the invite's expiry: {reason}"
+                );
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,114 @@
+//! Optional groups of actions, faults and checks. A seed draws a few, so that each is frequent enough there to meet the
+//! common faults in every order.
+
+mod absent_relays;
+mod app_keys;
+mod changes;
+mod clocks;
+mod degradation;
+mod device_damage;
+mod events;
+mod identity_flood;
+mod invites;
+mod long_history;
+mod names;
+mod quotas;
+mod read_errors;
+mod reconnects;
+mod removed_writers;
+mod unfollowing;
+
+use anyhow::Result;
+use clap::builder::PossibleValuesParser;
+use rand::Rng;
+use tangle_virtual::HostId;
+
+use super::actions::Weighted;
+use super::ledger::Entry;
+use super::world::World;
+
+const WORKLOADS: &[&Workload] = &[
+    &absent_relays::WORKLOAD,
+    &app_keys::WORKLOAD,
+    &changes::WORKLOAD,
+    &clocks::WORKLOAD,
+    &degradation::NARROW_LINKS,
+    &degradation::SLOW_RELAYS,
+    &degradation::STALLED_DISKS,
+    &device_damage::WORKLOAD,
+    &events::WORKLOAD,
+    &identity_flood::WORKLOAD,
+    &invites::WORKLOAD,
+    &long_history::WORKLOAD,
+    &names::WORKLOAD,
+    &quotas::WORKLOAD,
+    &read_errors::WORKLOAD,
+    &reconnects::WORKLOAD,
+    &reconnects::TWO_HOMES,
+    &removed_writers::WORKLOAD,
+    &unfollowing::WORKLOAD,
+];
+
+pub type Hook = fn(&mut World) -> Result<()>;
+
+pub struct Workload {
+    pub name: &'static str,
+    /// The fraction of the seeds that draw it.
+    probability: f64,
+    pub extra_relay_count: usize,
+    pub actions: &'static [Weighted],
+    pub faults: &'static [Weighted],
+    /// Runs once, before the first round.
+    pub set_up: Hook,
+    /// Gets the entries that became durable on a machine, and after a start all of them.
+    pub after_commit: fn(&mut World, HostId, &[Entry]) -> Result<()>,
+    pub after_action: Hook,
+    pub after_healing: Hook,
+    /// A further condition of convergence. It may fail until the timeout.
+    pub check_convergence: Hook,
+    /// Starts from converged peers, and must leave them converged.
+    pub after_convergence: Hook,
+}
+
+impl Workload {
+    const DEFAULT: Self = Self {
+        name: "",
+        probability: 0.15,
+        extra_relay_count: 0,
+        actions: &[],
+        faults: &[],
+        set_up: |_| Ok(()),
+        after_commit: |_, _, _| Ok(()),
+        after_action: |_| Ok(()),
+        after_healing: |_| Ok(()),
+        check_convergence: |_| Ok(()),
+        after_convergence: |_| Ok(()),
+    };
+}
+
+/// What the workloads' checks remember.
+#[derive(Default)]
+pub struct WorkloadState {
+    changes: changes::State,
+    clocks: clocks::State,
+    device_damage: device_damage::State,
+    events: events::State,
+    identity_flood: identity_flood::State,
+    invites: invites::State,
+    names: names::State,
+}
+
+pub fn create_name_parser() -> PossibleValuesParser {
+    PossibleValuesParser::new(WORKLOADS.iter().map(|workload| workload.name))
+}
+
+/// Returns the workloads with `names`, or else random ones.
+pub fn select_workloads(names: Option<&[String]>, rng: &mut impl Rng) -> Vec<&'static Workload> {
+    let is_selected = |workload: &&Workload| match names {
+        Some(names) => names.iter().any(|name| name == workload.name),
+        None => rng.random_bool(workload.probability),
+    };
+    let workloads: Vec<_> = WORKLOADS.iter().copied().filter(is_selected).collect();
+    tracing::info!("workloads: {:?}", workloads.iter().map(|workload| workload.name).collect::<Vec<_>>());
+    workloads
+}

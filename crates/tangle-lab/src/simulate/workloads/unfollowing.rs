@@ -1,0 +1,60 @@
+//! People unfollow feeds, and both relays that saved a post lose it. Its author must upload it again, followed or not.
+
+use anyhow::{Result, ensure};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use tangle_store::MemoryDisk;
+
+use super::Workload;
+use crate::simulate::machine::Machine;
+use crate::simulate::world::World;
+
+pub const WORKLOAD: Workload = Workload {
+    name: "unfollowing",
+    actions: &[(10, World::follow_feed), (15, wipe_both_holders)],
+    check_convergence: check_saved_posts,
+    ..Workload::DEFAULT
+};
+
+fn wipe_both_holders(world: &mut World) -> Result<()> {
+    if world.count_remaining_losses() < 2 {
+        return Ok(());
+    }
+    let relays = world.list_hosts(|machine, _| machine.is_relay());
+    let candidates = world.ledger.saved_posts.iter().filter_map(|(tangle, id)| {
+        let holders = relays.iter().copied().filter(|relay| world.ledger.get_ids(*relay, tangle).contains(id));
+        let holders: [_; 2] = holders.collect::<Vec<_>>().try_into().ok()?;
+        Some((*tangle, world.ledger.model.get_valid_post(id)?.header().key, holders))
+    });
+    let Some((feed, key, holders)) = candidates.choose(&mut world.rng) else { return Ok(()) };
+    let is_author = |machine: &Machine, network: &_| {
+        machine.is_awake_device(network) && machine.secret_key.as_ref().is_some_and(|secret| secret.public_key() == key)
+    };
+    if let Some(author) = world.choose_host(is_author).filter(|_| world.rng.random_ratio(2, 3)) {
+        world.call_device("unfollow_feed", author, |node, now| node.unfollow_feed(now, feed));
+    }
+    world.round.loss_count += 2;
+    for host in holders {
+        world.record_action("wiped_receipt_holder", host, feed);
+        world.replace_disk(host, MemoryDisk::new());
+    }
+    holders.into_iter().try_for_each(|host| world.restart_sometimes(host))
+}
+
+fn check_saved_posts(world: &mut World) -> Result<()> {
+    let fleet_posts = world.list_fleet_posts();
+    for host in world.list_hosts(Machine::is_awake_device) {
+        let (keys, machine) = (world.list_local_keys(host), &world.machines[host.0]);
+        for entry @ (tangle, id) in &world.ledger.saved_posts {
+            let is_own = || world.ledger.model.get_valid_post(id).is_some_and(|post| keys.contains(&post.header().key));
+            let is_saved_here =
+                || world.ledger.get_ids(host, tangle).contains(id) && !machine.unsaved_posts.contains(entry);
+            ensure!(
+                fleet_posts.get(tangle).is_some_and(|ids| ids.contains(id)) || !is_own() || !is_saved_here(),
+                "promise 1: {} does not upload its saved post {id} of tangle {tangle} again",
+                machine.address
+            );
+        }
+    }
+    Ok(())
+}
