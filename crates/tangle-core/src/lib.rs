@@ -20,7 +20,9 @@ mod verify;
 
 pub use authorization::{Action, Rejection};
 pub use base32::ParseError;
-pub use codec::{DecodeError, Dictionary, PostDecoder, PostEncoder, UnsupportedPost, decode_posts, encode_posts};
+pub use codec::{
+    DecodeError, Dictionary, PostDecoder, PostEncoder, UnsupportedPost, decode_posts, encode_posts, encode_slices,
+};
 pub use compose::{ComposeError, Composer, Composition, prefetch_composition};
 pub use envelope::{open_envelope, seal_envelope};
 pub use graph::*;
@@ -29,8 +31,9 @@ pub use key::{PublicKey, SecretKey, Signature};
 pub use key_proof::{KeyProof, KeyProofError};
 pub use paging::{PageFault, PageKey, PageSource, catch_page_fault, visit_past_faults};
 pub use post::{
-    BodyDigest, ClearBody, FORMAT_VERSION, FormatError, Header, KeyLevel, Kind, Part, PartsRoot, Post, PostBody, Role,
-    VerifiedPost, create_identity_root, derive_identity_id, sign_consent, sign_post, verify_consent,
+    BodyDigest, COMMON_PART, ClearBody, ExtraParts, FORMAT_VERSION, FormatError, Header, KeyLevel, Kind, PartSlice,
+    PartsRoot, Post, PostBody, PostParts, Role, SliceId, VerifiedPost, create_identity_root, derive_identity_id,
+    sign_consent, sign_post, verify_consent,
 };
 pub use receipt::{Coverage, Receipt};
 pub use roster::{NetworkTicket, RelayInfo, Roster, RosterError, SignedRoster};

@@ -15,12 +15,15 @@ pub const MAX_PROOF_CHAIN_LENGTH: usize = 64;
 
 /// Maximum size of a [`ClearBody`](crate::ClearBody).
 pub const MAX_CLEAR_BODY_BYTES: usize = 256;
-/// Maximum number of parts of a post.
-pub const MAX_PARTS: usize = 65_536;
-/// Maximum size of a part. It holds the largest body with an encryption's overhead.
+/// Maximum numbers of extra parts of a post.
+pub const MAX_ADDRESSED_PARTS: usize = 65_536;
+pub const MAX_ON_DEMAND_PARTS: usize = 2048;
+/// Maximum size of a post's common part. It holds the largest body with an encryption's overhead.
 pub const MAX_PART_BYTES: usize = MAX_BODY_BYTES + 1024;
+/// Maximum size of the extra parts in one slice.
+pub const MAX_SLICE_DATA_BYTES: usize = 256 * 1024;
 
-/// Upper bound on the bytes that the stream codec writes for one post.
+/// Upper bound on the bytes that the stream codec writes for one post, without its parts.
 pub const MAX_ENCODED_POST_BYTES: usize = 320 * 1024;
 /// Number of recent IDs and keys that a post stream can refer to.
 pub const STREAM_VALUE_WINDOW: usize = 65_536;

@@ -4,8 +4,10 @@ use bytes::Bytes;
 
 use super::reader::Reader;
 use super::window::Window;
-use super::{Author, DETACHED_FLAG, DecodeError, LITERAL, UnsupportedPost};
-use crate::limits::{MAX_BODY_BYTES, MAX_LINKS, MAX_PARENTS, STREAM_AUTHOR_WINDOW, STREAM_VALUE_WINDOW};
+use super::{Author, DETACHED_FLAG, DecodeError, LITERAL, SLICES_TAG, UnsupportedPost};
+use crate::limits::{
+    MAX_ADDRESSED_PARTS, MAX_BODY_BYTES, MAX_LINKS, MAX_PARENTS, STREAM_AUTHOR_WINDOW, STREAM_VALUE_WINDOW,
+};
 use crate::{BodyDigest, FORMAT_VERSION, FormatError, Header, Kind, Post, PostBody, PostId, PublicKey, Signature};
 
 /// The receiving end of one post stream.
@@ -33,9 +35,11 @@ impl PostDecoder {
 
     /// Like [`decode`](Self::decode), but appends to `posts`.
     pub fn decode_into(&mut self, chunk: &Bytes, posts: &mut Vec<Post>) -> Result<(), DecodeError> {
-        let mut reader = Reader { remaining: chunk };
-        while !reader.remaining.is_empty() {
-            if let Some(unsupported) = find_unsupported_post(reader.remaining) {
+        let (mut reader, previous_count) = (Reader { remaining: chunk }, posts.len());
+        while let Some(&first_byte) = reader.remaining.first() {
+            if first_byte == SLICES_TAG {
+                read_slices(&mut reader, chunk, &mut posts[previous_count..])?;
+            } else if let Some(unsupported) = find_unsupported_post(reader.remaining) {
                 self.skipped_post = Some(unsupported);
                 let [_version, _kind] = reader.read_array()?;
                 let length = reader.read_varint()?;
@@ -119,6 +123,21 @@ impl PostDecoder {
         self.values.push(value);
         Ok(value)
     }
+}
+
+/// Verifies the slices of one of the chunk's `posts`, and gives them to it.
+fn read_slices(reader: &mut Reader, chunk: &Bytes, posts: &mut [Post]) -> Result<(), DecodeError> {
+    reader.read_byte()?;
+    let post = posts.iter_mut().nth_back(reader.read_varint()?).filter(|post| post.slices().is_empty());
+    let (root, post) =
+        post.and_then(|post| Some((post.body().get_parts_root()?, post))).ok_or(DecodeError::InvalidSlice)?;
+    let mut slices = Vec::new();
+    for _ in 0..reader.read_count("slices", MAX_ADDRESSED_PARTS)? {
+        let length = reader.read_varint()?;
+        slices.push(root.verify_slice(chunk.slice_ref(reader.read_slice(length)?)).ok_or(DecodeError::InvalidSlice)?);
+    }
+    *post = post.with_slices(slices);
+    Ok(())
 }
 
 /// Checks the version and the kind of the post at the start of `stream`.

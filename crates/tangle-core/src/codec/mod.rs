@@ -16,13 +16,16 @@ pub use decoder::PostDecoder;
 pub use dictionary::Dictionary;
 pub use encoder::PostEncoder;
 
-use crate::{FORMAT_VERSION, FormatError, Graph, Header, Post, PostId, PublicKey};
+use crate::{FORMAT_VERSION, FormatError, Graph, Header, PartSlice, Post, PostId, PublicKey};
 
 /// The reference that announces an entry which follows in full and then enters its window.
 const LITERAL: usize = 0;
 
 /// Set in a post's kind byte if the body's hash stands in place of the body.
 const DETACHED_FLAG: u8 = 0x80;
+
+/// Stands in place of a post's version, before slices of an earlier post of the same chunk.
+const SLICES_TAG: u8 = 0xff;
 
 /// The header fields that are the same in consecutive posts of one key in one tangle.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -68,15 +71,26 @@ pub enum DecodeError {
     InvalidValue { field: &'static str, value: u64 },
     #[error("a reference names no post that both ends have")]
     UnknownReference,
+    #[error("a slice of parts does not match the root in its post")]
+    InvalidSlice,
     #[error("malformed post: {0}")]
     Format(#[from] FormatError),
 }
 
-/// Encodes `posts` as a self-contained stream.
+/// Appends `slices` to a chunk. They are of the post that `later_post_count` others follow in it.
+pub fn encode_slices(slices: &[PartSlice], later_post_count: usize, output: &mut Vec<u8>) {
+    if !slices.is_empty() {
+        crate::append_serialized(&(SLICES_TAG, later_post_count, slices.len()), output);
+        slices.iter().for_each(|slice| crate::append_serialized(slice.encoded(), output));
+    }
+}
+
+/// Encodes `posts`, with the slices that they carry, as a self-contained stream.
 pub fn encode_posts(posts: &[Post]) -> Vec<u8> {
     let (mut encoder, mut output) = (PostEncoder::new(), Vec::new());
     for post in posts {
         encoder.encode(post, &mut output);
+        encode_slices(post.slices(), 0, &mut output);
     }
     output
 }

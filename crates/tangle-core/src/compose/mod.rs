@@ -36,6 +36,17 @@ pub struct Composition {
     pub ids: Vec<PostId>,
 }
 
+impl Composition {
+    /// Gives the slices of `parts` to the post that names them, so that the store commits both together.
+    #[must_use]
+    pub fn with_parts(mut self, parts: crate::PostParts) -> Self {
+        if let Some(post) = self.posts.iter_mut().rfind(|post| post.body().get_parts_root() == Some(parts.root)) {
+            *post = post.with_slices(parts.slices);
+        }
+        self
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ComposeError {
     /// The post would be rejected given everything that the graphs hold.

@@ -60,6 +60,10 @@ impl PostBody {
         self.bytes().unwrap_or(&EMPTY)
     }
 
+    pub fn get_parts_root(&self) -> Option<PartsRoot> {
+        ClearBody::decode(self.bytes()?)?.parts
+    }
+
     /// Hashes a present body.
     pub fn compute_digest(&self) -> BodyDigest {
         match self {
@@ -96,11 +100,11 @@ pub struct ClearBody<'a> {
 }
 
 impl<'a> ClearBody<'a> {
-    /// Returns `None` for any other body, and for one above [`MAX_CLEAR_BODY_BYTES`].
+    /// Returns `None` for any other body, and for one that exceeds a limit.
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
         let fields = bytes.strip_prefix(&[CLEAR_BODY_TAG]).filter(|_| bytes.len() <= MAX_CLEAR_BODY_BYTES)?;
         let ((body_type, target, parts), data) = postcard::take_from_bytes(fields).ok()?;
-        Some(Self { body_type, target, parts, data })
+        Some(Self { body_type, target, parts, data }).filter(|_| parts.as_ref().is_none_or(PartsRoot::is_within_limits))
     }
 
     /// # Panics

@@ -17,7 +17,7 @@ pub use body::{BodyDigest, ClearBody, PostBody};
 pub use header::Header;
 pub(crate) use header::write_kind_fields;
 pub use kind::{KeyLevel, Kind, Role};
-pub use parts::{Part, PartsRoot};
+pub use parts::{COMMON_PART, ExtraParts, PartSlice, PartsRoot, PostParts, SliceId};
 pub use shape::FormatError;
 pub(crate) use sign::{build_post_message, check_granted_key};
 pub use sign::{create_identity_root, derive_identity_id, sign_consent, sign_post, verify_consent};
@@ -37,6 +37,7 @@ struct PostData {
     signature: Signature,
     header: Header,
     body: PostBody,
+    slices: Box<[PartSlice]>,
 }
 
 impl Post {
@@ -48,7 +49,7 @@ impl Post {
     }
 
     fn from_checked_parts(id: PostId, header: Header, body: PostBody, signature: Signature) -> Self {
-        Self(Arc::new(PostData { id, signature, header, body }))
+        Self(Arc::new(PostData { id, signature, header, body, slices: Box::default() }))
     }
 
     pub fn id(&self) -> PostId {
@@ -81,6 +82,17 @@ impl Post {
         self.0.signature
     }
 
+    /// Returns the verified slices that travel with this copy of the post, until a store has them.
+    pub fn slices(&self) -> &[PartSlice] {
+        &self.0.slices
+    }
+
+    /// Returns a copy that carries `slices`, which must be of this post's parts.
+    pub fn with_slices(&self, slices: Vec<PartSlice>) -> Self {
+        let (header, body) = (self.header().clone(), self.body().clone());
+        Self(Arc::new(PostData { id: self.id(), signature: self.signature(), header, body, slices: slices.into() }))
+    }
+
     /// Returns the bytes whose BLAKE3 hash is the ID.
     pub fn encode_canonical_header(&self) -> Vec<u8> {
         self.0.header.encode_canonical(&self.0.body).into_vec()
@@ -96,7 +108,7 @@ impl Post {
         (BodyDigest::from_bytes(&bytes) == self.body().compute_digest()).then(|| self.replace_body(bytes.into()))
     }
 
-    /// Returns an equal post that owns its body. A decoded body is a slice of its whole chunk and
+    /// Returns a copy without slices that owns its body. A decoded body is a slice of its whole chunk and
     /// keeps that chunk allocated, so a post that stays in memory for long should be copied.
     pub fn detach(&self) -> Self {
         match self.body() {
@@ -143,6 +155,11 @@ impl VerifiedPost {
     /// See [`Post::with_body`].
     pub fn with_body(&self, bytes: Bytes) -> Option<Self> {
         self.0.with_body(bytes).map(Self)
+    }
+
+    /// See [`Post::with_slices`].
+    pub fn with_slices(&self, slices: Vec<PartSlice>) -> Self {
+        Self(self.0.with_slices(slices))
     }
 
     /// See [`Post::detach`].

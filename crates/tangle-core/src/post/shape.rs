@@ -2,7 +2,7 @@
 
 use super::{Header, KeyLevel, Kind, Role};
 use crate::PublicKey;
-use crate::limits::{MAX_BODY_BYTES, MAX_LINKS, MAX_PARENTS, MAX_PART_BYTES, MAX_SCOPE_FEEDS, MAX_SUBJECTS};
+use crate::limits::{MAX_BODY_BYTES, MAX_LINKS, MAX_PARENTS, MAX_SCOPE_FEEDS, MAX_SUBJECTS};
 
 /// Up to this length, comparing all pairs of a list is cheaper than sorting a copy.
 const MAX_PAIRWISE_LENGTH: usize = 16;
@@ -12,8 +12,8 @@ const MAX_PAIRWISE_LENGTH: usize = 16;
 pub enum FormatError {
     #[error("the body has {size} bytes; the limit is {MAX_BODY_BYTES}")]
     BodyTooLarge { size: usize },
-    #[error("a part has {size} bytes; the limit is {MAX_PART_BYTES}")]
-    PartTooLarge { size: usize },
+    #[error("a part or a group of parts has {size} bytes; the limit is {limit}")]
+    PartTooLarge { size: usize, limit: usize },
     #[error("`{field}` has {count} entries; the limit is {limit}")]
     TooManyEntries { field: &'static str, count: usize, limit: usize },
     #[error("`{field}` repeats an entry")]
