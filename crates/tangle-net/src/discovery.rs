@@ -1,6 +1,5 @@
-//! LAN discovery by mDNS. An announcement holds a random name, the addresses and the port, and nothing else.
+//! LAN discovery by mDNS. An announcement holds a random name, a nonce, the addresses and the port, and nothing else.
 
-use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,78 +7,102 @@ use std::time::{Duration, Instant};
 use mdns_sd::{IfKind, Receiver, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
 
 use crate::handle::{LoopSender, NodeStopped, Notification};
-use crate::limits::{DISCOVERY_REPEAT_INTERVAL, MAX_ADDRESSES_PER_SERVICE, MAX_DISCOVERED_SERVICES};
+use crate::limits::{DISCOVERY_REPEAT_INTERVAL, MAX_ADDRESSES_PER_SERVICE, MAX_ANNOUNCEMENTS_PER_INTERVAL};
 
 const SERVICE_TYPE: &str = "_tangle._tcp.local.";
 
 /// The time that a stopping device waits for its goodbye announcement to be sent.
 const GOODBYE_TIMEOUT: Duration = Duration::from_millis(200);
 
-/// Announces and browses until it is dropped.
 pub(crate) struct Discovery {
-    daemon: Arc<ServiceDaemon>,
-    service_name: String,
+    listen_address: SocketAddr,
+    notifier: LoopSender<Notification>,
+    /// `None` while paused, and after a failure: a device works without discovery.
+    responder: Option<Responder>,
 }
 
 impl Discovery {
-    /// Returns `None` for a loopback listener, and after a failure: a device works without discovery.
+    /// Returns `None` for a loopback listener.
     pub fn start(listen_address: SocketAddr, notifier: LoopSender<Notification>) -> Option<Self> {
         if listen_address.ip().to_canonical().is_loopback() {
             return None;
         }
-        Self::announce_and_browse(listen_address, notifier)
-            .inspect_err(|error| tracing::warn!(%error, "LAN discovery is unavailable"))
-            .ok()
+        let mut discovery = Self { listen_address, notifier, responder: None };
+        discovery.set_paused(false);
+        Some(discovery)
     }
 
+    pub fn set_paused(&mut self, is_paused: bool) {
+        if is_paused {
+            self.responder = None;
+        } else if self.responder.is_none() {
+            self.responder = Responder::announce_and_browse(self.listen_address, self.notifier.clone())
+                .inspect_err(|error| tracing::warn!(%error, "LAN discovery is unavailable"))
+                .ok();
+        }
+    }
+}
+
+/// Announces and browses until it is dropped.
+struct Responder {
+    daemon: Arc<ServiceDaemon>,
+    service_name: String,
+}
+
+impl Responder {
     fn announce_and_browse(
         listen_address: SocketAddr,
         notifier: LoopSender<Notification>,
     ) -> Result<Self, Box<dyn std::error::Error>> {
         // A new name for each run: neither the host name nor a key lets an observer recognize the device.
         let name = format!("{:032x}", rand::random::<u128>());
-        let (ip, port) = (listen_address.ip(), listen_address.port());
-        // mdns-sd announces a fixed address only on the interfaces that are up at the start.
-        let host_name = format!("{name}.local.");
-        let mut service =
-            ServiceInfo::new(SERVICE_TYPE, &name, &host_name, (), port, HashMap::new())?.enable_addr_auto();
-        if !ip.is_unspecified() {
-            service.set_interfaces(vec![IfKind::Addr(ip)]);
-        }
-        // 128 random bits do not collide, and probing would delay the first announcement by 750 ms.
-        service.set_requires_probe(false);
-
-        let discovery =
+        let (ip, service) = (listen_address.ip(), create_service(&name, listen_address)?);
+        let responder =
             Self { daemon: Arc::new(ServiceDaemon::new()?), service_name: service.get_fullname().to_owned() };
-        discovery.daemon.disable_interface(IfKind::All)?;
-        discovery.daemon.enable_interface(match ip {
+        responder.daemon.disable_interface(IfKind::All)?;
+        responder.daemon.enable_interface(match ip {
             _ if !ip.is_unspecified() => IfKind::Addr(ip),
             IpAddr::V4(_) => IfKind::IPv4,
             IpAddr::V6(_) => IfKind::All,
         })?;
-        discovery.daemon.disable_interface(vec![IfKind::LoopbackV4, IfKind::LoopbackV6])?;
-        discovery.daemon.register(service.clone())?;
-        let daemon = Arc::downgrade(&discovery.daemon);
+        responder.daemon.disable_interface(vec![IfKind::LoopbackV4, IfKind::LoopbackV6])?;
+        responder.daemon.register(service)?;
+        let daemon = Arc::downgrade(&responder.daemon);
         // No interface changes when two segments join, and mdns-sd's queries back off to an hour. Registering a service
         // again announces it again.
         let announce = move || {
-            if let Some(Err(error)) = daemon.upgrade().map(|daemon| daemon.register(service.clone())) {
+            let register = |daemon: Arc<ServiceDaemon>| daemon.register(create_service(&name, listen_address)?);
+            if let Some(Err(error)) = daemon.upgrade().map(register) {
                 tracing::debug!(%error, "LAN discovery cannot repeat its announcement");
             }
         };
-        let daemon = Arc::downgrade(&discovery.daemon);
+        let daemon = Arc::downgrade(&responder.daemon);
         let subscribe = move || {
             let events = daemon.upgrade()?.browse(SERVICE_TYPE);
             events.inspect_err(|error| tracing::warn!(%error, "LAN discovery cannot browse")).ok()
         };
-        let own_name = discovery.service_name.clone();
+        let own_name = responder.service_name.clone();
         let thread = std::thread::Builder::new().name("tangle-discovery".into());
         thread.spawn(move || browse_services(subscribe, announce, DISCOVERY_REPEAT_INTERVAL, &own_name, &notifier))?;
-        Ok(discovery)
+        Ok(responder)
     }
 }
 
-impl Drop for Discovery {
+fn create_service(name: &str, listen_address: SocketAddr) -> mdns_sd::Result<ServiceInfo> {
+    // mdns-sd reports a repeated announcement only if one of its records has changed.
+    let properties = [("nonce", format!("{:08x}", rand::random::<u32>()))];
+    // It announces a fixed address only on the interfaces that are up at the start.
+    let (host_name, port) = (format!("{name}.local."), listen_address.port());
+    let mut service = ServiceInfo::new(SERVICE_TYPE, name, &host_name, (), port, &properties[..])?.enable_addr_auto();
+    if !listen_address.ip().is_unspecified() {
+        service.set_interfaces(vec![IfKind::Addr(listen_address.ip())]);
+    }
+    // 128 random bits do not collide, and probing would delay the first announcement by 750 ms.
+    service.set_requires_probe(false);
+    Ok(service)
+}
+
+impl Drop for Responder {
     fn drop(&mut self) {
         // A lost goodbye only makes peers retry the address until its record expires.
         if let Ok(status) = self.daemon.unregister(&self.service_name) {
@@ -105,33 +128,27 @@ fn browse_services(
     Ok(())
 }
 
-/// Reports each address when it is announced and periodically afterwards, so that a lost connection is restored.
-/// Calls `announce` at the same interval.
+/// Reports the addresses of each announcement that arrives, and calls `announce` periodically.
 fn report_services(
     events: &Receiver<ServiceEvent>,
     announce: impl Fn(),
     own_name: &str,
     notifier: &LoopSender<Notification>,
 ) -> Result<(), NodeStopped> {
-    let report = |address: &SocketAddr| notifier.send(Notification::Discovered(*address));
-    let mut services = BTreeMap::<String, Vec<SocketAddr>>::new();
-    let mut repeat_time = Instant::now() + DISCOVERY_REPEAT_INTERVAL;
+    let (mut repeat_time, mut announcement_count) = (Instant::now() + DISCOVERY_REPEAT_INTERVAL, 0);
     while !events.is_disconnected() {
-        match events.recv_deadline(repeat_time) {
-            Ok(ServiceEvent::ServiceResolved(service)) if service.get_fullname() != own_name => {
-                let previous = services.remove(service.get_fullname()).unwrap_or_default();
-                if services.len() < MAX_DISCOVERED_SERVICES {
-                    let addresses = select_addresses(&service);
-                    addresses.iter().filter(|address| !previous.contains(address)).try_for_each(report)?;
-                    services.insert(service.get_fullname().to_owned(), addresses);
-                }
-            }
-            Ok(ServiceEvent::ServiceRemoved(_, name)) => drop(services.remove(&name)),
-            _ => {}
+        if let Ok(ServiceEvent::ServiceResolved(service)) = events.recv_deadline(repeat_time)
+            && service.get_fullname() != own_name
+            && announcement_count < MAX_ANNOUNCEMENTS_PER_INTERVAL
+        {
+            announcement_count += 1;
+            select_addresses(&service)
+                .into_iter()
+                .try_for_each(|address| notifier.send(Notification::Discovered(address)))?;
         }
         if Instant::now() >= repeat_time {
             announce();
-            services.values().flatten().try_for_each(report)?;
+            announcement_count = 0;
             repeat_time = Instant::now() + DISCOVERY_REPEAT_INTERVAL;
         }
     }

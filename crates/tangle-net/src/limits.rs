@@ -77,11 +77,11 @@ pub const MAX_RESOLVER_THREADS: usize = 8;
 /// A pool thread exits after this long without a task.
 pub const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The interval at which a device repeats its announcement, and reports each announced address again.
+/// The interval at which a device repeats its announcement.
 pub const DISCOVERY_REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 
-/// The most announcements that discovery tracks.
-pub const MAX_DISCOVERED_SERVICES: usize = 1024;
+/// The most announcements that discovery reports in that interval.
+pub const MAX_ANNOUNCEMENTS_PER_INTERVAL: usize = 2048;
 
 /// The most addresses taken from one announcement.
 pub const MAX_ADDRESSES_PER_SERVICE: usize = 4;

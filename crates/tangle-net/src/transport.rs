@@ -50,9 +50,9 @@ impl Transport {
 
     /// Runs `node` on a new thread.
     pub fn start<N: Node + Send + 'static>(self, node: N) -> Result<RunningNode<N>, NetError> {
-        let (handle, event_loop, guards) = self.create_loop(node)?;
+        let (handle, event_loop, guard) = self.create_loop(node)?;
         let thread = std::thread::Builder::new().name("tangle-loop".into()).spawn(move || {
-            let _guards = guards;
+            let _guard = guard;
             event_loop.run()
         })?;
         Ok(RunningNode { handle, thread: Some(thread) })
@@ -64,15 +64,15 @@ impl Transport {
         self,
         node: N,
     ) -> Result<(NodeHandle<N>, JoinHandle<std::io::Result<N>>), NetError> {
-        let (handle, event_loop, guards) = self.create_loop(node)?;
+        let (handle, event_loop, guard) = self.create_loop(node)?;
         let task = tokio::spawn(async move {
-            let _guards = guards;
+            let _guard = guard;
             event_loop.run_as_task().await
         });
         Ok((handle, task))
     }
 
-    fn create_loop<N: Node>(self, node: N) -> Result<(NodeHandle<N>, EventLoop<N>, LoopGuards), NetError> {
+    fn create_loop<N: Node>(self, node: N) -> Result<(NodeHandle<N>, EventLoop<N>, ExitGuard), NetError> {
         let Self { options, tls_config, mut listener, listen_address, counters } = self;
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
@@ -95,15 +95,13 @@ impl Transport {
             commits_inline: options.commits_inline,
         };
         let limiter = InboundLimiter::new(max_connections, options.max_connections_per_address);
-        let network = Network::new(settings, poll.registry().try_clone()?, limiter, notifier, counters.clone());
+        let mut network = Network::new(settings, poll.registry().try_clone()?, limiter, notifier, counters.clone());
+        network.discovery = discovery;
         let event_loop = EventLoop::new(node, poll, network, listener, requests, notifications);
         let handle = NodeHandle { requests: request_sender, listen_address, counters };
-        Ok((handle, event_loop, (discovery, ExitGuard(options.on_exit))))
+        Ok((handle, event_loop, ExitGuard(options.on_exit)))
     }
 }
-
-/// What is dropped when the event loop ends.
-type LoopGuards = (Option<Discovery>, ExitGuard);
 
 struct ExitGuard(Option<Box<dyn FnOnce() + Send>>);
 

@@ -80,7 +80,7 @@ pub enum Event {
     Closed { connection: ConnectionId, reason: DisconnectReason },
     /// A job from [`Io::spawn_job`] finished.
     JobDone(JobResult),
-    /// A device on the local network announced that it listens at `address`.
+    /// A device on the local network has just announced that it listens at `address`. It repeats that every few seconds.
     Discovered { address: String },
 }
 
@@ -118,6 +118,9 @@ pub trait Io {
     fn reset(&mut self, connection: ConnectionId) {
         self.close(connection);
     }
+
+    /// Stops or resumes the announcements and queries that cause [`Event::Discovered`].
+    fn set_discovery_paused(&mut self, _is_paused: bool) {}
 
     /// Runs `job` off the node's thread and reports it with [`Event::JobDone`]. Jobs may finish in any order.
     fn spawn_job(&mut self, job: Job);

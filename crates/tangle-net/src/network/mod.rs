@@ -45,6 +45,7 @@ pub(crate) struct Network {
     /// The events that the node has not yet handled.
     pub events: VecDeque<Event>,
     pub jobs: JobRunner,
+    pub discovery: Option<crate::discovery::Discovery>,
     settings: NetworkSettings,
     registry: Registry,
     limiter: InboundLimiter,
@@ -79,6 +80,7 @@ impl Network {
             is_busy: false,
             events: VecDeque::new(),
             jobs: JobRunner::new(notifier.clone(), settings.commits_inline),
+            discovery: None,
             settings,
             registry,
             limiter,
@@ -237,6 +239,10 @@ impl Io for Network {
             let _ = socket2::SockRef::from(socket).set_linger(Some(Duration::ZERO));
         }
         self.remove_connection(id);
+    }
+
+    fn set_discovery_paused(&mut self, is_paused: bool) {
+        self.discovery.iter_mut().for_each(|discovery| discovery.set_paused(is_paused));
     }
 
     fn spawn_job(&mut self, job: Job) {

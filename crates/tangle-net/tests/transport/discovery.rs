@@ -64,6 +64,28 @@ fn devices_find_each_other_and_announce_no_key() {
 }
 
 #[test]
+fn every_announcement_is_reported_and_a_paused_device_sends_nothing() {
+    if rerun_test_in_namespace("discovery::every_announcement_is_reported_and_a_paused_device_sends_nothing") {
+        return;
+    }
+    let peers = [start_discovering_peer("0.0.0.0:0"), start_discovering_peer("192.0.2.1:0")];
+    let discard_events = || peers.iter().for_each(|peer| peer.events.try_iter().for_each(drop));
+    assert_mutual_discovery(&peers[0], &peers[1]);
+    std::thread::sleep(Duration::from_secs(3));
+    discard_events();
+    assert_mutual_discovery(&peers[0], &peers[1]);
+
+    peers.iter().for_each(|peer| peer.run_on_loop(|io| io.set_discovery_paused(true)));
+    std::thread::sleep(Duration::from_secs(1));
+    let capture_socket = open_capture_socket();
+    std::thread::sleep(Duration::from_secs(6));
+    assert_eq!(read_captured_bytes(&capture_socket), b"");
+    discard_events();
+    peers.iter().for_each(|peer| peer.run_on_loop(|io| io.set_discovery_paused(false)));
+    assert_mutual_discovery(&peers[0], &peers[1]);
+}
+
+#[test]
 fn devices_find_each_other_on_a_link_that_comes_up_later() {
     if rerun_test_in_namespace("discovery::devices_find_each_other_on_a_link_that_comes_up_later") {
         return;
