@@ -25,8 +25,8 @@ pub use export_file::{ExportReader, ExportWriter};
 #[cfg(unix)]
 pub use handle::{Device, create_export_file, parse_contacts};
 pub use node::{
-    AccessChange, AccessChangeId, AccessReport, AccessWarning, DeviceNode, ImportId, LinkGrant, LinkNode, Membership,
-    NodeOptions, ParkedRead, RecoveredLog, Subjects, SyncId, get_invite_network,
+    AccessChange, AccessChangeId, AccessReport, AccessWarning, DeviceNode, Enrollment, EnrollmentNode, ImportId,
+    Membership, NodeOptions, PairingGrant, ParkedRead, RecoveryRequest, Subjects, SyncId, get_invite_network,
 };
 pub use phrase::RecoveryPhrase;
 pub use types::*;

@@ -6,7 +6,7 @@ use tangle_device::DeviceNode;
 
 use crate::join_parts;
 use crate::replay::{Recording, replay_input};
-use crate::session::{RELAY_COUNT, SESSION, create_link_node, create_member, create_owner, create_relay};
+use crate::session::{RELAY_COUNT, SESSION, create_member, create_owner, create_pairing_node, create_relay};
 
 pub fn check_relay(input: &[u8]) -> bool {
     let [selector, input @ ..] = input else { return false };
@@ -25,9 +25,9 @@ pub fn check_device(input: &[u8]) -> bool {
         0 => create_owner(Arc::default()).0,
         1 => create_member(Arc::default(), &SESSION.invites),
         _ => {
-            let mut node = create_link_node(&SESSION.invites.device_invite).unwrap();
+            let mut node = create_pairing_node(&SESSION.invites.device_invite).unwrap();
             replay_input(&mut node, recording, input);
-            return matches!(node.get_result(), Some(Ok(_)));
+            return matches!(node.take_result(), Some(Ok(_)));
         }
     };
     replay_input(&mut device, recording, input);

@@ -1,4 +1,4 @@
-//! One session on a virtual network: an owner invites a member to a feed, links a device, and syncs directly.
+//! One session on a virtual network: an owner invites a member to a feed, pairs a device, and syncs directly.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tangle_core::{KeyLevel, NetworkTicket, Post, RelayInfo, Roster, SecretKey, SignedRoster, TangleId};
 use tangle_device::body::Body;
-use tangle_device::{DeviceNode, InviteOptions, LinkNode, NodeOptions, PublishRequest, RecoveryPhrase};
+use tangle_device::{DeviceNode, EnrollmentNode, InviteOptions, NodeOptions, PublishRequest, RecoveryPhrase};
 use tangle_relay::{RelayNode, RelayOptions};
 use tangle_store::{MemoryDisk, Store, StoreOptions};
 use tangle_sync::{Node, Time};
@@ -19,7 +19,7 @@ pub const START_TIME: Time = Time { monotonic: Duration::ZERO, unix_ms: START_UN
 pub const RELAY_COUNT: u8 = 2;
 pub const OWNER: u8 = 10;
 pub const MEMBER: u8 = 11;
-const LINKED_DEVICE: u8 = 12;
+const PAIRED_DEVICE: u8 = 12;
 const PHASE_DURATION: Duration = Duration::from_secs(2);
 
 pub static SESSION: LazyLock<Session> = LazyLock::new(Session::record);
@@ -46,7 +46,7 @@ pub struct Invites {
 pub struct Session {
     pub invites: Invites,
     pub relay_recordings: Vec<Recording>,
-    /// Of the owner, the member and the linked device.
+    /// Of the owner, the member and the paired device.
     pub device_recordings: Vec<Recording>,
     /// Of the owner and the member, at the end.
     pub disks: [Arc<MemoryDisk>; 2],
@@ -104,8 +104,14 @@ pub fn create_member(disk: Arc<MemoryDisk>, invites: &Invites) -> DeviceNode {
     node
 }
 
-pub fn create_link_node(ticket: &str) -> tangle_device::Result<LinkNode> {
-    LinkNode::new(START_TIME, ticket, &create_key(LINKED_DEVICE), [LINKED_DEVICE; 32])
+pub fn create_pairing_node(ticket: &str) -> tangle_device::Result<EnrollmentNode> {
+    EnrollmentNode::start_pairing(
+        START_TIME,
+        open_store(Arc::default()),
+        create_key(PAIRED_DEVICE),
+        ticket,
+        [PAIRED_DEVICE; 32],
+    )
 }
 
 fn start_recorder(
@@ -125,13 +131,13 @@ impl Session {
         let disks: [Arc<MemoryDisk>; 2] = Default::default();
         let (owner, invites) = create_owner(disks[0].clone());
         let member = create_member(disks[1].clone(), &invites);
-        let link_node = create_link_node(&invites.device_invite).unwrap();
+        let pairing_node = create_pairing_node(&invites.device_invite).unwrap();
         let relays: Vec<_> =
             (0..RELAY_COUNT).map(|seed| start_recorder(network, seed, create_key(seed), create_relay(seed))).collect();
         let devices = [
             start_recorder(network, OWNER, DeviceNode::derive_device_key(&[OWNER; 32]), owner),
             start_recorder(network, MEMBER, DeviceNode::derive_device_key(&[MEMBER; 32]), member),
-            start_recorder(network, LINKED_DEVICE, create_key(LINKED_DEVICE), link_node),
+            start_recorder(network, PAIRED_DEVICE, create_key(PAIRED_DEVICE), pairing_node),
         ];
         network.run_for(PHASE_DURATION);
         for (host, _) in &devices[..2] {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tangle_core::{NetworkTicket, PostId, decode_ticket, encode_posts, encode_ticket};
 use tangle_device::{Contact, DeviceNode, RecoveryPhrase};
 
-use crate::session::{MEMBER, SESSION, START_TIME, create_device, create_link_node, create_network_ticket};
+use crate::session::{MEMBER, SESSION, START_TIME, create_device, create_network_ticket, create_pairing_node};
 
 const PREFIXES: [&str; 5] = ["network", "contact", "invite", "link", "peer"];
 
@@ -65,7 +65,7 @@ pub fn check_text(input: &[u8]) -> bool {
         | check_round_trip::<PostId>(&text)
         | check_round_trip::<RecoveryPhrase>(&text)
         | text.parse::<Contact>().is_ok()
-        | create_link_node(&text).is_ok()
+        | create_pairing_node(&text).is_ok()
         | call_device("invite", &text, |device| device.start_join(START_TIME, &text).is_ok())
         | call_device("peer", &text, |device| device.start_sync(&text).is_ok())
 }

@@ -9,7 +9,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
 use crate::error::NetworkError;
-use crate::{DeviceNode, Error, LinkNode, Result};
+use crate::{DeviceNode, EnrollmentNode, Error, Result};
 
 /// A node whose observable state changes only when its change count does.
 pub(super) trait ObservableNode: Node + Send + 'static {
@@ -31,9 +31,9 @@ impl ObservableNode for DeviceNode {
     }
 }
 
-impl ObservableNode for LinkNode {
+impl ObservableNode for EnrollmentNode {
     fn get_change_count(&self) -> u64 {
-        self.get_result().is_some().into()
+        self.has_ended().into()
     }
 }
 

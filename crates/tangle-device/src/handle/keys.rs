@@ -24,10 +24,10 @@ impl Device {
         .await
     }
 
-    /// Returns the key that was linked with `ticket`, waiting up to `timeout` for it.
+    /// Returns the key that was paired with `ticket`, waiting up to `timeout` for it.
     pub async fn wait_until_linked(&self, ticket: &str, timeout: Duration) -> Result<Option<PublicKey>> {
         let ticket = ticket.to_owned();
-        let key = self.wait_until(timeout, move |node| node.get_linked_key(&ticket)).await?;
+        let key = self.wait_until(timeout, move |node| node.get_paired_key(&ticket)).await?;
         self.call_and_commit(move |_, _| Ok(key)).await
     }
 

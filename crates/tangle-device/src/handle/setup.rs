@@ -1,12 +1,10 @@
-//! Starting a device: by creating, linking or recovering an identity, or by opening its data directory.
+//! Starting a device: by creating an identity, pairing or recovering, or by opening its data directory.
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
-use tangle_core::{IdentityId, NetworkTicket, SecretKey, derive_identity_id};
+use tangle_core::{NetworkTicket, SecretKey};
 use tangle_net::{Transport, get_time};
-use tangle_store::{MemoryDisk, Store, StoreOptions};
 
 use super::directory::{
     bind_previous_port, bind_transport, finish_key_replacement, open_initialized_store, open_uninitialized_store,
@@ -15,10 +13,7 @@ use super::directory::{
 use super::driver::{Driver, run_blocking};
 use super::{Device, SharedState};
 use crate::error::{DiskError, log_failure};
-use crate::{DeviceNode, DeviceOptions, Error, LinkNode, NodeOptions, RecoveredLog, RecoveryPhrase, Result};
-
-/// How long a newly linked device fetches its history before it returns. The transfer continues afterwards.
-const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::{DeviceNode, DeviceOptions, EnrollmentNode, Error, RecoveryPhrase, RecoveryRequest, Result};
 
 impl Device {
     /// Creates an identity named `name`, its first device and its personal feed. Needs no connection.
@@ -54,30 +49,16 @@ impl Device {
     /// Becomes a device of the identity that issued `ticket` with [`Device::invite_device`], and fetches the person's
     /// feeds for a few seconds.
     pub async fn link(data_directory: &Path, ticket: &str, options: DeviceOptions) -> Result<Self> {
-        let (data_directory, ticket) = (data_directory.to_owned(), ticket.to_owned());
-        let directory = data_directory.clone();
-        let (store, secret_key, driver) = run_blocking(move || {
+        let (directory, ticket) = (data_directory.to_owned(), ticket.to_owned());
+        let start_pairing = move || {
             let store = open_uninitialized_store(&directory)?;
-            // An interrupted link may have used up the invite for the key that it left.
+            // An interrupted pairing may have used up the invite for the key that it left.
             let secret_key = read_key(&directory)?.unwrap_or_else(|| SecretKey::from_bytes(rand::random()));
-            let node = LinkNode::new(get_time(), &ticket, &secret_key, rand::random())?;
+            let node = EnrollmentNode::start_pairing(get_time(), store, secret_key.clone(), &ticket, rand::random())?;
             write_key(&directory, &secret_key)?;
-            let driver = Driver::start(bind_transport(&secret_key, &DeviceOptions::default())?.0, node, false)?;
-            Ok((store, secret_key, driver))
-        })
-        .await?;
-        let grant = driver.wait_for(|node| node.get_result().cloned().transpose()).await?;
-        let is_online = options.is_online;
-        let device = run_blocking(move || {
-            drop(driver);
-            let (transport, node_options) = bind_transport(&secret_key, &DeviceOptions { is_online: true, ..options })?;
-            let node = DeviceNode::create_linked(get_time(), store, secret_key, grant, node_options)?;
-            Self::start(&data_directory, transport, node, &options)
-        })
-        .await?;
-        device.wait_until(FIRST_SYNC_TIMEOUT, |node| Ok(node.is_first_sync_complete().then_some(()))).await?;
-        device.set_online(is_online).await?;
-        Ok(device)
+            Ok((node, secret_key))
+        };
+        Self::enroll(data_directory, options, start_pairing).await
     }
 
     /// Revokes every live key but `kept_keys` with the recovery key, and adds a key for this device. Then waits a
@@ -95,31 +76,52 @@ impl Device {
         kept_keys: &[String],
         options: DeviceOptions,
     ) -> Result<Self> {
-        let (data_directory, phrase, is_online) = (data_directory.to_owned(), phrase.clone(), options.is_online);
-        let directory = data_directory.clone();
-        let identity = derive_identity_id(&phrase.derive_recovery_key().public_key());
-        let (store, network) = run_blocking(move || open_store_to_recover(&directory, identity, network)).await?;
-        let log = fetch_identity_log(&phrase, network).await?;
-        let kept_keys = kept_keys.iter().map(|query| log.find_key(query)).collect::<Result<Vec<_>>>()?;
+        let directory = data_directory.to_owned();
+        let request =
+            RecoveryRequest { kept_keys: kept_keys.to_vec(), ..RecoveryRequest::new(phrase.clone(), network) };
+        let start_recovery = move || {
+            let (store, replaced_key) = match open_uninitialized_store(&directory) {
+                Err(Error::Disk(DiskError::AlreadyInitialized { .. })) => {
+                    open_initialized_store(&directory).map(|(store, key)| (store, Some(key)))?
+                }
+                result => (result?, None),
+            };
+            let (secret_key, request) =
+                (SecretKey::from_bytes(rand::random()), RecoveryRequest { replaced_key, ..request });
+            match EnrollmentNode::start_recovery(get_time(), store, secret_key.clone(), request, rand::random()) {
+                Ok(node) => start_key_replacement(&directory, &secret_key).map(|()| (node, secret_key)),
+                Err(Error::Disk(DiskError::AlreadyInitialized { .. })) => {
+                    Err(DiskError::AlreadyInitialized { directory: directory.display().to_string() }.into())
+                }
+                Err(error) => Err(error),
+            }
+        };
+        Self::enroll(data_directory, options, start_recovery).await
+    }
+
+    /// Runs the node of `create_node`, and then the device with the returned key until its first sync has ended.
+    async fn enroll(
+        data_directory: &Path,
+        options: DeviceOptions,
+        create_node: impl FnOnce() -> Result<(EnrollmentNode, SecretKey)> + Send + 'static,
+    ) -> Result<Self> {
+        let (driver, secret_key) = run_blocking(move || {
+            let (node, secret_key) = create_node()?;
+            let (transport, _) = bind_transport(node.get_connection_key(), &DeviceOptions::default())?;
+            Ok((Driver::start(transport, node, false)?, secret_key))
+        })
+        .await?;
+        let enrollment = driver.wait_for(|node| node.take_result().transpose()).await?;
+        let data_directory = data_directory.to_owned();
         let device = run_blocking(move || {
-            let secret_key = SecretKey::from_bytes(rand::random());
-            let (transport, node_options) = bind_transport(&secret_key, &DeviceOptions { is_online: true, ..options })?;
-            start_key_replacement(&data_directory, &secret_key)?;
-            let node =
-                DeviceNode::create_recovered(get_time(), store, secret_key, &phrase, log, &kept_keys, node_options)?;
+            drop(driver);
+            let (transport, node_options) = bind_transport(&secret_key, &options)?;
+            let node = enrollment.into_device(get_time(), node_options)?;
             finish_key_replacement(&data_directory, node.get_store())?;
             Self::start(&data_directory, transport, node, &options)
         })
         .await?;
-        device
-            .catch_up(|node| {
-                node.is_current()
-                    && !node.has_pending_notices()
-                    && !node.is_delivering_revocations()
-                    && node.get_unsaved_count() == 0
-            })
-            .await?;
-        device.set_online(is_online).await?;
+        device.0.driver.wait_for(|node| Ok(node.is_first_sync_complete().then_some(()))).await?;
         Ok(device)
     }
 
@@ -154,33 +156,4 @@ impl Device {
             driver: Driver::start(transport, node, options.shares_runtime)?,
         })))
     }
-}
-
-/// Returns an empty store, or that of a device of `identity` which needs a recovery, with the network to use.
-fn open_store_to_recover(
-    data_directory: &Path,
-    identity: IdentityId,
-    network: Option<NetworkTicket>,
-) -> Result<(Store, Option<NetworkTicket>)> {
-    let error = match open_uninitialized_store(data_directory) {
-        Err(error @ Error::Disk(DiskError::AlreadyInitialized { .. })) => error,
-        result => return Ok((result?, network)),
-    };
-    let (store, secret_key) = open_initialized_store(data_directory)?;
-    let node = DeviceNode::open(store, secret_key, NodeOptions { rng_seed: rand::random(), ..Default::default() })?;
-    if node.get_identity() != identity || !node.needs_recovery() {
-        return Err(error);
-    }
-    let network = network.or_else(|| node.get_status().network?.parse().ok());
-    node.close()?;
-    Ok((open_initialized_store(data_directory)?.0, network))
-}
-
-/// Connects with the recovery key, and returns the identity log once it is current.
-async fn fetch_identity_log(phrase: &RecoveryPhrase, network: Option<NetworkTicket>) -> Result<RecoveredLog> {
-    let (transport, options) = bind_transport(&phrase.derive_recovery_key(), &DeviceOptions::default())?;
-    let store = Store::open(Arc::new(MemoryDisk::new()), StoreOptions::for_device())?;
-    let driver =
-        Driver::start(transport, DeviceNode::start_recovery(get_time(), store, phrase, network, options)?, false)?;
-    driver.wait_for(|node| node.has_recovered_log().then(|| node.get_recovered_log()).transpose()).await
 }

@@ -14,6 +14,7 @@ mod commit;
 mod context;
 mod damage;
 mod dispatch;
+mod enrollment;
 mod feed_list;
 mod feed_names;
 mod gateway;
@@ -40,10 +41,11 @@ use tangle_store::{Source, Store};
 use tangle_sync::Time;
 
 pub(crate) use self::access::check_identity_count;
-pub use self::access::{AccessChange, AccessChangeId, AccessReport, AccessWarning, Membership, RecoveredLog, Subjects};
+pub use self::access::{AccessChange, AccessChangeId, AccessReport, AccessWarning, Membership, Subjects};
 pub use self::commit::ImportId;
 pub(crate) use self::context::Context;
-pub use self::invite::{LinkGrant, LinkNode, get_invite_network};
+pub use self::enrollment::{Enrollment, EnrollmentNode, RecoveryRequest};
+pub use self::invite::{PairingGrant, get_invite_network};
 pub use self::parked_read::ParkedRead;
 pub use self::peer::SyncId;
 
@@ -80,8 +82,7 @@ pub struct DeviceNode {
     rename: rename::Rename,
     gateway: gateway::Gateway,
     peers: peer::Peers,
-    /// The direct sync with the device that paired this one.
-    first_sync: Option<SyncId>,
+    first_sync: Option<enrollment::FirstSync>,
     invites: invite::Invites,
     pub(crate) view: crate::view::OutcomeCache,
 }

@@ -1,4 +1,4 @@
-//! Initializing a store by creating, linking or recovering an identity, and opening it.
+//! Initializing a store by creating an identity, pairing or recovering, and opening it.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use tangle_sync::Time;
 
 use super::publish::check_name;
 use super::values::Setting;
-use super::{Context, DeviceNode, IMPORT_SOURCE, LinkGrant, NodeOptions, apps, damage, gateway, invite, peer};
+use super::{Context, DeviceNode, IMPORT_SOURCE, NodeOptions, PairingGrant, apps, damage, gateway, invite, peer};
 use crate::error::DiskError;
 use crate::profile::ProfileRecord;
 use crate::{RecoveryPhrase, Result};
@@ -79,23 +79,17 @@ impl DeviceNode {
         RecoveryPhrase::from_seed(seed).derive_recovery_key()
     }
 
-    /// Initializes the empty `store` with the result of a [`LinkNode`](super::LinkNode) for `secret_key`.
-    pub fn create_linked(
+    /// Initializes the empty `store` with the `grant` of `secret_key`.
+    pub fn create_paired(
         now: Time,
         store: Store,
         secret_key: SecretKey,
-        grant: LinkGrant,
+        grant: PairingGrant,
         options: NodeOptions,
     ) -> Result<Self> {
         let mut node = Self::initialize(store, secret_key, grant.identity_posts, grant.network, grant.roster, options)?;
         node.commit_blocking(now)?;
-        node.first_sync = grant.peer_ticket.and_then(|ticket| node.start_sync(&ticket).ok());
         Ok(node)
-    }
-
-    /// Tells whether a newly paired device has fetched what it can: directly from the inviter, or else from the relays.
-    pub fn is_first_sync_complete(&self) -> bool {
-        self.first_sync.map_or(self.is_current() || !self.uses_relays(), |sync| self.peers.has_sync_ended(sync))
     }
 
     /// Returns the device key that `store` was last initialized for.
@@ -106,6 +100,13 @@ impl DeviceNode {
     /// Tells whether `store` belongs to a device, even if damage has taken its device record.
     pub fn is_initialized(store: &Store) -> bool {
         DEVICE.get(store).is_some() || damage::is_damaged_at_open(store) || !store.list_tangles().is_empty()
+    }
+
+    pub(super) fn check_uninitialized(store: &Store) -> Result<()> {
+        match Self::is_initialized(store) {
+            true => Err(DiskError::AlreadyInitialized { directory: STORE_NAME.into() }.into()),
+            false => Ok(()),
+        }
     }
 
     /// Opens a store that was initialized for `secret_key`.
@@ -168,9 +169,7 @@ impl DeviceNode {
         roster: Option<SignedRoster>,
         options: NodeOptions,
     ) -> Result<Self> {
-        if Self::is_initialized(&store) {
-            return Err(DiskError::AlreadyInitialized { directory: STORE_NAME.into() }.into());
-        }
+        Self::check_uninitialized(&store)?;
         Self::initialize_or_replace(store, secret_key, identity_posts, network, roster, options)
     }
 

@@ -1,24 +1,14 @@
 //! Pairing a new device, from the invite to its first sync.
 
-use std::time::Duration;
-
-use tangle_core::{KeyLevel, SecretKey};
-use tangle_device::{DeviceNode, LinkNode, Result};
+use tangle_core::KeyLevel;
+use tangle_device::Result;
 use tangle_virtual::{HostId, Stop};
 
 use crate::support::World;
 
 pub fn pair_device(world: &mut World, ticket: &str) -> Result<HostId> {
-    let (host, key) = (world.add_person_with(None).0, SecretKey::from_bytes(world.draw_seed()));
-    world.network.stop_node(host, Stop::Kill);
-    let node = LinkNode::new(world.network.get_time(host), ticket, &key, world.draw_seed())?;
-    world.network.start_node(host, key.public_key(), node);
-    world.network.run_for(Duration::from_secs(22));
-    let grant = world.network.get_node::<LinkNode>(host).get_result().cloned().unwrap()?;
-    world.network.stop_node(host, Stop::Kill);
-    Ok(world.add_device(key.clone(), |now, store, options| {
-        DeviceNode::create_linked(now, store, key, grant, options).unwrap()
-    }))
+    let host = world.add_host();
+    world.pair_host(host, ticket).map(|()| host)
 }
 
 #[test]

@@ -173,7 +173,7 @@ fn a_peer_that_lies_about_its_log_and_never_finishes_is_dropped_while_honest_pee
     let grant = world.call(phone, |node, now| node.provision_device(now, &key, KeyLevel::Standard)).unwrap();
     let ticket = world.get_status(phone).peer_ticket.unwrap();
     let mut node =
-        DeviceNode::create_linked(now, open_store(&Default::default()), key.clone(), grant, Default::default())
+        DeviceNode::create_paired(now, open_store(&Default::default()), key.clone(), grant, Default::default())
             .unwrap();
     let id = node.start_sync(&ticket).unwrap();
     world.sync_directly(laptop, phone).unwrap();
@@ -259,7 +259,7 @@ fn a_sync_ends_although_every_round_repeats_a_post_of_a_withheld_feed() {
     let grant = world.call(phone, |node, now| node.provision_device(now, &key, KeyLevel::Standard)).unwrap();
     let [original, copy] = [grant.clone(), grant].map(|grant| {
         world.add_device(key.clone(), |now, store, options| {
-            DeviceNode::create_linked(now, store, key.clone(), grant, options).unwrap()
+            DeviceNode::create_paired(now, store, key.clone(), grant, options).unwrap()
         })
     });
     for host in [original, copy] {

@@ -9,7 +9,8 @@ use tangle_core::{
     KeyLevel, NetworkTicket, PostId, PublicKey, RelayInfo, Role, Roster, SecretKey, SignedRoster, TangleId,
 };
 use tangle_device::{
-    AccessChange, AccessReport, DeviceNode, NodeOptions, PublishRequest, RecoveryPhrase, Result, Status, SyncReport,
+    AccessChange, AccessReport, DeviceNode, EnrollmentNode, NodeOptions, PublishRequest, RecoveryPhrase,
+    RecoveryRequest, Result, Status, SyncReport,
 };
 use tangle_relay::{RelayNode, RelayOptions};
 use tangle_store::{MemoryDisk, Store, StoreOptions};
@@ -92,17 +93,28 @@ impl World {
         std::array::from_fn(|index| if index == 0 { low_byte ^ high_byte } else { low_byte })
     }
 
+    /// Adds a host with a new key and an empty disk, and starts no node.
+    pub fn add_host(&mut self) -> HostId {
+        let key = SecretKey::from_bytes(self.draw_seed());
+        self.add_host_with_key(key)
+    }
+
+    fn add_host_with_key(&mut self, key: SecretKey) -> HostId {
+        let host = self.network.add_host(&get_address(HostId(self.relays.len() + self.devices.len())));
+        self.devices.insert(host, (key, Arc::new(MemoryDisk::new())));
+        host
+    }
+
     /// Starts the node that `create` returns on a new host.
     pub fn add_device(
         &mut self,
         key: SecretKey,
         create: impl FnOnce(Time, Store, NodeOptions) -> DeviceNode,
     ) -> HostId {
-        let host = self.network.add_host(&get_address(HostId(self.relays.len() + self.devices.len())));
-        let disk = Arc::new(MemoryDisk::new());
+        let host = self.add_host_with_key(key.clone());
+        let disk = self.devices[&host].1.clone();
         let node = create(self.network.get_time(host), open_store(&disk), self.create_options(host, true));
         self.network.start_node(host, key.public_key(), node);
-        self.devices.insert(host, (key, disk));
         host
     }
 
@@ -132,7 +144,7 @@ impl World {
         let key = SecretKey::from_bytes(self.draw_seed());
         let grant = self.call(inviter, |node, now| node.provision_device(now, &key, level)).unwrap();
         self.add_device(key.clone(), |now, store, options| {
-            DeviceNode::create_linked(now, store, key, grant, options).unwrap()
+            DeviceNode::create_paired(now, store, key, grant, options).unwrap()
         })
     }
 
@@ -210,15 +222,38 @@ impl World {
         network: Option<NetworkTicket>,
         kept_keys: &[PublicKey],
     ) -> HostId {
-        let fetcher = self.add_device(phrase.derive_recovery_key(), |now, store, options| {
-            DeviceNode::start_recovery(now, store, phrase, network, options).unwrap()
-        });
-        self.wait_until(fetcher, |node| node.has_recovered_log());
-        let (log, key) = (self.get_node(fetcher).get_recovered_log().unwrap(), SecretKey::from_bytes(self.draw_seed()));
-        self.network.stop_node(fetcher, Stop::Kill);
-        self.add_device(key.clone(), |now, store, options| {
-            DeviceNode::create_recovered(now, store, key, phrase, log, kept_keys, options).unwrap()
+        let kept_keys = kept_keys.iter().map(PublicKey::to_string).collect();
+        let request = RecoveryRequest { kept_keys, ..RecoveryRequest::new(phrase.clone(), network) };
+        let host = self.add_host();
+        self.enroll_device(host, |now, store, key, seed| {
+            EnrollmentNode::start_recovery(now, store, key, request, seed)
         })
+        .unwrap();
+        host
+    }
+
+    /// Pairs the empty `host` with the device invite `ticket`.
+    pub fn pair_host(&mut self, host: HostId, ticket: &str) -> Result<()> {
+        self.enroll_device(host, |now, store, key, seed| EnrollmentNode::start_pairing(now, store, key, ticket, seed))
+    }
+
+    /// Runs the node that `start` returns on `host` to its end, and starts the new device.
+    pub fn enroll_device(
+        &mut self,
+        host: HostId,
+        start: impl FnOnce(Time, Store, SecretKey, [u8; 32]) -> Result<EnrollmentNode>,
+    ) -> Result<()> {
+        let (key, disk) = self.devices[&host].clone();
+        let node = start(self.network.get_time(host), open_store(&disk), key.clone(), self.draw_seed())?;
+        self.network.start_node(host, node.get_connection_key().public_key(), node);
+        while !self.network.get_node::<EnrollmentNode>(host).has_ended() {
+            self.network.run_step(Duration::MAX);
+        }
+        let enrollment = self.network.get_node::<EnrollmentNode>(host).take_result().unwrap();
+        self.network.stop_node(host, Stop::Kill);
+        let node = enrollment?.into_device(self.network.get_time(host), self.create_options(host, true))?;
+        self.network.start_node(host, key.public_key(), node);
+        Ok(())
     }
 
     pub fn publish(&mut self, host: HostId, feed: TangleId, post_count: usize) -> Result<Vec<PostId>> {

@@ -114,7 +114,6 @@ impl DeviceNode {
     }
 
     pub(in crate::node) fn advance_access_changes(&mut self, now: Time) {
-        self.access.recovery.expire_fetch(&mut self.context, now);
         for (id, operation) in std::mem::take(&mut self.access.changes.operations) {
             if let Some(result) = self.advance_operation(now, id, operation) {
                 let results = &mut self.access.changes.results;

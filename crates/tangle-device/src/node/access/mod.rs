@@ -7,7 +7,6 @@ mod keys;
 mod members;
 mod notices;
 mod recovery;
-mod recovery_setup;
 mod reviews;
 mod types;
 
@@ -20,7 +19,6 @@ use tangle_sync::Time;
 
 pub(super) use self::members::check_grantable;
 pub(crate) use self::members::check_identity_count;
-pub use self::recovery_setup::RecoveredLog;
 pub use self::types::*;
 use super::feed_list::FeedList;
 use super::{Context, DeviceNode};
@@ -57,15 +55,10 @@ impl Access {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        [
-            self.changes.get_next_timeout(),
-            self.notices.get_next_timeout(),
-            self.deliveries.get_next_timeout(),
-            self.recovery.fetch_deadline,
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        [self.changes.get_next_timeout(), self.notices.get_next_timeout(), self.deliveries.get_next_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn list_warnings(&self, context: &Context, feed_list: &FeedList) -> Vec<AccessWarning> {
@@ -158,7 +151,7 @@ impl DeviceNode {
         keys::list_keys(&self.context)
     }
 
-    /// Lists the keys that [`create_recovered`](Self::create_recovered) revoked, if it created this node.
+    /// Lists the keys that a recovery revoked, if it created this node.
     pub fn list_keys_revoked_by_recovery(&self) -> Vec<KeyInfo> {
         self.list_keys().into_iter().filter(|info| self.access.recovery.revoked_keys.contains(&info.key)).collect()
     }

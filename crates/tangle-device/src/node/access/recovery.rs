@@ -5,18 +5,15 @@
 //! incomplete until the phrase is used again.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use tangle_core::{KeyInfo, KeyLevel, PublicKey, SecretKey};
+use tangle_core::{KeyLevel, PublicKey, SecretKey};
 use tangle_store::Store;
 use tangle_sync::Time;
 
 use super::keys::sign_key_revocations;
 use crate::Result;
-use crate::error::AccessError;
-use crate::limits::SETUP_TIMEOUT;
+use crate::node::Context;
 use crate::node::values::Setting;
-use crate::node::{Context, take_due_timer};
 
 /// The keys to keep, until the identity log has been current once.
 const KEPT_KEYS: Setting<Option<Vec<PublicKey>>> = Setting::new("deferred-recovery/1");
@@ -28,8 +25,6 @@ pub(in crate::node) struct Recovery {
     has_missed_manage_key: bool,
     /// The keys that the recovery key revoked in this run.
     pub revoked_keys: BTreeSet<PublicKey>,
-    /// On the node that fetches the identity log, until its timeout.
-    pub(super) fetch_deadline: Option<Duration>,
 }
 
 impl Recovery {
@@ -38,18 +33,11 @@ impl Recovery {
             deferred_kept_keys: KEPT_KEYS.get(store).flatten(),
             has_missed_manage_key: HAS_MISSED_MANAGE_KEY.get(store).unwrap_or(false),
             revoked_keys: BTreeSet::new(),
-            fetch_deadline: None,
         }
     }
 
     pub fn is_incomplete(&self) -> bool {
         self.deferred_kept_keys.is_some() || self.has_missed_manage_key
-    }
-
-    pub fn expire_fetch(&mut self, context: &mut Context, now: Time) {
-        if take_due_timer(&mut self.fetch_deadline, now) {
-            context.record_change();
-        }
     }
 
     /// Revokes every live key but `kept_keys`. `is_log_current` tells whether the identity log is that of its homes.
@@ -72,8 +60,6 @@ impl Recovery {
 
     /// Revokes the live keys, except the kept ones and those that a remaining key added after this device's.
     pub fn handle_identity_change(&mut self, context: &mut Context, now: Time) -> Result<()> {
-        // A thief may have made the log long, so the timeout starts again while posts arrive.
-        self.fetch_deadline = self.fetch_deadline.map(|_| now.monotonic + SETUP_TIMEOUT);
         let Some(kept_keys) = self.deferred_kept_keys.as_ref().filter(|_| context.identity.is_live_device()) else {
             return Ok(());
         };
@@ -122,16 +108,4 @@ impl Recovery {
         HAS_MISSED_MANAGE_KEY.put(context.get_store_mut(), &self.has_missed_manage_key);
         context.record_change();
     }
-}
-
-/// Fails if a recovery would end one of `kept_keys` after all. `keys` are those of the homes' identity log.
-pub(super) fn check_kept_keys(keys: &[KeyInfo], kept_keys: &[PublicKey]) -> Result<()> {
-    for &key in kept_keys {
-        let info = keys.iter().find(|info| info.key == key && info.revoked_by.is_none());
-        let info = info.ok_or(AccessError::KeptKeyNotLive { key })?;
-        if info.level == KeyLevel::App && !kept_keys.contains(&info.added_by) {
-            return Err(AccessError::KeptAppWithoutDevice { key, device: info.added_by }.into());
-        }
-    }
-    Ok(())
 }

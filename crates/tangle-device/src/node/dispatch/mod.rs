@@ -72,7 +72,7 @@ impl Node for DeviceNode {
             }
             self.propagate_changes(now);
             self.context.engine.flush(now, io);
-            if !self.handle_engine_events(now, io) {
+            if !self.handle_engine_events(now, io) && !self.advance_first_sync(now) {
                 break;
             }
         }
@@ -90,6 +90,7 @@ impl Node for DeviceNode {
             self.audit.get_next_timeout(),
             self.peers.get_next_timeout(),
             self.invites.get_next_timeout(),
+            self.first_sync.map(|first_sync| first_sync.deadline),
         ];
         timeouts.into_iter().flatten().min()
     }

@@ -78,7 +78,7 @@ mod tests {
         let (mut first, _) =
             DeviceNode::create(now, open_store(), [1; 32], "name", None, NodeOptions::default()).unwrap();
         let grant = first.provision_device(now, &key, KeyLevel::Standard).unwrap();
-        let mut linked = DeviceNode::create_linked(now, open_store(), key, grant, NodeOptions::default()).unwrap();
+        let mut linked = DeviceNode::create_paired(now, open_store(), key, grant, NodeOptions::default()).unwrap();
 
         linked.follow_feed(now, TangleId::from_bytes([3; 32])).unwrap();
         let list = first.get_feed_list_id().unwrap();

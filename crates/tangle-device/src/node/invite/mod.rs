@@ -3,7 +3,9 @@
 //! The invitee puts a request in the invite's mailbox at the relays, or sends it to a device directly. Whoever may
 //! answer signs the `add_key` or `grant` when it sees the request, so the two need not be online together.
 //!
-//! `pairing` answers device invites. Feed invites are posts of their feed: `ledger` reads them, `sharing` gives their
+//! `pairing` answers device invites, and `pairing_request` uses them.
+//!
+//! Feed invites are posts of their feed: `ledger` reads them, `sharing` gives their
 //! keys to the admins, `answer` and `batch` handle requests, and `join` makes them.
 
 mod answer;
@@ -11,13 +13,13 @@ mod batch;
 mod body;
 mod join;
 mod ledger;
-mod link;
 mod lookups;
 mod mailbox;
 mod message;
 mod migration;
 mod operations;
 mod pairing;
+mod pairing_request;
 mod policy;
 mod record;
 mod sharing;
@@ -35,12 +37,13 @@ use tangle_sync::{Io, MailboxId, Time};
 use self::answer::Answerer;
 use self::join::Joins;
 use self::ledger::Ledger;
-pub use self::link::{LinkGrant, LinkNode};
 use self::lookups::Lookups;
 use self::mailbox::Mailboxes;
 pub(super) use self::mailbox::Route;
 use self::message::Answer;
 use self::pairing::DeviceInvites;
+pub use self::pairing_request::PairingGrant;
+pub(super) use self::pairing_request::PairingRequest;
 use self::record::InviteRecord;
 use self::sharing::KeySharing;
 pub use self::ticket::get_invite_network;

@@ -10,7 +10,7 @@ use tangle_sync::{MailboxId, Time};
 
 use super::message::PairingMessage;
 use super::ticket::DeviceTicket;
-use super::{Connectivity, LinkGrant, Route};
+use super::{Connectivity, PairingGrant, Route};
 use crate::contact::encode_excerpt;
 use crate::limits::DEVICE_INVITE_LIFETIME;
 use crate::node::publish::check_name;
@@ -181,19 +181,19 @@ impl DeviceNode {
     }
 
     /// Returns the key that has used this device's invite `ticket`, if any.
-    pub fn get_linked_key(&self, ticket: &str) -> Result<Option<PublicKey>> {
+    pub fn get_paired_key(&self, ticket: &str) -> Result<Option<PublicKey>> {
         let mailbox = DeviceTicket::decode(ticket)?.rendezvous.get_request_mailbox();
         Ok(self.invites.device_invites.invites.get(&mailbox).ok_or(InviteError::UnknownDeviceInvite)?.paired_key)
     }
 
     /// Adds a device key that the caller holds, without an invite. Returns the argument of
-    /// [`create_linked`](Self::create_linked) for the new device.
-    pub fn provision_device(&mut self, now: Time, secret_key: &SecretKey, level: KeyLevel) -> Result<LinkGrant> {
+    /// [`create_paired`](Self::create_paired) for the new device.
+    pub fn provision_device(&mut self, now: Time, secret_key: &SecretKey, level: KeyLevel) -> Result<PairingGrant> {
         let consent = sign_consent(secret_key, &self.context.identity.id, &self.context.key, level, &[]);
         let kind = Kind::AddKey { key: secret_key.public_key(), level, scope: Vec::new(), consent };
         self.context.post_to_identity_log(now, kind, ProfileRecord::with_name(None).encode())?;
         self.propagate_changes(now);
-        Ok(LinkGrant {
+        Ok(PairingGrant {
             identity_posts: self.context.identity.log.list_identity_posts(&self.context.identity.id),
             network: self.gateway.network.clone(),
             roster: self.gateway.roster.clone(),

@@ -2,6 +2,9 @@
 
 use tangle_device::InviteState;
 
+use tangle_core::SecretKey;
+use tangle_device::DeviceNode;
+
 use super::*;
 
 #[test]
@@ -161,7 +164,7 @@ fn an_issuer_that_is_restored_from_before_its_invite_answers_it() {
     world.set_online(phone, false);
     let start_laptop = |world: &mut World| {
         let host = world.add_device(key.clone(), |now, store, options| {
-            DeviceNode::create_linked(now, store, key.clone(), grant.clone(), options).unwrap()
+            DeviceNode::create_paired(now, store, key.clone(), grant.clone(), options).unwrap()
         });
         world.network.run_for(TIMEOUT);
         host

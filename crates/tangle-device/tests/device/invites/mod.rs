@@ -8,8 +8,8 @@ mod migration;
 
 use std::time::Duration;
 
-use tangle_core::{KeyLevel, Role, SecretKey, TangleId};
-use tangle_device::{DeviceNode, InviteOptions, JoinRefusal, JoinState, LinkNode, Result};
+use tangle_core::{KeyLevel, Role, TangleId};
+use tangle_device::{InviteOptions, JoinRefusal, JoinState, Result};
 use tangle_virtual::{HostId, Stop};
 
 use crate::support::{TIMEOUT, World};
@@ -67,17 +67,11 @@ fn add_synced_device(world: &mut World, inviter: HostId) -> HostId {
 fn pair_device(world: &mut World, inviter: HostId, clock_offset_ms: i64) -> HostId {
     let ticket =
         world.call(inviter, |node, now| node.invite_device(now, KeyLevel::Standard, Vec::new(), None)).unwrap();
-    let ((host, _), key) = (world.add_person_with(None), SecretKey::from_bytes(world.draw_seed()));
-    world.network.stop_node(host, Stop::PowerLoss);
+    let host = world.add_host();
     world.network.set_clock_offset(host, clock_offset_ms);
-    let node = LinkNode::new(world.network.get_time(host), &ticket, &key, [1; 32]).unwrap();
-    world.network.start_node(host, key.public_key(), node);
-    world.network.run_for(TIMEOUT);
-    let grant = world.network.get_node::<LinkNode>(host).get_result().unwrap().clone().unwrap();
-    world.network.stop_node(host, Stop::PowerLoss);
-    world.add_device(key.clone(), |now, store, options| {
-        DeviceNode::create_linked(now, store, key, grant, options).unwrap()
-    })
+    world.pair_host(host, &ticket).unwrap();
+    world.network.set_clock_offset(host, 0);
+    host
 }
 
 fn remove_member(world: &mut World, admin: HostId, feed: TangleId, member: HostId) {

@@ -8,8 +8,8 @@ use rand::distr::Alphanumeric;
 use rand::seq::IndexedRandom;
 use tangle_core::{KeyLevel, PostId, Role, SecretKey, TangleId, VerifiedPost};
 use tangle_device::body::Body;
-use tangle_device::{Contact, DeviceNode, PublishRequest};
-use tangle_store::MemoryDisk;
+use tangle_device::{Contact, DeviceNode, EnrollmentNode, PublishRequest, RecoveryRequest};
+use tangle_store::Store;
 use tangle_sync::{Event, Node, Time};
 use tangle_virtual::{HostId, Stop};
 
@@ -19,18 +19,19 @@ use super::world::{Person, World};
 pub const INITIAL_NAME: &str = "name";
 const MAX_DEVICE_COUNT: usize = 6;
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(3);
+const ENROLLMENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// An operation with its relative frequency.
 pub type Weighted = (u32, fn(&mut World) -> Result<()>);
 
-const ACTIONS: [Weighted; 15] = [
+const ACTIONS: [Weighted; 16] = [
     (40, World::publish_posts),
     (6, World::grant_role),
     (2, World::invite_member),
     (4, World::revoke_member),
     (3, World::revoke_device),
-    (3, World::link_device),
+    (1, World::link_device),
+    (2, World::pair_device),
     (1, World::recover_device),
     (1, World::create_feed),
     (2, World::follow_feed),
@@ -264,39 +265,58 @@ impl World {
         self.record_action("link_device", host, (key.public_key(), level));
         let (now, options, store) =
             (self.network.get_time(host), self.draw_node_options(host), self.machines[host.0].open_store()?);
-        let node = DeviceNode::create_linked(now, store, key.clone(), grant, options)?;
+        let node = DeviceNode::create_paired(now, store, key.clone(), grant, options)?;
         self.people[person].keys.push(key.clone());
         self.start_device(host, key, node)
+    }
+
+    fn pair_device(&mut self) -> Result<()> {
+        let Some(inviter) = self.choose_host(Machine::is_awake_device) else { return Ok(()) };
+        let blank_host = self.machines[inviter.0].person.and_then(|person| self.find_blank_device(person));
+        let Some(host) = blank_host else { return Ok(()) };
+        let level = if self.rng.random() { KeyLevel::Manage } else { KeyLevel::Standard };
+        let invite = |node: &mut DeviceNode, now| node.invite_device(now, level, Vec::new(), None);
+        let Some(ticket) = self.call_device("invite_device", inviter, invite) else { return Ok(()) };
+        let start = |now, store, key, seed| EnrollmentNode::start_pairing(now, store, key, &ticket, seed);
+        self.enroll_device("pair_device", host, ENROLLMENT_TIMEOUT, start).map(drop)
     }
 
     fn recover_device(&mut self) -> Result<()> {
         let person = self.rng.random_range(0..self.people.len());
         let Some(host) = self.find_blank_device(person) else { return Ok(()) };
-        self.recover_identity(host, person, RECOVERY_TIMEOUT).map(drop)
+        self.recover_identity(host, person, ENROLLMENT_TIMEOUT).map(drop)
     }
 
     /// Recovers an identity from its phrase, which revokes all of its other keys. Returns false on a timeout.
     pub fn recover_identity(&mut self, host: HostId, person: usize, timeout: Duration) -> Result<bool> {
-        let phrase = self.people[person].phrase.clone();
-        let (now, options, store) =
-            (self.network.get_time(host), self.draw_node_options(host), self.machines[host.0].open_store()?);
-        let node = DeviceNode::start_recovery(now, store, &phrase, Some(self.ticket.clone()), options)?;
-        self.network.start_node(host, node.get_key(), node);
+        let request = RecoveryRequest::new(self.people[person].phrase.clone(), Some(self.ticket.clone()));
+        self.enroll_device("recover_device", host, timeout, |now, store, key, seed| {
+            EnrollmentNode::start_recovery(now, store, key, request, seed)
+        })
+    }
+
+    /// Runs the node that `start` returns on the blank `host`, and starts its device. Returns false if it fails, or if
+    /// the user gives up after `timeout`.
+    fn enroll_device(
+        &mut self,
+        name: &'static str,
+        host: HostId,
+        timeout: Duration,
+        start: impl FnOnce(Time, Store, SecretKey, [u8; 32]) -> tangle_device::Result<EnrollmentNode>,
+    ) -> Result<bool> {
+        let (key, store) = (SecretKey::generate(&mut self.rng), self.machines[host.0].open_store()?);
+        let node = start(self.network.get_time(host), store, key.clone(), self.rng.random())?;
+        self.network.start_node(host, node.get_connection_key().public_key(), node);
         let deadline = self.network.get_elapsed() + timeout;
-        while !self.network.get_node::<DeviceNode>(host).is_current() && self.network.get_elapsed() < deadline {
+        while !self.network.get_node::<EnrollmentNode>(host).has_ended() && self.network.get_elapsed() < deadline {
             self.run_for(Duration::from_millis(50))?;
         }
-        let node = self.network.get_node::<DeviceNode>(host);
-        let log = node.get_recovered_log().ok().filter(|_| node.is_current());
+        let result = self.network.get_node::<EnrollmentNode>(host).take_result();
         self.stop_machine(host, Stop::Kill);
-        self.replace_disk(host, MemoryDisk::new());
-        let Some(log) = log else { return Ok(false) };
-
-        let key = SecretKey::generate(&mut self.rng);
-        self.record_action("recover_device", host, key.public_key());
-        let (now, options, store) =
-            (self.network.get_time(host), self.draw_node_options(host), self.machines[host.0].open_store()?);
-        let node = DeviceNode::create_recovered(now, store, key.clone(), &phrase, log, &[], options)?;
+        let Some(Ok(enrollment)) = result else { return Ok(false) };
+        self.record_action(name, host, key.public_key());
+        let node = enrollment.into_device(self.network.get_time(host), self.draw_node_options(host))?;
+        let person = self.machines[host.0].person.expect("the host is a device");
         self.people[person].keys.push(key.clone());
         self.start_device(host, key, node).map(|()| true)
     }

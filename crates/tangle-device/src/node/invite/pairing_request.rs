@@ -23,16 +23,16 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a new device gets from the device that adds its key.
 #[derive(Clone, Debug)]
-pub struct LinkGrant {
+pub struct PairingGrant {
     pub(in crate::node) identity_posts: Vec<VerifiedPost>,
     pub(in crate::node) network: Option<NetworkTicket>,
     pub(in crate::node) roster: Option<SignedRoster>,
     /// The inviting device's ticket, if it can be reached directly.
-    pub peer_ticket: Option<String>,
+    pub(in crate::node) peer_ticket: Option<String>,
 }
 
 /// Presents a device invite to the inviter, directly and through a relay at once, until it has an answer.
-pub struct LinkNode {
+pub(in crate::node) struct PairingRequest {
     ticket: DeviceTicket,
     key: PublicKey,
     request: Bytes,
@@ -44,10 +44,10 @@ pub struct LinkNode {
     retry_time: Option<Duration>,
     /// Checked at each retry.
     deadline: Duration,
-    result: Option<Result<LinkGrant>>,
+    result: Option<Result<PairingGrant>>,
 }
 
-impl LinkNode {
+impl PairingRequest {
     /// The driver must authenticate the node's connections with `secret_key`, the new device's key.
     pub fn new(now: Time, ticket: &str, secret_key: &SecretKey, rng_seed: [u8; 32]) -> Result<Self> {
         let ticket = DeviceTicket::decode(ticket)?;
@@ -73,7 +73,7 @@ impl LinkNode {
     }
 
     /// Returns the inviter's answer once it has arrived, or an error after 20 s.
-    pub fn get_result(&self) -> Option<&Result<LinkGrant>> {
+    pub fn get_result(&self) -> Option<&Result<PairingGrant>> {
         self.result.as_ref()
     }
 
@@ -99,7 +99,7 @@ impl LinkNode {
         }
     }
 
-    fn read_reply(&self, message: &[u8]) -> Option<Result<LinkGrant>> {
+    fn read_reply(&self, message: &[u8]) -> Option<Result<PairingGrant>> {
         match self.ticket.rendezvous.open_message(message)? {
             PairingMessage::Refused { key, reason } if key == self.key => {
                 Some(Err(PeerError::PairingRefused { detail: reason }.into()))
@@ -113,7 +113,7 @@ impl LinkNode {
                     KeyProof::from_posts(&posts, &key).filter(|proof| proof.identity() == self.ticket.identity)?;
                 let network = self.ticket.rendezvous.network.clone();
                 Some(match proof.authenticate(Some(&log)) {
-                    Ok(_) => Ok(LinkGrant {
+                    Ok(_) => Ok(PairingGrant {
                         identity_posts,
                         network,
                         roster,
@@ -127,7 +127,7 @@ impl LinkNode {
     }
 }
 
-impl Node for LinkNode {
+impl Node for PairingRequest {
     fn handle_event(&mut self, now: Time, event: Event, io: &mut dyn Io) {
         match event {
             Event::Connected { connection, .. } => {
