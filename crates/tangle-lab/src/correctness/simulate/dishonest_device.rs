@@ -42,9 +42,9 @@ impl ExpectedVerdict {
 impl World {
     pub fn sign_dishonest_post(&mut self) -> Result<()> {
         let Some(&(feed, _)) = self.feeds.choose(&mut self.rng) else { return Ok(()) };
-        let holders = self.list_hosts(Machine::is_awake).into_iter();
-        let holders = holders.filter(|host| !self.ledger.get_ids(*host, &feed).is_empty());
-        let Some(host) = holders.choose(&mut self.rng) else { return Ok(()) };
+        let mut holders = self.list_hosts(Machine::is_awake);
+        holders.retain(|host| self.has_feed(*host, &feed));
+        let Some(&host) = holders.choose(&mut self.rng) else { return Ok(()) };
         let Some(post) = self.sign_arbitrary_post(host, feed, None)? else { return Ok(()) };
         match self.rng.random_range(0..6) {
             0 => {
@@ -68,13 +68,19 @@ impl World {
         Ok(())
     }
 
+    /// The ledger alone does not tell, because it learns of a feed's deletion only with the next commit.
+    fn has_feed(&mut self, host: HostId, feed: &TangleId) -> bool {
+        !self.ledger.get_ids(host, feed).is_empty()
+            && self.machines[host.0].get_store(&mut self.network).contains_tangle(feed)
+    }
+
     pub fn release_withheld_post(&mut self) -> Result<()> {
-        let is_deliverable = |withheld: &mut WithheldPost| {
-            self.machines[withheld.host.0].is_awake(&self.network)
-                && !self.ledger.get_ids(withheld.host, &withheld.post.tangle()).is_empty()
-        };
-        let withheld = self.withheld_posts.extract_if(.., is_deliverable).next();
-        if let Some(WithheldPost { host, post }) = withheld {
+        let targets =
+            Vec::from_iter(self.withheld_posts.iter().map(|withheld| (withheld.host, withheld.post.tangle())));
+        let is_deliverable =
+            |(host, feed): (HostId, _)| self.machines[host.0].is_awake(&self.network) && self.has_feed(host, &feed);
+        if let Some(index) = targets.into_iter().position(is_deliverable) {
+            let WithheldPost { host, post } = self.withheld_posts.remove(index);
             self.record_action("released_parent", host, post.id());
             self.deliver_post(host, post, None);
         }
@@ -91,7 +97,7 @@ impl World {
                 expected_verdicts.extract_if(.., |expected| expected.needs_resubmission(store)).collect();
             machine.expected_verdicts = expected_verdicts;
             for ExpectedVerdict { post, withheld_parent, .. } in refused {
-                if !self.ledger.get_ids(host, &post.tangle()).is_empty() {
+                if self.has_feed(host, &post.tangle()) {
                     *self.outcome.counts.entry("resubmitted_posts").or_default() += 1;
                     self.deliver_post(host, post, withheld_parent);
                 }
