@@ -69,6 +69,16 @@ impl Change {
             && !(self.is_legacy && graph.is_voided_by_legacy_revocation(self.index, self.kind != ChangeKind::Delete))
     }
 
+    /// Returns whether `self` makes `earlier` irrelevant to every outcome. Under the same proofs it has the same right,
+    /// is overridden and labelled whenever `earlier` is, and overrides all that `earlier` does.
+    pub fn supersedes(&self, graph: &Graph, earlier: &Self) -> bool {
+        !self.is_legacy
+            && !earlier.is_legacy
+            && self.kind.get_value() == earlier.kind.get_value()
+            && graph.get_proof_indexes(self.index) == graph.get_proof_indexes(earlier.index)
+            && graph.is_in_past(earlier.index, self.index)
+    }
+
     pub fn is_labelled(&self, graph: &Graph) -> bool {
         graph.is_concurrent_with_loss_of_role(self.index, self.kind.get_value().get_required_role())
     }

@@ -4,8 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tangle_core::{IdentityId, Kind, PostId, TangleId};
 use tangle_store::{RowKey, StoreError};
 
@@ -20,7 +20,7 @@ use crate::profile::get_display_name;
 pub(super) enum Table {
     /// The length of the log prefix that the other tables cover.
     ScannedCount = 0x80,
-    /// By the ID of a message with changes. It spares all others a scan of `Changes`.
+    /// A [`ChangedMessage`] by its ID.
     ChangedMessages,
     /// By the target's ID and the change's log index.
     Changes,
@@ -36,7 +36,14 @@ impl Table {
     }
 }
 
-/// The outcomes in one state of one feed, so that replaying a message's many edits compares them once.
+#[derive(Serialize, Deserialize)]
+struct ChangedMessage {
+    id: PostId,
+    /// The changes that no other supersedes, in log order.
+    relevant_changes: Vec<Change>,
+}
+
+/// The outcomes in one state of one feed, so that replaying many concurrent edits of a message compares them once.
 #[derive(Default)]
 pub(crate) struct OutcomeCache {
     /// The feed, the length of its log and its last entry.
@@ -72,20 +79,30 @@ impl FeedReader<'_> {
     /// Returns the changes that count for the message at `target_index`, in log order.
     pub fn list_changes(&mut self, target_index: u32) -> Result<Vec<Change>> {
         let target = self.read_graph(|graph| graph.get_id(target_index))?;
-        if self.get_row::<PostId>(Table::ChangedMessages, &target.0)?.is_none() {
-            return Ok(Vec::new());
+        let changes = self.scan_rows(Table::Changes, &target.0)?;
+        self.filter_permitted_changes(changes, target_index)
+    }
+
+    /// Like [`list_changes`](Self::list_changes), without the superseded ones.
+    pub fn list_relevant_changes(&mut self, target_index: u32) -> Result<Vec<Change>> {
+        let target = self.read_graph(|graph| graph.get_id(target_index))?;
+        match self.get_row::<ChangedMessage>(Table::ChangedMessages, &target.0)? {
+            Some(message) => self.filter_permitted_changes(message.relevant_changes, target_index),
+            None => Ok(Vec::new()),
         }
-        let changes = self.scan_rows::<Change>(Table::Changes, &target.0)?;
+    }
+
+    fn filter_permitted_changes(&mut self, changes: Vec<Change>, target_index: u32) -> Result<Vec<Change>> {
         self.read_graph(|graph| changes.into_iter().filter(|change| change.has_right(graph, target_index)).collect())
     }
 
     /// Returns the log indexes of the messages that may have changes.
     pub fn list_changed_messages(&mut self) -> Result<BTreeSet<u32>> {
-        let targets = self.scan_rows::<PostId>(Table::ChangedMessages, &[])?;
+        let targets = self.scan_rows::<ChangedMessage>(Table::ChangedMessages, &[])?;
         self.read_graph(|graph| {
             targets
                 .iter()
-                .filter_map(|target| graph.get_index(target))
+                .filter_map(|target| graph.get_index(&target.id))
                 .filter(|&index| graph.is_content(index))
                 .collect()
         })
@@ -95,7 +112,7 @@ impl FeedReader<'_> {
         if let Some(outcome) = self.node.view.outcomes.get(&target_index) {
             return Ok(*outcome);
         }
-        let changes = self.list_changes(target_index)?;
+        let changes = self.list_relevant_changes(target_index)?;
         if changes.is_empty() {
             return Ok(Outcome::default());
         }
@@ -155,8 +172,19 @@ impl FeedReader<'_> {
                 && self.read_graph(|graph| change.has_target_in_past(graph, &target))?
             {
                 self.put_row(Table::Changes, &[&target.0[..], &index.to_be_bytes()].concat(), Some(&change));
-                self.put_row(Table::ChangedMessages, &target.0, Some(&target));
+                self.add_relevant_change(target, change)?;
             }
+        }
+        Ok(())
+    }
+
+    fn add_relevant_change(&mut self, id: PostId, change: Change) -> Result<()> {
+        let message = self.get_row::<ChangedMessage>(Table::ChangedMessages, &id.0)?;
+        let mut relevant_changes = message.map(|message| message.relevant_changes).unwrap_or_default();
+        if relevant_changes.last().is_none_or(|last| last.index < change.index) {
+            self.read_graph(|graph| relevant_changes.retain(|earlier| !change.supersedes(graph, earlier)))?;
+            relevant_changes.push(change);
+            self.put_row(Table::ChangedMessages, &id.0, Some(&ChangedMessage { id, relevant_changes }));
         }
         Ok(())
     }

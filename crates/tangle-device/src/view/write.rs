@@ -43,7 +43,7 @@ impl FeedReader<'_> {
     }
 
     pub fn draft_change(&mut self, target_index: u32, kind: ChangeKind, text: String) -> Result<ChangeDraft> {
-        let changes = self.list_changes(target_index)?;
+        let changes = self.list_relevant_changes(target_index)?;
         let (target, parents) = self.read_graph(|graph| {
             // Direct parents, for each value, spare every peer a traversal when it compares the changes.
             let list_latest = |value| {
