@@ -85,20 +85,20 @@ pub async fn mark_read(caller: Caller, Path(feed): Path<String>) -> ApiResult<St
 }
 
 fn describe_feed(node: &mut DeviceNode, feed: TangleId) -> tangle_device::Result<Feed> {
-    let status = node.get_feed(feed)?;
+    let overview = node.get_overview(feed)?;
     Ok(Feed {
         id: feed.to_string(),
-        name: status.name.unwrap_or_default(),
-        role: status.role.map(Into::into),
-        is_removed: status.is_removed,
-        is_public: status.is_public.unwrap_or(false),
+        name: node.get_feed_name(feed)?.unwrap_or_default(),
+        role: overview.role.map(Into::into),
+        is_removed: overview.is_removed,
+        is_public: overview.is_public.unwrap_or(false),
         is_followed: node.is_feed_followed(&feed),
-        post_count: status.post_count,
-        unread_count: node.get_unread_count(feed)?,
-        held_count: status.held_count,
+        post_count: overview.post_count,
+        unread_count: overview.unread_count,
+        held_count: node.get_store_mut().get_held_count(&feed)? as u64,
         missing_count: node.count_missing_texts(feed)?,
-        head_count: status.head_count,
-        digest: status.digest,
-        is_current: status.is_current,
+        head_count: overview.head_count,
+        digest: overview.digest,
+        is_current: node.is_tangle_current(&feed),
     })
 }

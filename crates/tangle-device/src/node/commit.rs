@@ -8,7 +8,7 @@ use tangle_store::{BarrierId, IngestReport, Store, StoreEvent, SubmissionId};
 use tangle_sync::Time;
 
 use super::{Context, DeviceNode, IMPORT_SOURCE, take_due_timer};
-use crate::error::ArchiveError;
+use crate::error::{ArchiveError, log_failure};
 use crate::limits::WRITE_RETRY_INTERVAL;
 use crate::{ImportReport, Result};
 
@@ -117,6 +117,7 @@ impl DeviceNode {
             self.outbox.handle_append(&mut self.context, tangle, range);
         }
         self.outbox.close(&mut self.context);
+        log_failure("store the overviews", self.store_overviews());
         Ok(self.into_store().close()?)
     }
 }

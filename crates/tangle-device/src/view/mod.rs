@@ -10,6 +10,7 @@ mod index;
 pub mod limits;
 mod lookup;
 mod names;
+mod overview;
 mod page;
 mod reader;
 #[cfg(unix)]
@@ -21,6 +22,7 @@ mod undo;
 mod write;
 
 pub use lookup::{find_key, matches_prefix, select_unique_match};
+pub use overview::FeedOverview;
 #[cfg(unix)]
 pub use stream::PostStream;
 use tangle_core::{Graph, IdentityId, PostId, TangleId};
@@ -43,9 +45,7 @@ impl DeviceNode {
 
     /// Returns the number of other people's messages that arrived since [`DeviceNode::mark_read`].
     pub fn get_unread_count(&mut self, feed: TangleId) -> Result<u64> {
-        let marker = self.get_store().get_value(&build_marker_key(&feed));
-        let read_count = marker.and_then(|bytes| bytes.try_into().ok()).map_or(0, u32::from_le_bytes);
-        let identity = self.get_identity();
+        let (read_count, identity) = (self.get_read_marker(&feed), self.get_identity());
         let count_unread =
             |graph: &Graph| graph.count_content_by_others(&identity, read_count.min(graph.len())..graph.len());
         Ok(self.get_store_mut().read_graph(&feed, count_unread)?.into())
@@ -62,6 +62,13 @@ impl DeviceNode {
 
     pub(crate) fn delete_read_marker(&mut self, feed: &TangleId) {
         self.get_store_mut().delete_value(&build_marker_key(feed));
+        self.delete_overview(feed);
+    }
+
+    /// Returns the length of the log prefix that has been read.
+    fn get_read_marker(&self, feed: &TangleId) -> u32 {
+        let marker = self.get_store().get_value(&build_marker_key(feed));
+        marker.and_then(|bytes| bytes.try_into().ok()).map_or(0, u32::from_le_bytes)
     }
 
     fn read_feed<T>(&mut self, feed: TangleId, read: impl FnOnce(&mut FeedReader<'_>) -> Result<T>) -> Result<T> {

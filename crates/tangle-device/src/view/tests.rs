@@ -266,7 +266,7 @@ async fn a_read_returns_only_what_is_durable_and_misses_no_post_that_awaits_its_
 }
 
 #[tokio::test]
-async fn a_feed_name_opens_no_graph_and_the_status_follows_changes_after_a_restart() {
+async fn a_name_and_an_overview_open_no_unchanged_graph_and_follow_changes() {
     let owner = Peer::create("Wu Lin", None).await;
     owner.publish_body(Body::from_text("first")).await;
     let member = owner.add_member("Zhao Min", Role::Reader).await;
@@ -274,10 +274,11 @@ async fn a_feed_name_opens_no_graph_and_the_status_follows_changes_after_a_resta
     let get_overview = async |device: &Device| {
         let read_overview = move |node: &mut crate::DeviceNode, _| {
             let name = node.get_feed_name(feed)?.unwrap();
+            let overview = node.get_overview(feed)?;
+            assert_eq!((node.get_store_mut().get_held_count(&feed)?, node.count_missing_texts(feed)?), (0, 0));
             let is_open = node.get_store().is_graph_open(&feed);
-            let status = node.get_feed(feed)?;
-            assert_eq!(status.name, Some(name));
-            Ok((status.role, node.get_unread_count(feed)?, is_open))
+            assert_eq!((node.get_feed(feed)?.name, &node.compute_overview(feed)?), (Some(name), &overview));
+            Ok((overview.role, overview.unread_count, is_open))
         };
         device.call_and_commit(read_overview).await.unwrap()
     };

@@ -1,0 +1,70 @@
+//! A stored copy of each feed's figures, so that listing feeds opens no unchanged graph.
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{PostId, Role, TangleId};
+
+use crate::node::values::Table;
+use crate::{DeviceNode, Result};
+
+/// Each overview with the read marker that it was computed for. Its digest names the posts that it describes.
+const OVERVIEWS: Table<(u32, FeedOverview)> = Table::new("overview/2/");
+
+/// What a list of feeds shows of one feed's committed posts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedOverview {
+    /// `None` until the feed's root has arrived.
+    pub is_public: Option<bool>,
+    pub role: Option<Role>,
+    pub is_removed: bool,
+    pub post_count: u64,
+    pub unread_count: u64,
+    pub head_count: u64,
+    pub digest: String,
+}
+
+impl DeviceNode {
+    pub fn get_overview(&mut self, feed: TangleId) -> Result<FeedOverview> {
+        self.check_followed(&feed)?;
+        if self.get_store().is_graph_open(&feed) || !self.get_store().contains_tangle(&feed) {
+            return self.compute_overview(feed);
+        }
+        self.refresh_stored_overview(feed)
+    }
+
+    /// Stores the overviews of the open graphs, for the next start.
+    pub(crate) fn store_overviews(&mut self) -> Result<()> {
+        let mut feeds = self.list_followed_feeds();
+        feeds.retain(|feed| self.get_store().is_graph_open(feed));
+        feeds.into_iter().try_for_each(|feed| self.refresh_stored_overview(feed).map(drop))
+    }
+
+    pub(super) fn delete_overview(&mut self, feed: &TangleId) {
+        OVERVIEWS.delete(self.get_store_mut(), &feed.0);
+    }
+
+    fn refresh_stored_overview(&mut self, feed: TangleId) -> Result<FeedOverview> {
+        let digest = PostId::from_bytes(self.get_store_mut().get_durable_checkpoint(&feed)?.digest).to_string();
+        let read_count = self.get_read_marker(&feed);
+        match OVERVIEWS.get(self.get_store(), &feed.0) {
+            Some((count, overview)) if count == read_count && overview.digest == digest => Ok(overview),
+            _ => {
+                let record = (read_count, self.compute_overview(feed)?);
+                OVERVIEWS.put(self.get_store_mut(), &feed.0, &record);
+                Ok(record.1)
+            }
+        }
+    }
+
+    pub(super) fn compute_overview(&mut self, feed: TangleId) -> Result<FeedOverview> {
+        let status = self.get_feed(feed)?;
+        Ok(FeedOverview {
+            is_public: status.is_public,
+            role: status.role,
+            is_removed: status.is_removed,
+            post_count: status.post_count,
+            unread_count: self.get_unread_count(feed)?,
+            head_count: status.head_count,
+            digest: status.digest,
+        })
+    }
+}
