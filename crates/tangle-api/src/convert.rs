@@ -29,6 +29,7 @@ convert_enum!(Role => tangle_core::Role: Reader, Writer, Admin, Owner);
 convert_enum!(tangle_core::KeyLevel => KeyLevel: App, Standard, Manage, Recovery);
 convert_enum!(tangle_core::LapseCause => LapseCause: IssuerRevoked, RevokerRevoked, RemovedEarlier);
 convert_enum!(KeyLevel => tangle_core::KeyLevel: App, Standard, Manage, Recovery);
+convert_enum!(tangle_device::body::ChangeKind => ChangeKind: Edit, Restore, Delete, Show, Hide, Remove);
 convert_enum!(TextState => PostState: Original, Edited, Deleted, Hidden, Unsupported, Missing);
 
 impl From<tangle_core::PostId> for IdResponse {

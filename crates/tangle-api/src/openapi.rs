@@ -26,7 +26,7 @@ pub(crate) fn iterate_operations(item: &mut PathItem) -> impl Iterator<Item = (M
     methods.into_iter().zip(operations).filter_map(|(method, operation)| Some((method, operation.as_mut()?)))
 }
 
-pub(crate) fn create_document() -> utoipa::openapi::OpenApi {
+fn create_document() -> utoipa::openapi::OpenApi {
     let mut document = BaseDocument::openapi();
     for routes in [routes::create_public_routes(), routes::create_app_routes(), routes::create_device_routes()] {
         document.merge(routes.into_openapi());

@@ -1,18 +1,21 @@
 //! Refuses query parameters and bodies that a route does not document, so that no misspelled or misplaced option is ignored.
 
 use std::collections::HashMap;
-use std::sync::LazyLock;
+use std::sync::Arc;
 
-use axum::extract::{FromRequest, MatchedPath, Request};
+use axum::Router;
+use axum::extract::{FromRequest, MatchedPath, Request, State};
 use axum::http::Method;
-use axum::middleware::Next;
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use serde::Deserialize;
 use utoipa::openapi::path::ParameterIn;
+use utoipa_axum::router::OpenApiRouter;
 
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{JsonBody, Query};
-use crate::openapi::{create_document, iterate_operations};
+use crate::openapi::iterate_operations;
+use crate::server::ApiState;
 
 /// What one route takes, by the OpenAPI document.
 #[derive(Default)]
@@ -21,9 +24,12 @@ struct RouteInputs {
     has_body: bool,
 }
 
-static INPUTS_BY_PATH: LazyLock<HashMap<String, HashMap<Method, RouteInputs>>> = LazyLock::new(|| {
-    let mut inputs_by_path = HashMap::<_, HashMap<_, _>>::new();
-    for (path, mut item) in create_document().paths.paths {
+type InputsByPath = HashMap<String, HashMap<Method, RouteInputs>>;
+
+/// Returns the router of `routes`, which refuses the inputs that their documentation lacks.
+pub(crate) fn create_strict_router(routes: OpenApiRouter<ApiState>) -> Router<ApiState> {
+    let ((router, document), mut inputs_by_path) = (routes.split_for_parts(), InputsByPath::new());
+    for (path, mut item) in document.paths.paths {
         for (method, operation) in iterate_operations(&mut item) {
             let parameters = operation.parameters.take().into_iter().flatten();
             let query_parameters = parameters.filter(|parameter| parameter.parameter_in == ParameterIn::Query);
@@ -32,14 +38,15 @@ static INPUTS_BY_PATH: LazyLock<HashMap<String, HashMap<Method, RouteInputs>>> =
             inputs_by_path.entry(path.clone()).or_default().insert(method, inputs);
         }
     }
-    inputs_by_path
-});
+    router.route_layer(from_fn_with_state(Arc::new(inputs_by_path), refuse_unknown_parameters))
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct EmptyBody {}
 
-pub(crate) async fn refuse_unknown_parameters(
+async fn refuse_unknown_parameters(
+    State(inputs_by_path): State<Arc<InputsByPath>>,
     path: MatchedPath,
     Query(query): Query<Vec<(String, String)>>,
     mut request: Request,
@@ -48,7 +55,7 @@ pub(crate) async fn refuse_unknown_parameters(
     let method = if request.method() == Method::HEAD { &Method::GET } else { request.method() };
     let no_inputs = RouteInputs::default();
     let RouteInputs { query_names, has_body } =
-        INPUTS_BY_PATH.get(path.as_str()).and_then(|inputs| inputs.get(method)).unwrap_or(&no_inputs);
+        inputs_by_path.get(path.as_str()).and_then(|inputs| inputs.get(method)).unwrap_or(&no_inputs);
     if let Some((name, _)) = query.iter().find(|(name, _)| !query_names.contains(name)) {
         let expected = if query_names.is_empty() { "none".to_owned() } else { query_names.join(", ") };
         return Err(ApiError::invalid_input(format!("unknown query parameter {name:?}; this route takes {expected}")));

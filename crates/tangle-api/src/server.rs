@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{MAX_BODY_BYTES, MAX_BUFFERED_BODY_BYTES, MAX_PUBLIC_BODY_BYTES, SHUTDOWN_TIMEOUT};
-use crate::parameters::refuse_unknown_parameters;
+use crate::parameters::create_strict_router;
 use crate::routes::login::LoginCodes;
 use crate::{access, openapi, routes, web};
 
@@ -87,15 +87,12 @@ async fn keep_connection_usable(request: Request, next: Next) -> ApiResult<Respo
 }
 
 fn build_router(state: ApiState) -> Router {
-    let authenticated_routes = Router::from(routes::create_device_routes())
+    let authenticated_routes = create_strict_router(routes::create_device_routes())
         .route_layer(from_fn(access::refuse_apps))
-        .merge(routes::create_app_routes())
-        .route_layer(from_fn(refuse_unknown_parameters))
+        .merge(create_strict_router(routes::create_app_routes()))
         .route_layer(from_fn_with_state(state.clone(), access::authenticate))
         .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
-    Router::from(routes::create_public_routes())
-        .route("/v1/openapi.json", get(openapi::get_document))
-        .route_layer(from_fn(refuse_unknown_parameters))
+    create_strict_router(routes::create_public_routes().route("/v1/openapi.json", get(openapi::get_document)))
         .route_layer(DefaultBodyLimit::max(MAX_PUBLIC_BODY_BYTES))
         .merge(authenticated_routes)
         .merge(web::create_routes())

@@ -4,7 +4,6 @@ use std::fmt::Display;
 use std::str::FromStr;
 
 use axum::Json;
-use tangle_device::body;
 use tangle_device::view::{self, ChangeFilter};
 
 use crate::caller::Caller;
@@ -60,14 +59,7 @@ impl From<view::RevokedChange> for RevokedChange {
             id: change.id.to_string(),
             feed: change.feed.to_string(),
             target: change.target.to_string(),
-            kind: match change.kind {
-                body::ChangeKind::Edit => ChangeKind::Edit,
-                body::ChangeKind::Restore => ChangeKind::Restore,
-                body::ChangeKind::Delete => ChangeKind::Delete,
-                body::ChangeKind::Show => ChangeKind::Show,
-                body::ChangeKind::Hide => ChangeKind::Hide,
-                body::ChangeKind::Remove => ChangeKind::Remove,
-            },
+            kind: change.kind.into(),
             identity: change.identity.to_string(),
             author_name: change.author_name,
             key: change.key.to_string(),

@@ -185,7 +185,13 @@ async fn follow_feed(session: &Session, feed: &str) -> anyhow::Result<()> {
     let feed: Feed = session.client.call(Method::PUT, &format!("{}/subscription", get_feed_path(feed))).await?;
     session.catch_up().await?;
     let feed: Feed = session.client.get(&get_feed_path(&feed.id)).await?;
-    session.output.print_result(&feed, || format!("Following {}.", format_feed_name(&feed)))
+    session.output.print_result(&feed, || format!("Following {}.", format_feed_name(&feed)))?;
+    if feed.is_current && feed.head_count == 0 {
+        session.output.print_note(
+            "The relays have no feed with this ID that you may read. Check the ID, or ask an admin for an invite.",
+        );
+    }
+    Ok(())
 }
 
 async fn stop_following(session: &Session, feed: &str, method: Method, route: &str, verb: &str) -> anyhow::Result<()> {
