@@ -11,7 +11,7 @@ use tangle_harness::Network;
 
 use crate::load::{FeedSpec, Load, LoadOptions, Population, Progress, ScheduledPost, SessionSpec, create_schedule};
 use crate::output::Output;
-use crate::processes::{create_affinity_prefix, create_harness, get_core_count, read_usage};
+use crate::processes::{create_affinity_prefix, create_harness, get_core_count, read_event_loop_cpu_time, read_usage};
 use crate::statistics::LatencySummary;
 
 const OWNER_COUNT: usize = 64;
@@ -32,6 +32,9 @@ pub struct Args {
     /// Devices, which all connect to the first relay. Each adds an identity log to the tangles.
     #[arg(long, default_value_t = 10_000)]
     connection_count: usize,
+    /// The fraction of the devices that are in the background. At the city's peak it is 0.9.
+    #[arg(long, default_value_t = 0.0, conflicts_with = "fault")]
+    background_share: f64,
     #[arg(long, default_value_t = 60_000)]
     feed_count: usize,
     #[arg(long, default_value_t = 30)]
@@ -66,14 +69,21 @@ struct Report {
     connect_cpu_us: f64,
     /// The same for one reconnect, when all devices disconnect and return after the load.
     reconnect_cpu_us: Option<f64>,
+    reconnects_per_s: Option<f64>,
+    /// The serial part of `reconnect_cpu_us` on the first relay.
+    reconnect_event_loop_cpu_us: Option<f64>,
     publish_to_saved: LatencySummary,
+    /// To the devices in the foreground.
     publish_to_delivered: LatencySummary,
+    background_publish_to_delivered: Option<LatencySummary>,
     flood_publish_to_saved: Option<LatencySummary>,
     /// From the fault until every device is current on another relay, detection included.
     failover_s: Option<f64>,
-    /// The next four are those of the last relay.
+    /// The next five are those of the last relay.
     cpu_share: f64,
     deliveries_per_cpu_s: Option<f64>,
+    /// Socket writes, which include heartbeats.
+    writes_per_s: f64,
     peak_rss_mb: f64,
     /// From `kill -9` until a restarted relay has made a device current.
     restart_s: f64,
@@ -81,9 +91,18 @@ struct Report {
     refusal_count: u64,
 }
 
+/// The time to connect all devices, and the CPU time for each.
+#[derive(Clone, Copy)]
+struct ConnectionCost {
+    elapsed_s: f64,
+    cpu_us: f64,
+    event_loop_cpu_us: f64,
+}
+
 pub fn run(args: Args, output: Output) -> Result<()> {
     ensure!(args.fault.is_none() || args.relay_count >= 3, "--fault needs --relay-count 3 or more");
     ensure!(args.feed_count > ACTIVE_FEED_COUNT, "--feed-count must exceed {ACTIVE_FEED_COUNT}");
+    ensure!((0.0..=1.0).contains(&args.background_share), "--background-share must be between 0 and 1");
     let (population, readers) = create_population(&args)?;
     let harness = create_harness()?;
     let mut network = harness.create_fleet(args.relay_count)?.network;
@@ -94,34 +113,48 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     let (options, last) = (LoadOptions::new(&network, (get_core_count() / 2).clamp(1, 8)), args.relay_count - 1);
     Load::create_feeds(&population, &options)?;
 
-    let start = Instant::now();
-    let connect = |network: &Network| -> Result<(Load, f64)> {
-        let start_cpu_time = sum_cpu_time(network)?;
-        let load = Load::connect(&population, &options, readers.clone())?;
-        Ok((load, (sum_cpu_time(network)? - start_cpu_time).as_secs_f64() * 1e6 / readers.len() as f64))
+    let (background_readers, foreground_readers) =
+        readers.split_at((readers.len() as f64 * args.background_share) as usize);
+    let background_options = LoadOptions { is_background: true, ..options.clone() };
+    let connect = |network: &Network| -> Result<([Load; 2], ConnectionCost)> {
+        let read_loop_time = || read_event_loop_cpu_time(&network.relays[0].process);
+        let (start, start_cpu_time, start_loop_time) = (Instant::now(), sum_cpu_time(network)?, read_loop_time()?);
+        let background = Load::connect(&population, &background_options, background_readers.to_vec())?;
+        let foreground = Load::connect(&population, &options, foreground_readers.to_vec())?;
+        let get_mean_us = |time: Duration| time.as_secs_f64() * 1e6 / readers.len() as f64;
+        let cost = ConnectionCost {
+            elapsed_s: start.elapsed().as_secs_f64(),
+            cpu_us: get_mean_us(sum_cpu_time(network)? - start_cpu_time),
+            event_loop_cpu_us: get_mean_us(read_loop_time()? - start_loop_time),
+        };
+        Ok(([foreground, background], cost))
     };
-    let (load, connect_cpu_us) = connect(&network)?;
-    let connect_all_s = start.elapsed().as_secs_f64();
+    let ([load, background], connection_cost) = connect(&network)?;
     let uploader_options = LoadOptions { thread_count: 1, ..options.clone() };
     let uploaders = SessionSpec::list_uploaders(&population, 0..ACTIVE_FEED_COUNT, last);
     let uploaders = Load::connect(&population, &uploader_options, uploaders)?;
     let flood = (args.flood_posts_per_s > 0).then(|| start_flood(&args, &population, &uploader_options)).transpose()?;
 
+    let start_write_count = network.relays[last].read_metric("writes_total")?;
     let (start, start_cpu_time) = (Instant::now(), read_usage(&network.relays[last].process)?.cpu_time);
     let start_time = tangle_net::get_time().monotonic;
-    [&load, &uploaders].iter().try_for_each(|load| load.start_schedule_at(start_time))?;
+    [&load, &background, &uploaders].iter().try_for_each(|load| load.start_schedule_at(start_time))?;
     let duration = Duration::from_secs(args.duration_s);
     std::thread::sleep(duration / 2);
     let failover_s = args.fault.map(|fault| measure_failover(&mut network, fault, &load, readers.len())).transpose()?;
     std::thread::sleep(duration.saturating_sub(start.elapsed()));
     let saved = uploaders.wait_until("every post is saved", Progress::is_complete)?;
     let delivered = load.wait_until("every follower has every post", Progress::is_complete)?;
+    let background_delivered = background.wait_until("every follower has every post", Progress::is_complete)?;
+    let delivery_count = delivered.delivered.get_count() + background_delivered.delivered.get_count();
     let wait_for_flood = |[_, uploader]: &[Load; 2]| uploader.wait_until("the flood is saved", Progress::is_complete);
     let flood_progress = flood.as_ref().map(wait_for_flood).transpose()?;
     let usage = read_usage(&network.relays[last].process)?;
     let cpu_share = (usage.cpu_time - start_cpu_time).div_duration_f64(start.elapsed());
-    drop((load, uploaders, flood));
-    let reconnect_cpu_us = match args.fault {
+    let elapsed_s = start.elapsed().as_secs_f64();
+    let writes_per_s = (network.relays[last].read_metric("writes_total")? - start_write_count) as f64 / elapsed_s;
+    drop((load, background, uploaders, flood));
+    let reconnect_cost = match args.fault {
         Some(_) => None,
         None => {
             let is_idle = || Ok(network.relays[0].read_metric("connections")? == 0);
@@ -136,20 +169,25 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     output.print_report(&Report {
         connection_count: args.connection_count,
         tangle_count: args.feed_count + args.connection_count,
-        connect_all_s,
-        connect_cpu_us,
-        reconnect_cpu_us,
+        connect_all_s: connection_cost.elapsed_s,
+        connect_cpu_us: connection_cost.cpu_us,
+        reconnect_cpu_us: reconnect_cost.map(|cost| cost.cpu_us),
+        reconnects_per_s: reconnect_cost.map(|cost| readers.len() as f64 / cost.elapsed_s),
+        reconnect_event_loop_cpu_us: reconnect_cost.map(|cost| cost.event_loop_cpu_us),
         publish_to_saved: saved.saved.summarize(),
         publish_to_delivered: delivered.delivered.summarize(),
+        background_publish_to_delivered: (args.background_share > 0.0)
+            .then(|| background_delivered.delivered.summarize()),
         flood_publish_to_saved: flood_progress.map(|progress| progress.saved.summarize()),
         failover_s,
         cpu_share,
         deliveries_per_cpu_s: (args.relay_count == 1 && args.flood_posts_per_s == 0)
-            .then(|| delivered.delivered.get_count() as f64 / (usage.cpu_time - start_cpu_time).as_secs_f64()),
+            .then(|| delivery_count as f64 / (usage.cpu_time - start_cpu_time).as_secs_f64()),
+        writes_per_s,
         peak_rss_mb: usage.peak_rss_bytes as f64 / 1e6,
         restart_s: start.elapsed().as_secs_f64(),
-        disconnect_count: delivered.disconnect_count,
-        refusal_count: delivered.refusal_count + saved.refusal_count,
+        disconnect_count: delivered.disconnect_count + background_delivered.disconnect_count,
+        refusal_count: delivered.refusal_count + background_delivered.refusal_count + saved.refusal_count,
     })
 }
 

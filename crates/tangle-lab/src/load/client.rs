@@ -9,10 +9,13 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use foldhash::HashMap;
 use tangle_core::{Post, PostId, Receipt, decode_posts};
-use tangle_sync::limits::{DEVICE_KEEPALIVE, GATEWAY_SILENCE, TRANSFER_WINDOW_BUDGET_BYTES};
+use tangle_sync::limits::{
+    BACKGROUND_DEVICE_KEEPALIVE, BACKGROUND_GATEWAY_SILENCE, DEVICE_KEEPALIVE, GATEWAY_SILENCE,
+    TRANSFER_WINDOW_BUDGET_BYTES,
+};
 use tangle_sync::{
     Access, ChannelId, ChannelMessage, CloseReason, ConnectionId, ControlMessage, Event, Frame, Io, Node, Salt, Time,
-    send_channel_message,
+    send_channel_message, send_control_message,
 };
 
 use super::population::{Population, Upload, read_offset};
@@ -129,11 +132,18 @@ impl Client {
             session.reset_connection();
             self.progress.disconnect_count += 1;
         }
-        io.set_keepalive(connection, DEVICE_KEEPALIVE);
+        let (keepalive, silence) = match self.options.is_background {
+            true => (BACKGROUND_DEVICE_KEEPALIVE, BACKGROUND_GATEWAY_SILENCE),
+            false => (DEVICE_KEEPALIVE, GATEWAY_SILENCE),
+        };
+        io.set_keepalive(connection, keepalive);
         if self.options.addresses.len() > 1 {
-            io.watch_silence(connection, GATEWAY_SILENCE);
+            io.watch_silence(connection, silence);
         }
         session.send_hello(io, &self.population, connection, salt);
+        if self.options.is_background {
+            send_control_message(io, connection, &ControlMessage::Background(true));
+        }
         session.open_channels(io, &self.population, self.options.is_setup);
         self.uploading_sessions.insert(index);
     }

@@ -29,6 +29,8 @@ pub struct LoadOptions {
     /// If present, each thread's sessions connect at this interval from the start of the schedule, and disconnect once
     /// they are current.
     pub reconnect_interval: Option<Duration>,
+    /// Whether the sessions are devices in the background.
+    pub is_background: bool,
 }
 
 impl LoadOptions {
@@ -37,7 +39,14 @@ impl LoadOptions {
         let get_address =
             |relay: &Relay| relay.proxy.as_ref().map_or(relay.address.clone(), |proxy| proxy.target.to_string());
         let addresses = network.relays.iter().map(get_address).collect();
-        Self { addresses, thread_count, max_unsaved_count: usize::MAX, is_setup: false, reconnect_interval: None }
+        Self {
+            addresses,
+            thread_count,
+            max_unsaved_count: usize::MAX,
+            is_setup: false,
+            reconnect_interval: None,
+            is_background: false,
+        }
     }
 }
 
