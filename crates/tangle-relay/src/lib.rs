@@ -19,6 +19,7 @@ pub mod operator;
 mod options;
 mod placement;
 mod replication;
+mod revoked_keys;
 mod server;
 mod slowness;
 mod status;

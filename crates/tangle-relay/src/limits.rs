@@ -131,6 +131,18 @@ pub const MAILBOX_COST_FACTOR: u64 = 256;
 pub const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub const POLICY_RETRY_DELAY: Duration = Duration::from_secs(60);
 
+/// The filter of revoked keys takes at most 16 MiB. With 3 million keys, it matches 1.1% of the others.
+pub const REVOKED_KEY_BUCKET_COUNT: u16 = 4096;
+pub const MAX_BUCKET_FINGERPRINTS: usize = 2048;
+pub const MAX_MESSAGE_BUCKETS: usize = 128;
+/// The period at which a relay sends its filter's digest to the next relay.
+pub const FILTER_COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+pub const FILTER_PULL_TIMEOUT: Duration = Duration::from_secs(5);
+/// After a start, a relay searches this many tangles for revocations in each tick: those with posts from the last
+/// interval of its previous run.
+pub const INDEXED_LOGS_PER_TICK: usize = 32;
+pub const INDEXED_SEQUENCE_SAVE_INTERVAL: Duration = Duration::from_secs(10);
+
 /// A home forgets a receipt request after this long.
 pub const RECEIPT_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 pub const MAX_PENDING_RECEIPT_REQUESTS: usize = 500_000;

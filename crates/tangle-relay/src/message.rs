@@ -8,6 +8,7 @@ use tangle_core::{IdentityId, PostId, PublicKey, Receipt, SignedRoster, TangleId
 use tangle_sync::{Features, MailboxId, MailboxRemoval, Reader, Refusal};
 
 use crate::replication::RepairMessage;
+use crate::revoked_keys::FilterMessage;
 use crate::slowness::SlowResource;
 use crate::status::RelayStatus;
 
@@ -61,6 +62,7 @@ pub(crate) enum RelayMessage {
     /// Asks which process listens at a relay's address. Unlike `PeerHello`, it replaces no peer connection.
     IncarnationRequest,
     Incarnation(u64),
+    RevokedKeys(FilterMessage),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,

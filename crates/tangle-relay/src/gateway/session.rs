@@ -242,6 +242,8 @@ impl Gateway {
         let status = match (&session.reader, &reader) {
             // A revocation is final, even if the next home has not got it yet.
             (Some(Reader::RevokedKey { .. }), _) => return,
+            // The previous authenticator has reported no revocation, and the next one has none either.
+            (Some(Reader::Key(_)), Some(Reader::UnconfirmedKey(_))) => return,
             (previous, _) if *previous == reader && session.deferred_frames.is_none() => return,
             (Some(_), None) | (_, Some(Reader::Relay)) => {
                 return self.refuse_session(
@@ -252,7 +254,7 @@ impl Gateway {
                     Duration::ZERO,
                 );
             }
-            (_, Some(Reader::Key(_))) => KeyStatus::Live,
+            (_, Some(Reader::Key(_) | Reader::UnconfirmedKey(_))) => KeyStatus::Live,
             (_, Some(Reader::RevokedKey { .. })) => KeyStatus::Revoked,
             (None, None) => KeyStatus::Unknown,
         };

@@ -43,8 +43,12 @@ impl Uploader {
     fn from_reader(reader: &Reader) -> Option<Self> {
         let (identity, key, account) = match reader {
             Reader::Relay => return None,
-            Reader::Key(app) if app.level == KeyLevel::App => (app.identity, app.key, Account::AppKeys),
-            Reader::Key(device) => (device.identity, device.key, Account::Device(device.key)),
+            Reader::Key(app) | Reader::UnconfirmedKey(app) if app.level == KeyLevel::App => {
+                (app.identity, app.key, Account::AppKeys)
+            }
+            Reader::Key(device) | Reader::UnconfirmedKey(device) => {
+                (device.identity, device.key, Account::Device(device.key))
+            }
             Reader::RevokedKey { identity, key } => (*identity, *key, Account::RevokedKeys),
         };
         Some(Self { identity, key, account })
@@ -72,7 +76,7 @@ impl Admission {
             );
         }
         let is_member = store.read_uncommitted_graph(upload.tangle, |graph| {
-            matches!(upload.uploader, Reader::Key(principal) if uploader.identity == *upload.tangle
+            matches!(upload.uploader, Reader::Key(principal) | Reader::UnconfirmedKey(principal) if uploader.identity == *upload.tangle
                 || graph.get_role(&uploader.identity).is_some() && graph.get_read_access(principal) == ReadAccess::Full)
         });
         match is_member.map_err(convert_store_error)? {

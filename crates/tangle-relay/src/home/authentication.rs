@@ -1,7 +1,6 @@
 //! Deciding whether a device's key is live, and telling its gateway when that changes.
 
-use std::collections::BTreeMap;
-
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -14,6 +13,7 @@ use crate::context::Context;
 use crate::limits::{OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY};
 use crate::message::SessionResponse;
 use crate::replication::Replication;
+use crate::revoked_keys::{is_filter_complete, may_be_revoked};
 
 struct Watch {
     identity: IdentityId,
@@ -28,6 +28,8 @@ struct Watch {
 pub(super) struct Authenticator {
     watches: BTreeMap<Client, Watch>,
     clients: HashMap<IdentityId, Vec<Client>>,
+    /// The clients whose last answer was [`Reader::UnconfirmedKey`].
+    unconfirmed_clients: BTreeSet<Client>,
 }
 
 impl Authenticator {
@@ -67,23 +69,33 @@ impl Authenticator {
     }
 
     /// Sends the answers for `identity` that are due or have changed.
-    pub fn answer_clients(&mut self, context: &mut Context, replication: &Replication, identity: &IdentityId) {
+    pub fn answer_clients(&mut self, context: &mut Context, replication: &mut Replication, identity: &IdentityId) {
         for client in self.clients.get(identity).cloned().unwrap_or_default() {
             self.answer_client(context, replication, client);
         }
     }
 
-    fn answer_client(&mut self, context: &mut Context, replication: &Replication, client: Client) {
+    /// Runs once a tick.
+    pub fn retry_confirmations(&mut self, context: &mut Context, replication: &mut Replication) {
+        for client in std::mem::take(&mut self.unconfirmed_clients) {
+            self.answer_client(context, replication, client);
+        }
+    }
+
+    fn answer_client(&mut self, context: &mut Context, replication: &mut Replication, client: Client) {
         let Some(watch) = self.watches.get_mut(&client) else { return };
         // Another home may hold a revocation of this key that this one is still fetching.
         if watch.answer.is_none() && replication.get_reported_readiness(&watch.identity) == Readiness::Syncing {
             return;
         }
         let Watch { identity, key, .. } = *watch;
+        let is_confirmed =
+            matches!(watch.answer, Some(Some(Reader::Key(_)))) || replication.is_copy_current(context.mesh, &identity);
         let authenticate = |log: &Graph| {
-            let is_key_logged = log.get_principal(&key) != Err(PrincipalError::Unknown);
-            (!log.is_feed())
-                .then(|| (Reader::authenticate(identity, key, log, watch.key_proof.as_ref()), is_key_logged))
+            let (is_key_logged, proof) =
+                (log.get_principal(&key) != Err(PrincipalError::Unknown), watch.key_proof.as_ref());
+            let issuers = if is_confirmed { Vec::new() } else { list_issuers(log, key, proof) };
+            (!log.is_feed()).then(|| (Reader::authenticate(identity, key, log, proof), is_key_logged, issuers))
         };
         // The end of the load answers the identity's clients again.
         let Poll::Ready(result) =
@@ -92,7 +104,14 @@ impl Authenticator {
             return;
         };
         match result {
-            Ok(Some((reader, is_key_logged))) => {
+            Ok(Some((mut reader, is_key_logged, issuers))) => {
+                if let Some(Reader::Key(principal)) = &reader
+                    && !is_confirmed
+                    && !can_confirm_by_filter(context, replication, (identity, key), &issuers)
+                {
+                    self.unconfirmed_clients.insert(client);
+                    reader = Some(Reader::UnconfirmedKey(principal.clone()));
+                }
                 watch.key_proof.take_if(|_| is_key_logged);
                 if watch.answer.replace(reader.clone()).as_ref() != Some(&reader) {
                     client.send_response(context, SessionResponse::Authenticated(reader));
@@ -102,9 +121,39 @@ impl Authenticator {
                 let reason = format!("{identity} is a feed, not an identity");
                 fail_authentication(context, client, RefusalCode::InvalidIdentity, reason);
             }
-            Err(error) => fail_authentication(context, client, RefusalCode::StoreUnavailable, error),
+            Err(error) => {
+                // Otherwise the end of each failed load would start the next.
+                self.remove_client(replication, client);
+                fail_authentication(context, client, RefusalCode::StoreUnavailable, error);
+            }
         }
     }
+}
+
+/// Lists the keys whose revocation could cancel `key`. The part of `proof` that `log` has is unverified, so that part
+/// comes from `log` too.
+fn list_issuers(log: &Graph, key: PublicKey, proof: Option<&KeyProof>) -> Vec<PublicKey> {
+    // The recovery key signs the first two posts, and cannot be revoked.
+    let list_signers = |proof: &KeyProof| Vec::from_iter(proof.posts().iter().skip(2).map(|post| post.header().key));
+    let mut issuers = proof.map(list_signers).unwrap_or_default();
+    let logged_proof = [key].iter().chain(issuers.iter().rev()).find_map(|key| KeyProof::from_log(log, key));
+    issuers.extend(logged_proof.iter().flat_map(list_signers));
+    issuers
+}
+
+/// Decides about a key that is live by a copy of its identity log that is not current. Only the whole log tells whether
+/// the revocation of an issuer has cancelled the key.
+fn can_confirm_by_filter(
+    context: &Context,
+    replication: &mut Replication,
+    (identity, key): (IdentityId, PublicKey),
+    issuers: &[PublicKey],
+) -> bool {
+    let store = context.engine.get_store();
+    let is_match = |key: &PublicKey| may_be_revoked(store, &identity, key);
+    !is_match(&key)
+        && ((is_filter_complete(store) && !issuers.iter().any(is_match))
+            || replication.is_complete_home(context.mesh, &identity))
 }
 
 fn fail_authentication(context: &mut Context, client: Client, code: RefusalCode, reason: impl ToString) {

@@ -109,7 +109,7 @@ impl Home {
         self.mailboxes.remove_gateway(peer_connection);
     }
 
-    pub fn handle_store_event(&mut self, context: &mut Context, replication: &Replication, event: &StoreEvent) {
+    pub fn handle_store_event(&mut self, context: &mut Context, replication: &mut Replication, event: &StoreEvent) {
         match event {
             StoreEvent::Committed { tangle, range, .. } => {
                 self.receipts.check_requests(context, tangle, range.clone());
@@ -140,7 +140,8 @@ impl Home {
         self.receipts.send_receipts(context, key);
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context) {
+    pub fn handle_tick(&mut self, context: &mut Context, replication: &mut Replication) {
+        self.authenticator.retry_confirmations(context, replication);
         self.mailboxes.send_offers(context);
         self.receipts.remove_expired_requests(context.now.monotonic);
         self.admission.handle_tick(context.engine.get_store_mut(), (context.now, &context.options.limits));

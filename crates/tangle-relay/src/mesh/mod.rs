@@ -269,7 +269,7 @@ impl Mesh {
         }
     }
 
-    fn send_to_all(&self, io: &mut dyn Io, message: &RelayMessage) {
+    pub fn send_to_all(&self, io: &mut dyn Io, message: &RelayMessage) {
         for peer_connection in self.peers[1..].iter().filter_map(|peer| peer.peer_connection) {
             send_relay_message(io, peer_connection.id, message);
         }

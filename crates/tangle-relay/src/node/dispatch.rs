@@ -169,6 +169,7 @@ impl Roles {
             RelayMessage::Repair(message) => self.replication.handle_message(context, relay, message),
             RelayMessage::Clock { unix_ms } => self.clock.record_reading(context, relay, unix_ms),
             RelayMessage::Mailbox(message) => self.home.handle_mailbox_repair(context, relay, message),
+            RelayMessage::RevokedKeys(message) => self.revoked_keys.handle_message(context, relay, message),
             RelayMessage::Stopping => context.mesh.expect_restart(context.now.monotonic, relay),
             RelayMessage::Probe => {
                 context.send_to_relay(relay, &context.mesh.create_probe_answer(context.now.monotonic))
@@ -250,6 +251,7 @@ impl Roles {
             let relay = match event {
                 MeshEvent::Connected(relay) => {
                     FleetClock::send_report(context, relay);
+                    self.revoked_keys.send_summary(context, relay);
                     self.replication.handle_connected(context, relay);
                     relay
                 }
@@ -282,7 +284,8 @@ impl Roles {
                     self.monitor.handle_store_event(context.now.monotonic, &event);
                     self.update_disk_state(context);
                     self.replication.handle_store_event(context, &event);
-                    self.home.handle_store_event(context, &self.replication, &event);
+                    self.revoked_keys.handle_store_event(context, &event);
+                    self.home.handle_store_event(context, &mut self.replication, &event);
                 }
                 EngineEvent::Synced { channel, tangle, status } => {
                     self.replication.handle_synced(context, &tangle, channel, status);

@@ -25,6 +25,7 @@ use crate::loopback::{LoopbackIo, LoopbackQueue};
 use crate::mesh::Mesh;
 use crate::options::RelayOptions;
 use crate::replication::{Replication, record_removed_relays};
+use crate::revoked_keys::{RevokedKeys, set_filter_complete};
 use crate::status::{Counters, RelayStatus};
 use crate::values::{read_value, write_value};
 
@@ -52,6 +53,7 @@ struct Roles {
     home: Home,
     clock: FleetClock,
     replication: Replication,
+    revoked_keys: RevokedKeys,
     /// The reader of the last `ProxiedOpen`.
     last_reader: Reader,
     /// The value of [`ABSENT_RELAYS_KEY`].
@@ -85,6 +87,8 @@ impl RelayNode {
             stored => {
                 if let Some(stored) = stored {
                     record_removed_relays(&mut store, (&stored.roster, &roster.roster), |_| false);
+                } else if !is_founder {
+                    set_filter_complete(&mut store, false);
                 }
                 write_value(&mut store, ROSTER_KEY, &roster);
                 roster
@@ -96,6 +100,7 @@ impl RelayNode {
         let absent_keys: Vec<_> = absences.iter().map(|(key, _)| *key).collect();
         let roles = Roles {
             replication: Replication::new(&mut store, &mesh, (is_founder, &absent_keys), seed),
+            revoked_keys: RevokedKeys::load(&store),
             key,
             connections: ConnectionTable::default(),
             monitor: ResourceMonitor::default(),
@@ -293,7 +298,8 @@ impl Roles {
             self.gateway.announce_time(context, bounds);
         }
         self.gateway.handle_tick(context);
-        self.home.handle_tick(context);
+        self.revoked_keys.handle_tick(context, |context| self.replication.is_store_complete(context.mesh));
+        self.home.handle_tick(context, &mut self.replication);
         self.replication.handle_tick(context);
         if now >= self.write_retry_time && context.engine.get_store().get_write_error().is_some() {
             self.write_retry_time = now + STORE_RETRY_DELAY;

@@ -73,12 +73,23 @@ impl Replication {
         homes.iter().filter(|&&home| mesh.get_connection(home).is_some()).count() >= QUORUM_COUNT.min(homes.len())
     }
 
-    pub(super) fn is_copy_current(&mut self, mesh: &Mesh, tangle: &TangleId) -> bool {
+    pub fn is_copy_current(&mut self, mesh: &Mesh, tangle: &TangleId) -> bool {
         // `reconcile_replicas` forgets a tangle that is not stored.
         if self.tangles.find_state(tangle).is_none() {
             self.schedule.mark_due_in_background(tangle);
         }
         self.evaluate_readiness(mesh, tangle) == Readiness::Current
+    }
+
+    /// Tells whether this relay is a home that has every post of `tangle` that all homes once had.
+    pub fn is_complete_home(&mut self, mesh: &Mesh, tangle: &TangleId) -> bool {
+        let homes = mesh.get_homes(&tangle.0, &mut self.tangles.get_or_add_state(tangle).homes).clone();
+        homes.contains(&RelayId::LOCAL)
+            && self.epoch.is_settled()
+            && !self.local.is_damaged(tangle)
+            && self.local.claim.complete.covers_homes(&homes)
+            && self.evaluate_readiness(mesh, tangle) != Readiness::Syncing
+            && !self.lacks_former_homes(mesh, tangle, &homes, (true, false))
     }
 
     /// Applies the rule. `Syncing` means that a reachable relay may have posts that this one is about to get.

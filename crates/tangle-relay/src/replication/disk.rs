@@ -11,6 +11,7 @@ use super::peers::Evidence;
 use crate::context::Context;
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, can_hold_all_copies};
+use crate::revoked_keys::set_filter_complete;
 use crate::values::{read_value, write_value};
 
 /// Present, with the relay's key as its value, if the store is complete for all tangles.
@@ -20,11 +21,12 @@ const PARTLY_COMPLETE_KEY: &[u8] = b"relay/complete_tangles";
 
 /// Makes a relay that opens `store` treat it as refilled from nothing, as is right for a restored backup.
 pub(crate) fn mark_disk_as_replaced(store: &mut Store) {
-    for key in [COMPLETE_KEY, PARTLY_COMPLETE_KEY] {
-        if store.get_value(key).is_some() {
-            store.delete_value(key);
-        }
-    }
+    delete_claim(store);
+    set_filter_complete(store, false);
+}
+
+fn delete_claim(store: &mut Store) {
+    [COMPLETE_KEY, PARTLY_COMPLETE_KEY].into_iter().for_each(|key| store.delete_value(key));
 }
 
 pub(super) struct LocalClaim {
@@ -61,7 +63,7 @@ impl LocalClaim {
     }
 
     fn save_claim(&self, store: &mut Store, mesh: &Mesh) {
-        mark_disk_as_replaced(store);
+        delete_claim(store);
         let (key, complete) = (mesh.get_key(RelayId::LOCAL), &self.claim.complete);
         match complete.get_unfetched_count() {
             _ if self.has_damage() => {}

@@ -175,6 +175,7 @@ impl Replication {
             return;
         }
         let has_claimed = mesh.list_peers().any(|relay| self.local.claim.complete.is_fetched(relay));
+        super::mark_disk_as_replaced(store);
         self.local.set_complete(store, mesh, Coverage::without_relays(mesh.list_peers()));
         self.history.rollback_barrier = Some(store.request_barrier());
         if has_claimed {

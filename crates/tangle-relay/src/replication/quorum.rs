@@ -29,12 +29,14 @@ impl Replication {
             return;
         };
         let (tangle, local_readiness) = (open.tangle, self.prepare_to_serve(context, &open.tangle));
+        // An unconfirmed key gets no posts of a feed, so its device must not call that feed current.
+        let is_read = !matches!(&reader, Reader::UnconfirmedKey(principal) if principal.identity != tangle);
         let readiness = local_readiness.min(match local_readiness {
-            Readiness::Current => Readiness::Unconfirmed,
+            Readiness::Current if is_read => Readiness::Unconfirmed,
             _ => Readiness::Stale,
         });
         let options = AcceptOptions { tangle, reader, salt, gateway_features: Some(gateway_features), readiness };
-        if context.engine.accept_channel(context.io, channel, open, options) {
+        if context.engine.accept_channel(context.io, channel, open, options) && is_read {
             let votes = self.reads.add_read(context.now.monotonic, &tangle, (channel, id), local_readiness);
             votes.into_iter().for_each(|(voter, vote)| self.handle_vote(context, voter, vote));
             self.update_read(context, &tangle, channel);

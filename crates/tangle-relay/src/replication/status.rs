@@ -12,6 +12,10 @@ use crate::placement::RelayId;
 use crate::status::RelayStatus;
 
 impl Replication {
+    pub fn is_store_complete(&self, mesh: &Mesh) -> bool {
+        self.local.is_store_complete(mesh)
+    }
+
     /// Counts the tangles that lack copies. It visits all of them at once, so it uses only what is cached with each.
     pub fn count_copies(&mut self, (mesh, engine): (&Mesh, &Engine), now: Duration, status: &mut RelayStatus) {
         status.is_store_complete = self.local.is_store_complete(mesh);

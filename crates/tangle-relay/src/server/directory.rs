@@ -8,6 +8,7 @@ use std::path::Path;
 use tangle_store::Store;
 
 use crate::replication::mark_disk_as_replaced;
+use crate::revoked_keys::set_filter_complete;
 use crate::values::{read_value, write_value};
 
 /// An empty file that is never changed after its creation.
@@ -23,6 +24,10 @@ const RUN_FILE_KEY: &[u8] = b"relay/run_file";
 /// both in the store and on another volume, which held `last_id` until then.
 pub fn record_run(store: &mut Store, last_id: &[u8], id: &[u8]) {
     let known_ids: Option<[Vec<u8>; 2]> = read_value(store, RUN_FILE_KEY);
+    if known_ids.is_none() && last_id.is_empty() && store.get_open_report().was_empty {
+        // No key of a new network is revoked. An added relay takes this back.
+        set_filter_complete(store, true);
+    }
     if !known_ids.map_or(last_id.is_empty(), |ids| !last_id.is_empty() && ids.iter().any(|known| known == last_id)) {
         tracing::info!("the last run used another store; this one counts as replaced until it has caught up");
         mark_disk_as_replaced(store);

@@ -50,7 +50,8 @@ fn one_kept_disk_is_not_enough_and_two_are() {
 
 #[test]
 fn the_last_running_home_is_current_again_with_a_wiped_partner() {
-    let (mut fleet, tangle) = (start_with_posts(), get_tangle(0));
+    let (mut fleet, tangle) = (Fleet::start(3), get_tangle(0));
+    fleet.save_posts(&[0, 1, 2], create_posts(0, &[1]));
     (1..3).for_each(|index| fleet.wipe_relay(index));
     fleet.network.run_for(Duration::from_millis(100));
     fleet.assert_never_current(&[0], &tangle);

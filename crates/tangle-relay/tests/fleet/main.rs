@@ -1,5 +1,6 @@
 //! Fleets of relays on a virtual network, for the rules that need exact timing or long periods.
 
+mod authentication;
 mod connections;
 mod currentness;
 mod devices;

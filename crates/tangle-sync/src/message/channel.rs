@@ -90,12 +90,14 @@ pub enum Reader {
     Key(Arc<Principal>),
     /// A revoked key. It reads its own identity log and nothing else.
     RevokedKey { identity: TangleId, key: PublicKey },
+    /// A key whose revocation only unreachable relays could have. It uploads like a live key, and reads no feed.
+    UnconfirmedKey(Arc<Principal>),
 }
 
 impl Reader {
     /// Tells whether this is a live key of a level that can sign revocations.
     pub fn may_revoke(&self) -> bool {
-        matches!(self, Self::Key(principal) if principal.level > tangle_core::KeyLevel::App)
+        matches!(self, Self::Key(principal) | Self::UnconfirmedKey(principal) if principal.level > tangle_core::KeyLevel::App)
     }
 
     /// Authenticates `key` by the local copy of the log of `identity`, and by `key_proof` if that copy lacks the key.

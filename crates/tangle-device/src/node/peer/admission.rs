@@ -17,7 +17,7 @@ pub fn create_admission(own_identity: IdentityId) -> impl FnMut(&mut Store, &mut
             Reader::Key(peer) if peer.level > KeyLevel::Standard => {
                 (peer.identity, MAX_PEER_IDENTITY_BYTES_FROM_MANAGER)
             }
-            Reader::Key(peer) => (peer.identity, MAX_PEER_IDENTITY_BYTES),
+            Reader::Key(peer) | Reader::UnconfirmedKey(peer) => (peer.identity, MAX_PEER_IDENTITY_BYTES),
             Reader::RevokedKey { identity, .. } => (*identity, MAX_PEER_IDENTITY_BYTES),
         };
         if *upload.tangle != identity || identity == own_identity || store.get_stored_bytes(&identity) < max_bytes {

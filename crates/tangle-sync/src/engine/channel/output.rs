@@ -177,6 +177,7 @@ pub(in crate::engine) fn get_read_access(graph: &Graph, reader: &Reader) -> Read
         Reader::Relay => ReadAccess::Full,
         Reader::Key(principal) => graph.get_read_access(principal),
         Reader::RevokedKey { identity, .. } if *identity == graph.tangle() => ReadAccess::Full,
-        Reader::RevokedKey { .. } => ReadAccess::None,
+        Reader::UnconfirmedKey(_) if !graph.is_feed() => ReadAccess::Full,
+        Reader::RevokedKey { .. } | Reader::UnconfirmedKey(_) => ReadAccess::None,
     }
 }

@@ -16,6 +16,7 @@ mod quotas;
 mod read_errors;
 mod reconnects;
 mod removed_writers;
+mod stolen_disks;
 mod unfollowing;
 
 use anyhow::Result;
@@ -46,6 +47,7 @@ const WORKLOADS: &[&Workload] = &[
     &reconnects::WORKLOAD,
     &reconnects::TWO_HOMES,
     &removed_writers::WORKLOAD,
+    &stolen_disks::WORKLOAD,
     &unfollowing::WORKLOAD,
 ];
 
@@ -96,6 +98,7 @@ pub struct WorkloadState {
     identity_flood: identity_flood::State,
     invites: invites::State,
     names: names::State,
+    stolen_disks: stolen_disks::State,
 }
 
 pub fn create_name_parser() -> PossibleValuesParser {

@@ -1,0 +1,98 @@
+//! Who reads while the homes of an identity log are unreachable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tangle_core::{KeyLevel, SecretKey, TangleId};
+use tangle_device::{DeviceNode, NodeOptions};
+use tangle_store::{MemoryDisk, Store, StoreOptions};
+use tangle_virtual::HostId;
+
+use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet};
+
+/// A person follows a public feed without a role in it, so that feed has none of the person's revocations.
+struct Theft {
+    fleet: Fleet,
+    feed: TangleId,
+    author: HostId,
+    /// The phone, and a tablet that the laptop had added before its revocation.
+    live_devices: [HostId; 2],
+    /// The laptop, and a device that it added concurrently with its revocation.
+    revoked_devices: [HostId; 2],
+    /// The relays that have the revocation in no tangle.
+    others: Vec<usize>,
+}
+
+impl Fleet {
+    fn pair_device(&mut self, issuer: HostId, is_online: bool) -> HostId {
+        self.device_count += 1;
+        let host = self.network.add_host(&format!("device{}:1", self.device_count));
+        let rng_seed: [u8; 32] = blake3::hash(&self.device_count.to_le_bytes()).into();
+        let key = SecretKey::from_bytes(rng_seed);
+        let grant = self.call_device(issuer, |node, now| node.provision_device(now, &key, KeyLevel::Manage)).unwrap();
+        let store = Store::open(Arc::new(MemoryDisk::new()), StoreOptions::for_device()).unwrap();
+        let options = NodeOptions { rng_seed, is_online, listen_addresses: Vec::new() };
+        let node = DeviceNode::create_paired(self.network.get_time(host), store, key.clone(), grant, options);
+        self.network.start_node(host, key.public_key(), node.unwrap());
+        host
+    }
+}
+
+impl Theft {
+    fn prepare() -> Self {
+        let mut fleet = Fleet::start(12);
+        let (author, feeds) = fleet.start_author(1);
+        let (feed, phone) = (feeds[0], fleet.start_follower(&feeds));
+        let laptop = fleet.pair_device(phone, true);
+        let tablet = fleet.pair_device(laptop, true);
+        fleet.network.run_for(Duration::from_secs(2));
+        fleet.set_online(laptop, false);
+        let accomplice = fleet.pair_device(laptop, false);
+        fleet.call_device(accomplice, |node, now| node.follow_feed(now, feed)).unwrap();
+        let key = fleet.get_device(laptop).get_key();
+        fleet.call_device(phone, |node, now| node.revoke_keys(now, &[key])).unwrap();
+        fleet.network.run_for(CONVERGENCE_TIMEOUT);
+        [phone, tablet].into_iter().for_each(|device| fleet.set_online(device, false));
+        let mut tangles = fleet.get_device(phone).get_store_mut().list_tangles();
+        tangles.retain(|tangle| *tangle != feed);
+        let others =
+            (0..12).filter(|&index| tangles.iter().all(|tangle| fleet.get_post_count(index, tangle) == 0)).collect();
+        Self { fleet, feed, author, live_devices: [phone, tablet], revoked_devices: [laptop, accomplice], others }
+    }
+
+    /// Connects `devices`, saves a post, and returns how many posts each shows.
+    fn count_reads(&mut self, devices: &[HostId]) -> Vec<u64> {
+        devices.iter().for_each(|&device| self.fleet.set_online(device, true));
+        self.fleet.publish_post(self.author, self.feed, 200);
+        self.fleet.network.run_for(3 * CONVERGENCE_TIMEOUT);
+        assert_eq!(self.fleet.get_device(self.author).get_unsaved_count(), 0);
+        let mut count_posts =
+            |device| self.fleet.get_device(device).get_feed(self.feed).map_or(0, |feed| feed.post_count);
+        devices.iter().map(|&device| count_posts(device)).collect()
+    }
+}
+
+#[test]
+fn relays_without_the_identity_log_serve_live_keys_and_no_revoked_one() {
+    let mut theft = Theft::prepare();
+    (0..12).for_each(|index| theft.fleet.kill_relay(index));
+    theft.others[1..].iter().for_each(|&index| theft.fleet.wipe_relay(index));
+    theft.others.iter().for_each(|&index| theft.fleet.start_relay(index));
+    let ([laptop, accomplice], new_person) = (theft.revoked_devices, theft.fleet.start_follower(&[theft.feed]));
+    assert_eq!(theft.count_reads(&[laptop, accomplice, new_person]), [0, 0, 1]);
+    assert!(!theft.fleet.get_device(laptop).get_feed(theft.feed).unwrap().is_current);
+    assert_eq!(theft.count_reads(&[theft.live_devices[0]]), [2]);
+}
+
+#[test]
+fn relays_with_empty_disks_save_posts_and_serve_none_until_they_reach_an_intact_one() {
+    let mut theft = Theft::prepare();
+    (0..12).for_each(|index| theft.fleet.kill_relay(index));
+    theft.others.iter().for_each(|&index| theft.fleet.wipe_relay(index));
+    theft.others.iter().for_each(|&index| theft.fleet.start_relay(index));
+    assert_eq!(theft.count_reads(&theft.revoked_devices.clone()), [0, 0]);
+    let identity = theft.fleet.get_device(theft.live_devices[0]).get_identity();
+    let home = theft.fleet.rank_relays(&identity)[0];
+    theft.fleet.start_relay(home);
+    assert_eq!(theft.count_reads(&[theft.revoked_devices, theft.live_devices].concat()), [0, 0, 2, 2]);
+}
