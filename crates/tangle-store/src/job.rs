@@ -12,6 +12,7 @@ use crate::log::writer::LogWriter;
 use crate::operation::{Operation, ValueChange, build_frame};
 use crate::store::loading::{LoadRequest, LoadResult};
 use crate::store::maintenance::{Completion, MaintenanceTask};
+use crate::unsynced::UnsyncedWrite;
 use crate::verification::{Chunk, Priority, VerifiedChunk, verify_chunks};
 
 /// The kind of thread that a job belongs on.
@@ -21,7 +22,7 @@ pub enum Lane {
     Compute,
     /// Blocking reads that operations wait for. Several may be in flight.
     Read,
-    /// Blocking writes. At most one is in flight.
+    /// Blocking writes. At most one commit and one write of unsynced values are in flight.
     Disk,
     /// Blocking reads and writes that no commit waits for. At most one is in flight.
     Maintenance,
@@ -40,6 +41,7 @@ pub(crate) enum Task {
     Resume(TangleId),
     Load(LoadRequest),
     Maintain(MaintenanceTask),
+    WriteUnsynced(UnsyncedWrite),
     Function(Priority, Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>),
     Disk {
         disk: Arc<dyn Disk>,
@@ -58,6 +60,7 @@ pub(crate) enum Outcome {
     Resumed(TangleId),
     Loaded(LoadResult),
     Maintained(Completion),
+    UnsyncedWritten(io::Result<()>),
     Output(Box<dyn Any + Send>),
     Disk { writer: LogWriter, outcome: CommitOutcome },
 }
@@ -75,7 +78,7 @@ impl Job {
         match &self.0 {
             Task::Load(request) if !request.is_rebuild() => Lane::Read,
             Task::Verify(..) | Task::Resume(_) | Task::Load(_) | Task::Function(..) => Lane::Compute,
-            Task::Disk { .. } => Lane::Disk,
+            Task::Disk { .. } | Task::WriteUnsynced(_) => Lane::Disk,
             Task::Maintain(_) => Lane::Maintenance,
         }
     }
@@ -109,6 +112,7 @@ impl Job {
             Task::Verify(priority, chunks) => Outcome::Verified(priority, verify_chunks(chunks)),
             Task::Resume(tangle) => Outcome::Resumed(tangle),
             Task::Load(request) => Outcome::Loaded(request.run()),
+            Task::WriteUnsynced(write) => Outcome::UnsyncedWritten(write.run()),
             Task::Maintain(task) => Outcome::Maintained(task()),
             Task::Function(_, function) => Outcome::Output(function()),
             Task::Disk { disk, mut writer, task } => {

@@ -45,6 +45,6 @@ pub use private_file::{create_private_directory, write_secret_file};
 pub use rows::RowReader;
 pub use salvage::IncompletePost;
 pub use store::Store;
-pub use store::log_check::LogCheck;
+pub use store::log_check::{LogCheck, LogReport};
 pub use tree::RowKey;
 pub use verification::Priority;

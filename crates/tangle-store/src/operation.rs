@@ -22,6 +22,8 @@ pub(crate) enum Operation {
         tangle: TangleNumber,
         posts: Vec<Post>,
         rejections: Vec<(PostId, Rejection)>,
+        /// See [`PendingEntries::has_own_posts`].
+        has_own_posts: bool,
     },
     /// Puts one blob for each of `indexes`, or deletes them if `blobs` is empty.
     Blobs {
@@ -61,13 +63,17 @@ impl Operation {
                 }
                 let kind =
                     RecordKind::Entries { tangle, epoch, first_index, count: entries.posts.len() as u32, digest };
+                frame.slots.has_head_copy = entries.has_own_posts && entries.posts.len() > 1;
                 frame.add_record(kind, &[&entries.sequences.encode(), &entries.metadata]);
             }
             Self::Tangle { tangle, id, ref truncations } => {
                 frame.add_record(RecordKind::Tangle { tangle, id }, &[&encode_value(truncations)]);
             }
-            Self::Held { tangle, ref posts, ref rejections } => {
-                frame.slots.push_slot(|output| output.extend_from_slice(&encode_posts(posts)));
+            Self::Held { tangle, ref posts, ref rejections, has_own_posts } => {
+                for posts in posts.chunks(if has_own_posts { 1 } else { usize::MAX }) {
+                    frame.slots.push_slot(|output| output.extend_from_slice(&encode_posts(posts)));
+                }
+                frame.slots.has_head_copy = has_own_posts;
                 frame.add_record(RecordKind::Held { tangle }, &[&encode_value(rejections)]);
             }
             Self::Blobs { tangle, epoch, table, ref indexes, ref blobs } => {
@@ -90,6 +96,8 @@ pub(crate) struct PendingEntries {
     pub metadata: Vec<u8>,
     pub posts: Vec<VerifiedPost>,
     pub payload_length: usize,
+    /// The store may have the only copy of a post, so damage to one post's bytes must not cost another.
+    pub has_own_posts: bool,
 }
 
 impl PendingEntries {

@@ -44,6 +44,9 @@ pub struct StoreOptions {
     /// Whether an empty frame follows each commit without a sync, so that damage to the last commit is not taken for a
     /// torn write. It can double the blocks written, and is off for relays, whose posts have other copies.
     pub confirms_commits: bool,
+    /// Whether the root of a tangle that `insert_verified` starts has a second copy until `set_unsaved_range` excludes it.
+    /// It is off for relays, which sign no posts.
+    pub copies_roots: bool,
 }
 
 impl StoreOptions {
@@ -67,6 +70,7 @@ impl StoreOptions {
             compacts_eagerly: true,
             commits_digests: false,
             confirms_commits: true,
+            copies_roots: true,
         }
     }
 
@@ -83,6 +87,7 @@ impl StoreOptions {
             compacts_eagerly: false,
             commits_digests: true,
             confirms_commits: false,
+            copies_roots: false,
             ..Self::for_device()
         }
     }

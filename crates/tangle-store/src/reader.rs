@@ -5,7 +5,7 @@ use std::iter::Peekable;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tangle_core::{PostId, Rejection, TangleId, VerifiedPost, decode_posts};
+use tangle_core::{PostId, Rejection, TangleId, VerifiedPost, decode_posts, verify_posts};
 
 use crate::disk::is_data_loss;
 use crate::entry::{Entry, EntryDecoder, Payload, decode_payload};
@@ -237,18 +237,24 @@ impl TangleReader {
     /// Compaction may have moved the records since the reader was created, so only a new reader can prove damage.
     pub fn read_held(&self) -> io::Result<StoredHeld> {
         let mut held = StoredHeld::default();
-        for record in
-            RecordReader::new(self.tree.get_disk(), self.indexed.held_records.iter().copied(), ReadMode::Whole)
-        {
-            let record = record?.filter(|record| record.kind == RecordKind::Held { tangle: self.number });
-            let decoded = record.and_then(|record| {
-                let rejections: Vec<_> = postcard::from_bytes(&record.metadata).ok()?;
-                Some((rejections, decode_posts(record.get_slot(0)?).ok()?))
-            });
-            held.is_damaged |= decoded.is_none();
-            let (rejections, posts) = decoded.unwrap_or_default();
-            held.rejections.extend(rejections);
-            held.posts.extend(posts.into_iter().map(VerifiedPost::from_trusted_storage));
+        let locations = self.indexed.held_records.iter().copied();
+        for record in RecordReader::new(self.tree.get_disk(), locations, ReadMode::Correcting) {
+            let Some(record) = record?.filter(|record| record.kind == RecordKind::Held { tangle: self.number }) else {
+                held.is_damaged = true;
+                continue;
+            };
+            // Unlike a post, a corrected rejection cannot be verified.
+            let rejections: Option<Vec<_>> =
+                postcard::from_bytes(&record.metadata).ok().filter(|_| !record.is_corrected);
+            let streams =
+                Vec::from_iter((0..record.slots.len()).map(|index| decode_posts(record.get_slot(index)?).ok()));
+            held.is_damaged |= rejections.is_none() || streams.iter().any(Option::is_none);
+            held.rejections.extend(rejections.into_iter().flatten());
+            let posts = streams.into_iter().flatten().flatten();
+            match record.is_corrected {
+                true => held.posts.extend(verify_posts(posts.collect()).0),
+                false => held.posts.extend(posts.map(VerifiedPost::from_trusted_storage)),
+            }
         }
         Ok(held)
     }

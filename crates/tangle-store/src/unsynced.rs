@@ -5,14 +5,56 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
-use tangle_core::append_serialized;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tangle_core::{TangleId, append_serialized};
 
 use crate::disk::{Disk, FileName, read_if_intact};
+use crate::log::record::TangleNumber;
+use crate::serialization::encode_value;
 
+/// Followed by a tangle's number. The value is a [`RootCopy`].
+const ROOT_COPY_PREFIX: &[u8] = b"\xffroot/";
 const HEADER_BYTES: usize = 8;
 /// The file is rewritten when its garbage exceeds this plus the size of its live records.
 const MIN_GARBAGE_BYTES: usize = 32 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RootCopy {
+    pub tangle: TangleId,
+    pub entry_count: u32,
+    /// A post stream of the tangle's first `entry_count` entries.
+    pub posts: Bytes,
+}
+
+fn build_root_key(tangle: TangleNumber) -> Vec<u8> {
+    [ROOT_COPY_PREFIX, &tangle.0.to_be_bytes()].concat()
+}
+
+/// One job's change of the file.
+pub(crate) struct UnsyncedWrite {
+    disk: Arc<dyn Disk>,
+    /// `None` if `records` replace the file.
+    offset: Option<usize>,
+    records: Vec<u8>,
+    needs_sync: bool,
+}
+
+impl UnsyncedWrite {
+    pub fn run(self) -> io::Result<()> {
+        let Some(offset) = self.offset else {
+            // The new file is synced, so that a power loss cannot take the old values with the recent ones.
+            self.disk.replace_file_through(FileName::UnsyncedTemporary, FileName::Unsynced, &self.records)?;
+            return self.disk.sync_directory();
+        };
+        if !self.records.is_empty() {
+            self.disk.write_at(FileName::Unsynced, offset as u64, &self.records)?;
+        }
+        if self.needs_sync { self.disk.sync_file(FileName::Unsynced) } else { Ok(()) }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct UnsyncedValues {
@@ -21,7 +63,12 @@ pub(crate) struct UnsyncedValues {
     live_bytes: usize,
     /// `None` if the file is missing or does not end with an intact record, and so must be rewritten.
     file_bytes: Option<usize>,
-    has_changed: bool,
+    /// The records that no job has taken yet.
+    unwritten_records: Vec<u8>,
+    is_write_due: bool,
+    is_writing: bool,
+    has_unsynced_changes: bool,
+    is_sync_due: bool,
 }
 
 impl UnsyncedValues {
@@ -41,33 +88,72 @@ impl UnsyncedValues {
         self.values.get(key).map(Vec::as_slice)
     }
 
-    /// After an error the value is only in memory, and the next write includes it.
-    pub fn put_value(&mut self, disk: &dyn Disk, key: &[u8], value: Vec<u8>) -> io::Result<()> {
-        let mut record = Vec::new();
-        encode_record(key, &value, &mut record);
+    pub fn put_value(&mut self, key: &[u8], value: Vec<u8>) {
+        encode_record(key, &value, &mut self.unwritten_records);
         self.insert_value(key, value);
-        self.has_changed = true;
-        match self.file_bytes.take().filter(|length| *length <= MIN_GARBAGE_BYTES + 2 * self.live_bytes) {
-            Some(length) => {
-                disk.write_at(FileName::Unsynced, length as u64, &record)?;
-                self.file_bytes = Some(length + record.len());
-                Ok(())
-            }
-            None => self.rewrite_file(disk),
+        (self.is_write_due, self.has_unsynced_changes) = (true, true);
+        let max_bytes = MIN_GARBAGE_BYTES + 2 * self.live_bytes;
+        if self.file_bytes.is_none_or(|length| length + self.unwritten_records.len() > max_bytes) {
+            (self.file_bytes, self.unwritten_records) = (None, Vec::new());
         }
     }
 
-    /// Makes the values durable, if any has changed.
-    pub fn sync_values(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        if self.has_changed {
-            // After a failed sync, a second one would not write the same pages.
-            match self.file_bytes.take() {
-                Some(length) => self.file_bytes = disk.sync_file(FileName::Unsynced).map(|()| Some(length))?,
-                None => self.rewrite_file(disk)?,
-            }
-            self.has_changed = false;
+    /// Has the next write make the values durable, if any has changed.
+    pub fn request_sync(&mut self) {
+        self.is_sync_due |= self.has_unsynced_changes;
+        self.is_write_due |= self.has_unsynced_changes;
+    }
+
+    /// Returns the write that is due, unless one is in flight.
+    pub fn start_write(&mut self, disk: &Arc<dyn Disk>) -> Option<UnsyncedWrite> {
+        if self.is_writing || !std::mem::take(&mut self.is_write_due) {
+            return None;
         }
-        Ok(())
+        let (offset, mut records) = (self.file_bytes, std::mem::take(&mut self.unwritten_records));
+        if offset.is_none() {
+            records.clear();
+            self.values.iter().for_each(|(key, value)| encode_record(key, value, &mut records));
+        }
+        let needs_sync = std::mem::take(&mut self.is_sync_due) || offset.is_none();
+        self.has_unsynced_changes &= !needs_sync;
+        (self.file_bytes, self.is_writing) = (Some(offset.unwrap_or(0) + records.len()), true);
+        Some(UnsyncedWrite { disk: disk.clone(), offset, records, needs_sync })
+    }
+
+    /// After an error the values are only in memory, and the next change or sync writes them all.
+    pub fn finish_write(&mut self, result: io::Result<()>) {
+        self.is_writing = false;
+        if let Err(error) = result {
+            tracing::warn!(%error, file = %FileName::Unsynced, "cannot write a file; it is retried after the next commit");
+            (self.file_bytes, self.has_unsynced_changes) = (None, true);
+        }
+    }
+
+    pub fn retry_failed_write(&mut self) {
+        self.is_write_due |= self.has_unsynced_changes && self.file_bytes.is_none();
+    }
+
+    pub fn get_root_copy(&self, tangle: TangleNumber) -> Option<RootCopy> {
+        postcard::from_bytes(self.get_value(&build_root_key(tangle))?).ok()
+    }
+
+    pub fn iterate_root_copies(&self) -> impl Iterator<Item = (TangleNumber, RootCopy)> {
+        self.values.keys().filter_map(|key| {
+            let tangle = TangleNumber(u32::from_be_bytes(key.strip_prefix(ROOT_COPY_PREFIX)?.try_into().ok()?));
+            Some((tangle, self.get_root_copy(tangle)?))
+        })
+    }
+
+    pub fn put_root_copy(&mut self, tangle: TangleNumber, copy: &RootCopy) {
+        self.put_value(&build_root_key(tangle), encode_value(copy));
+        self.request_sync();
+    }
+
+    pub fn delete_root_copy(&mut self, tangle: TangleNumber) {
+        if let Some((key, value)) = self.values.remove_entry(&build_root_key(tangle)) {
+            self.live_bytes -= HEADER_BYTES + key.len() + value.len();
+            (self.file_bytes, self.is_write_due, self.has_unsynced_changes) = (None, true, true);
+        }
     }
 
     fn insert_value(&mut self, key: &[u8], value: Vec<u8>) {
@@ -75,17 +161,6 @@ impl UnsyncedValues {
         if let Some(previous) = self.values.insert(key.to_vec(), value) {
             self.live_bytes -= HEADER_BYTES + key.len() + previous.len();
         }
-    }
-
-    /// Syncs the new file, so that a power loss cannot take the old values with the recent ones.
-    fn rewrite_file(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        let mut contents = Vec::new();
-        self.values.iter().for_each(|(key, value)| encode_record(key, value, &mut contents));
-        // The disk lane may be writing `FileName::Temporary`.
-        disk.replace_file_through(FileName::UnsyncedTemporary, FileName::Unsynced, &contents)?;
-        disk.sync_directory()?;
-        self.file_bytes = Some(contents.len());
-        Ok(())
     }
 }
 

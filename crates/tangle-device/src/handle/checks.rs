@@ -1,9 +1,8 @@
 //! The checks behind `doctor`.
 
-use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use super::Device;
 use super::directory::KEY_FILE_NAME;
@@ -15,14 +14,8 @@ const SETTLE_TIMEOUT: Duration = Duration::from_secs(6);
 /// Less free space than this fails the disk check.
 const MIN_FREE_BYTES: u64 = 64 << 20;
 
-const SCAN_DURATION: Duration = Duration::from_secs(5);
 /// Damage fails the disk check for this long, even if it has been repaired.
 const DAMAGE_REPORT_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
-
-struct Scan {
-    read_count: u64,
-    post_count: u64,
-}
 
 /// The detail of a passed check, or a failure.
 type Finding = std::result::Result<String, Failure>;
@@ -38,8 +31,7 @@ impl Device {
     pub async fn run_checks(&self) -> Result<Vec<Check>> {
         let is_settled = |node: &mut DeviceNode| node.is_current() && node.get_unsaved_count() == 0;
         self.wait_while(SETTLE_TIMEOUT, DeviceNode::is_relay_expected, is_settled).await?;
-        let scan = self.scan_posts().await;
-        let scan = self.check_log().await.and(scan);
+        let post_count = self.check_log().await;
         let status = self.get_status().await?;
         let facts = self.call(|node, now| {
             let write_error = node.get_store().get_write_error().map(str::to_owned);
@@ -52,7 +44,7 @@ impl Device {
         run_blocking(move || {
             let findings = [
                 ("keys", check_keys(&status, &directory.join(KEY_FILE_NAME))),
-                ("disk", check_disk(&directory, write_error, damage_age, scan)),
+                ("disk", check_disk(&directory, write_error, damage_age, post_count)),
                 ("clock", check_clock(&status)),
                 ("relays", check_relays(&status, relay_error)),
                 ("outbox", check_outbox(&status)),
@@ -74,41 +66,17 @@ impl Device {
         self.call_and_commit(|node, now| node.repair_posts(now)).await
     }
 
-    /// Checks the records of the store's log for up to `SCAN_DURATION`. The store rewrites the damaged files.
-    async fn check_log(&self) -> Result<()> {
-        let mut check = self.call(|node, _| Ok(node.get_store().start_log_check())).await?;
-        let check = run_blocking(move || {
-            let start_time = Instant::now();
-            while start_time.elapsed() < SCAN_DURATION && check.check_next_record()? {}
-            Ok(check)
-        })
-        .await?;
-        self.call(|node, now| {
-            node.finish_log_check(now, check);
-            Ok(())
+    /// Checks all records and posts off the device's thread, and returns the number of posts. The store repairs the
+    /// damage that this finds.
+    async fn check_log(&self) -> Result<u64> {
+        let check = self.call(|node, _| Ok(node.get_store().start_log_check())).await?;
+        let report = run_blocking(move || Ok(check.run()?)).await?;
+        let post_count = report.post_count;
+        self.call(move |node, now| {
+            node.finish_log_check(now, report);
+            Ok(post_count)
         })
         .await
-    }
-
-    /// Reads stored posts for up to `SCAN_DURATION`, the smallest tangles first. The store repairs the damage that
-    /// this finds.
-    async fn scan_posts(&self) -> Result<Scan> {
-        let counts = self.call(|node, _| {
-            let store = node.get_store();
-            Ok(BTreeSet::from_iter(
-                store.list_tangles().into_iter().map(|tangle| (store.get_durable_count(&tangle), tangle)),
-            ))
-        });
-        let (counts, start_time) = (counts.await?, Instant::now());
-        let mut scan = Scan { read_count: 0, post_count: counts.iter().map(|(count, _)| u64::from(*count)).sum() };
-        for (count, tangle) in counts {
-            let mut index = 0;
-            while index < count && start_time.elapsed() < SCAN_DURATION {
-                index += self.read_chunk(tangle, index..count).await?.len() as u32;
-            }
-            scan.read_count += u64::from(index);
-        }
-        Ok(scan)
     }
 }
 
@@ -152,15 +120,15 @@ fn check_disk(
     directory: &Path,
     write_error: Option<String>,
     damage_age: Option<Duration>,
-    scan: Result<Scan>,
+    post_count: Result<u64>,
 ) -> Finding {
     let (path, free_space) = (directory.display(), "free some disk space; writing resumes automatically");
     if let Some(error) = write_error {
         return create_failure(format!("the last commit failed: {error}"), free_space);
     }
     let repair = "check the disk, and stay online; if posts or feeds stay missing, repair them";
-    let Scan { read_count, post_count } = match scan {
-        Ok(scan) => scan,
+    let post_count = match post_count {
+        Ok(post_count) => post_count,
         Err(error) => return create_failure_with_cause("damage", error.to_string(), repair),
     };
     if let Some(age) = damage_age.filter(|age| *age < DAMAGE_REPORT_DURATION) {
@@ -178,9 +146,7 @@ fn check_disk(
         Ok(bytes) if bytes < MIN_FREE_BYTES => {
             create_failure(format!("{path} has only {} MiB free", bytes >> 20), free_space)
         }
-        Ok(bytes) => {
-            Ok(format!("{path} has {} MiB free; read {read_count} of {post_count} posts, all intact", bytes >> 20))
-        }
+        Ok(bytes) => Ok(format!("{path} has {} MiB free; read {post_count} posts, all intact", bytes >> 20)),
     }
 }
 

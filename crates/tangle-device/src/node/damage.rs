@@ -1,7 +1,7 @@
 //! What the device does about damage to its store: it remembers it, and restores its identity log from the feeds.
 
 use tangle_core::{IdentityId, Kind, PublicKey};
-use tangle_store::{LogCheck, Store};
+use tangle_store::{LogReport, Store};
 use tangle_sync::Time;
 
 use super::values::Setting;
@@ -67,9 +67,9 @@ pub(super) fn restore_identity_log(store: &mut Store, identity: IdentityId) -> R
 }
 
 impl DeviceNode {
-    /// Records the damage that `check` found, and has the store rewrite the damaged files.
-    pub fn finish_log_check(&mut self, now: Time, check: LogCheck) {
-        if self.get_store_mut().finish_log_check(check) {
+    /// Records the damage in `report`, and has the store rewrite the damaged files.
+    pub fn finish_log_check(&mut self, now: Time, report: LogReport) {
+        if self.get_store_mut().finish_log_check(report) {
             self.damage_log.record_damage();
             self.damage_log.flush(&mut self.context, now);
         }

@@ -29,8 +29,8 @@ impl<T: Serialize + DeserializeOwned> Table<T> {
     }
 
     /// Writes a record that a power loss may revert.
-    pub fn put_unsynced(&self, store: &mut Store, name: &[u8; 32], record: &T) -> crate::Result<()> {
-        Ok(store.put_unsynced_value(&self.build_key(name), encode_record(record))?)
+    pub fn put_unsynced(&self, store: &mut Store, name: &[u8; 32], record: &T) {
+        store.put_unsynced_value(&self.build_key(name), encode_record(record));
     }
 
     pub fn delete(&self, store: &mut Store, name: &[u8; 32]) {

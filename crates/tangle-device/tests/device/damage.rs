@@ -111,9 +111,8 @@ fn damage_to_the_start_of_the_log_is_repaired() {
         assert!(world.count_relay_copies(feed, id) >= 2, "offset {offset}");
 
         let run_log_check = |world: &mut World| {
-            let mut check = world.get_node(phone).get_store().start_log_check();
-            while check.check_next_record().unwrap() {}
-            world.call(phone, |node, now| node.finish_log_check(now, check));
+            let report = world.get_node(phone).get_store().start_log_check().run().unwrap();
+            world.call(phone, |node, now| node.finish_log_check(now, report));
             world.network.run_for(10 * SECOND);
             world.get_node(phone).get_damage_time_ms()
         };
@@ -218,4 +217,37 @@ fn unsaved_posts_survive_the_loss_of_their_parents_compacted_record() {
     world.wait_until_settled(phone);
     world.wait_for_post_count(phone, feed, 501);
     assert!(world.count_relay_copies(feed, ids[499]) >= 2);
+}
+
+/// ```text
+/// root (unsaved, then destroyed with all of its commit) ── 20 unsaved posts
+/// ```
+#[test]
+fn a_feed_survives_the_destruction_of_its_unsaved_root() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    world.create_feed(phone);
+    world.wait_until_settled(phone);
+    world.set_online(phone, false);
+    let feed = world.create_feed(phone);
+    world.network.run_for(SECOND);
+    let root = world.get_node(phone).get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap().pop().unwrap();
+    let ids = publish_and_kill(&mut world, phone, feed, 20);
+    let disk = world.devices[&phone].1.clone();
+    let log = disk.read_to_end(SEGMENT, 0).unwrap();
+    let start = log.windows(32).position(|window| window == feed.as_bytes()).unwrap();
+    let end = log.windows(64).rposition(|window| window == root.signature().0).unwrap() + 96;
+    disk.write_at(SEGMENT, start as u64, &vec![0; end - start]).unwrap();
+    let is_derived = |name: &FileName| matches!(name, FileName::Manifest(_) | FileName::Run(..));
+    disk.list_files().unwrap().into_iter().filter(is_derived).for_each(|name| disk.remove_file(name).unwrap());
+
+    world.start_device(phone, true);
+    world.wait_until_settled(phone);
+    // The entry of the feed list was in the same commit.
+    assert_eq!(world.call(phone, |node, now| node.repair_posts(now)).unwrap().followed_feeds, [feed]);
+    world.wait_for_post_count(phone, feed, 20);
+    assert!(world.count_relay_copies(feed, ids[19]) >= 2);
+    world.network.run_for(SECOND);
+    let unsynced = disk.read_to_end(FileName::Unsynced, 0).unwrap();
+    assert!(!unsynced.windows(64).any(|window| window == root.signature().0), "the copy of a saved root was kept");
 }

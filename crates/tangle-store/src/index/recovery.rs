@@ -15,6 +15,7 @@ use crate::log::record::{LogFile, Marker, TangleNumber};
 use crate::log::scanner::RecordScanner;
 use crate::log::writer::LogTail;
 use crate::tree::Tree;
+use crate::unsynced::UnsyncedValues;
 use crate::{OpenReport, StoreOptions};
 
 pub(crate) struct Recovery {
@@ -63,7 +64,10 @@ impl Recovery {
             }
         }
         recovery.replay_log(&**disk)?;
-        recovery.remove_unusable_tangles();
+        if recovery.report.is_damaged {
+            recovery.restore_tangle_ids(&UnsyncedValues::load(&**disk)?);
+            recovery.remove_unusable_tangles();
+        }
         if recovery.is_rebuilt {
             recovery.rebuild_index(&**disk, options.max_memtable_bytes)?;
         }
@@ -124,11 +128,17 @@ impl Recovery {
         Ok(())
     }
 
+    /// Names the tangles whose `Tangle` records are lost by the copies of their roots.
+    fn restore_tangle_ids(&mut self, unsynced: &UnsyncedValues) {
+        for (number, copy) in unsynced.iterate_root_copies() {
+            if self.index.tangles.get(&number).is_some_and(|indexed| indexed.id.is_none()) {
+                self.index.change_tangle(number).id = Some(copy.tangle);
+            }
+        }
+    }
+
     /// Removes the tangles whose ID is lost, and those whose `DropTangle` record is lost although they were replaced.
     fn remove_unusable_tangles(&mut self) {
-        if !self.report.is_damaged {
-            return;
-        }
         let mut ids = BTreeSet::new();
         let tangles = self.index.tangles.iter().rev();
         let unusable = tangles.filter(|(_, indexed)| indexed.id.is_none_or(|id| !ids.insert(id)));

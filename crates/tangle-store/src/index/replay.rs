@@ -18,7 +18,7 @@ fn has_flag(scanned: Option<&Scanned>, flag: u8) -> bool {
 fn is_complete(frame: &[Scanned]) -> bool {
     has_flag(frame.first(), STARTS_FRAME)
         && has_flag(frame.last(), ENDS_FRAME)
-        && frame.iter().all(|scanned| matches!(scanned, Scanned::Record(record) if record.has_intact_slots()))
+        && frame.iter().all(|scanned| matches!(scanned, Scanned::Record(record) if record.has_intact_slots() && !record.is_head_restored))
 }
 
 impl Recovery {
@@ -85,8 +85,10 @@ impl Recovery {
         match scanned {
             Scanned::Record(record) => {
                 if record.is_corrected {
-                    self.problems
-                        .push(format!("{file} has a damaged byte in the record at offset {}", record.location.offset));
+                    self.problems.push(format!(
+                        "{file} has correctable damage in the record at offset {}",
+                        record.location.offset
+                    ));
                     self.index.header.files.entry(file).or_default().is_compaction_forced = true;
                 }
                 let is_suspect = record.is_corrected || !record.has_intact_slots();

@@ -4,6 +4,7 @@
 
 mod correction;
 pub(crate) mod frame;
+mod head_copy;
 pub(crate) mod reader;
 pub(crate) mod record;
 pub(crate) mod scanner;

@@ -20,6 +20,9 @@ pub(super) const MAX_HEADER_BYTES: usize = 96;
 
 pub(crate) const STARTS_FRAME: u8 = 1;
 pub(crate) const ENDS_FRAME: u8 = 2;
+/// A copy of the head follows the slots. Contiguous damage then costs only the slots that it covers.
+pub(super) const HAS_HEAD_COPY: u8 = 4;
+pub(super) const IS_HEAD_COPY: u8 = 8;
 
 /// The store's short name for a tangle. A tangle that is dropped and stored again gets a new one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -81,7 +84,7 @@ pub(crate) enum RecordKind {
     DropTangle {
         tangle: TangleNumber,
     },
-    /// The metadata has rejections, and the slot has held posts.
+    /// The metadata has rejections, and each slot has a stream of held posts.
     Held {
         tangle: TangleNumber,
     },
@@ -143,6 +146,8 @@ pub(crate) struct Record {
     pub slots: SmallVec<[Slot; 2]>,
     /// The bytes on the disk are damaged, and these are their correction.
     pub is_corrected: bool,
+    /// The correction took the head from its copy.
+    pub is_head_restored: bool,
     pub(super) bytes: Bytes,
 }
 
@@ -164,6 +169,11 @@ impl Record {
 
     /// Decodes the record at the start of `bytes`, which were read at `offset` of `file` and may end before the slots.
     pub fn decode(bytes: Bytes, file: LogFile, offset: u32) -> Option<Self> {
+        Self::decode_head(bytes, file, offset).filter(|record| record.flags & IS_HEAD_COPY == 0)
+    }
+
+    /// Like `decode`, but also accepts the copy of a head, as if its record started there.
+    pub(super) fn decode_head(bytes: Bytes, file: LogFile, offset: u32) -> Option<Self> {
         let (RecordHeader { flags, kind, slot_table_length, .. }, table_offset, head_length) =
             Self::decode_header(&bytes)?;
         let head = bytes.get(..head_length)?;
@@ -178,6 +188,9 @@ impl Record {
             slots.push(Slot { offset: end, length, checksum });
             end = end.checked_add(length)?;
         }
+        if flags & HAS_HEAD_COPY != 0 {
+            end = end.checked_add(head_length as u32)?;
+        }
         let location = Location { file, offset, head_length: head_length as u32, length: end - offset };
         Some(Self {
             flags,
@@ -186,6 +199,7 @@ impl Record {
             metadata: bytes.slice(metadata_offset..head_length),
             slots,
             is_corrected: false,
+            is_head_restored: false,
             bytes,
         })
     }
@@ -199,6 +213,10 @@ impl Record {
 
     pub fn has_intact_slots(&self) -> bool {
         (0..self.slots.len()).all(|index| self.get_slot(index).is_some())
+    }
+
+    pub fn has_head_copy(&self) -> bool {
+        self.flags & HAS_HEAD_COPY != 0
     }
 
     pub fn get_marker(&self) -> Marker {
@@ -224,6 +242,8 @@ pub(super) fn compute_head_checksum(head: &[u8], file: LogFile, offset: u32) -> 
 pub(crate) struct SlotBuilder {
     table: Vec<u8>,
     bytes: Vec<u8>,
+    /// Whether the next record gets a copy of its head.
+    pub has_head_copy: bool,
 }
 
 impl SlotBuilder {
@@ -240,14 +260,19 @@ impl SlotBuilder {
     /// Moves the slots into a new record at the end of `output`, which `seal_record` completes.
     pub fn encode_record(&mut self, kind: RecordKind, metadata: &[&[u8]], output: &mut Vec<u8>) {
         let metadata_length = metadata.iter().map(|part| part.len() as u32).sum();
+        let (start, flags) = (output.len(), if std::mem::take(&mut self.has_head_copy) { HAS_HEAD_COPY } else { 0 });
         output.extend_from_slice(&[0; FLAGS_OFFSET]);
         append_serialized(
-            &RecordHeader { flags: 0, kind, slot_table_length: self.table.len() as u32, metadata_length },
+            &RecordHeader { flags, kind, slot_table_length: self.table.len() as u32, metadata_length },
             output,
         );
         output.append(&mut self.table);
         metadata.iter().for_each(|part| output.extend_from_slice(part));
+        let head = start..output.len();
         output.append(&mut self.bytes);
+        if flags & HAS_HEAD_COPY != 0 {
+            output.extend_from_within(head);
+        }
     }
 }
 
@@ -255,9 +280,19 @@ impl SlotBuilder {
 /// its head.
 pub(crate) fn seal_record(bytes: &mut [u8], marker: Marker, flags: u8, file: LogFile, offset: u32) -> u32 {
     let head_length = Record::peek_head_length(bytes).expect("`encode_record` wrote the header");
-    bytes[FLAGS_OFFSET] = flags;
-    let checksum = compute_head_checksum(&bytes[..head_length], file, offset);
-    bytes[..CHECKSUM_OFFSET].copy_from_slice(&marker);
-    bytes[CHECKSUM_OFFSET..FLAGS_OFFSET].copy_from_slice(&checksum);
+    let flags = flags | bytes[FLAGS_OFFSET];
+    seal_head(&mut bytes[..head_length], marker, flags, file, offset);
+    if flags & HAS_HEAD_COPY != 0 {
+        let record = Record::decode(Bytes::copy_from_slice(&bytes[..head_length]), file, offset);
+        let start = record.expect("the head was sealed above").location.length as usize - head_length;
+        seal_head(&mut bytes[start..][..head_length], marker, flags | IS_HEAD_COPY, file, offset + start as u32);
+    }
     head_length as u32
+}
+
+pub(super) fn seal_head(head: &mut [u8], marker: Marker, flags: u8, file: LogFile, offset: u32) {
+    head[FLAGS_OFFSET] = flags;
+    let checksum = compute_head_checksum(head, file, offset);
+    head[..CHECKSUM_OFFSET].copy_from_slice(&marker);
+    head[CHECKSUM_OFFSET..FLAGS_OFFSET].copy_from_slice(&checksum);
 }

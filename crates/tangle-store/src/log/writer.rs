@@ -35,6 +35,8 @@ pub(crate) struct LogWriter {
     has_segment_file: bool,
     is_sealed: bool,
     confirms_commits: bool,
+    /// The last durable frame has posts, and an empty frame should follow it.
+    needs_confirmation: bool,
     segment_bytes: u32,
     preallocated_bytes: u32,
     /// The padding that follows `position` in its segment. A sealed segment has none.
@@ -54,6 +56,7 @@ impl LogWriter {
             has_segment_file: tail != LogTail::Absent,
             is_sealed: false,
             confirms_commits: options.confirms_commits,
+            needs_confirmation: false,
             segment_bytes: options.segment_bytes,
             preallocated_bytes: options.preallocated_bytes,
             padding_bytes: if let LogTail::Padding(length) = tail { length as usize } else { 0 },
@@ -77,6 +80,30 @@ impl LogWriter {
 
     /// Writes and syncs a frame. After an error nothing of it is durable, and it may be appended again.
     pub fn append_frame(&mut self, disk: &dyn Disk, frame: FrameBuilder) -> io::Result<Vec<Record>> {
+        let result = self.write_and_sync_frame(disk, frame);
+        if let Ok(records) = &result {
+            self.needs_confirmation = self.confirms_commits
+                && records
+                    .iter()
+                    .any(|record| matches!(record.kind, RecordKind::Entries { .. } | RecordKind::Held { .. }));
+        }
+        // A failed write has overwritten the previous frame's confirmation.
+        if self.needs_confirmation && !self.has_dirty_tail && !self.is_sealed {
+            self.write_confirmation(disk);
+        }
+        result
+    }
+
+    /// Like padding, the empty frame is overwritten by the next one, and it may be lost.
+    fn write_confirmation(&mut self, disk: &dyn Disk) {
+        let (confirmation, _) = FrameBuilder::with_capacity(0).finish(self.marker, self.position);
+        let LogPosition { segment, offset } = self.position;
+        self.padding_bytes = self.padding_bytes.max(confirmation.len());
+        self.has_dirty_tail = disk.write_at(FileName::Segment(segment), offset.into(), &confirmation).is_err();
+        let _ = self.remove_dirty_tail(disk);
+    }
+
+    fn write_and_sync_frame(&mut self, disk: &dyn Disk, frame: FrameBuilder) -> io::Result<Vec<Record>> {
         self.remove_dirty_tail(disk)?;
         if !self.has_segment_file {
             self.start_segment(disk, self.position.segment)?;
@@ -98,13 +125,6 @@ impl LogWriter {
             return Err(error);
         }
         (self.position.offset, self.keeps_tail_stub) = (end, false);
-        if self.confirms_commits && records.iter().any(|record| matches!(record.kind, RecordKind::Entries { .. })) {
-            // Like padding, it is overwritten by the next frame, and it may be lost.
-            let (confirmation, _) = FrameBuilder::with_capacity(0).finish(self.marker, self.position);
-            self.padding_bytes = self.padding_bytes.max(confirmation.len());
-            self.has_dirty_tail = disk.write_at(name, end.into(), &confirmation).is_err();
-            let _ = self.remove_dirty_tail(disk);
-        }
         Ok(records)
     }
 

@@ -191,10 +191,14 @@ impl Compaction {
             // The record after the range starts a new one too.
             let is_separate =
                 |unsaved: &Range<u32>| unsaved.start < extent.get_range().end && extent.first_index <= unsaved.end;
-            if self.unsaved_ranges.get(&reader.number).is_some_and(is_separate) {
+            let is_separate = self.unsaved_ranges.get(&reader.number).is_some_and(is_separate);
+            if is_separate {
                 self.pack.close_entries();
             }
             self.pack.append_entries(extent.first_index, sequences.list_runs(), entries, &slots).ok_or_else(damage)?;
+            if is_separate && extent.count > 1 {
+                self.pack.request_head_copy();
+            }
             self.put_row(reader.number, Table::Extents, extent.get_range().end, Cell::new(None));
         }
         Ok(cost)
@@ -238,10 +242,13 @@ impl Compaction {
         let locations = reader.indexed.held_records.iter().copied().filter(|held| self.sources.contains(&held.file));
         let mut cost = 0;
         for record in RecordReader::new(reader.tree.get_disk(), locations, ReadMode::Whole) {
-            let contents = record?.and_then(|record| Some((record.get_slot(0)?, record)));
-            let (posts, record) = contents.ok_or(CompactionError::DamagedTangle(reader.number))?;
-            self.moved_held_records
-                .insert(record.location, (reader.number, self.pack.append_held(&record.metadata, &posts)));
+            let get_slots = |record: &Record| {
+                Option::<Vec<_>>::from_iter((0..record.slots.len()).map(|index| record.get_slot(index)))
+            };
+            let contents = record?.and_then(|record| Some((get_slots(&record)?, record)));
+            let (streams, record) = contents.ok_or(CompactionError::DamagedTangle(reader.number))?;
+            let location = self.pack.append_held(&record.metadata, &streams, record.has_head_copy());
+            self.moved_held_records.insert(record.location, (reader.number, location));
             cost += record.location.length as usize;
         }
         Ok(cost)

@@ -90,9 +90,15 @@ impl PackWriter {
         Some(())
     }
 
-    pub fn append_held(&mut self, rejections: &[u8], posts: &[u8]) -> Location {
+    /// Gives the record of the last `append_entries` a copy of its head.
+    pub fn request_head_copy(&mut self) {
+        self.entries.slots.has_head_copy = true;
+    }
+
+    pub fn append_held(&mut self, rejections: &[u8], streams: &[bytes::Bytes], has_head_copy: bool) -> Location {
         let mut slots = SlotBuilder::default();
-        slots.push_slot(|output| output.extend_from_slice(posts));
+        slots.has_head_copy = has_head_copy;
+        streams.iter().for_each(|posts| slots.push_slot(|output| output.extend_from_slice(posts)));
         self.append_record(RecordKind::Held { tangle: self.tangle }, &[rejections], slots)
     }
 

@@ -145,6 +145,7 @@ impl CommitQueue {
                 metadata: Vec::with_capacity(expected_count * TYPICAL_METADATA_BYTES),
                 posts: Vec::with_capacity(expected_count),
                 payload_length: 0,
+                has_own_posts: false,
             };
             self.operations.push(Operation::Entries(entries));
         }
@@ -216,6 +217,8 @@ impl Store {
         *state.number.get_or_insert_with(|| {
             let number = self.next_tangle_number;
             self.next_tangle_number.0 += 1;
+            // A crash may have undone an earlier use of the number.
+            self.unsynced.delete_root_copy(number);
             self.commits.push_operation(
                 Operation::Tangle { tangle: number, id: *tangle, truncations: Truncations::default() },
                 0,
@@ -283,6 +286,8 @@ impl Store {
         }
         for operation in &mut task.operations {
             if let Operation::Entries(entries) = operation {
+                entries.has_own_posts =
+                    self.own_identity.is_some_and(|own| entries.posts.iter().any(|post| post.identity() == own));
                 entries.digest =
                     self.compute_cheap_digest(&entries.id, entries.first_index + entries.posts.len() as u32);
             }
@@ -323,6 +328,7 @@ impl Store {
             }
         }
         self.counters.commit_count += 1;
+        self.unsynced.retry_failed_write();
 
         let commits = &mut self.commits;
         commits.durable_number = commits.started_number;

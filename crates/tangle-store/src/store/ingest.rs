@@ -217,9 +217,12 @@ impl Store {
         };
         self.access_graph(&tangle, self.may_wait(), prefetch)?;
         let mut submission = self.start_submission(source);
-        let id = submission.id;
+        let (id, root_copy) = (submission.id, self.prepare_root_copy(tangle, &posts));
         let result = self.insert_posts(&tangle, &mut posts, &mut submission, &mut { u64::MAX }, true);
         if result.is_ok() {
+            root_copy
+                .filter(|copy| copy.entry_count <= submission.report.accepted_count)
+                .inspect(|copy| self.keep_root_copy(copy));
             self.finish_submission(&tangle, submission);
         }
         self.remove_if_unused(&tangle);

@@ -1,12 +1,13 @@
-//! Checks every record of the log, including those that no read visits because the index has their result.
+//! Checks every record of the log, including those that no read visits, and then recomputes the ID of every post.
 
 use std::sync::Arc;
 
 use super::Store;
 use crate::Result;
 use crate::disk::{Disk, is_data_loss};
-use crate::log::record::{LogFile, Marker};
+use crate::log::record::{Location, LogFile, Marker, TangleNumber};
 use crate::log::scanner::{RecordScanner, Scanned};
+use crate::reader::TangleReader;
 
 /// A pass over the segments and packs that were durable at its creation. It can run on any thread.
 pub struct LogCheck {
@@ -14,21 +15,51 @@ pub struct LogCheck {
     marker: Marker,
     /// The remaining files, the next one last.
     scanners: Vec<(LogFile, RecordScanner)>,
+    remaining_tangles: Vec<TangleReader>,
+    report: LogReport,
+}
+
+/// What a [`LogCheck`] has found.
+#[derive(Clone, Default)]
+pub struct LogReport {
+    pub post_count: u64,
     damaged_files: Vec<LogFile>,
+    damaged_tangles: Vec<TangleNumber>,
+    /// One of each tangle's held records is damaged, unless a compaction or a rewrite has replaced them since.
+    damaged_held_records: Vec<(TangleNumber, Vec<Location>)>,
 }
 
 impl LogCheck {
-    /// Checks one record, which may block. Returns false once the pass is complete.
-    pub fn check_next_record(&mut self) -> Result<bool> {
-        let Some((file, scanner)) = self.scanners.last_mut() else { return Ok(false) };
+    /// Reads the whole log.
+    pub fn run(mut self) -> Result<LogReport> {
+        while self.run_step()? {}
+        Ok(self.report)
+    }
+
+    /// Checks one record or one tangle, which may block. Returns false once the pass is complete.
+    fn run_step(&mut self) -> Result<bool> {
+        let Some((file, scanner)) = self.scanners.last_mut() else { return self.check_next_tangle() };
         let result = scanner.read_next(&*self.disk);
         match result.map(|scanned| scanned.map(|scanned| is_intact(scanned, self.marker))) {
             Ok(Some(true)) => return Ok(true),
             Ok(None) => {}
             Err(error) if !is_data_loss(&error) => return Err(error.into()),
-            Ok(Some(false)) | Err(_) => self.damaged_files.push(*file),
+            Ok(Some(false)) | Err(_) => self.report.damaged_files.push(*file),
         }
         self.scanners.pop();
+        Ok(true)
+    }
+
+    fn check_next_tangle(&mut self) -> Result<bool> {
+        let Some(reader) = self.remaining_tangles.pop() else { return Ok(false) };
+        let mut intact_count = 0;
+        reader.scan_posts(|extent, _, is_intact| intact_count += if is_intact { extent.count } else { 0 })?;
+        self.report.post_count += u64::from(reader.indexed.count);
+        if intact_count < reader.indexed.count {
+            self.report.damaged_tangles.push(reader.number);
+        } else if reader.read_held()?.is_damaged {
+            self.report.damaged_held_records.push((reader.number, reader.indexed.held_records));
+        }
         Ok(true)
     }
 }
@@ -38,7 +69,7 @@ fn is_intact(scanned: Scanned, marker: Marker) -> bool {
     let Scanned::Record(mut record) = scanned else { return false };
     record.correct_slots();
     // No checksum covers the marker.
-    !record.is_corrected && record.get_marker() == marker
+    !record.is_corrected && record.get_marker() == marker && !record.has_damaged_head_copy()
 }
 
 impl Store {
@@ -46,13 +77,26 @@ impl Store {
         let marker = self.index.header.marker;
         let files = self.index.header.files.iter().rev();
         let scanners = files.map(|(&file, usage)| (file, RecordScanner::new(file, marker, 0..usage.length))).collect();
-        LogCheck { disk: self.disk.clone(), marker, scanners, damaged_files: Vec::new() }
+        LogCheck {
+            disk: self.disk.clone(),
+            marker,
+            scanners,
+
+            remaining_tangles: self.index.tangles.keys().filter_map(|number| self.create_reader(*number)).collect(),
+            report: LogReport::default(),
+        }
     }
 
-    /// Schedules the compaction of each file in which `check` found damage, and returns whether there is one.
-    pub fn finish_log_check(&mut self, check: LogCheck) -> bool {
-        let mut has_damage = false;
-        for file in check.damaged_files {
+    /// Schedules the repair of each file and tangle that `report` names, and returns whether there is one.
+    pub fn finish_log_check(&mut self, report: LogReport) -> bool {
+        let held = report.damaged_held_records.into_iter().filter_map(|(number, records)| {
+            (self.index.tangles.get(&number)?.held_records == records).then_some(number)
+        });
+        let tangles =
+            Vec::from_iter(held.chain(report.damaged_tangles).filter_map(|number| self.find_tangle_id(number)));
+        tangles.iter().for_each(|tangle| _ = self.report_damage(tangle));
+        let mut has_damage = !tangles.is_empty();
+        for file in report.damaged_files {
             // A compaction may have removed the file during the check.
             let Some(usage) = self.index.header.files.get_mut(&file) else { continue };
             tracing::error!(%file, "a file has a damaged record; rewriting it");

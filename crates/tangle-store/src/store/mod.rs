@@ -18,6 +18,7 @@ mod read;
 mod reclamation;
 mod repair;
 mod revocations;
+mod root_copies;
 mod rows;
 mod values;
 
@@ -25,7 +26,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tangle_core::{Checkpoint, TangleId};
+use tangle_core::{Checkpoint, IdentityId, TangleId};
 
 use self::commit::CommitQueue;
 use self::graph_cache::{GraphCache, LoadedGraph};
@@ -77,6 +78,8 @@ pub struct Store {
     lost_posts: BTreeMap<TangleNumber, LostPosts>,
     events: VecDeque<StoreEvent>,
     open_report: OpenReport,
+    /// See [`Store::set_own_identity`].
+    own_identity: Option<IdentityId>,
     counters: StoreStatistics,
 }
 
@@ -108,6 +111,7 @@ impl Store {
             }
             self.ready_tasks.pop_front()
         });
+        let task = task.or_else(|| self.unsynced.start_write(&self.disk).map(Task::WriteUnsynced));
         let task = task.or_else(|| self.start_maintenance_task());
         // Maintenance may have requested a commit.
         task.or_else(|| self.start_disk_task()).map(Job)
@@ -121,6 +125,7 @@ impl Store {
             }
             Outcome::Loaded(result) => self.finish_load(result),
             Outcome::Maintained(outcome) => self.finish_maintenance_task(outcome),
+            Outcome::UnsyncedWritten(result) => self.unsynced.finish_write(result),
             Outcome::Resumed(tangle) => self.resume_submissions(&tangle),
             Outcome::Output(_) => panic!("the output of `Job::from_function` belongs to the store's owner"),
             Outcome::Disk { writer, outcome } => self.finish_disk_task(writer, outcome),
@@ -172,6 +177,7 @@ impl Store {
         if let Some(number) = state.number {
             self.commits.push_operation(Operation::Bare(RecordKind::DropTangle { tangle: number }), 0);
             self.forget_lost_posts(number);
+            self.unsynced.delete_root_copy(number);
         }
         self.remove_tangle_state(tangle);
         Ok(())

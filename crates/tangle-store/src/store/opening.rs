@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tangle_core::Checkpoint;
+use tangle_core::{Checkpoint, PostId};
 
 use super::commit::CommitQueue;
 use super::reclamation::{Reclamation, create_reserve};
@@ -12,7 +12,7 @@ use crate::disk::{Disk, FileName, TreeName};
 use crate::format::prepare_store;
 use crate::index::catalog::Catalog;
 use crate::index::recovery::Recovery;
-use crate::index::schema::IndexedTangle;
+use crate::index::schema::{IndexedTangle, OWN_IDENTITY_KEY};
 use crate::limits::ROW_VERSION;
 use crate::log::writer::{LogTail, LogWriter};
 use crate::migration::is_migrated_file;
@@ -71,6 +71,7 @@ impl Store {
             damaged_tangles: Default::default(),
             lost_posts: Default::default(),
             events: Default::default(),
+            own_identity: index.values.get(OWN_IDENTITY_KEY).and_then(|bytes| Some(PostId(*bytes.first_chunk()?))),
             open_report: OpenReport { was_empty, ..report },
             counters: StoreStatistics { damage_count: problems.len() as u64, ..StoreStatistics::default() },
             disk,
@@ -109,6 +110,7 @@ impl Store {
         if let Some(writer) = self.writer.take().filter(|_| self.counters.commit_count > 0) {
             writer.remove_padding(&*self.disk)?;
         }
-        self.sync_unsynced_values()
+        self.sync_unsynced_values();
+        Ok(self.unsynced.start_write(&self.disk).map_or(Ok(()), |write| write.run())?)
     }
 }

@@ -84,6 +84,7 @@ impl Store {
     /// records, since damage to one head would then take them all. The setting does not survive a restart.
     pub fn set_unsaved_range(&mut self, tangle: &TangleId, range: Range<u32>) {
         if let Some(number) = self.tangles.get(tangle).and_then(|state| state.number) {
+            self.release_root_copy(number, &range);
             self.maintenance.reclamation.unsaved_ranges.insert(number, range);
         }
     }

@@ -14,6 +14,7 @@ use crate::log::record::TangleNumber;
 use crate::operation::{Operation, estimate_post_bytes};
 use crate::reader::{StoredHeld, TangleReader};
 use crate::salvage::Salvaged;
+use crate::unsynced::RootCopy;
 use crate::{IncompletePost, StoreError, StoreEvent};
 
 const MAX_BACKOFF_EXPONENT: u32 = 14;
@@ -109,6 +110,7 @@ impl Store {
     /// Names the author of whose posts this store may have the only copy. A repair keeps all of those, whatever their
     /// size. The setting is stored like a value.
     pub fn set_own_identity(&mut self, identity: &IdentityId) {
+        self.own_identity = Some(*identity);
         self.put_value(OWN_IDENTITY_KEY, identity.0.to_vec());
     }
 
@@ -134,6 +136,10 @@ impl Store {
     pub(super) fn repair_recovered_tangles(&mut self, suspect_extents: Vec<(TangleNumber, Extent)>) -> io::Result<()> {
         let with_gaps = self.index.tangles.iter().filter(|(_, indexed)| indexed.has_gap);
         let mut numbers: Vec<_> = with_gaps.map(|(number, _)| *number).collect();
+        let lacks_root = |(number, copy): &(_, RootCopy)| {
+            self.index.tangles.get(number).is_some_and(|indexed| indexed.count < copy.entry_count)
+        };
+        numbers.extend(self.unsynced.iterate_root_copies().filter(lacks_root).map(|(number, _)| number));
         for (number, extent) in suspect_extents {
             let Some(reader) = self.create_reader(number) else { continue };
             let indexes = extent.get_range().filter(|index| *index < reader.indexed.count);
@@ -186,7 +192,7 @@ impl Store {
 
     fn prepare_scan(&self, tangle: &TangleId) -> impl FnOnce() -> io::Result<Scan> + use<> {
         let mut reader = self.get_reader(tangle).expect("only a durable tangle can be damaged");
-        let own_identity = self.get_value(OWN_IDENTITY_KEY).and_then(|bytes| bytes.try_into().ok()).map(PostId);
+        let own_identity = self.own_identity;
         let (max_bytes, last_commit) = (self.options.max_held_bytes_per_tangle / 2, self.tangles[tangle].last_commit);
         move || {
             let (suffix, held) = (Suffix::scan_tangle(&reader, own_identity, max_bytes)?, reader.read_held()?);
@@ -212,6 +218,7 @@ impl Store {
             self.await_lost_posts(&reader, &suffix.ids, std::mem::take(&mut suffix.incomplete_posts))?;
             self.truncate_tangle(&reader, &suffix.extents);
         }
+        held.posts.extend(self.list_copied_root_posts(reader.number, tangle));
         held.posts
             .extend(suffix.other_posts.into_iter().chain(suffix.own_posts).map(VerifiedPost::from_trusted_storage));
         self.tangles.entry(*tangle).or_default().checkpoint = None;

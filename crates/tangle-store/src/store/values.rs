@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use super::Store;
-use crate::Result;
+
 use crate::index::schema::INTERNAL_VALUE_PREFIX;
 
 impl Store {
@@ -38,15 +38,15 @@ impl Store {
         latest.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
     }
 
-    /// Sets a value outside the log, in a key space of its own, with a write on the calling thread and no commit.
-    /// It survives a crash of the process. A power loss before `sync_unsynced_values`, or damage, can revert it.
-    pub fn put_unsynced_value(&mut self, key: &[u8], value: Vec<u8>) -> Result<()> {
-        Ok(self.unsynced.put_value(&*self.disk, key, value)?)
+    /// Sets a value outside the log, in a key space of its own. The next job writes it without a sync, after which it
+    /// survives a crash of the process. A power loss before `sync_unsynced_values`, or damage, can revert it.
+    pub fn put_unsynced_value(&mut self, key: &[u8], value: Vec<u8>) {
+        self.unsynced.put_value(key, value);
     }
 
-    /// Blocks until the unsynced values are durable.
-    pub fn sync_unsynced_values(&mut self) -> Result<()> {
-        Ok(self.unsynced.sync_values(&*self.disk)?)
+    /// Has a job make the unsynced values durable.
+    pub fn sync_unsynced_values(&mut self) {
+        self.unsynced.request_sync();
     }
 
     pub fn get_unsynced_value(&self, key: &[u8]) -> Option<&[u8]> {

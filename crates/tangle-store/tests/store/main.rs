@@ -9,6 +9,7 @@ mod index;
 mod ingest;
 mod loading;
 mod migration;
+mod own_posts;
 mod rows;
 mod space;
 mod support;

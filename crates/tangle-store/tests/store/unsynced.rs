@@ -12,9 +12,11 @@ fn open_store(disk: &Arc<MemoryDisk>) -> Store {
 fn rewriting_bounds_the_file_and_keeps_the_latest_values() {
     let (disk, backup) = (Arc::new(MemoryDisk::new()), Arc::new(MemoryDisk::new()));
     let mut store = open_store(&disk);
-    store.put_unsynced_value(b"constant", vec![7]).unwrap();
+    store.put_unsynced_value(b"constant", vec![7]);
+    store.run_until_idle().unwrap();
     for index in 0..=255 {
-        store.put_unsynced_value(b"changing", vec![index; 1000]).unwrap();
+        store.put_unsynced_value(b"changing", vec![index; 1000]);
+        store.run_until_idle().unwrap();
         assert!(disk.get_length(FileName::Unsynced).unwrap() < 40 << 10);
     }
     back_up_store(&*disk, backup.clone()).unwrap();
@@ -30,16 +32,19 @@ fn power_loss_reverts_no_synced_value_and_later_writes_win() {
         let disk = Arc::new(MemoryDisk::new());
         let mut store = open_store(&disk);
         for index in 0..10 {
-            store.put_unsynced_value(b"key", vec![index; 100]).unwrap();
+            store.put_unsynced_value(b"key", vec![index; 100]);
+            store.run_until_idle().unwrap();
             if index == 3 {
-                store.sync_unsynced_values().unwrap();
+                store.sync_unsynced_values();
+                store.run_until_idle().unwrap();
             }
         }
         disk.crash(seed);
         let mut store = open_store(&disk);
         let value = store.get_unsynced_value(b"key").unwrap();
         assert!((3..10).any(|index| value == [index; 100]), "seed {seed}");
-        store.put_unsynced_value(b"key", vec![10; 100]).unwrap();
+        store.put_unsynced_value(b"key", vec![10; 100]);
+        store.run_until_idle().unwrap();
         assert_eq!(open_store(&disk).get_unsynced_value(b"key"), Some(&[10; 100][..]), "seed {seed}");
     }
 }
@@ -48,10 +53,14 @@ fn power_loss_reverts_no_synced_value_and_later_writes_win() {
 fn value_of_a_failed_write_is_in_the_next_sync() {
     let disk = Arc::new(MemoryDisk::new());
     let mut store = open_store(&disk);
-    store.put_unsynced_value(b"key", vec![1]).unwrap();
+    store.put_unsynced_value(b"key", vec![1]);
+    store.run_until_idle().unwrap();
     disk.set_failing_calls(disk.get_call_count()..disk.get_call_count() + 1);
-    assert!(store.put_unsynced_value(b"key", vec![2]).is_err());
-    store.sync_unsynced_values().unwrap();
+    store.put_unsynced_value(b"key", vec![2]);
+    store.run_until_idle().unwrap();
+    assert_eq!(open_store(&disk).get_unsynced_value(b"key"), Some(&[1][..]));
+    store.sync_unsynced_values();
+    store.run_until_idle().unwrap();
     disk.crash(0);
     assert_eq!(open_store(&disk).get_unsynced_value(b"key"), Some(&[2][..]));
 }

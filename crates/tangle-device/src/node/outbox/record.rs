@@ -12,8 +12,6 @@ use tangle_core::{Graph, PostId, Receipt, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
-use crate::Error;
-use crate::error::log_failure;
 use crate::node::take_due_timer;
 use crate::node::values::Table;
 
@@ -52,7 +50,7 @@ pub(super) fn load_bounds(store: &mut Store) -> Vec<(TangleId, Option<Bounds>)> 
     for (tangle, (first_index, receipts)) in VERSION_1_BOUNDS.list(store) {
         let needs_receipts = !receipts.is_empty() && RECEIPTS.get_unsynced(store, &tangle).is_none();
         if needs_receipts {
-            log_failure("store a receipt", RECEIPTS.put_unsynced(store, &tangle, &receipts));
+            RECEIPTS.put_unsynced(store, &tangle, &receipts);
         }
         BOUNDS.put(store, &tangle, &first_index.map(|tail_index| Bounds { tail_index, ..Bounds::default() }));
         VERSION_1_BOUNDS.delete(store, &tangle);
@@ -82,14 +80,13 @@ impl ReceiptWriter {
         receipts.insert(0, receipt.clone());
         receipts.truncate(KEPT_RECEIPT_COUNT);
         self.sync_time.get_or_insert(now.monotonic + RECEIPT_SYNC_DELAY);
-        log_failure("store a receipt", RECEIPTS.put_unsynced(store, &tangle.0, &receipts)).is_some()
+        RECEIPTS.put_unsynced(store, &tangle.0, &receipts);
+        true
     }
 
     pub fn sync_if_due(&mut self, store: &mut Store, now: Time) {
-        if take_due_timer(&mut self.sync_time, now)
-            && log_failure("sync the receipts", store.sync_unsynced_values().map_err(Error::from)).is_none()
-        {
-            self.sync_time = Some(now.monotonic + RECEIPT_SYNC_DELAY);
+        if take_due_timer(&mut self.sync_time, now) {
+            store.sync_unsynced_values();
         }
     }
 }
