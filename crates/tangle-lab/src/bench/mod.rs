@@ -38,6 +38,8 @@ pub enum Benchmark {
     AgedRelay(aged::relay::Args),
     /// A device with a year of history, and a newcomer to its largest feed.
     AgedDevice(aged::device::Args),
+    /// A new device on a mobile link, with one large feed and many small ones.
+    Pairing(aged::pairing::Args),
     /// The time to get over killed, frozen and cut-off relays, partitions and lost disks.
     Failover(failover::Args),
     /// Convergence after a partition, a one-way cut and a blackout of any length, in network namespaces.
@@ -69,6 +71,7 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
         Benchmark::City(args) => city::run(*args, output),
         Benchmark::AgedRelay(args) => aged::relay::run(args, output),
         Benchmark::AgedDevice(args) => aged::device::run(args, output),
+        Benchmark::Pairing(args) => aged::pairing::run(args, output),
         Benchmark::Failover(args) => failover::run(args, output),
         Benchmark::Outage(args) => outage::run(args, output),
         Benchmark::Lan(args) => lan::run(args, output),

@@ -32,7 +32,8 @@ const OWN_BACKLOG_FEED: usize = 1;
 const OWN_BACKLOG_POST_COUNT: usize = 200;
 const OPENED_FEED: usize = 10;
 const MISSED_POST_COUNT: usize = 20;
-const TIMEOUT: Duration = Duration::from_secs(300);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(300);
+const PUBLISH_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(clap::Args)]
@@ -67,6 +68,9 @@ struct Report {
     live: LatencySummary,
     publish_to_saved: LatencySummary,
     live_rss_mb: f64,
+    /// The same two for a new device in a new feed.
+    new_device_live: LatencySummary,
+    new_device_publish_to_saved: LatencySummary,
     reconnect: LatencySummary,
     /// From the start after `kill -9`, with a cold page cache, until the device is current.
     crash_to_current_ms: f64,
@@ -115,10 +119,21 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     fixture.device.start()?;
     wait_until_current(&fixture.device, Instant::now())?;
     let duration = Duration::from_secs(args.duration_s);
-    let publish = || measure_publishing(&fixture.device, &largest_feed, duration);
+    let publish = || measure_publishing(&fixture.device, &largest_feed, duration, PUBLISH_INTERVAL);
     let (publish_to_saved, live) =
         measure_live_latency(&fixture.newcomer.api, &fixture.device.api, &largest_feed, publish)?;
     let live_rss_mb = read_usage(&fixture.device.process)?.peak_rss_bytes as f64 / 1e6;
+    let mut new_device = harness.create_device("Li Na");
+    new_device.init_identity("Li Na", Some(&fixture.network))?;
+    new_device.process.invocation.prefix = args.process.create_prefix()?;
+    new_device.start()?;
+    let new_feed = new_device.api.create_feed("Garden", false)?;
+    new_device.api.add_member(&new_feed, &fixture.newcomer.api, "writer")?;
+    harness.wait_until_converged(&new_feed, &[&new_device, &fixture.newcomer], TIMEOUT)?;
+    let publish = || measure_publishing(&new_device, &new_feed, duration, PUBLISH_INTERVAL);
+    let (new_device_publish_to_saved, new_device_live) =
+        measure_live_latency(&fixture.newcomer.api, &new_device.api, &new_feed, publish)?;
+    drop(new_device);
 
     fixture.set_link(true);
     let mut rng = ChaCha8Rng::seed_from_u64(args.seed);
@@ -142,6 +157,8 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         live,
         publish_to_saved,
         live_rss_mb,
+        new_device_live,
+        new_device_publish_to_saved,
         reconnect: LatencySummary::from_samples(&mut samples),
         crash_to_current_ms,
     })
@@ -267,7 +284,7 @@ impl Fixture {
 }
 
 /// Returns the seconds from `start` until `is_done`, to within a hundredth.
-fn measure_until(start: Instant, mut is_done: impl FnMut() -> Result<bool>) -> Result<f64> {
+pub(super) fn measure_until(start: Instant, mut is_done: impl FnMut() -> Result<bool>) -> Result<f64> {
     while !is_done()? {
         ensure!(start.elapsed() < TIMEOUT, "no result after {TIMEOUT:?}");
         std::thread::sleep(POLL_INTERVAL.max(start.elapsed() / 100));
@@ -275,7 +292,7 @@ fn measure_until(start: Instant, mut is_done: impl FnMut() -> Result<bool>) -> R
     Ok(start.elapsed().as_secs_f64())
 }
 
-fn wait_until_current(device: &Device, start: Instant) -> Result<f64> {
+pub(super) fn wait_until_current(device: &Device, start: Instant) -> Result<f64> {
     measure_until(start, || Ok(device.api.get_status()?.is_current))
 }
 
@@ -285,18 +302,23 @@ fn read_newest_page(device: &Device, feed: &str) -> Result<Vec<Value>> {
 }
 
 /// Returns whether the newest page has the generator's last post, and every text.
-fn has_newest_post(device: &Device, feed: &CommunityFeed) -> Result<bool> {
+pub(super) fn has_newest_post(device: &Device, feed: &CommunityFeed) -> Result<bool> {
     let (posts, last_id) =
         (read_newest_page(device, &feed.id.to_string())?, feed.tail.back().map(|post| post.id.to_string()));
     Ok(posts.iter().any(|post| post["id"].as_str() == last_id.as_deref())
         && posts.iter().all(|post| post["state"] == "original"))
 }
 
-/// Publishes 20 posts a second, and measures each from its scheduled time until it is saved.
-fn measure_publishing(device: &Device, feed: &str, duration: Duration) -> Result<LatencySummary> {
+/// Publishes a post at each `interval`, and measures it from its scheduled time until it is saved.
+pub(super) fn measure_publishing(
+    device: &Device,
+    feed: &str,
+    duration: Duration,
+    interval: Duration,
+) -> Result<LatencySummary> {
     let (start, mut samples_ms) = (Instant::now(), Vec::new());
-    for index in 0..20 * duration.as_secs() as u32 {
-        let time = start + index * Duration::from_millis(50);
+    for index in 0..duration.div_duration_f64(interval) as u32 {
+        let time = start + index * interval;
         std::thread::sleep(time.saturating_duration_since(Instant::now()));
         device.api.publish_saved(feed, &create_texts(1)[0])?;
         samples_ms.push(time.elapsed().as_secs_f64() * 1e3);
