@@ -46,8 +46,18 @@ pub const MAX_CARRIED_RECEIPTS: usize = 4;
 pub const MAX_CARRIED_RECEIPT_IDS: usize = 256;
 /// The most addresses from discovery that a device keeps.
 pub const MAX_DISCOVERED_ADDRESSES: usize = 1024;
+/// The most members of one tangle's tree whose advertisements a device keeps.
+pub const MAX_ADVERTISED_MEMBERS: usize = 1024;
+/// The most heads in one announcement to a standby peer. The newest are announced.
+pub const MAX_ANNOUNCED_HEADS: usize = 8192;
 
-/// The failure detection between two devices.
+/// The failure detection on a live connection. Posts bypass a silent peer sooner, through the standby peers.
+pub const LIVE_PEER_KEEPALIVE: Keepalive =
+    Keepalive { interval: Duration::from_millis(2500), timeout: Duration::from_secs(5) };
+/// The same while one end is in the background and has a relay.
+pub(crate) const DORMANT_PEER_KEEPALIVE: Keepalive =
+    Keepalive { interval: Duration::from_secs(3600), timeout: Duration::from_secs(3660) };
+/// The failure detection during a direct sync or a pairing.
 pub(crate) const PEER_KEEPALIVE: Keepalive =
     Keepalive { interval: Duration::from_secs(1), timeout: Duration::from_secs(3) };
 /// The interval at which receipts are requested again.

@@ -4,6 +4,8 @@
 //! keepalive timeout, and a killed process resets them while a power loss is silent. Heartbeats are computed, not
 //! sent, so idle time costs nothing.
 
+mod discovery;
+mod host_io;
 mod options;
 mod schedule;
 mod trace;
@@ -15,8 +17,9 @@ use std::time::Duration;
 
 use tangle_core::PublicKey;
 use tangle_store::{Job, Lane};
-use tangle_sync::{ConnectionId, Event, Io, Keepalive, Node, Time};
+use tangle_sync::{Event, Io, Node, Time};
 
+use host_io::HostIo;
 pub use options::{NetworkOptions, START_UNIX_MS};
 use schedule::Action;
 use transport::Transport;
@@ -54,6 +57,7 @@ impl<T: Node + Any> AnyNode for T {}
 struct Host {
     node: Option<Box<dyn AnyNode>>,
     conditions: Conditions,
+    responder: discovery::Responder,
     /// The time of the flush that is scheduled, if any.
     flush_time: Option<Duration>,
     /// Events that arrived while the node was paused.
@@ -68,6 +72,7 @@ struct Conditions {
     clock_offset_ms: i64,
     disk_delay: Duration,
     duty_cycle: Option<DutyCycle>,
+    is_discovery_enabled: bool,
 }
 
 /// The CPU share of a starved node: it runs only during the first `run_time` of each `period`.
@@ -111,6 +116,9 @@ impl Network {
         assert!(!self.is_running(host), "{host:?} already runs a node");
         self.hosts[host.0].node = Some(Box::new(node));
         self.transport.start_host(host, key);
+        if self.hosts[host.0].conditions.is_discovery_enabled {
+            self.enable_discovery(host);
+        }
         self.request_flush(host);
     }
 
@@ -203,6 +211,11 @@ impl Network {
         self.transport.start_tampering(host);
     }
 
+    /// Makes the host's node dishonest until it stops: it follows the protocol, and none of its posts or bodies are sent.
+    pub fn start_withholding(&mut self, host: HostId) {
+        self.transport.start_withholding(host);
+    }
+
     /// Sets the error of the host's wall clock. Its monotonic clock is unaffected.
     pub fn set_clock_offset(&mut self, host: HostId, offset_ms: i64) {
         self.hosts[host.0].conditions.clock_offset_ms = offset_ms;
@@ -291,6 +304,7 @@ impl Network {
             }
             (_, Some(resume_time)) => self.transport.schedule.push_action(resume_time, host, action),
             (Action::Flush, None) => self.flush_node(host),
+            (Action::Announce, None) => self.announce_host(host),
             (Action::FinishJob(number), None) => self.finish_job(host, number),
             (Action::Connection(connection, action), None) => {
                 if let Some(event) = self.transport.run_action(connection, action) {
@@ -345,8 +359,8 @@ impl Network {
         let now = self.get_time(host);
         let _span =
             tracing::error_span!("host", address = self.transport.get_address(host), time = ?now.monotonic).entered();
-        let Host { node, jobs, .. } = &mut self.hosts[host.0];
-        let mut io = HostIo { host, transport: &mut self.transport, jobs, job_count: &mut self.job_count };
+        let Host { node, jobs, responder, .. } = &mut self.hosts[host.0];
+        let mut io = HostIo { host, transport: &mut self.transport, responder, jobs, job_count: &mut self.job_count };
         Some(call(node.as_deref_mut()?, now, &mut io))
     }
 }
@@ -354,52 +368,4 @@ impl Network {
 fn downcast_node<N: Any>(node: Option<&mut dyn AnyNode>) -> &mut N {
     let node = node.and_then(|node| (node as &mut dyn Any).downcast_mut());
     node.unwrap_or_else(|| panic!("the host runs no {}", std::any::type_name::<N>()))
-}
-
-struct HostIo<'a> {
-    host: HostId,
-    transport: &'a mut Transport,
-    jobs: &'a mut BTreeMap<u64, (Duration, Job)>,
-    job_count: &'a mut u64,
-}
-
-impl Io for HostIo<'_> {
-    fn connect(&mut self, address: &str, expected_key: Option<PublicKey>) -> ConnectionId {
-        self.transport.open_connection(self.host, address, expected_key)
-    }
-
-    fn send(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
-        self.transport.send_or_tamper(self.host, connection, parts.concat());
-    }
-
-    fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
-        self.transport.get_queued_bytes(connection)
-    }
-
-    fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive) {
-        self.transport.set_keepalive(connection, keepalive);
-    }
-
-    fn watch_silence(&mut self, connection: ConnectionId, duration: Duration) {
-        self.transport.watch_silence(connection, duration);
-    }
-
-    fn is_silent(&self, connection: ConnectionId) -> bool {
-        self.transport.is_silent(connection)
-    }
-
-    fn close(&mut self, connection: ConnectionId) {
-        self.transport.close_connection(connection);
-    }
-
-    fn reset(&mut self, connection: ConnectionId) {
-        self.transport.reset_connection(connection);
-    }
-
-    fn spawn_job(&mut self, job: Job) {
-        *self.job_count += 1;
-        let time = self.transport.schedule.get_now() + self.transport.draw_job_delay(job.lane());
-        self.transport.schedule.push_action(time, self.host, Action::FinishJob(*self.job_count));
-        self.jobs.insert(*self.job_count, (self.transport.schedule.get_now(), job));
-    }
 }

@@ -11,6 +11,7 @@ use crate::HostId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Action {
     Flush,
+    Announce,
     FinishJob(u64),
     Connection(ConnectionId, ConnectionAction),
 }

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{KeyLevel, Role, TangleId};
-use tangle_device::limits::MAX_PEERS;
+use tangle_device::limits::{LIVE_PEER_KEEPALIVE, MAX_PEERS};
 use tangle_device::{InviteOptions, JoinState, PublishRequest};
 use tangle_sync::Event;
 use tangle_virtual::{HostId, Stop};
@@ -49,9 +49,17 @@ impl Lan {
         }
     }
 
+    /// Lets only the hosts within each of `groups` reach each other.
+    fn set_reachability(&mut self, groups: &[&[HostId]]) {
+        let pairs = self.hosts.iter().flat_map(|&host| self.hosts.iter().map(move |&other| (host, other)));
+        let is_cut = |(host, other): &_| !groups.iter().any(|group| group.contains(host) && group.contains(other));
+        self.world.network.heal_links();
+        self.world.network.cut_links(pairs.filter(is_cut));
+    }
+
     fn announce_one_by_one(&mut self, hosts: &[HostId]) {
-        for index in 0..hosts.len() {
-            self.announce_hosts(&hosts[index..=index], &hosts[..index]);
+        for &host in hosts {
+            self.world.network.enable_discovery(host);
             self.world.network.run_for(Duration::from_millis(500));
         }
         self.world.network.run_for(TIMEOUT);
@@ -115,9 +123,10 @@ fn check_overlay(member_count: usize) {
     lan.world.network.run_for(Duration::from_secs(60));
     let idle = lan.world.network.take_traffic();
     let endpoint_count: usize = hosts.iter().map(|&host| lan.world.get_status(host).local_peer_count).sum();
-    // An upper estimate: each endpoint sends a heartbeat a second, TCP acknowledges every frame, and opening and
+    // An upper estimate: each endpoint sends every heartbeat, TCP acknowledges every frame, and opening and
     // closing a connection take 12 packets.
-    let packet_count = 2 * (60 * endpoint_count as u64 + idle.frame_count) + 12 * idle.dial_count;
+    let heartbeat_count = (60.0 / LIVE_PEER_KEEPALIVE.interval.as_secs_f64()) as u64 * endpoint_count as u64;
+    let packet_count = 2 * (heartbeat_count + idle.frame_count) + 12 * idle.dial_count;
     let packet_rate = packet_count as f64 / 60.0 / hosts.len() as f64;
     println!("idle: {} connections, {packet_rate:.1} packets a second from each device", endpoint_count / 2);
     assert!(delivery_bytes < 500, "a delivery took {delivery_bytes} bytes");
@@ -148,7 +157,6 @@ fn members_stay_connected_through_churn_and_a_long_partition() {
         let running = Vec::from_iter(hosts.iter().copied().filter(|host| !stopped.contains(host)));
         lan.assert_delivery(feed, &running, 5);
         stopped.iter().for_each(|&host| lan.world.start_device(host, true));
-        lan.announce_hosts(stopped, &hosts);
         let post_count = lan.count_posts(feed, running[0]);
         lan.assert_convergence(feed, &hosts, post_count);
         lan.world.network.run_for(TIMEOUT);
@@ -172,10 +180,12 @@ fn segments_that_have_never_met_converge_when_they_join() {
     let (feed, small_feed) = (lan.create_feed(&hosts), lan.create_feed(&pair));
     lan.world.sync_directly(right[0], left[0]).unwrap();
     lan.world.publish(pair[0], small_feed, 1).unwrap();
+    lan.set_reachability(&[left, right]);
     for segment in [left, right] {
         lan.announce_one_by_one(segment);
         lan.assert_delivery(feed, segment, 5);
     }
+    lan.world.network.heal_links();
     lan.announce_hosts(left, right);
     // Discovery takes up to the other half of the timeout.
     lan.world.network.run_for(TIMEOUT / 2);
@@ -237,15 +247,92 @@ fn a_device_at_its_connection_limit_still_syncs_admits_and_pairs() {
 }
 
 #[test]
-fn anti_entropy_connects_two_trees_that_only_the_highest_key_reaches() {
-    let mut lan = Lan::start(5);
-    let hosts = lan.list_hosts_by_key();
-    let feed = lan.create_feed(&hosts);
-    lan.world.sync_directly(hosts[2], hosts[0]).unwrap();
-    for pair in hosts[..4].chunks(2) {
-        lan.announce_one_by_one(&[pair, &hosts[4..]].concat());
+fn one_device_or_one_pair_joins_two_groups_whatever_its_keys() {
+    for bridge_ranks in [[0, 0], [23, 23], [11, 11], [22, 23], [2, 21]] {
+        let mut lan = Lan::start(24);
+        let hosts = lan.list_hosts_by_key();
+        let (feed, bridge) = (lan.create_feed(&hosts), bridge_ranks.map(|rank| hosts[rank]));
+        let [left, right] =
+            [0, 1].map(|side| Vec::from_iter(hosts[side..].iter().step_by(2).copied().chain([bridge[side]])));
+        let bridged = [&left[..], &right, &bridge];
+        lan.set_reachability(&bridged);
+        lan.announce_one_by_one(&lan.hosts.clone());
+        lan.assert_delivery(feed, &hosts, 5);
+
+        // The bridge returns after a long absence.
+        let [inner_left, inner_right] =
+            [&left, &right].map(|side| Vec::from_iter(side.iter().copied().filter(|host| !bridge.contains(host))));
+        lan.set_reachability(&[&left, &inner_right, &inner_left]);
+        lan.assert_delivery(feed, &inner_left, 2);
+        lan.assert_delivery(feed, &inner_right, 2);
+        lan.world.network.run_for(Duration::from_secs(200));
+        lan.set_reachability(&bridged);
+        lan.assert_convergence(feed, &hosts, 9);
+
+        // All other paths fail.
+        lan.set_reachability(&[&hosts]);
+        lan.world.network.run_for(Duration::from_secs(60));
+        lan.set_reachability(&bridged);
+        lan.world.network.run_for(LIVE_PEER_KEEPALIVE.timeout);
+        lan.assert_delivery(feed, &hosts, 5);
     }
+}
+
+#[test]
+fn posts_cross_a_chain_of_devices_that_each_reach_two_others() {
+    let mut lan = Lan::start(20);
+    let hosts = lan.hosts.clone();
+    let feed = lan.create_feed(&hosts);
+    lan.set_reachability(&Vec::from_iter(hosts.windows(2)));
+    lan.announce_one_by_one(&hosts);
+    lan.assert_delivery(feed, &hosts, 5);
+    lan.set_reachability(&[]);
     hosts.iter().for_each(|&host| drop(lan.world.publish(host, feed, 1).unwrap()));
-    lan.world.network.run_for(Duration::from_secs(300));
-    assert!(hosts.iter().all(|&host| lan.count_posts(feed, host) == 5));
+    lan.world.network.run_for(Duration::from_secs(1000));
+    lan.set_reachability(&Vec::from_iter(hosts.windows(2)));
+    lan.assert_convergence(feed, &hosts, 25);
+}
+
+#[test]
+fn posts_bypass_any_two_members_that_withhold_them() {
+    for liar_ranks in [[0, 1], [1, 2], [0, 7], [3, 4]] {
+        let mut lan = Lan::start(30);
+        let mut hosts = lan.list_hosts_by_key();
+        let (feed, liars) = (lan.create_feed(&hosts), liar_ranks.map(|rank| hosts[rank]));
+        // Its first candidates for a parent are mostly liars.
+        let newcomer = hosts.remove(liar_ranks[1] + 1);
+        lan.announce_one_by_one(&hosts);
+        liars.iter().for_each(|&liar| lan.world.network.start_withholding(liar));
+        hosts.retain(|host| !liars.contains(host));
+        lan.assert_delivery(feed, &hosts, 1);
+        lan.assert_delivery(feed, &hosts, 5);
+        lan.world.network.enable_discovery(newcomer);
+        lan.assert_convergence(feed, &[newcomer], 6);
+    }
+}
+
+#[test]
+fn a_device_in_the_background_uses_the_local_network_only_without_a_relay() {
+    let mut lan = Lan::start(12);
+    let hosts = lan.list_hosts_by_key();
+    let (feed, phone) = (lan.create_feed(&hosts), hosts[1]);
+    let ticket = lan.world.ticket.clone();
+    lan.world.call(phone, |node, _| node.set_network(ticket)).unwrap();
+    lan.announce_one_by_one(&hosts);
+    lan.world.call(phone, |node, now| node.set_background(now, true));
+    lan.world.network.run_for(Duration::from_secs(2));
+    let others = Vec::from_iter(hosts.iter().copied().filter(|host| *host != phone));
+    // Every connection of the phone, even a probe, ends with a change.
+    let change_count = lan.world.get_node(phone).get_change_count();
+    lan.assert_delivery(feed, &others, 5);
+    lan.world.network.run_for(Duration::from_secs(600));
+    assert_eq!(lan.world.get_status(phone).local_peer_count, 0);
+    assert_eq!(lan.world.get_node(phone).get_change_count(), change_count);
+
+    lan.world.call(phone, |node, now| node.set_background(now, false));
+    lan.assert_convergence(feed, &hosts, 5);
+    lan.world.call(phone, |node, now| node.set_background(now, true));
+    lan.world.network.run_for(TIMEOUT);
+    lan.world.relays.clone().into_iter().for_each(|relay| drop(lan.world.network.stop_node(relay, Stop::Kill)));
+    lan.assert_delivery(feed, &hosts, 5);
 }

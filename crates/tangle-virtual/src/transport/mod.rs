@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tangle_core::PublicKey;
 use tangle_store::Lane;
-use tangle_sync::ConnectionId;
+use tangle_sync::{ChannelMessage, ConnectionId, Frame};
 
 use self::connection::Endpoint;
 use crate::schedule::Schedule;
@@ -23,6 +23,7 @@ struct Machine {
     is_powered_off: bool,
     is_paused: bool,
     is_tampering: bool,
+    is_withholding: bool,
     access_link: AccessLink,
 }
 
@@ -82,7 +83,7 @@ impl Transport {
     pub fn stop_host(&mut self, host: HostId, stop: Stop) {
         let machine = &mut self.machines[host.0];
         (machine.key, machine.is_paused, machine.is_powered_off) = (None, false, stop == Stop::PowerLoss);
-        machine.is_tampering = false;
+        (machine.is_tampering, machine.is_withholding) = (false, false);
         self.reset_connections(host);
         self.refresh_endpoints();
     }
@@ -116,8 +117,18 @@ impl Transport {
         self.machines[host.0].is_tampering = true;
     }
 
+    pub fn start_withholding(&mut self, host: HostId) {
+        self.machines[host.0].is_withholding = true;
+    }
+
     /// Sends `frame`, unless `sender` tampers with it.
     pub fn send_or_tamper(&mut self, sender: HostId, connection: ConnectionId, mut frame: Vec<u8>) {
+        if self.machines[sender.0].is_withholding
+            && let Ok(Frame::Channel { body, .. }) = Frame::decode(connection, &frame.clone().into())
+            && let Ok(ChannelMessage::Posts { .. } | ChannelMessage::Bodies(_)) = ChannelMessage::decode(&body)
+        {
+            return;
+        }
         match self.machines[sender.0].is_tampering.then(|| self.rng.random_range(0..16)) {
             Some(0 | 1) => return,
             Some(2 | 3) => {
@@ -148,7 +159,7 @@ impl Transport {
     }
 
     /// Returns whether packets from `sender` reach `receiver`.
-    fn is_link_up(&self, sender: HostId, receiver: HostId) -> bool {
+    pub fn is_link_up(&self, sender: HostId, receiver: HostId) -> bool {
         !self.cut_links.contains(&(sender, receiver))
             && [sender, receiver].iter().all(|host| !self.machines[host.0].is_powered_off)
     }

@@ -9,6 +9,7 @@ use rand::Rng;
 use tangle_core::PublicKey;
 use tangle_sync::{ConnectionId, Io, Time};
 
+use super::topology::MemberId;
 use crate::limits::MAX_DISCOVERED_ADDRESSES;
 
 /// The least time between two attempts at one address.
@@ -31,6 +32,11 @@ struct Entry {
     /// The attempts since the last completed probe.
     attempt_count: u32,
     retry_time: Duration,
+    announcement_time: Duration,
+    /// Whether nothing has shown the device to be present since the last attempt began.
+    is_unconfirmed: bool,
+    /// When an announcement last ended that.
+    return_time: Duration,
     pin_end_time: Duration,
     expiry_time: Duration,
 }
@@ -61,7 +67,7 @@ impl Entry {
             self.probe = Probe::Due(now.monotonic + interval.min(MAX_PROBE_INTERVAL));
         }
         self.attempt_count = self.attempt_count.saturating_add(1);
-        self.retry_time = now.monotonic + RETRY_INTERVAL;
+        (self.retry_time, self.is_unconfirmed) = (now.monotonic + RETRY_INTERVAL, true);
         self.connection = Some(io.connect(address, None));
     }
 }
@@ -71,17 +77,28 @@ pub(super) struct DialOption {
     pub address: String,
     pub attempt_count: u32,
     pub retry_time: Duration,
+    pub announcement_time: Duration,
+    /// Since when the device counts as present. `None` from a failed attempt until its next announcement.
+    pub return_time: Option<Duration>,
 }
 
 #[derive(Default)]
 pub(in crate::node) struct AddressBook {
     entries: BTreeMap<String, Entry>,
     next_check_time: Option<Duration>,
+    is_paused: bool,
+    /// Set by the first announcement after a failed attempt, until the overlay has acted on it.
+    pub(super) has_device_returned: bool,
 }
 
 impl AddressBook {
     pub fn add_discovered(&mut self, now: Time, address: String) {
         let Some(entry) = self.get_or_insert(now, address) else { return };
+        let has_returned = std::mem::take(&mut entry.is_unconfirmed);
+        entry.announcement_time = now.monotonic;
+        if has_returned {
+            entry.return_time = now.monotonic;
+        }
         if entry.attempt_count > 1 && entry.probe != Probe::Complete {
             entry.probe = Probe::Unscheduled;
         }
@@ -89,6 +106,24 @@ impl AddressBook {
         if entry.probe == Probe::Unscheduled {
             self.next_check_time = Some(now.monotonic);
         }
+        self.has_device_returned |= has_returned;
+    }
+
+    /// Treats the addresses of `member` as after a failed attempt.
+    pub(super) fn await_announcement(&mut self, member: MemberId) {
+        let entries = self.entries.values_mut().filter(|entry| entry.key.map(MemberId::from) == Some(member));
+        entries.for_each(|entry| entry.is_unconfirmed = true);
+    }
+
+    /// Forgets the addresses of `key` that are not pinned.
+    pub(super) fn remove_device(&mut self, now: Time, key: PublicKey) {
+        self.entries.retain(|_, entry| entry.key != Some(key) || entry.pin_end_time > now.monotonic);
+    }
+
+    /// While paused, no address is due. Afterwards, every device is probed.
+    pub(super) fn set_paused(&mut self, now: Time, is_paused: bool) {
+        (self.is_paused, self.next_check_time) = (is_paused, Some(now.monotonic));
+        self.schedule_probes(now, None);
     }
 
     /// Dials `address` whenever its device is disconnected, until `end_time`.
@@ -126,10 +161,11 @@ impl AddressBook {
     pub(super) fn list_dial_options(&self) -> BTreeMap<PublicKey, DialOption> {
         let mut options = BTreeMap::<_, DialOption>::new();
         for (address, entry) in &self.entries {
-            if let Entry { key: Some(key), connection: None, attempt_count, retry_time, .. } = *entry
+            if let Entry { key: Some(key), connection: None, attempt_count, retry_time, announcement_time, .. } = *entry
                 && options.get(&key).is_none_or(|other| attempt_count < other.attempt_count)
             {
-                options.insert(key, DialOption { address: address.clone(), attempt_count, retry_time });
+                let (address, return_time) = (address.clone(), (!entry.is_unconfirmed).then_some(entry.return_time));
+                options.insert(key, DialOption { address, attempt_count, retry_time, announcement_time, return_time });
             }
         }
         options
@@ -149,7 +185,7 @@ impl AddressBook {
         rng: &mut impl Rng,
         is_connected: impl Fn(&PublicKey) -> bool,
     ) {
-        if !crate::node::take_due_timer(&mut self.next_check_time, now) {
+        if !crate::node::take_due_timer(&mut self.next_check_time, now) || self.is_paused {
             return;
         }
         self.entries.retain(|_, entry| {
@@ -182,7 +218,7 @@ impl AddressBook {
         for entry in self.entries.values_mut().filter(|entry| entry.key == Some(key)) {
             entry.probe = Probe::Complete;
             if entry.connection.is_some() {
-                entry.attempt_count = 0;
+                (entry.attempt_count, entry.is_unconfirmed) = (0, false);
             }
         }
     }

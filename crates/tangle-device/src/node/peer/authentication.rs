@@ -35,7 +35,7 @@ impl Peers {
         let reader = find_reader(store, identity, peer.key, key_proof.as_ref())?;
         let is_log_synced = matches!(peer.mode, Mode::DirectOpener(_)) || store.get_durable_count(&identity) > 0;
         if matches!(peer.mode, Mode::Live(_)) {
-            self.overlay.add_neighbor(peer.key, reader.clone());
+            self.overlay.neighbors.handle_connection(scope.now.monotonic, peer.key, reader.clone());
         }
         peer.authentication = Some(Authentication { identity, reader, key_proof, is_log_synced: false });
         peer.handshake_deadline = None;
@@ -80,7 +80,7 @@ impl Peers {
     /// Applies a commit to `tangle`, a feed or a peer's identity log, to the peers' rights and reports. `is_local` says
     /// that this device signed the posts.
     pub fn handle_commit(&mut self, scope: &mut Scope, tangle: &TangleId, is_local: bool) {
-        self.probe_new_readers(scope, tangle);
+        self.handle_overlay_commit(scope, tangle);
         if self.connections.is_empty() {
             return;
         }
@@ -91,6 +91,8 @@ impl Peers {
                 Ok(reader) if reader == state.reader => {}
                 Ok(reader) => {
                     scope.context.engine.set_reader(scope.io, connection, &reader);
+                    self.overlay.neighbors.set_reader(peer.key, &reader);
+                    self.overlay.schedule_update(scope.now.monotonic);
                     state.reader = reader;
                 }
                 Err(refusal) => refusals.push((connection, refusal)),
@@ -98,10 +100,13 @@ impl Peers {
         }
         refusals.into_iter().for_each(|(connection, refusal)| self.refuse(scope, connection, refusal));
         for peer in self.connections.values_mut() {
-            if let (Mode::Live(live), Some(Authentication { identity, reader, .. })) =
+            let (Mode::Live(live), Some(Authentication { identity, reader, .. })) =
                 (&mut peer.mode, &peer.authentication)
-                && live.check_reader(scope.context.get_store_mut(), reader, (identity != tangle).then_some(tangle))
-            {
+            else {
+                continue;
+            };
+            live.standby.handle_commit(scope.now, tangle);
+            if live.check_reader(scope.context.get_store_mut(), reader, (identity != tangle).then_some(tangle)) {
                 self.overlay.schedule_update(scope.now.monotonic);
             }
         }

@@ -44,7 +44,8 @@ impl Peers {
                 if scope.context.engine.accept_channel(scope.io, channel, open, options)
                     && let Mode::Live(live) = &mut peer.mode
                 {
-                    live.add_channel(tangle, channel);
+                    live.add_channel(scope.context.get_store_mut(), reader, tangle, channel);
+                    self.overlay.schedule_update(scope.now.monotonic);
                 }
                 self.send_first_reports(scope, channel, &tangle);
                 self.check_membership(scope, channel.connection, &tangle);

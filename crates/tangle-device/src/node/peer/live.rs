@@ -2,7 +2,7 @@
 //!
 //! Each end sends a tag for each of its tangles: a hash that is keyed with the connection and the direction, so that
 //! it can be neither recognized without the tangle's ID nor reflected. Devices without a common tag stay strangers.
-//! A common tangle has a channel while the overlay of either end selects it. A connection without one is closed.
+//! The overlay of either end selects common tangles. A connection without a selected one is closed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,8 +13,11 @@ use tangle_store::Store;
 use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, EngineEvent, Reader, Salt, Time};
 
 use super::authentication::is_reader;
-use super::selection::ChannelState;
+use super::flooding::Flooding;
+use super::selection::{ChannelState, Purpose};
+use super::standby::Standby;
 use super::{HANDSHAKE_TIMEOUT, Mode, PeerMessage, Peers, Scope, send_peer_message};
+use crate::limits::{DORMANT_PEER_KEEPALIVE, LIVE_PEER_KEEPALIVE};
 use crate::node::take_due_timer;
 
 pub(super) type Tag = [u8; 8];
@@ -25,7 +28,9 @@ const TAG_PADDING: usize = 64;
 const CHANGE_DELAY: Duration = Duration::from_millis(50);
 const REOPEN_DELAY: Duration = Duration::from_millis(500);
 /// A selected tangle that has no channel after this time counts as declined.
-pub(super) const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
+const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
+/// A channel that has brought neither `Synced` nor a backlog for this long is overdue.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The connecting end closes a connection that neither end has used for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(900);
 
@@ -34,23 +39,36 @@ pub(super) struct LivePeer {
     /// The tags that the peer has sent last.
     remote_tags: Option<BTreeSet<Tag>>,
     /// Those of `remote_tags` that the peer has selected.
-    remote_selection: BTreeSet<Tag>,
-    /// The tangles that this end has selected, each with the time at which it did.
-    pub selection: BTreeMap<TangleId, Duration>,
+    pub remote_selection: BTreeMap<Tag, Purpose>,
+    pub selection: BTreeMap<TangleId, OwnSelection>,
+    /// The tangles that either end has selected for their tree.
+    tree_tangles: BTreeSet<TangleId>,
+    pub standby: Standby,
+    /// Whether either end is dormant.
+    pub is_dormant: bool,
     /// The feed list's generation when this end last sent its tags.
     sent_generation: Option<u64>,
-    channels: BTreeMap<TangleId, LiveChannel>,
+    pub channels: BTreeMap<TangleId, LiveChannel>,
     pub refresh_time: Option<Duration>,
     /// Set while the common tangles are known and neither end selects one.
     pub idle_deadline: Option<Duration>,
 }
 
-struct LiveChannel {
-    id: ChannelId,
+#[derive(Clone, Copy)]
+pub(super) struct OwnSelection {
+    pub purpose: Purpose,
+    /// Since when this end has selected the tangle for any purpose, and since when for one that needs a channel.
+    pub first_time: Duration,
+    request_time: Option<Duration>,
+}
+
+pub(super) struct LiveChannel {
+    pub id: ChannelId,
     /// What the peer lets this end read, from its last `Synced`.
     access: Option<Access>,
     /// Whether the peer passes this end's read check.
-    is_peer_reader: bool,
+    pub is_peer_reader: bool,
+    pub flooding: Flooding,
 }
 
 impl LivePeer {
@@ -59,25 +77,44 @@ impl LivePeer {
         (self.sent_generation, self.refresh_time) = (None, Some(now.monotonic));
     }
 
-    pub fn set_remote_selection(&mut self, now: Time, tags: Vec<Tag>) {
-        (self.remote_selection, self.refresh_time) = (tags.into_iter().collect(), Some(now.monotonic));
+    pub fn add_channel(&mut self, store: &mut Store, reader: &Reader, tangle: TangleId, id: ChannelId) {
+        let is_peer_reader = is_reader(store, reader, &tangle);
+        self.channels.insert(tangle, LiveChannel { id, access: None, is_peer_reader, flooding: Flooding::default() });
     }
 
-    pub fn add_channel(&mut self, tangle: TangleId, id: ChannelId) {
-        self.channels.insert(tangle, LiveChannel { id, access: None, is_peer_reader: false });
-    }
-
-    pub fn get_channel_state(&self, now: Time, tangle: &TangleId) -> ChannelState {
-        match (self.channels.get(tangle), self.selection.get(tangle)) {
-            (Some(LiveChannel { access: None, .. }), _) => ChannelState::Syncing,
-            (Some(LiveChannel { access: Some(access), is_peer_reader, .. }), _) => match access {
-                Access::Full if *is_peer_reader => ChannelState::Forwarding,
-                _ => ChannelState::Declined,
-            },
-            (None, None) => ChannelState::Unopened,
-            (None, Some(time)) if now.monotonic < *time + OPEN_TIMEOUT => ChannelState::Syncing,
-            (None, Some(_)) => ChannelState::Declined,
+    /// Also returns when the state ends by itself. `backlog_time` is when `tangle` last received a backlog.
+    pub fn get_channel_state(
+        &self,
+        now: Duration,
+        tangle: &TangleId,
+        backlog_time: Duration,
+    ) -> (ChannelState, Option<Duration>) {
+        let wait_until = |deadline, late_state| {
+            if now < deadline { (ChannelState::Syncing, Some(deadline)) } else { (late_state, None) }
+        };
+        match (self.channels.get(tangle), self.selection.get(tangle).and_then(|selection| selection.request_time)) {
+            (None, None) => (ChannelState::Unopened, None),
+            (None, Some(time)) => wait_until(time + OPEN_TIMEOUT, ChannelState::Declined),
+            (Some(LiveChannel { access: None, .. }), None) => (ChannelState::Syncing, None),
+            (Some(LiveChannel { access: None, .. }), Some(time)) => {
+                wait_until(time.max(backlog_time) + ANSWER_TIMEOUT, ChannelState::Overdue)
+            }
+            (Some(LiveChannel { access: Some(Access::Full), is_peer_reader: true, .. }), _) => {
+                (ChannelState::Forwarding, None)
+            }
+            (Some(_), _) => (ChannelState::Declined, None),
         }
+    }
+
+    /// An edge counts from the start of its first transfer, so that no other member adds a second one during a backlog.
+    pub fn is_tree_edge(&self, tangle: &TangleId) -> bool {
+        let is_open =
+            |channel: &LiveChannel| channel.is_peer_reader && matches!(channel.access, None | Some(Access::Full));
+        self.tree_tangles.contains(tangle) && self.channels.get(tangle).is_some_and(is_open)
+    }
+
+    pub fn has_tree_edge(&self) -> bool {
+        !self.tree_tangles.is_empty()
     }
 
     /// Returns whether the event may have changed a [`ChannelState`].
@@ -129,7 +166,8 @@ impl Peers {
             self.addresses.complete_probe(key);
         }
         if let Some(peer) = self.connections.get_mut(&connection) {
-            peer.mode = Mode::Live(LivePeer::default());
+            peer.mode = Mode::Live(Box::default());
+            scope.io.set_keepalive(connection, LIVE_PEER_KEEPALIVE);
             self.refresh_live_peer(scope, connection);
         }
     }
@@ -140,6 +178,9 @@ impl Peers {
         }
         let Some(peer) = self.connections.get_mut(&connection) else { return };
         let Mode::Live(live) = &mut peer.mode else { return };
+        if tags.is_empty() {
+            self.addresses.remove_device(scope.now, peer.key);
+        }
         // Later tags may cross the peer's close, so only the first exchange completes a probe.
         if live.remote_tags.replace(tags.into_iter().collect()).is_none()
             && live.sent_generation == Some(scope.feed_list.generation)
@@ -155,17 +196,29 @@ impl Peers {
         }
     }
 
-    /// Makes `tangles` the ones for which this end needs a channel on `connection`.
-    pub(super) fn set_selection(&mut self, scope: &mut Scope, connection: ConnectionId, tangles: BTreeSet<TangleId>) {
+    /// Makes the keys of `purposes` the tangles that this end needs on `connection`.
+    pub(super) fn set_selection(
+        &mut self,
+        scope: &mut Scope,
+        connection: ConnectionId,
+        purposes: BTreeMap<TangleId, Purpose>,
+    ) {
         let Some(peer) = self.connections.get_mut(&connection) else { return };
         let Mode::Live(live) = &mut peer.mode else { return };
-        if live.selection.keys().eq(&tangles) {
+        if live.selection.iter().map(|(tangle, selection)| (tangle, &selection.purpose)).eq(&purposes) {
             return;
         }
-        let tags = tangles.iter().map(|tangle| compute_tag(tangle, &peer.salt, peer.is_outbound)).collect();
-        send_peer_message(scope.io, connection, &PeerMessage::Selection(tags));
-        let add_time = |tangle| (tangle, live.selection.get(&tangle).copied().unwrap_or(scope.now.monotonic));
-        live.selection = tangles.into_iter().map(add_time).collect();
+        let tags =
+            purposes.iter().map(|(tangle, purpose)| (compute_tag(tangle, &peer.salt, peer.is_outbound), *purpose));
+        send_peer_message(scope.io, connection, &PeerMessage::Selection(tags.collect()));
+        let add_times = |(tangle, purpose)| {
+            let (previous, now) = (live.selection.get(&tangle), scope.now.monotonic);
+            let request_time = previous.and_then(|previous| previous.request_time).unwrap_or(now);
+            let request_time = (purpose != Purpose::Standby).then_some(request_time);
+            let first_time = previous.map_or(now, |previous| previous.first_time);
+            (tangle, OwnSelection { purpose, first_time, request_time })
+        };
+        live.selection = purposes.into_iter().map(add_times).collect();
         self.refresh_live_peer(scope, connection);
     }
 
@@ -181,15 +234,15 @@ impl Peers {
         } else if live.idle_deadline.is_some_and(|deadline| deadline <= scope.now.monotonic) {
             self.close(scope, connection, "neither device needs the connection");
         }
+        self.flush_standby(scope, connection);
     }
 
-    /// Sends this end's tags if they have changed, and keeps a channel open for exactly the selected tangles and, along
-    /// with any of them, the two identity logs.
-    fn refresh_live_peer(&mut self, scope: &mut Scope, connection: ConnectionId) {
-        let (mut tangles, generation) = (self.list_tangles(scope, connection), scope.feed_list.generation);
+    /// Sends this end's tags if they have changed, finds the common tangles, and applies both ends' selections.
+    pub(super) fn refresh_live_peer(&mut self, scope: &mut Scope, connection: ConnectionId) {
+        let mut tangles = if self.is_dormant { Vec::new() } else { self.list_tangles(scope, connection) };
         let Some(peer) = self.connections.get_mut(&connection) else { return };
         let Mode::Live(live) = &mut peer.mode else { return };
-        if live.sent_generation.replace(generation) != Some(generation) {
+        if live.sent_generation.replace(scope.feed_list.generation) != Some(scope.feed_list.generation) {
             let mut tags: Vec<_> =
                 tangles.iter().map(|tangle| compute_tag(tangle, &peer.salt, peer.is_outbound)).collect();
             tags.resize_with(tags.len().next_multiple_of(TAG_PADDING), || scope.context.rng.random());
@@ -197,43 +250,75 @@ impl Peers {
             send_peer_message(scope.io, connection, &PeerMessage::Tags(tags));
         }
         let Some(remote_tags) = &live.remote_tags else { return };
-        let compute_remote_tag = |tangle: &TangleId| compute_tag(tangle, &peer.salt, !peer.is_outbound);
-        tangles.retain(|tangle| remote_tags.contains(&compute_remote_tag(tangle)));
+        tangles.retain(|tangle| remote_tags.contains(&compute_tag(tangle, &peer.salt, !peer.is_outbound)));
+        let is_dormant = self.is_dormant || remote_tags.is_empty();
+        if std::mem::replace(&mut live.is_dormant, is_dormant) != is_dormant {
+            scope.io.set_keepalive(connection, if is_dormant { DORMANT_PEER_KEEPALIVE } else { LIVE_PEER_KEEPALIVE });
+        }
+        // Without multicast, only this connection tells the dialing end that a pinned device has woken up.
+        let is_kept = is_dormant
+            && match peer.is_outbound {
+                true => !self.is_dormant && self.addresses.list_pins(scope.now).contains_key(&peer.key),
+                false => self.is_dormant,
+            };
         let idle_deadline = scope.now.monotonic + if peer.is_outbound { IDLE_TIMEOUT } else { HANDSHAKE_TIMEOUT };
-        let idle_deadline = live.idle_deadline.take().unwrap_or(idle_deadline);
-        let Some(authentication) = &peer.authentication else {
-            if tangles.is_empty() {
-                live.idle_deadline = Some(idle_deadline);
-                return self.overlay.set_common_tangles(scope.now, peer.key, []);
-            }
+        live.idle_deadline = (!is_kept).then_some(live.idle_deadline.unwrap_or(idle_deadline));
+        if peer.authentication.is_none() && !tangles.is_empty() {
+            live.idle_deadline = None;
             peer.handshake_deadline.get_or_insert(scope.now.monotonic + HANDSHAKE_TIMEOUT);
             return self.admit(scope, connection);
-        };
-
-        let identities = [scope.context.identity.id, authentication.identity];
+        }
+        let own_identity = scope.context.identity.id;
+        let identities = [own_identity, peer.authentication.as_ref().map_or(own_identity, |other| other.identity)];
         let is_forwarded = |tangle: &TangleId| identities[0] == identities[1] || !identities.contains(tangle);
-        self.overlay.set_common_tangles(scope.now, peer.key, tangles.iter().copied().filter(is_forwarded));
-        let is_selected = |tangle: &TangleId| {
-            live.selection.contains_key(tangle) || live.remote_selection.contains(&compute_remote_tag(tangle))
-        };
-        let is_needed = tangles.iter().any(is_selected);
-        tangles.retain(|tangle| is_selected(tangle) || (is_needed && identities.contains(tangle)));
-        live.idle_deadline = (!is_needed).then_some(idle_deadline);
+        self.overlay.neighbors.set_common_tangles(peer.key, tangles.iter().copied().filter(is_forwarded));
+        self.overlay.schedule_update(scope.now.monotonic);
+        self.apply_selections(scope, connection, &tangles, identities);
+    }
+
+    /// Keeps a channel open for exactly those of `common_tangles` that either end needs one for and, along with any
+    /// selected tangle, for the logs of the two `identities`.
+    fn apply_selections(
+        &mut self,
+        scope: &mut Scope,
+        connection: ConnectionId,
+        common_tangles: &[TangleId],
+        identities: [TangleId; 2],
+    ) {
+        let Some(peer) = self.connections.get_mut(&connection) else { return };
+        let Mode::Live(live) = &mut peer.mode else { return };
+        let (mut unopened, mut standby_tangles) = (BTreeSet::new(), BTreeMap::new());
+        live.tree_tangles.clear();
+        for &tangle in common_tangles {
+            let tag = compute_tag(&tangle, &peer.salt, !peer.is_outbound);
+            let own_purpose = live.selection.get(&tangle).map(|selection| selection.purpose);
+            let Some(purpose) = own_purpose.max(live.remote_selection.get(&tag).copied()) else { continue };
+            standby_tangles.extend((purpose == Purpose::Standby).then_some((tag, tangle)));
+            unopened.extend((purpose != Purpose::Standby).then_some(tangle));
+            live.tree_tangles.extend((purpose == Purpose::Tree).then_some(tangle));
+        }
+        if !unopened.is_empty() || !standby_tangles.is_empty() {
+            unopened.extend(identities.iter().filter(|identity| common_tangles.contains(identity)));
+            live.idle_deadline = None;
+        }
+        live.standby.set_tangles(scope.now, scope.context.get_store(), standby_tangles);
         if !peer.is_outbound {
             return;
         }
-        let mut unopened = BTreeSet::from_iter(tangles);
         for (_, channel) in live.channels.extract_if(.., |tangle, _| !unopened.remove(tangle)) {
             scope.context.engine.close_channel(scope.io, channel.id, CloseReason::Finished);
         }
         let channels = self.open_channels(scope, connection, unopened.into_iter().collect());
-        if let Some(Mode::Live(live)) = self.connections.get_mut(&connection).map(|peer| &mut peer.mode) {
-            channels.into_iter().for_each(|(tangle, id)| live.add_channel(tangle, id));
+        if let Some(peer) = self.connections.get_mut(&connection)
+            && let (Mode::Live(live), Some(authentication)) = (&mut peer.mode, &peer.authentication)
+        {
+            let store = scope.context.get_store_mut();
+            channels.into_iter().for_each(|(tangle, id)| live.add_channel(store, &authentication.reader, tangle, id));
         }
     }
 }
 
-fn compute_tag(tangle: &TangleId, salt: &Salt, is_from_connector: bool) -> Tag {
+pub(super) fn compute_tag(tangle: &TangleId, salt: &Salt, is_from_connector: bool) -> Tag {
     let mut tag = Tag::default();
     let mut hasher = blake3::Hasher::new_keyed(salt);
     hasher.update(b"peer tag").update(&[u8::from(is_from_connector)]).update(tangle.as_bytes());

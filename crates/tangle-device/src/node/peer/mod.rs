@@ -11,17 +11,23 @@ mod authentication;
 mod channels;
 mod courier;
 mod direct;
+mod dormancy;
+mod flooding;
 mod live;
+mod neighbors;
 mod overlay;
 mod remembered;
 mod reports;
 mod selection;
+mod standby;
+mod topology;
+mod tree;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{PostId, PublicKey, Receipt, TangleId};
+use tangle_core::{IdPrefix, PostId, PublicKey, Receipt, TangleId};
 use tangle_sync::{
     ChannelId, ChannelMessage, ConnectionId, ConnectionInfo, ControlMessage, Frame, FrameError, Io, MailboxId, Refusal,
     RefusalCode, Salt, Time, Violation, send_control_message,
@@ -49,12 +55,16 @@ type Token = [u8; 16];
 enum PeerMessage {
     /// Starts a direct sync with the secret from the receiver's peer ticket.
     Token(Token),
-    /// The sender's tangles, for a live connection. Sent again when they change.
+    /// The sender's tangles, for a live connection. Sent again when they change. Empty if the sender is dormant.
     Tags(Vec<live::Tag>),
-    /// Those of the sender's tags for which it needs a channel. Sent again when they change.
-    Selection(Vec<live::Tag>),
+    /// Those of the sender's tags that it needs on this connection. Sent again when they change.
+    Selection(Vec<(live::Tag, selection::Purpose)>),
     /// Concerns the tangle of an open channel.
     Report { channel_number: u64, report: reports::Report },
+    /// News of the tree that the channel is an edge of.
+    Advertisements { channel_number: u64, advertisements: Vec<topology::Advertisement> },
+    /// The sender's new heads in a tangle for which the connection stands by.
+    Heads { tag: live::Tag, heads: Vec<IdPrefix> },
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -99,6 +109,7 @@ pub(super) struct Peers {
     remembered: remembered::RememberedPeers,
     syncs: direct::DirectSyncs,
     token: Token,
+    is_dormant: bool,
     pub listen_addresses: Vec<String>,
 }
 
@@ -122,7 +133,7 @@ enum Mode {
     Undecided,
     DirectAcceptor,
     DirectOpener(direct::DirectSync),
-    Live(live::LivePeer),
+    Live(Box<live::LivePeer>),
 }
 
 impl Peer {
@@ -132,9 +143,10 @@ impl Peer {
             Mode::Live(live) if live.idle_deadline.is_some() => Some(0),
             Mode::Undecided => Some(1),
             Mode::Live(_) if self.authentication.is_none() => Some(1),
+            Mode::Live(live) if !live.has_tree_edge() => Some(2),
             // The peer selects another parent.
-            Mode::Live(live) if live.selection.is_empty() => Some(2),
-            Mode::Live(_) => Some(3),
+            Mode::Live(live) if live.selection.is_empty() => Some(3),
+            Mode::Live(_) => Some(4),
             Mode::DirectAcceptor | Mode::DirectOpener(_) => None,
         }
     }
@@ -152,6 +164,7 @@ impl Peers {
             remembered: Default::default(),
             syncs: Default::default(),
             token: std::array::from_fn(|index| hash[index]),
+            is_dormant: false,
             listen_addresses,
         }
     }
@@ -162,8 +175,10 @@ impl Peers {
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let timeouts = self.connections.values().flat_map(|peer| match &peer.mode {
-            Mode::Live(live) => [peer.handshake_deadline, live.refresh_time, live.idle_deadline],
-            _ => [peer.handshake_deadline, None, None],
+            Mode::Live(live) => {
+                [peer.handshake_deadline, live.refresh_time, live.idle_deadline, live.standby.get_next_timeout()]
+            }
+            _ => [peer.handshake_deadline, None, None, None],
         });
         timeouts
             .chain([
@@ -177,7 +192,8 @@ impl Peers {
 
     /// Lists the connections to authenticated live peers.
     pub fn list_live_connections(&self) -> impl Iterator<Item = ConnectionId> {
-        let live = self.connections.iter().filter(|(_, peer)| matches!(peer.mode, Mode::Live(_)));
+        let live =
+            self.connections.iter().filter(|(_, peer)| matches!(&peer.mode, Mode::Live(live) if !live.is_dormant));
         live.filter(|(_, peer)| peer.authentication.is_some()).map(|(connection, _)| *connection)
     }
 }
@@ -260,6 +276,7 @@ impl Peers {
     }
 
     pub fn flush(&mut self, scope: &mut Scope) {
+        self.update_dormancy(scope);
         for connection in self.connections.keys().copied().collect::<Vec<_>>() {
             let Some(peer) = self.connections.get_mut(&connection) else { continue };
             if super::take_due_timer(&mut peer.handshake_deadline, scope.now) {
@@ -336,7 +353,15 @@ impl Peers {
                     self.handle_tags(scope, connection, tags)
                 }
                 (Ok(PeerMessage::Selection(tags)), Mode::Live(live)) if peer.authentication.is_some() => {
-                    live.set_remote_selection(scope.now, tags)
+                    live.remote_selection = tags.into_iter().collect();
+                    self.refresh_live_peer(scope, connection);
+                }
+                (Ok(PeerMessage::Heads { tag, heads }), Mode::Live(live)) => {
+                    live.standby.handle_heads(scope.now, scope.context.get_store_mut(), &tag, heads)
+                }
+                (Ok(PeerMessage::Advertisements { channel_number: number, advertisements }), Mode::Live(_)) => {
+                    let channel = ChannelId { connection, is_opener: peer.is_outbound, number };
+                    self.handle_advertisements(scope, channel, advertisements);
                 }
                 (Ok(PeerMessage::Report { channel_number: number, report }), _) => {
                     let channel = ChannelId { connection, is_opener: peer.is_outbound, number };

@@ -1,8 +1,9 @@
-//! The sparse overlay: which neighbors follow which tangles, and to which of them the device connects.
+//! The sparse overlay: applies `selection` to every tangle, and dials the peers that it lacks.
 //!
-//! Each tangle's posts travel on the tree that `selection` builds. A periodic anti-entropy sync with a random neighbor
-//! bypasses a peer that withholds posts, and a cut that only some devices have. See journal/lan-overlay.md.
+//! Posts travel on each tangle's tree, and `standby` connections repair what that misses. A periodic anti-entropy sync
+//! with a random neighbor covers more dishonest members than those do. See journal/lan-overlay.md.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -10,45 +11,39 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tangle_core::{PublicKey, TangleId};
-use tangle_sync::{Reader, Time};
+use tangle_sync::Time;
 
 use super::authentication::is_reader;
-use super::live::OPEN_TIMEOUT;
-use super::selection::{Candidate, ChannelState, select_peers};
+use super::live::LivePeer;
+use super::neighbors::Neighbors;
+use super::selection::{Candidate, ChannelState, Purpose, Selection, Vacancy, select_peers};
+use super::topology::MemberId;
+use super::tree::Tree;
 use super::{Mode, Peers, Scope};
+use crate::limits::MAX_PEERS;
 use crate::node::take_due_timer;
 
-/// A device that lacks a parent dials one more candidate at this interval, without waiting for earlier attempts.
+/// A device that lacks a peer dials one more candidate at this interval, without waiting for earlier attempts.
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
-/// A neighbor that has declined a tangle is tried again after the time since its first decline, within these bounds.
-const DECLINE_BACKOFF: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(600);
+/// A device takes a further parent after this long, plus the step for each doubling of its neighbors with lower keys.
+/// The lowest key thus usually joins two components before any other tries.
+const BRIDGING_DELAY: Duration = Duration::from_millis(500);
+const BRIDGING_DELAY_STEP: Duration = Duration::from_millis(250);
 const ANTI_ENTROPY_INTERVAL: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(40);
 /// The time within which an anti-entropy sync must start. It then runs to its end.
 const ANTI_ENTROPY_PIN_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Overlay {
-    /// The devices that have a tangle in common with this one.
-    neighbors: BTreeMap<PublicKey, Neighbor>,
+    pub neighbors: Neighbors,
+    pub trees: BTreeMap<TangleId, Tree>,
+    /// The tangles that may have advertisements to apply or to send.
+    pub unflooded_tangles: BTreeSet<TangleId>,
     /// The feed list's generation for which probes have been scheduled.
     probed_generation: u64,
     update_time: Option<Duration>,
     next_dial_time: Duration,
     anti_entropy_time: Option<Duration>,
-}
-
-struct Neighbor {
-    /// As of the last connection. It decides only when to probe.
-    reader: Reader,
-    common_tangles: BTreeMap<TangleId, Option<Decline>>,
-}
-
-#[derive(Clone, Copy)]
-struct Decline {
-    /// Whether a commit has since let the neighbor pass the read check, which causes one probe.
-    is_probe_scheduled: bool,
-    first_time: Duration,
-    retry_time: Duration,
 }
 
 impl Overlay {
@@ -61,21 +56,61 @@ impl Overlay {
         self.update_time = Some(self.update_time.map_or(time, |other| other.min(time)));
     }
 
-    /// Takes an authenticated connection. The neighbor may have dialed because it no longer declines.
-    pub fn add_neighbor(&mut self, key: PublicKey, reader: Reader) {
-        let mut common_tangles =
-            self.neighbors.remove(&key).map(|neighbor| neighbor.common_tangles).unwrap_or_default();
-        common_tangles.values_mut().flatten().for_each(|decline| decline.retry_time = Duration::ZERO);
-        self.neighbors.insert(key, Neighbor { reader, common_tangles });
-    }
+    /// Selects among the `followers` of `tangle`, records their declines, and advertises the present edges.
+    fn update_tree(
+        &mut self,
+        scope: &mut Scope,
+        tangle: TangleId,
+        followers: &[PublicKey],
+        live_peers: &BTreeMap<PublicKey, &LivePeer>,
+    ) -> Selection {
+        let (now, own_key, store) = (scope.now.monotonic, scope.context.key, scope.context.get_store_mut());
+        let tree = self.trees.entry(tangle).or_insert_with(|| Tree::new(own_key, store.get_stored_bytes(&tangle)));
+        let edges = live_peers.iter().filter(|(_, live)| live.is_tree_edge(&tangle));
+        tree.topology.update_own_advertisement(|own| own.edges = edges.map(|(&key, _)| key.into()).collect());
+        self.unflooded_tangles.insert(tangle);
 
-    pub fn set_common_tangles(&mut self, now: Time, key: PublicKey, tangles: impl IntoIterator<Item = TangleId>) {
-        if let Some(Neighbor { common_tangles, .. }) = self.neighbors.get_mut(&key) {
-            let add_decline = |tangle| (tangle, common_tangles.get(&tangle).copied().flatten());
-            *common_tangles = tangles.into_iter().map(add_decline).collect();
+        let delay = compute_bridging_delay(followers.partition_point(|key| *key < own_key));
+        let (labels, mut candidates, mut deadlines) = (tree.topology.label_lower_components(), Vec::new(), Vec::new());
+        for &key in followers {
+            let Some(neighbor) = self.neighbors.0.get_mut(&key) else { continue };
+            let (live, id) = (live_peers.get(&key), MemberId::from(key));
+            let (state, deadline) = live.map_or((ChannelState::Disconnected, None), |live| {
+                live.get_channel_state(now, &tangle, tree.ingest.backlog_time)
+            });
+            let backoff = neighbor.common_tangles.entry(tangle).or_default();
+            backoff.record_state(now, state);
+            deadlines.extend(deadline);
+            candidates.push(Candidate {
+                key,
+                state,
+                selection: live.and_then(|live| live.selection.get(&tangle)).map(|own| (own.purpose, own.first_time)),
+                retry_time: backoff.retry_time,
+                bridging_time: tree.separation_times.get(&key).map_or(now, |time| neighbor.probe_time.max(*time))
+                    + delay,
+                component: labels.get(&id).copied().unwrap_or(id),
+                is_connection_shared: live.is_some_and(|live| live.idle_deadline.is_none()),
+            });
         }
-        self.schedule_update(now.monotonic);
+        let is_reader = |key: &PublicKey| is_reader(store, &self.neighbors.0[key].reader, &tangle);
+        let selection = select_peers(now, own_key, candidates, is_reader);
+        let add_time = |other: &Candidate| (other.key, tree.separation_times.get(&other.key).copied().unwrap_or(now));
+        tree.separation_times = selection.separated.iter().map(add_time).collect();
+        deadlines.extend(selection.separated.iter().map(|candidate| candidate.bridging_time.max(candidate.retry_time)));
+        deadlines.into_iter().filter(|time| *time > now).for_each(|time| self.schedule_update(time));
+        selection
     }
+}
+
+fn compute_bridging_delay(lower_key_count: usize) -> Duration {
+    BRIDGING_DELAY + BRIDGING_DELAY_STEP.mul_f64((lower_key_count.max(1) as f64).log2())
+}
+
+/// The disconnected candidates of which one tangle needs one.
+struct DialGroup {
+    vacancy: Vacancy,
+    candidates: Vec<Candidate>,
+    bridging_delay: Duration,
 }
 
 impl Peers {
@@ -93,34 +128,33 @@ impl Peers {
         if take_due_timer(&mut self.overlay.anti_entropy_time, scope.now) {
             self.start_anti_entropy(scope);
         }
-        if take_due_timer(&mut self.overlay.update_time, scope.now) {
+        self.flood_advertisements(scope);
+        if take_due_timer(&mut self.overlay.update_time, scope.now)
+            | std::mem::take(&mut self.addresses.has_device_returned)
+        {
             self.update_selections(scope);
+            self.flood_advertisements(scope);
         }
-        if self.overlay.anti_entropy_time.is_none() && self.overlay.neighbors.len() > 1 {
+        if self.overlay.anti_entropy_time.is_none() && self.overlay.neighbors.0.len() > 1 {
             let interval = scope.context.rng.random_range(ANTI_ENTROPY_INTERVAL);
             self.overlay.anti_entropy_time = Some(scope.now.monotonic + interval);
         }
     }
 
-    /// After a commit to `tangle`, probes the neighbors with a declined channel that now pass its read check.
-    pub(super) fn probe_new_readers(&mut self, scope: &mut Scope, tangle: &TangleId) {
-        for (key, neighbor) in &mut self.overlay.neighbors {
-            if let Some(Some(decline)) = neighbor.common_tangles.get_mut(tangle)
-                && !decline.is_probe_scheduled
-                && is_reader(scope.context.get_store_mut(), &neighbor.reader, tangle)
-            {
-                (decline.is_probe_scheduled, decline.retry_time) = (true, Duration::ZERO);
-                self.addresses.schedule_probes(scope.now, Some(*key));
-                self.overlay.update_time = Some(scope.now.monotonic);
-            }
+    pub(super) fn handle_overlay_commit(&mut self, scope: &mut Scope, tangle: &TangleId) {
+        let (now, store) = (scope.now, scope.context.get_store_mut());
+        let Some(tree) = self.overlay.trees.get_mut(tangle) else { return };
+        tree.ingest.record_commit(now.monotonic, store.get_stored_bytes(tangle));
+        for key in self.overlay.neighbors.take_new_readers(store, tangle) {
+            self.addresses.schedule_probes(now, Some(key));
+            self.overlay.schedule_update(now.monotonic);
         }
     }
 
     fn start_anti_entropy(&mut self, scope: &mut Scope) {
         let options = self.addresses.list_dial_options().into_iter();
-        // An announcement lowers `attempt_count` to 1, so a higher count is that of a device that has left.
         let options =
-            options.filter(|(key, option)| option.attempt_count <= 1 && self.overlay.neighbors.contains_key(key));
+            options.filter(|(key, option)| option.return_time.is_some() && self.overlay.neighbors.0.contains_key(key));
         if let Some((_, option)) = options.choose(&mut scope.context.rng) {
             self.pin_address(scope.now, option.address, scope.now.monotonic + ANTI_ENTROPY_PIN_DURATION);
         }
@@ -128,77 +162,84 @@ impl Peers {
 
     fn update_selections(&mut self, scope: &mut Scope) {
         let (now, pins) = (scope.now.monotonic, self.addresses.list_pins(scope.now));
-        let mut selections = BTreeMap::<PublicKey, BTreeSet<TangleId>>::new();
-        let mut dial_groups = Vec::new();
-        for (tangle, candidates) in self.list_candidates(scope.now) {
-            let keys = candidates.iter().map(|candidate| candidate.key);
-            let pinned_keys = Vec::from_iter(keys.filter(|key| pins.contains_key(key)));
-            let selection = select_peers(now, scope.context.key, candidates);
-            for key in selection.selected_keys.into_iter().chain(pinned_keys) {
-                selections.entry(key).or_default().insert(tangle);
+        let live_peers = self.connections.values_mut().filter_map(|peer| match &mut peer.mode {
+            Mode::Live(live) if peer.authentication.is_some() => {
+                live.standby.repair_end_times.retain(|_, end_time| *end_time > now);
+                Some((peer.key, &**live))
             }
-            dial_groups.extend(Some(selection.dial_candidates).filter(|candidates| !candidates.is_empty()));
+            _ => None,
+        });
+        let (live_peers, known_keys) = (BTreeMap::from_iter(live_peers), self.addresses.list_keys());
+        self.overlay.neighbors.0.retain(|key, neighbor| {
+            live_peers.contains_key(key) || (known_keys.contains(key) && !neighbor.common_tangles.is_empty())
+        });
+        let mut followers = BTreeMap::<TangleId, Vec<PublicKey>>::new();
+        for (key, neighbor) in &self.overlay.neighbors.0 {
+            neighbor.common_tangles.keys().for_each(|tangle| followers.entry(*tangle).or_default().push(*key));
+        }
+        self.overlay.trees.retain(|tangle, _| followers.contains_key(tangle));
+
+        let (mut selections, mut dial_groups) = (BTreeMap::<PublicKey, BTreeMap<_, Purpose>>::new(), Vec::new());
+        for (tangle, keys) in followers {
+            let Selection { mut selected, vacancies, .. } = self.overlay.update_tree(scope, tangle, &keys, &live_peers);
+            for (key, live) in keys.iter().filter_map(|key| live_peers.get_key_value(key)) {
+                if let Some(&end_time) = pins.get(key).max(live.standby.repair_end_times.get(&tangle)) {
+                    selected.push((*key, Purpose::Temporary));
+                    self.overlay.schedule_update(end_time);
+                }
+            }
+            for (key, purpose) in selected {
+                let highest = selections.entry(key).or_default().entry(tangle).or_insert(purpose);
+                *highest = purpose.max(*highest);
+            }
+            let bridging_delay = compute_bridging_delay(keys.partition_point(|key| *key < scope.context.key));
+            let vacancies = vacancies.into_iter().filter(|(_, candidates)| !candidates.is_empty());
+            dial_groups.extend(vacancies.map(|(vacancy, candidates)| DialGroup {
+                vacancy,
+                candidates,
+                bridging_delay,
+            }));
         }
         for connection in Vec::from_iter(self.list_live_connections()) {
-            let tangles = selections.remove(&self.connections[&connection].key).unwrap_or_default();
-            self.set_selection(scope, connection, tangles);
+            let purposes = selections.remove(&self.connections[&connection].key).unwrap_or_default();
+            self.set_selection(scope, connection, purposes);
         }
-        pins.into_values().for_each(|end_time| self.overlay.schedule_update(end_time));
+        // Standbys must not crowd out the tree edges of other tangles.
+        dial_groups.retain(|group| group.vacancy != Vacancy::Standby || self.connections.len() < MAX_PEERS / 2);
         if !dial_groups.is_empty() {
             self.dial_candidates(scope, dial_groups);
         }
     }
 
-    /// Lists the followers of each tangle. Also records their declines, and forgets neighbors without an address.
-    fn list_candidates(&mut self, now: Time) -> BTreeMap<TangleId, Vec<Candidate>> {
-        let live_peers = self.connections.values().filter_map(|peer| match &peer.mode {
-            Mode::Live(live) if peer.authentication.is_some() => Some((peer.key, live)),
-            _ => None,
-        });
-        let (live_peers, known_keys) = (BTreeMap::from_iter(live_peers), self.addresses.list_keys());
-        self.overlay.neighbors.retain(|key, neighbor| {
-            live_peers.contains_key(key) || (known_keys.contains(key) && !neighbor.common_tangles.is_empty())
-        });
-        let mut candidates = BTreeMap::<_, Vec<_>>::new();
-        for (&key, neighbor) in &mut self.overlay.neighbors {
-            let live = live_peers.get(&key);
-            for (tangle, decline) in &mut neighbor.common_tangles {
-                let state = live.map_or(ChannelState::Disconnected, |live| live.get_channel_state(now, tangle));
-                if state == ChannelState::Forwarding {
-                    *decline = None;
-                } else if state == ChannelState::Declined {
-                    let first_time = decline.map_or(now.monotonic, |decline| decline.first_time);
-                    let backoff = (now.monotonic - first_time).clamp(DECLINE_BACKOFF.start, DECLINE_BACKOFF.end);
-                    *decline =
-                        Some(Decline { first_time, retry_time: now.monotonic + backoff, is_probe_scheduled: false });
-                }
-                let selection_time = live.and_then(|live| live.selection.get(tangle).copied());
-                let retry_time = decline.map_or(Duration::ZERO, |decline| decline.retry_time);
-                candidates.entry(*tangle).or_default().push(Candidate { key, state, selection_time, retry_time });
-            }
-        }
-        let deadlines = live_peers.values().flat_map(|live| live.selection.values()).map(|time| *time + OPEN_TIMEOUT);
-        deadlines.filter(|time| *time > now.monotonic).for_each(|time| self.overlay.schedule_update(time));
-        candidates
-    }
-
-    /// Dials one candidate of each of `groups`: a random one of those with the fewest failed attempts.
-    fn dial_candidates(&mut self, scope: &mut Scope, groups: Vec<Vec<Candidate>>) {
-        let (now, earliest_time) = (scope.now.monotonic, self.overlay.next_dial_time);
+    /// Dials one candidate of each of `groups`. Only for a first parent does it retry one that has not announced itself
+    /// since its last failure.
+    fn dial_candidates(&mut self, scope: &mut Scope, mut groups: Vec<DialGroup>) {
+        let (now, earliest_time) = (scope.now.monotonic, scope.now.monotonic.max(self.overlay.next_dial_time));
         let (options, mut dialed_keys) = (self.addresses.list_dial_options(), BTreeSet::new());
-        for group in groups {
-            if group.iter().any(|candidate| dialed_keys.contains(&candidate.key)) {
+        groups.sort_by_key(|group| group.vacancy);
+        for DialGroup { vacancy, candidates, bridging_delay } in groups {
+            if candidates.iter().any(|candidate| dialed_keys.contains(&candidate.key)) {
                 continue;
             }
-            let attempts = group.iter().filter_map(|candidate| {
+            let attempts = candidates.iter().filter_map(|candidate| {
                 let option = options.get(&candidate.key)?;
-                Some((now.max(earliest_time).max(candidate.retry_time).max(option.retry_time), candidate.key, option))
+                // Most of another component may be unreachable, so the latest announcement goes first.
+                let (time, announcement_time) = match vacancy {
+                    Vacancy::FirstParent => (now, None),
+                    Vacancy::FurtherParent => (
+                        candidate.bridging_time.max(option.return_time? + bridging_delay),
+                        Some(option.announcement_time),
+                    ),
+                    Vacancy::Standby => (option.return_time?, None),
+                };
+                let rank = (Reverse(announcement_time), option.attempt_count, scope.context.rng.random::<u32>());
+                Some((earliest_time.max(time).max(candidate.retry_time).max(option.retry_time), rank, candidate.key))
             });
-            let rng = &mut scope.context.rng;
-            match attempts.min_by_key(|(time, _, option)| (*time, option.attempt_count, rng.random::<u32>())) {
+            match attempts.min() {
                 Some((time, ..)) if time > now => self.overlay.schedule_update(time),
-                Some((_, key, option)) => {
-                    self.addresses.dial_address(scope.now, scope.io, &option.address);
+                Some((.., key)) => {
+                    self.addresses.dial_address(scope.now, scope.io, &options[&key].address);
+                    self.overlay.neighbors.0.entry(key).and_modify(|neighbor| neighbor.is_dialed = true);
                     dialed_keys.insert(key);
                     self.overlay.next_dial_time = now + DIAL_INTERVAL;
                     self.overlay.schedule_update(now + DIAL_INTERVAL);

@@ -1,0 +1,84 @@
+//! The devices that have a tangle in common with this one, as their probes have shown.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use tangle_core::{PublicKey, TangleId};
+use tangle_store::Store;
+use tangle_sync::Reader;
+
+use super::authentication::is_reader;
+use super::selection::ChannelState;
+
+/// A neighbor that has declined a tangle is tried again after the time since its first decline, within these bounds.
+const DECLINE_BACKOFF: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(600);
+
+#[derive(Default)]
+pub(super) struct Neighbors(pub BTreeMap<PublicKey, Neighbor>);
+
+pub(super) struct Neighbor {
+    /// As of the last connection. It decides only whom to dial.
+    pub reader: Reader,
+    pub common_tangles: BTreeMap<TangleId, DeclineBackoff>,
+    /// When a probe last connected the two devices.
+    pub probe_time: Duration,
+    /// Whether this device's overlay has dialed it since the last connection.
+    pub is_dialed: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct DeclineBackoff {
+    first_time: Option<Duration>,
+    pub retry_time: Duration,
+    /// Whether a commit has since let the neighbor pass the read check, which causes one probe.
+    is_probe_scheduled: bool,
+}
+
+impl DeclineBackoff {
+    pub fn record_state(&mut self, now: Duration, state: ChannelState) {
+        if state == ChannelState::Forwarding {
+            *self = Self::default();
+        } else if state == ChannelState::Declined {
+            let backoff = (now - *self.first_time.get_or_insert(now)).clamp(DECLINE_BACKOFF.start, DECLINE_BACKOFF.end);
+            (self.retry_time, self.is_probe_scheduled) = (now + backoff, false);
+        }
+    }
+}
+
+impl Neighbors {
+    /// Takes an authenticated connection. The neighbor may have dialed because it no longer declines.
+    pub fn handle_connection(&mut self, now: Duration, key: PublicKey, reader: Reader) {
+        let previous = self.0.remove(&key);
+        let probe_time = previous.as_ref().filter(|other| other.is_dialed).map_or(now, |other| other.probe_time);
+        let mut common_tangles = previous.map(|neighbor| neighbor.common_tangles).unwrap_or_default();
+        common_tangles.values_mut().for_each(|backoff| backoff.retry_time = Duration::ZERO);
+        self.0.insert(key, Neighbor { reader, common_tangles, probe_time, is_dialed: false });
+    }
+
+    pub fn set_reader(&mut self, key: PublicKey, reader: &Reader) {
+        self.0.entry(key).and_modify(|neighbor| neighbor.reader = reader.clone());
+    }
+
+    pub fn set_common_tangles(&mut self, key: PublicKey, tangles: impl IntoIterator<Item = TangleId>) {
+        if let Some(Neighbor { common_tangles, .. }) = self.0.get_mut(&key) {
+            let add_backoff = |tangle| (tangle, common_tangles.get(&tangle).copied().unwrap_or_default());
+            *common_tangles = tangles.into_iter().map(add_backoff).collect();
+        }
+    }
+
+    /// After a commit to `tangle`, returns the neighbors with a declined channel that now pass its read check, once each.
+    pub fn take_new_readers(&mut self, store: &mut Store, tangle: &TangleId) -> Vec<PublicKey> {
+        let mut keys = Vec::new();
+        for (key, neighbor) in &mut self.0 {
+            if let Some(backoff @ DeclineBackoff { first_time: Some(_), is_probe_scheduled: false, .. }) =
+                neighbor.common_tangles.get_mut(tangle)
+                && is_reader(store, &neighbor.reader, tangle)
+            {
+                (backoff.is_probe_scheduled, backoff.retry_time) = (true, Duration::ZERO);
+                keys.push(*key);
+            }
+        }
+        keys
+    }
+}
