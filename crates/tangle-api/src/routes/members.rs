@@ -81,6 +81,7 @@ pub async fn list_lapsed_members(caller: Caller, Path(feed): Path<String>) -> Ap
         granted_by: Person { identity: grant.issuer.to_string(), name: issuer_name.clone() },
         granted_by_key: grant.issuer_key.to_string(),
         is_granted_by_revoked_key: grant.is_issuer_key_revoked,
+        is_suspect: grant.is_suspect,
     };
     let mut members: Vec<_> = std::iter::zip(grants, names.as_chunks().0).map(describe_grant).collect();
     members.sort_by_cached_key(|member| (Reverse(member.role), member.name.to_lowercase()));

@@ -65,6 +65,8 @@ pub struct LapsedMember {
     pub granted_by_key: String,
     /// Whether that key has been revoked, so that a thief may have signed the grant.
     pub is_granted_by_revoked_key: bool,
+    /// Whether a revoked key added the member, or its admin, unseen by the revocation. It is restored only by name.
+    pub is_suspect: bool,
 }
 
 /// Why a role was lost.
@@ -84,7 +86,7 @@ pub enum LapseCause {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RestorationRequest {
-    /// The lapsed members to grant again. The default is all whose cause is not `removed_earlier`.
+    /// The lapsed members to grant again. The default is all but those with `is_suspect` or `removed_earlier`.
     #[serde(default)]
     pub identities: Option<Vec<String>>,
     /// The highest role to grant; a higher one is lowered to it. Without it, no `admin` role is restored.

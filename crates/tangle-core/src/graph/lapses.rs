@@ -27,13 +27,20 @@ impl Graph {
             .max_by_key(|&(role, grant, (_, cause))| ((cause != LapseCause::RemovedEarlier).then_some(role), grant))?;
         let control = authority.get_grant_control(grant);
         let issuer = authority.get_actor(control.proofs.key_grant);
+        let is_issuer_key_revoked = !self.is_live(control.proofs.key_grant);
+        let is_notice = |canceller: u32| {
+            authority.sets.contains(self.history, canceller) && *authority.get_post(canceller).kind() == Kind::KeyNotice
+        };
+        let is_suspect = is_issuer_key_revoked && cause == LapseCause::IssuerRevoked
+            || authority.list_cancellers(grant, 0).into_iter().any(is_notice);
         Some(LapsedGrant {
             identity: *identity,
             role,
             grant: control.id,
             issuer: issuer.identity,
             issuer_key: issuer.key,
-            is_issuer_key_revoked: !self.is_live(control.proofs.key_grant),
+            is_issuer_key_revoked,
+            is_suspect,
             revocation: authority.get_control(revocation).id,
             cause,
         })

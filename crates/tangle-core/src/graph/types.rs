@@ -127,6 +127,8 @@ pub struct LapsedGrant {
     pub issuer: IdentityId,
     pub issuer_key: PublicKey,
     pub is_issuer_key_revoked: bool,
+    /// Whether a thief may have signed `grant`, or the admin grant behind it: the key's revocation had not seen it.
+    pub is_suspect: bool,
     pub revocation: PostId,
     pub cause: LapseCause,
 }

@@ -156,6 +156,7 @@ impl DeviceNode {
         }
         node.propagate_changes(Time::default());
         node.access.notices.schedule_all_feeds(&node.context, Time::default(), &node.feed_list, true);
+        crate::error::log_failure("find unsaved revocations", node.migrate_revocations());
         node.subscriptions.load_activity(node.context.get_store());
         super::feed_names::delete_overviews(node.get_store_mut());
         Ok(node)

@@ -223,3 +223,29 @@ fn roles_that_lapse_with_an_offline_demotion_cause_a_warning_until_they_are_rest
     world.wait_until_settled(owner);
     assert_eq!(count_lapsed_members(&mut world), 0);
 }
+
+/// ```text
+/// root ─┬─ key_notice                                                       (phone)
+///       └─ grant(writer), grant(accomplice, admin) ── grant(acquaintance)   (stolen laptop, then the accomplice)
+/// ```
+#[test]
+fn the_members_that_a_thief_added_are_restored_only_by_name() {
+    let mut world = World::start();
+    let [phone, accomplice] = [(); 2].map(|()| world.add_person());
+    let (laptop, feed) = (world.link_device(phone), world.create_feed(phone));
+    world.network.run_for(TIMEOUT);
+    [laptop, accomplice].into_iter().for_each(|host| world.set_online(host, false));
+    let writer = world.add_strangers(laptop, feed, 1, Role::Writer)[0];
+    world.add_member(laptop, feed, accomplice, Role::Admin);
+    world.sync_directly(accomplice, laptop).unwrap();
+    world.add_strangers(accomplice, feed, 1, Role::Writer);
+    world.revoke_device(phone, laptop);
+    world.set_online(accomplice, true);
+    world.network.run_for(TIMEOUT);
+
+    let lapsed = world.get_node(phone).list_lapsed_members(feed).unwrap();
+    assert_eq!(Vec::from_iter(lapsed.iter().map(|grant| grant.is_suspect)), [true; 3]);
+    assert_eq!(world.restore_all(phone, feed), []);
+    world.change_access(phone, AccessChange::Restore { feed, identities: vec![writer], max_role: None }).unwrap();
+    assert_eq!(world.find_role(phone, feed, writer), Some(Role::Writer));
+}

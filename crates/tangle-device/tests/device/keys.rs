@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tangle_core::{KeyLevel, Kind, Role, TangleId};
-use tangle_device::Member;
+use tangle_device::{AccessChange, Member};
 use tangle_virtual::HostId;
 
 use crate::support::{TIMEOUT, World};
@@ -65,7 +65,8 @@ fn a_revocation_reports_the_members_it_saw_and_those_it_did_not_see_lapse() {
     world.network.run_for(TIMEOUT);
     let expected = Member { identity: lapsed, role: Role::Writer };
     assert!(!world.get_node(phone).list_members(feed).unwrap().contains(&expected));
-    assert_eq!(world.restore_all(phone, feed), std::slice::from_ref(&expected));
+    let change = AccessChange::Restore { feed, identities: vec![lapsed], max_role: None };
+    assert_eq!(world.change_access(phone, change).unwrap().unwrap().restored_members, std::slice::from_ref(&expected));
     world.wait_until_settled(phone);
     assert!(world.get_node(phone).list_members(feed).unwrap().contains(&expected));
 }

@@ -267,3 +267,20 @@ fn a_device_that_is_revoked_without_relays_gets_no_later_post_from_local_members
         assert_eq!(world.get_node(laptop).get_feed(feed).unwrap().post_count, 1, "with {member_count} members");
     }
 }
+
+#[test]
+fn a_former_writer_who_is_removed_again_as_a_reader_gets_a_new_grace_period() {
+    let mut world = World::start();
+    let (owner, member, feed) = world.create_shared_feed(Role::Writer);
+    // Each of the three homes has its own period, so four removals meet one of them twice.
+    for _ in 0..4 {
+        world.set_online(member, false);
+        world.publish_bytes(member, feed, 0, true);
+        assert!(world.remove_member(owner, feed, member));
+        world.set_online(member, true);
+        world.wait_until_settled(member);
+        world.network.run_for(Duration::from_secs(2 * 3600));
+        world.add_member(owner, feed, member, Role::Reader);
+        world.network.run_for(TIMEOUT);
+    }
+}

@@ -5,7 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tangle_core::{Graph, IdentityId, Kind, Post, PublicKey, Role, TangleId, VerifiedPost, WriteStatus};
+use tangle_core::{
+    Graph, IdentityId, KeyInfo, Kind, Post, PostId, PublicKey, Role, TangleId, VerifiedPost, WriteStatus,
+};
 use tangle_store::{Store, StoreError};
 
 use super::admission::Policy;
@@ -123,8 +125,7 @@ impl GracePeriods {
         });
     }
 
-    /// Forgets the periods of the keys that `grants` let write again, so that a later revocation starts
-    /// new ones.
+    /// Forgets the periods of the keys that `grants` give a role again, so that a later revocation starts new ones.
     pub fn handle_grant(
         &mut self,
         store: &mut Store,
@@ -152,11 +153,15 @@ impl GracePeriods {
 /// The next removal may have arrived already. The grant then counts only if its author is still an admin, since revoked
 /// admins could otherwise renew each other's periods for ever.
 fn is_readmitted(graph: &Graph, grant: &Post, key: &PublicKey) -> bool {
-    let Kind::Grant { identities, role: Role::Writer | Role::Admin } = grant.kind() else { return false };
+    let Kind::Grant { identities, .. } = grant.kind() else { return false };
     let is_by_admin = graph.get_role(&grant.identity()) >= Some(Role::Admin)
         && graph.can_write(&grant.identity(), &grant.header().key);
-    identities.iter().any(|identity| {
-        graph.can_write(identity, key)
-            || is_by_admin && graph.list_keys(identity).iter().any(|info| info.key == *key && info.revoked_by.is_none())
-    })
+    let precedes_grant = |revocation: PostId| {
+        let indexes = graph.get_index(&revocation).zip(graph.get_index(&grant.id()));
+        indexes.is_none_or(|(revocation, grant)| graph.is_in_past(revocation, grant))
+    };
+    let was_live = |info: &KeyInfo| info.key == *key && !info.revoked_by.is_some_and(precedes_grant);
+    identities
+        .iter()
+        .any(|identity| graph.can_write(identity, key) || is_by_admin && graph.list_keys(identity).iter().any(was_live))
 }

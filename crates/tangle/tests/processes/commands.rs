@@ -119,7 +119,9 @@ fn lapsed_members_are_restored_with_one_command() -> Result<()> {
     assert_contains(&run_text(phone, &["feed", "restore", "Garden", "--list"])?, "writer  Li Na");
     assert_contains(&run_failing_command(phone, &["feed", "restore", "Garden"]), "writer  Li Na");
     assert_eq!(phone.api.list_members(feed)?.len(), 2);
-    assert_contains(&run_text(phone, &["feed", "restore", "Garden", "--all"])?, "writer  Li Na");
+    assert_contains(&run_text(phone, &["feed", "restore", "Garden", "--all"])?, "Nobody was restored");
+    assert_eq!(phone.api.list_members(feed)?.len(), 2);
+    assert_contains(&run_text(phone, &["feed", "restore", "Garden", "Li Na"])?, "writer  Li Na");
     harness.wait_until("Li Na can post", CONVERGENCE_TIMEOUT, || newcomer.api.publish(feed, "Hello").map(|_| true))
 }
 

@@ -99,6 +99,10 @@ impl Deliveries {
         !self.tangles.values().all(Delivery::is_at_reachable_homes)
     }
 
+    pub fn has_unconfirmed_notice(&self) -> bool {
+        self.tangles.values().any(|delivery| delivery.record.has_notice)
+    }
+
     pub fn is_awaited(&self, receipt: &Receipt) -> bool {
         !self.tangles.is_empty() && receipt.post_ids.iter().any(|id| self.tangles_by_post.contains_key(id))
     }
@@ -218,10 +222,7 @@ impl Deliveries {
             let is_confirmed = |delivery: &Delivery| {
                 delivery.is_at_reachable_homes() && delivery.confirming_relays.len() >= relay_count.min(2)
             };
-            let awaits_notices = || {
-                notices.iterate_pending_feeds().len() > 0
-                    || self.tangles.values().any(|delivery| delivery.record.has_notice)
-            };
+            let awaits_notices = || notices.iterate_pending_feeds().len() > 0 || self.has_unconfirmed_notice();
             let Some(delivery) = self.tangles.get(&tangle).filter(|delivery| is_confirmed(delivery)) else { continue };
             if delivery.record.forked_posts.is_empty() && tangle == identity && awaits_notices() {
                 continue;

@@ -94,8 +94,10 @@ pub(super) fn select_restored_members(
         };
     let members = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
         if identities.is_empty() {
-            let grants =
-                graph.list_lapsed_grants().into_iter().filter(|grant| grant.cause != LapseCause::RemovedEarlier);
+            let grants = graph
+                .list_lapsed_grants()
+                .into_iter()
+                .filter(|grant| grant.cause != LapseCause::RemovedEarlier && !grant.is_suspect);
             return Ok(grants.filter_map(|grant| select_role(graph, &grant).ok()).collect());
         }
         let select_named = |&identity| {

@@ -5,6 +5,7 @@ mod changes;
 mod delivery;
 mod keys;
 mod members;
+mod migration;
 mod notices;
 mod recovery;
 mod reviews;

@@ -42,6 +42,11 @@ impl Notices {
         self.pending.keys()
     }
 
+    /// Tells whether a pending feed does lack a notice.
+    pub fn is_any_due(&self, context: &mut Context) -> Result<bool> {
+        self.pending.keys().try_fold(false, |is_due, feed| Ok(is_due || is_notice_due(context, *feed)?))
+    }
+
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.scheduled.first().map(|(time, _)| *time)
     }

@@ -16,8 +16,8 @@ pub enum AccessChange {
     Leave { feed: TangleId },
     /// Grants lapsed members their former roles, lowered to `max_role`. Without `max_role`, nobody becomes an admin.
     ///
-    /// Empty `identities` select all whose loss was no decision: those whose cause is not
-    /// [`RemovedEarlier`](tangle_core::LapseCause::RemovedEarlier).
+    /// Empty `identities` select all but the [suspect](tangle_core::LapsedGrant::is_suspect) grants and those with the
+    /// cause [`RemovedEarlier`](tangle_core::LapseCause::RemovedEarlier).
     Restore { feed: TangleId, identities: Vec<IdentityId>, max_role: Option<Role> },
     /// With `is_cascading`, also revokes the keys and removes the members that `keys` added.
     RevokeKeys { keys: Vec<PublicKey>, is_cascading: bool },

@@ -23,7 +23,8 @@ pub struct RestoreArgs {
     /// Only list who can be restored. A thief's own additions are listed too, so look first
     #[arg(long, conflicts_with = "people")]
     list: bool,
-    /// Restore everyone whom --list shows, except those who were removed before the revocation
+    /// Restore everyone whom --list shows, except those who were removed before the revocation. Those whom a
+    /// revoked device added need a confirmation on a terminal
     #[arg(long, conflicts_with_all = ["people", "list"])]
     all: bool,
     /// The highest role to give back; an admin role is restored only with `--role admin`
