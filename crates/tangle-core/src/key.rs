@@ -5,7 +5,8 @@ use std::fmt;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use zeroize::Zeroize;
+use sha2::{Digest, Sha512};
+use zeroize::{Zeroize, Zeroizing};
 
 use crate::base32::{self, ParseError, define_byte_array};
 
@@ -34,6 +35,12 @@ impl PublicKey {
     pub fn is_usable(&self) -> bool {
         CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
     }
+
+    /// Returns the X25519 public key of [`SecretKey::to_x25519`], or `None` if this key is not usable.
+    pub fn to_x25519(&self) -> Option<[u8; 32]> {
+        let point = CompressedEdwardsY(self.0).decompress().filter(|point| !point.is_small_order())?;
+        Some(point.to_montgomery().to_bytes())
+    }
 }
 
 /// An Ed25519 signing key. It is erased on drop, and `Debug` shows only its public key.
@@ -59,6 +66,12 @@ impl SecretKey {
 
     pub fn public_key(&self) -> PublicKey {
         PublicKey(VerificationKeyBytes::from(&self.0).into())
+    }
+
+    /// Returns the X25519 secret key with the same scalar: the first half of the seed's hash, which both curves clamp.
+    pub fn to_x25519(&self) -> Zeroizing<[u8; 32]> {
+        let expanded_seed = Zeroizing::new(<[u8; 64]>::from(Sha512::digest(Zeroizing::new(self.to_bytes()))));
+        Zeroizing::new(std::array::from_fn(|index| expanded_seed[index]))
     }
 
     /// Signs `message`, which must start with a domain string that no other use of the key shares.

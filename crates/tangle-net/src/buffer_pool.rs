@@ -6,7 +6,7 @@ use bytes::BytesMut;
 use crate::limits::{MAX_POOLED_BUFFER_BYTES, MAX_POOLED_BYTES};
 
 #[derive(Default)]
-pub(crate) struct BufferPool {
+pub struct BufferPool {
     buffers: Vec<BytesMut>,
     pooled_bytes: usize,
 }

@@ -1,23 +1,22 @@
 //! One TCP connection: its socket, its phase and its deadlines.
 
 use std::io::{self, ErrorKind, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use mio::net::TcpStream;
-use mio::{Interest, Registry, Token};
-use tangle_sync::{ConnectionId, Keepalive};
+use tangle_sync::Keepalive;
 
 use crate::TrafficCounters;
 use crate::buffer_pool::BufferPool;
-use crate::limits::DEFAULT_KEEPALIVE;
+use crate::dial::Dial;
+use crate::limits::{DEFAULT_KEEPALIVE, WRITE_CHUNK_BYTES};
 use crate::session::Session;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
-    Resolving,
-    Connecting,
+    /// From the start of the attempt until the peer is authenticated.
     Handshaking,
     Open,
     /// The node has seen its last event. The queue is written and input is discarded, since closing a socket with
@@ -41,12 +40,13 @@ pub(crate) enum WriteState {
 pub(crate) struct Connection {
     pub phase: Phase,
     pub session: Session,
-    /// Absent until the name is resolved.
+    /// Absent until `dial` has connected.
     pub socket: Option<TcpStream>,
     pub remote_ip: IpAddr,
     pub is_inbound: bool,
-    /// The addresses to try if the present one fails, last first.
-    pub fallback_addresses: Vec<SocketAddr>,
+    pub dial: Option<Box<Dial>>,
+    /// When the first flight was written.
+    pub handshake_start_time: Duration,
     /// Encrypted bytes that the socket did not accept.
     unsent_bytes: Vec<u8>,
     pub write_state: WriteState,
@@ -69,14 +69,15 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(session: Session, phase: Phase, phase_deadline: Duration) -> Self {
+    pub fn new(session: Session, phase_deadline: Duration) -> Self {
         Self {
-            phase,
+            phase: Phase::Handshaking,
             session,
             socket: None,
             remote_ip: Ipv4Addr::UNSPECIFIED.into(),
             is_inbound: false,
-            fallback_addresses: Vec::new(),
+            dial: None,
+            handshake_start_time: Duration::ZERO,
             unsent_bytes: Vec::new(),
             write_state: WriteState::Idle,
             is_read_scheduled: false,
@@ -92,24 +93,6 @@ impl Connection {
             phase_deadline,
             timer_time: Duration::MAX,
         }
-    }
-
-    pub fn attach_socket(
-        &mut self,
-        mut socket: TcpStream,
-        remote_address: SocketAddr,
-        id: ConnectionId,
-        registry: &Registry,
-    ) -> io::Result<()> {
-        socket.set_nodelay(true)?;
-        #[cfg(any(target_os = "linux", target_os = "android"))]
-        if let Err(error) = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(crate::limits::KERNEL_UNSENT_BYTES) {
-            tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT");
-        }
-        registry.register(&mut socket, Token(id.0 as usize), Interest::READABLE | Interest::WRITABLE)?;
-        self.socket = Some(socket);
-        self.remote_ip = remote_address.ip().to_canonical();
-        Ok(())
     }
 
     pub fn get_queued_bytes(&self) -> usize {
@@ -148,7 +131,7 @@ impl Connection {
         scratch.clear();
         scratch.extend(std::mem::take(&mut self.unsent_bytes));
         if scratch.is_empty() {
-            self.session.encrypt(scratch, pool)?;
+            self.session.encrypt(WRITE_CHUNK_BYTES, scratch, pool);
         }
         let written_bytes = loop {
             match socket.write(scratch) {

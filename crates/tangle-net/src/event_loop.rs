@@ -207,7 +207,7 @@ impl<N: Node> EventLoop<N> {
                 let result = self.network.jobs.finish_job(result);
                 self.network.events.push_back(Event::JobDone(result));
             }
-            Notification::Resolved(id, result) => self.network.handle_resolved(id, result),
+            Notification::Resolved(name, result) => self.network.handle_resolved(&name, result),
             Notification::Discovered(address) => {
                 self.network.events.push_back(Event::Discovered { address: address.to_string() });
             }

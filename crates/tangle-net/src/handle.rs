@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use mio::Waker;
-use tangle_sync::{ConnectionId, Io, Time};
+use tangle_sync::{Io, Time};
 
 use crate::network::FinishedJob;
 use crate::{NetError, TrafficCounters};
@@ -15,7 +15,7 @@ pub(crate) type Call<N> = Box<dyn FnOnce(&mut N, Time, &mut dyn Io) + Send>;
 /// What the transport's other threads report to the event loop.
 pub(crate) enum Notification {
     JobDone(FinishedJob),
-    Resolved(ConnectionId, Result<Vec<SocketAddr>, String>),
+    Resolved(String, Result<Vec<SocketAddr>, String>),
     Discovered(SocketAddr),
 }
 

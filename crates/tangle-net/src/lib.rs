@@ -1,12 +1,13 @@
 //! Authenticated transport, the event loop and LAN discovery.
 //!
 //! [`Transport::bind`] opens the sockets and [`Transport::start`] runs a [`Node`](tangle_sync::Node) on its own
-//! thread. Bytes pass from `connection` (the socket) through `session` (preamble and TLS) and `frame` to the node.
+//! thread. Bytes pass from `connection` (the socket) through `session` (handshake and encryption) and `frame` to the node.
 //! `docs/transport.md` specifies the wire format.
 
 mod buffer_pool;
 mod clock;
 mod connection;
+mod dial;
 mod discovery;
 mod event_loop;
 mod frame;
@@ -16,13 +17,14 @@ mod listener;
 mod network;
 mod options;
 mod pool;
+mod resolver;
 mod runtime_waiter;
 mod session;
-mod tls;
 mod transport;
 
+pub use buffer_pool::BufferPool;
 pub use clock::get_time;
 pub use handle::{NodeHandle, NodeStopped, RunningNode};
 pub use options::{NetError, TrafficCounters, TransportOptions};
-pub use tls::TlsConfig;
+pub use session::{PeerInfo, Received, Role, Session, SessionConfig, SessionTicket};
 pub use transport::{Transport, get_inbound_capacity, raise_open_file_limit};

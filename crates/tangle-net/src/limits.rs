@@ -13,11 +13,27 @@ pub const MAX_CONNECTIONS_PER_ADDRESS: usize = 4096;
 /// File descriptors that inbound connections leave to the store, the HTTP server and outbound connections.
 pub const RESERVED_FILE_DESCRIPTORS: usize = 2048;
 
-/// The time for resolving a name, and for the TCP handshake with each of its addresses.
-pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time for resolving a name. The system's resolver waits 5 s for each silent DNS server.
+pub const RESOLVE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The default time from the TCP handshake to the end of the TLS handshake.
-pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time after which a name's next address is tried beside those that have not answered.
+pub const ADDRESS_ATTEMPT_DELAY: Duration = Duration::from_millis(50);
+
+/// The time for the TCP handshake with a name's last address. It allows for two lost packets at a round trip of 2.5 s.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// The default time from the TCP handshake until the peer is authenticated.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The frames that a client may send before the server's answer: its `Hello` and about 300 `Open`s.
+pub const MAX_EARLY_BYTES: usize = 16 << 10;
+
+/// A server honours this many of its latest tickets, at one bit each.
+pub const MAX_SESSION_TICKETS: usize = 8 << 20;
+
+/// The most servers whose tickets a client stores, and the most names whose addresses it stores.
+pub const MAX_STORED_TICKETS: usize = 1024;
+pub const MAX_CACHED_NAMES: usize = 4096;
 
 /// The time for which a closed connection may still write its queue and await the peer's FIN.
 pub const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -56,7 +72,7 @@ pub const COALESCING_DELAY: Duration = Duration::from_millis(2);
 /// A write that was held for longer than this is counted as late.
 pub const COALESCING_TARGET: Duration = Duration::from_millis(5);
 
-/// A send queue of this size fills a TLS record, and is never delayed.
+/// A send queue of this size is never delayed.
 pub const COALESCING_BYTES: usize = 16 << 10;
 
 /// The loop counts as busy if it worked for over half of the last window of this length.
@@ -72,7 +88,7 @@ pub const ACCEPT_BATCH_COUNT: usize = 256;
 pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The most threads that resolve names at once.
-pub const MAX_RESOLVER_THREADS: usize = 8;
+pub const MAX_RESOLVER_THREADS: usize = 64;
 
 /// A pool thread exits after this long without a task.
 pub const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(30);

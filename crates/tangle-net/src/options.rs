@@ -117,8 +117,6 @@ impl TrafficCounters {
 pub enum NetError {
     #[error("cannot listen on {address}: {cause}; choose another HOST:PORT, or port 0 for a free port")]
     Listen { address: String, cause: std::io::Error },
-    #[error("cannot configure TLS: {0}")]
-    Tls(#[from] rustls::Error),
     #[error("the event loop failed: {0}")]
     Io(#[from] std::io::Error),
     #[error("the event loop panicked")]

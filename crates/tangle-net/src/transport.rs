@@ -14,12 +14,12 @@ use crate::handle::LoopSender;
 use crate::limits::RESERVED_FILE_DESCRIPTORS;
 use crate::listener::{InboundLimiter, bind_listener};
 use crate::network::{Network, NetworkSettings};
-use crate::{NetError, NodeHandle, RunningNode, TlsConfig, TrafficCounters, TransportOptions};
+use crate::{NetError, NodeHandle, RunningNode, SessionConfig, TrafficCounters, TransportOptions};
 
 /// A bound transport that has no node yet, so that the node can be built with the listen address.
 pub struct Transport {
     options: TransportOptions,
-    tls_config: TlsConfig,
+    session_config: Arc<SessionConfig>,
     listener: Option<mio::net::TcpListener>,
     listen_address: Option<SocketAddr>,
     counters: Arc<TrafficCounters>,
@@ -32,7 +32,7 @@ impl Transport {
         };
         let listener = options.listen_address.as_ref().map(bind).transpose()?;
         Ok(Self {
-            tls_config: TlsConfig::new(&options.secret_key, options.protocol_version)?,
+            session_config: SessionConfig::new(&options.secret_key, options.protocol_version),
             listen_address: listener.as_ref().map(mio::net::TcpListener::local_addr).transpose()?,
             listener,
             counters: Arc::default(),
@@ -73,7 +73,7 @@ impl Transport {
     }
 
     fn create_loop<N: Node>(self, node: N) -> Result<(NodeHandle<N>, EventLoop<N>, ExitGuard), NetError> {
-        let Self { options, tls_config, mut listener, listen_address, counters } = self;
+        let Self { options, session_config, mut listener, listen_address, counters } = self;
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
         if let Some(listener) = &mut listener {
@@ -88,7 +88,7 @@ impl Transport {
         let max_connections = options.max_connections.min(get_inbound_capacity());
         tracing::debug!(max_connections, "starting the transport");
         let settings = NetworkSettings {
-            tls_config,
+            session_config,
             select_outbound_key: options.select_outbound_key,
             protocol_version: options.protocol_version,
             handshake_timeout: options.handshake_timeout,

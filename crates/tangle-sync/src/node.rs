@@ -39,6 +39,8 @@ pub struct ConnectionInfo {
     pub is_outbound: bool,
     pub remote_ip: IpAddr,
     pub salt: Salt,
+    /// At the outbound end, the time from its first handshake message to the answer.
+    pub handshake_time: Duration,
 }
 
 /// The transport's failure detection on one connection.
@@ -88,6 +90,12 @@ pub enum Event {
 pub trait Io {
     /// Starts to connect to `HOST:PORT`. With `expected_key`, the handshake fails if the peer holds another key.
     fn connect(&mut self, address: &str, expected_key: Option<PublicKey>) -> ConnectionId;
+
+    /// Like [`Io::connect`], but the frames that are queued before [`Event::Connected`] leave with the first flight. Only
+    /// the holder of `server_key` can read them, and its node gets them at most once. They lack forward secrecy.
+    fn connect_early(&mut self, address: &str, server_key: PublicKey) -> ConnectionId {
+        self.connect(address, Some(server_key))
+    }
 
     /// Queues one frame, the concatenation of `parts`, of at most [`MAX_FRAME_BYTES`](crate::limits::MAX_FRAME_BYTES).
     /// The queue is unbounded, so the caller checks [`Io::get_queued_bytes`] before it sends bulk data.

@@ -117,6 +117,7 @@ fn only_valid_receipts_of_distinct_roster_relays_count() {
         is_outbound: true,
         remote_ip: [127, 0, 0, 1].into(),
         salt: [0; 32],
+        handshake_time: Duration::ZERO,
     };
     node.handle_event(now, Event::Connected { connection, info }, &mut io);
     let mut deliver = |receipt| {

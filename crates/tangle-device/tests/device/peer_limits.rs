@@ -80,7 +80,13 @@ impl Target {
         let reason = tangle_sync::DisconnectReason::ClosedByPeer;
         self.node.handle_event(NOW, Event::Closed { connection: self.connection, reason }, &mut self.io);
         (self.connection, self.io) = (ConnectionId(self.connection.0 + 1), RecordingIo::default());
-        let info = ConnectionInfo { peer_key: key, is_outbound: false, remote_ip: [192, 0, 2, 1].into(), salt: SALT };
+        let info = ConnectionInfo {
+            peer_key: key,
+            is_outbound: false,
+            remote_ip: [192, 0, 2, 1].into(),
+            salt: SALT,
+            handshake_time: Default::default(),
+        };
         self.node.handle_event(NOW, Event::Connected { connection: self.connection, info }, &mut self.io);
         let ticket = self.node.get_peer_ticket().unwrap();
         let (_, token, _): (PublicKey, [u8; 16], Vec<String>) = decode_ticket("peer", &ticket).unwrap();

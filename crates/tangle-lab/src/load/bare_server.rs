@@ -1,26 +1,25 @@
-//! A TLS server with no logic at all: the floor for reconnects, and the baseline for fan-out.
+//! An encrypting server with no logic at all: the floor for reconnects, and the baseline for fan-out.
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use rustls::{ServerConnection, StreamOwned};
+use anyhow::{Result, ensure};
+use bytes::Bytes;
 use tangle_core::SecretKey;
-use tangle_net::{RunningNode, TlsConfig, Transport, TransportOptions, raise_open_file_limit};
+use tangle_net::{
+    BufferPool, Received, Role, RunningNode, Session, SessionConfig, Transport, TransportOptions, raise_open_file_limit,
+};
 use tangle_sync::limits::PROTOCOL_VERSION;
 use tangle_sync::{Event, Io, Keepalive, Node, Time};
 
 use crate::output::Output;
 use crate::process_usage::get_own_cpu_time;
 
-const PREAMBLE_BYTES: usize = 8;
 const DOWNLOAD_FRAME_BYTES: usize = 16_000;
 
-type Stream = StreamOwned<ServerConnection, TcpStream>;
-
-/// Accepts connections, then writes to each in turn, one TLS write for each delivery.
+/// Accepts connections, then writes to each in turn, one write for each delivery.
 #[derive(clap::Args)]
 pub struct Args {
     #[arg(long)]
@@ -33,29 +32,27 @@ pub struct Args {
 
 pub fn run(args: Args, output: Output) -> Result<()> {
     raise_open_file_limit();
-    let (listener, config) = (TcpListener::bind("127.0.0.1:0")?, create_config()?);
+    let (listener, config) = (TcpListener::bind("127.0.0.1:0")?, create_config());
     output.print_report(&serde_json::json!({ "listen_address": listener.local_addr()? }))?;
-    let accept = |_| accept_stream(listener.accept()?.0, &config);
+    let accept = |_| Stream::accept(listener.accept()?.0, &config);
     let mut streams = (0..args.connection_count).map(accept).collect::<Result<Vec<_>>>()?;
-    let (frame, start_cpu_time) = (create_frame(args.delivery_bytes), get_own_cpu_time());
+    let (frame, start_cpu_time) = (vec![0; args.delivery_bytes], get_own_cpu_time());
     for index in 0..args.delivery_count {
-        streams[index % args.connection_count].write_all(&frame)?;
+        streams[index % args.connection_count].send_frames(&frame, 1)?;
     }
     output.print_report(&serde_json::json!({ "cpu_s": (get_own_cpu_time() - start_cpu_time).as_secs_f64() }))
 }
 
 /// Answers the first frame of each connection, a decimal number, with that many bytes. Returns the listen address.
 pub fn start_download_server() -> Result<std::net::SocketAddr> {
-    let (listener, config) = (TcpListener::bind("127.0.0.1:0")?, create_config()?);
+    let (listener, config) = (TcpListener::bind("127.0.0.1:0")?, create_config());
     let address = listener.local_addr()?;
     let serve = move |socket| -> Result<()> {
-        let (mut stream, mut length) = (accept_stream(socket, &config)?, [0]);
-        stream.read_exact(&mut length)?;
-        let mut request = vec![0; usize::from(length[0])];
-        stream.read_exact(&mut request)?;
+        let mut stream = Stream::accept(socket, &config)?;
+        stream.read_until(|stream| stream.last_frame.is_some())?;
+        let request = stream.last_frame.take().unwrap_or_default();
         let frame_count = str::from_utf8(&request)?.parse::<usize>()?.div_ceil(DOWNLOAD_FRAME_BYTES);
-        stream.write_all(&create_frame(DOWNLOAD_FRAME_BYTES).repeat(frame_count))?;
-        Ok(stream.flush()?)
+        stream.send_frames(&[0; DOWNLOAD_FRAME_BYTES], frame_count)
     };
     std::thread::spawn(move || {
         for socket in listener.incoming().flatten() {
@@ -117,23 +114,47 @@ impl Node for Sink {
     }
 }
 
-fn create_config() -> Result<TlsConfig> {
-    Ok(TlsConfig::new(&SecretKey::from_bytes([2; 32]), PROTOCOL_VERSION)?)
+fn create_config() -> Arc<SessionConfig> {
+    SessionConfig::new(&SecretKey::from_bytes([2; 32]), PROTOCOL_VERSION)
 }
 
-fn accept_stream(mut socket: TcpStream, config: &TlsConfig) -> Result<Stream> {
-    socket.set_nodelay(true)?;
-    let mut preamble = [0; PREAMBLE_BYTES];
-    socket.read_exact(&mut preamble)?;
-    socket.write_all(&preamble)?;
-    let mut stream = StreamOwned::new(config.create_server()?, socket);
-    while stream.conn.is_handshaking() {
-        stream.conn.complete_io(&mut stream.sock)?;
+/// The transport's session on a blocking socket.
+struct Stream {
+    socket: TcpStream,
+    session: Session,
+    pool: BufferPool,
+    last_frame: Option<Bytes>,
+}
+
+impl Stream {
+    fn accept(socket: TcpStream, config: &Arc<SessionConfig>) -> Result<Self> {
+        socket.set_nodelay(true)?;
+        let session = Session::new(config.clone(), Role::Server { is_address_validated: true })?;
+        let mut stream = Self { socket, session, pool: BufferPool::default(), last_frame: None };
+        stream.read_until(|stream| stream.session.is_authenticated())?;
+        Ok(stream)
     }
-    Ok(stream)
-}
 
-/// Returns a frame of the transport with `length` bytes of content. Postcard's length prefix is the same varint.
-fn create_frame(length: usize) -> Vec<u8> {
-    postcard::to_stdvec(&vec![0_u8; length]).expect("bytes are encodable")
+    fn read_until(&mut self, is_done: fn(&Self) -> bool) -> Result<()> {
+        let mut buffer = [0; 1024];
+        while !is_done(self) {
+            let length = self.socket.read(&mut buffer)?;
+            ensure!(length > 0, "the client closed the connection");
+            self.session.receive(&buffer[..length], |received| {
+                if let Received::Frame(frame) = received {
+                    self.last_frame = Some(frame);
+                }
+            })?;
+            self.send_frames(&[], 0)?;
+        }
+        Ok(())
+    }
+
+    /// Makes one write with any handshake message and `count` copies of `frame`.
+    fn send_frames(&mut self, frame: &[u8], count: usize) -> Result<()> {
+        (0..count).try_for_each(|_| self.session.queue_frame(&[frame], &mut self.pool))?;
+        let mut output = Vec::with_capacity(2 * frame.len());
+        self.session.encrypt(usize::MAX, &mut output, &mut self.pool);
+        Ok(self.socket.write_all(&output)?)
+    }
 }

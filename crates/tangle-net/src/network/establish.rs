@@ -1,104 +1,76 @@
 //! Establishes TCP connections: resolves, connects and accepts.
 
-use std::io::{self, ErrorKind, Write};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::io::Write;
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use mio::net::TcpStream;
 use tangle_core::PublicKey;
-use tangle_sync::{ConnectionId, DisconnectReason, Event};
+use tangle_sync::{ConnectionId, Event};
 
 use super::Network;
-use crate::TlsConfig;
-use crate::connection::{Connection, Phase};
-use crate::handle::Notification;
-use crate::limits::CONNECT_TIMEOUT;
-use crate::pool::Priority;
-use crate::session::{Direction, REFUSAL_PREAMBLE, Session, describe_failure};
+use crate::connection::Connection;
+use crate::dial::{Attempt, Dial, register_socket};
+use crate::session::{REFUSAL_PREAMBLE, Role, Session, SessionConfig, describe_failure};
 
 impl Network {
-    fn create_session(&self, direction: Direction) -> Result<Session, DisconnectReason> {
-        let version = self.settings.protocol_version;
-        match (&self.settings.select_outbound_key, direction) {
-            (Some(select_key), Direction::Outbound { .. }) => {
-                Session::new(&TlsConfig::new(&select_key(), version).map_err(describe_failure)?, version, direction)
-            }
-            _ => Session::new(&self.settings.tls_config, version, direction),
-        }
-    }
-
-    pub(super) fn start_connecting(&mut self, address: &str, expected_key: Option<PublicKey>) -> ConnectionId {
-        let id = self.allocate_id();
-        match self.create_session(Direction::Outbound { expected_key }) {
+    pub(super) fn start_connecting(&mut self, address: &str, role: Role) -> ConnectionId {
+        let (id, address) = (self.allocate_id(), address.trim());
+        let config = match &self.settings.select_outbound_key {
+            Some(select_key) => SessionConfig::new(&select_key(), self.settings.protocol_version),
+            None => self.settings.session_config.clone(),
+        };
+        match Session::new(config, role) {
             Ok(session) => {
-                self.insert_connection(id, Connection::new(session, Phase::Resolving, self.now + CONNECT_TIMEOUT));
-                self.resolve_address(id, address);
+                let mut connection = Connection::new(session, Duration::MAX);
+                connection.dial = Some(Box::new(Dial::new(address, self.now)));
+                self.insert_connection(id, connection);
+                if let Some(addresses) = self.resolver.resolve_name(address, id) {
+                    self.dial_addresses(id, &addresses);
+                }
             }
             Err(reason) => self.events.push_back(Event::Closed { connection: id, reason }),
         }
         id
     }
 
-    fn resolve_address(&mut self, id: ConnectionId, address: &str) {
-        if let Ok(socket_address) = address.parse() {
-            return self.handle_resolved(id, Ok(vec![socket_address]));
-        }
-        let (address, notifier) = (address.to_owned(), self.notifier.clone());
-        self.resolver_pool.spawn_task(Priority::Normal, move || {
-            let result = address.to_socket_addrs().map(Iterator::collect);
-            let result = result.map_err(|error| format!("cannot resolve {address:?} as HOST:PORT: {error}"));
-            // The send fails only after the event loop has stopped.
-            let _ = notifier.send(Notification::Resolved(id, result));
-        });
+    pub(super) fn create_early_role(&self, server_key: PublicKey) -> Role {
+        // The ticket stays, because this attempt may not reach the server.
+        Role::EarlyClient { server_key, ticket: self.tickets.get(&server_key).copied().unwrap_or_default() }
     }
 
-    pub fn handle_resolved(&mut self, id: ConnectionId, result: Result<Vec<SocketAddr>, String>) {
+    pub fn handle_resolved(&mut self, name: &str, result: Result<Vec<SocketAddr>, String>) {
+        for id in self.resolver.finish_lookup(name, result.as_deref().ok()) {
+            match &result {
+                Ok(addresses) => self.dial_addresses(id, addresses),
+                Err(message) => self.abort_connection(id, describe_failure(message)),
+            }
+        }
+    }
+
+    fn dial_addresses(&mut self, id: ConnectionId, addresses: &[SocketAddr]) {
+        let Some(dial) = self.connections.get_mut(&id).and_then(|connection| connection.dial.as_mut()) else { return };
+        dial.set_addresses(addresses);
+        self.poll_dial(id);
+    }
+
+    pub(super) fn poll_dial(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        match result {
-            Ok(addresses) => {
-                connection.fallback_addresses = addresses.into_iter().rev().collect();
-                self.connect_next_address(id, describe_failure("the name has no address"));
+        let Some(dial) = &mut connection.dial else { return };
+        match dial.poll_attempts(self.now, id, &self.registry) {
+            Ok(None) => {}
+            Ok(Some(Attempt { socket, address, .. })) => {
+                self.resolver.prefer_address(&dial.name, address);
+                (connection.dial, connection.socket) = (None, Some(socket));
+                connection.remote_ip = address.ip().to_canonical();
+                connection.handshake_start_time = self.now;
+                connection.phase_deadline = self.now + self.settings.handshake_timeout;
+                self.schedule_write(id);
             }
-            Err(message) => self.abort_connection(id, DisconnectReason::Failed(message)),
+            Err(reason) => self.abort_connection(id, reason),
         }
-    }
-
-    /// Tries the remaining addresses, or ends the connection with `reason` if there are none.
-    pub(super) fn connect_next_address(&mut self, id: ConnectionId, mut reason: DisconnectReason) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
-        while let Some(address) = connection.fallback_addresses.pop() {
-            let attach = |socket| connection.attach_socket(socket, address, id, &self.registry);
-            match TcpStream::connect(address).and_then(attach) {
-                Ok(()) => {
-                    connection.phase = Phase::Connecting;
-                    connection.phase_deadline = self.now + CONNECT_TIMEOUT;
-                    return self.arm_timer(id);
-                }
-                Err(error) => reason = describe_connect_error(&error),
-            }
-        }
-        self.abort_connection(id, reason);
-    }
-
-    /// Handles a readiness event in [`Phase::Connecting`], and returns whether the TCP handshake has completed.
-    pub(super) fn finish_connecting(&mut self, id: ConnectionId) -> bool {
-        let Some(connection) = self.connections.get_mut(&id) else { return false };
-        let Some(socket) = &connection.socket else { return false };
-        match socket.take_error().unwrap_or_else(Some) {
-            // The peer accepted and then closed. Its reason may be readable.
-            Some(error) if matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe) => {}
-            Some(error) => {
-                self.connect_next_address(id, describe_connect_error(&error));
-                return false;
-            }
-            None if socket.peer_addr().is_err() => return false,
-            None => {}
-        }
-        connection.phase = Phase::Handshaking;
-        connection.phase_deadline = self.now + self.settings.handshake_timeout;
         self.arm_timer(id);
-        self.schedule_write(id);
-        true
     }
 
     pub fn accept_connection(&mut self, mut socket: TcpStream, remote_address: SocketAddr) {
@@ -113,13 +85,15 @@ impl Network {
             return;
         }
         let id = self.allocate_id();
-        let result = self.create_session(Direction::Inbound).and_then(|session| {
-            let deadline = self.now + self.settings.handshake_timeout;
-            let mut connection = Connection::new(session, Phase::Handshaking, deadline);
-            connection.is_inbound = true;
-            connection.attach_socket(socket, remote_address, id, &self.registry).map_err(describe_failure)?;
-            Ok(connection)
-        });
+        let result = Session::new(self.settings.session_config.clone(), Role::Server { is_address_validated: true })
+            .and_then(|session| {
+                let deadline = self.now + self.settings.handshake_timeout;
+                let mut connection = Connection::new(session, deadline);
+                connection.is_inbound = true;
+                (connection.remote_ip, connection.handshake_start_time) = (remote_ip, self.now);
+                connection.socket = Some(register_socket(socket, id, &self.registry).map_err(describe_failure)?);
+                Ok(connection)
+            });
         match result {
             Ok(connection) => self.insert_connection(id, connection),
             Err(reason) => {
@@ -128,8 +102,4 @@ impl Network {
             }
         }
     }
-}
-
-fn describe_connect_error(error: &io::Error) -> DisconnectReason {
-    describe_failure(format!("cannot connect: {error}"))
 }

@@ -21,16 +21,17 @@ use tangle_sync::{ConnectionId, DisconnectReason, Event, Io, Keepalive};
 pub(crate) use self::jobs::FinishedJob;
 use self::jobs::JobRunner;
 pub(crate) use self::transfer::ReadQueue;
+use crate::TrafficCounters;
 use crate::buffer_pool::BufferPool;
 use crate::connection::{Connection, Phase, WriteState};
 use crate::handle::{LoopSender, Notification};
-use crate::limits::{COALESCING_BYTES, COALESCING_DELAY, LINGER_TIMEOUT, MAX_RESOLVER_THREADS, READ_CHUNK_BYTES};
+use crate::limits::{COALESCING_BYTES, COALESCING_DELAY, LINGER_TIMEOUT, READ_CHUNK_BYTES};
 use crate::listener::InboundLimiter;
-use crate::pool::ThreadPool;
-use crate::{TlsConfig, TrafficCounters};
+use crate::resolver::Resolver;
+use crate::session::{Role, SessionConfig, SessionTicket};
 
 pub(crate) struct NetworkSettings {
-    pub tls_config: TlsConfig,
+    pub session_config: Arc<SessionConfig>,
     pub select_outbound_key: Option<crate::options::OutboundKeySelector>,
     pub protocol_version: u32,
     pub handshake_timeout: Duration,
@@ -49,9 +50,10 @@ pub(crate) struct Network {
     settings: NetworkSettings,
     registry: Registry,
     limiter: InboundLimiter,
-    notifier: LoopSender<Notification>,
     counters: Arc<TrafficCounters>,
-    resolver_pool: ThreadPool,
+    resolver: Resolver,
+    /// The latest ticket from each server.
+    tickets: HashMap<PublicKey, SessionTicket>,
     connections: HashMap<ConnectionId, Box<Connection>>,
     next_id: u64,
     version_mismatch_count: u64,
@@ -84,9 +86,9 @@ impl Network {
             settings,
             registry,
             limiter,
-            notifier,
             counters,
-            resolver_pool: ThreadPool::new("tangle-resolver", MAX_RESOLVER_THREADS, 0),
+            resolver: Resolver::new(notifier),
+            tickets: HashMap::default(),
             connections: HashMap::default(),
             next_id: 0,
             version_mismatch_count: 0,
@@ -168,7 +170,11 @@ impl Network {
 
 impl Io for Network {
     fn connect(&mut self, address: &str, expected_key: Option<PublicKey>) -> ConnectionId {
-        self.start_connecting(address.trim(), expected_key)
+        self.start_connecting(address, Role::Client { expected_key })
+    }
+
+    fn connect_early(&mut self, address: &str, server_key: PublicKey) -> ConnectionId {
+        self.start_connecting(address, self.create_early_role(server_key))
     }
 
     fn send(&mut self, id: ConnectionId, parts: &[&[u8]]) {
@@ -182,7 +188,7 @@ impl Io for Network {
         }
         let queued_bytes = connection.get_queued_bytes();
         connection.is_drained_event_due |= queued_bytes >= SEND_QUEUE_BYTES;
-        if connection.phase != Phase::Open {
+        if connection.socket.is_none() {
             return;
         }
         let may_delay = self.is_busy && queued_bytes < COALESCING_BYTES;

@@ -34,10 +34,11 @@ impl Network {
         };
         connection.timer_time = Duration::MAX;
         if connection.get_deadline() < self.now {
-            match connection.phase {
-                Phase::Connecting => self.connect_next_address(id, DisconnectReason::TimedOut),
-                _ => self.abort_connection(id, DisconnectReason::TimedOut),
-            }
+            self.abort_connection(id, DisconnectReason::TimedOut);
+            return true;
+        }
+        if connection.dial.as_ref().is_some_and(|dial| dial.timer_time < self.now) {
+            self.poll_dial(id);
             return true;
         }
         if get_silence_time(connection) < self.now {
@@ -56,7 +57,8 @@ impl Network {
 }
 
 fn get_timer_time(connection: &Connection) -> Duration {
-    connection.get_deadline().min(get_heartbeat_time(connection)).min(get_silence_time(connection))
+    let dial_time = connection.dial.as_ref().map_or(Duration::MAX, |dial| dial.timer_time);
+    connection.get_deadline().min(dial_time).min(get_heartbeat_time(connection)).min(get_silence_time(connection))
 }
 
 fn get_silence_time(connection: &Connection) -> Duration {

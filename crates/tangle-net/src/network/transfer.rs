@@ -5,10 +5,11 @@ use std::net::Shutdown;
 use std::sync::atomic::Ordering;
 
 use tangle_sync::limits::SEND_QUEUE_BYTES;
-use tangle_sync::{ConnectionId, DisconnectReason, Event};
+use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Event};
 
 use super::Network;
 use crate::connection::{Phase, WriteState};
+use crate::limits::MAX_STORED_TICKETS;
 use crate::session::{Received, describe_failure};
 
 /// Handshakes have their own queue, so that thousands of arriving devices do not delay established connections.
@@ -21,11 +22,11 @@ pub(crate) enum ReadQueue {
 impl Network {
     pub fn handle_readiness(&mut self, event: &mio::event::Event) {
         let id = ConnectionId(event.token().0 as u64);
-        let Some(phase) = self.connections.get(&id).map(|connection| connection.phase) else { return };
-        if phase == Phase::Connecting && !self.finish_connecting(id) {
+        self.poll_dial(id);
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if connection.socket.is_none() {
             return;
         }
-        let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.is_read_closed |= event.is_read_closed() || event.is_error();
         let is_readable = event.is_readable() || connection.is_read_closed;
         // Input that waits for its turn in the read queue proves that the peer is alive.
@@ -111,14 +112,29 @@ impl Network {
 
     fn decode_input(&mut self, id: ConnectionId, length: usize) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        let result = connection.session.receive(&self.read_buffer[..length], connection.remote_ip, |received| {
+        let result = connection.session.receive(&self.read_buffer[..length], |received| {
             self.events.push_back(match received {
-                Received::Handshake(info) => Event::Connected { connection: id, info },
+                Received::Handshake(peer) => {
+                    if !connection.is_inbound {
+                        if self.tickets.len() >= MAX_STORED_TICKETS {
+                            self.tickets.clear();
+                        }
+                        self.tickets.insert(peer.key, peer.ticket);
+                    }
+                    let info = ConnectionInfo {
+                        peer_key: peer.key,
+                        is_outbound: !connection.is_inbound,
+                        remote_ip: connection.remote_ip,
+                        salt: peer.salt,
+                        handshake_time: self.now.saturating_sub(connection.handshake_start_time),
+                    };
+                    Event::Connected { connection: id, info }
+                }
                 Received::Frame(frame) => Event::Frame { connection: id, frame },
             });
         });
         if let Err(reason) = result {
-            // The preamble or a TLS alert still tells the peer the cause.
+            // The preamble or a handshake record still tells the peer the cause.
             connection.session.discard_queue();
             self.report_closed(id, reason);
             return self.start_closing(id);

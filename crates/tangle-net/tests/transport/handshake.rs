@@ -39,7 +39,8 @@ fn first_frame_shares_the_write_of_the_last_handshake_flight() {
     assert_eq!((sent.get_write_count(), received.get_write_count()), (2, 1));
     assert_eq!(sent.get_bytes_sent(), received.get_bytes_received());
     assert_eq!(sent.get_bytes_received(), received.get_bytes_sent());
-    assert!(sent.get_bytes_sent() > 300);
+    // The preamble, two handshake messages and one record.
+    assert_eq!(sent.get_bytes_sent(), 8 + 34 + 170 + 24);
 }
 
 #[test]

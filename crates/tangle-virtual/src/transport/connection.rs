@@ -15,7 +15,7 @@ use crate::HostId;
 use crate::schedule::{Action, ConnectionAction};
 
 const SYN_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The one-way trips of the TCP and TLS 1.3 handshakes until the client is done.
+/// The one-way trips of the TCP and Noise handshakes until the client is done.
 const HANDSHAKE_TRIP_COUNT: u32 = 4;
 /// What the kernel accepts, so that it does not count as queued.
 const SOCKET_BUFFER_BYTES: usize = 128 << 10;
@@ -274,10 +274,10 @@ impl Transport {
             (_, Some(_)) => return self.end_connection(id, DisconnectReason::Failed("unexpected peer key".to_owned())),
             (_, None) => return self.end_connection(id, DisconnectReason::Failed("connection refused".to_owned())),
         };
-        let salt = self.rng.random();
+        let (salt, handshake_time) = (self.rng.random(), (now - self.endpoints.get(&id)?.dial_time?) / 2);
         let build_info = |peer_key, peer_host: HostId, is_outbound| {
             let remote_ip = Ipv4Addr::from_bits(0x0a00_0001 + peer_host.0 as u32).into();
-            ConnectionInfo { peer_key, is_outbound, remote_ip, salt }
+            ConnectionInfo { peer_key, is_outbound, remote_ip, salt, handshake_time }
         };
         self.insert_endpoint(get_peer_id(id), peer_host, Some(host), None);
         self.send_packet(get_peer_id(id), Packet::Handshake(build_info(key, host, false)));
