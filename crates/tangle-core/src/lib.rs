@@ -4,6 +4,7 @@ mod authorization;
 mod base32;
 mod codec;
 mod compose;
+pub mod encryption;
 mod envelope;
 mod graph;
 mod id;
@@ -23,7 +24,7 @@ pub use base32::ParseError;
 pub use codec::{
     DecodeError, Dictionary, PostDecoder, PostEncoder, UnsupportedPost, decode_posts, encode_posts, encode_slices,
 };
-pub use compose::{ComposeError, Composer, Composition, prefetch_composition};
+pub use compose::{ComposeError, Composer, Composition, RequiredAncestors, prefetch_composition};
 pub use envelope::{open_envelope, seal_envelope};
 pub use graph::*;
 pub use id::{IdPrefix, IdentityId, PostId, TangleId};

@@ -30,6 +30,13 @@ pub const STREAM_VALUE_WINDOW: usize = 65_536;
 /// Number of recent authors that a post stream can refer to.
 pub const STREAM_AUTHOR_WINDOW: usize = 16_384;
 
+/// Maximum number of earlier epochs that one epoch encrypts. Later epochs encrypt the rest.
+pub const MAX_EPOCH_LINKS: usize = 128;
+/// Maximum number of envelopes for one member in one post. The member's other app keys request theirs.
+pub const MAX_MEMBER_ENVELOPES: usize = 32;
+/// Maximum number of envelopes with a key's hint that it tries in one post.
+pub const MAX_ENVELOPE_TRIALS: usize = 4;
+
 /// Maximum number of relays in a roster.
 pub const MAX_ROSTER_RELAYS: usize = 4096;
 /// Maximum length of a relay's address or zone name.

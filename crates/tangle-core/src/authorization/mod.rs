@@ -86,6 +86,13 @@ impl Authority {
         self.posts.get(control)
     }
 
+    /// It reads no page for a post after the last revocation.
+    pub fn is_revocation(&self, control: u32) -> bool {
+        control < self.revocation_bound
+            && self.get_control(control).first_grant == NONE
+            && self.get_post(control).kind().is_revocation()
+    }
+
     pub fn get_grant(&self, grant: u32) -> &Grant {
         self.grants.get(grant)
     }

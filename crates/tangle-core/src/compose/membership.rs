@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::{ComposeError, Composer, Composition};
+use super::{ComposeError, Composer, Composition, RequiredAncestors};
 use crate::limits::MAX_SUBJECTS;
 use crate::{Graph, IdentityId, Kind, Member, Role, VerifiedPost};
 
@@ -33,7 +33,8 @@ impl Composer<'_> {
         required_parents: &[u32],
     ) -> Result<Composition, ComposeError> {
         let subject_logs = build_identity_logs(identities.iter(), subject_posts);
-        self.compose_sequence(feed, draft_grant(feed, identities, role, body), &subject_logs, required_parents)
+        let required = RequiredAncestors { epochs: &[], parents: required_parents, identity_logs: &subject_logs };
+        self.compose_sequence(feed, draft_grant(feed, identities, role, body), required)
     }
 
     /// Like [`Composer::compose_grant`], with as many posts as the roles and the limit on subjects require.
@@ -52,7 +53,7 @@ impl Composer<'_> {
             );
         }
         let subject_logs = build_identity_logs(members.iter().map(|member| &member.identity), subject_posts);
-        self.compose_sequence(feed, drafts, &subject_logs, &[])
+        self.compose_sequence(feed, drafts, RequiredAncestors { identity_logs: &subject_logs, ..Default::default() })
     }
 
     /// Composes as many `revoke` posts as the limit on subjects requires.
@@ -62,7 +63,11 @@ impl Composer<'_> {
         }
         let draft_removal =
             |chunk: &[IdentityId]| (Kind::Revoke { identities: chunk.to_vec(), kept_role: None }, Bytes::new());
-        self.compose_sequence(feed, identities.chunks(MAX_SUBJECTS).map(draft_removal).collect(), &[], &[])
+        self.compose_sequence(
+            feed,
+            identities.chunks(MAX_SUBJECTS).map(draft_removal).collect(),
+            RequiredAncestors::default(),
+        )
     }
 }
 

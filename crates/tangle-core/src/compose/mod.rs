@@ -47,6 +47,17 @@ impl Composition {
     }
 }
 
+/// What feed posts must have in their past, beyond what every post of an honest device has.
+#[derive(Clone, Copy, Default)]
+pub struct RequiredAncestors<'a> {
+    /// Up to `MAX_EPOCH_LINKS` distinct `merge` entries, which become the first parents of every post.
+    pub epochs: &'a [u32],
+    /// Other distinct entries.
+    pub parents: &'a [u32],
+    /// The logs whose heads are linked.
+    pub identity_logs: &'a [Graph],
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ComposeError {
     /// The post would be rejected given everything that the graphs hold.
@@ -91,6 +102,22 @@ fn list_head_ids(graph: &Graph) -> Vec<PostId> {
     graph.list_heads().into_iter().map(|head| graph.get_id(head)).collect()
 }
 
+impl Graph {
+    /// Returns `identity_log` together with the identity's posts that only this feed has.
+    pub fn merge_identity_log<'a>(&self, identity_log: &'a Graph) -> Cow<'a, Graph> {
+        let mut log = Cow::Borrowed(identity_log);
+        let controls = self.list_identity_controls(&log.tangle()).into_iter();
+        let missing: Vec<VerifiedPost> = controls
+            .filter(|&control| !log.contains_control(&self.authority.get_control(control).id))
+            .map(|control| self.authority.get_post(control).clone())
+            .collect();
+        if !missing.is_empty() {
+            log.to_mut().insert(missing);
+        }
+        log
+    }
+}
+
 impl<'a> Composer<'a> {
     /// Composes an `add_key`, `revoke_key` or `identity_merge`, with all heads in its past.
     pub fn compose_identity_post(&mut self, kind: Kind, body: Bytes) -> Result<Composition, ComposeError> {
@@ -101,7 +128,7 @@ impl<'a> Composer<'a> {
         let key_grant = self.find_live_key_grant(log)?;
         log.authority.check_identity_post(&kind, key_grant, log.history)?;
         let mut signer = self.create_signer(log.tangle(), log.authority.get_grant_control(key_grant).id, None);
-        signer.sign_with_merges(kind, body, list_head_ids(log), Vec::new())?;
+        signer.sign_with_merges(kind, body, &[], list_head_ids(log), Vec::new())?;
         Ok(signer.composition)
     }
 
@@ -114,7 +141,7 @@ impl<'a> Composer<'a> {
         signer.composition.posts = log.list_identity_posts(&log.tangle());
         let mut links = list_head_ids(log);
         if links.len() > MAX_LINKS {
-            links = vec![signer.sign_with_merges(Kind::IdentityMerge, Bytes::new(), links, Vec::new())?];
+            links = vec![signer.sign_with_merges(Kind::IdentityMerge, Bytes::new(), &[], links, Vec::new())?];
         }
         let id = signer.sign_one(Kind::FeedRoot { is_public, nonce: self.rng.random() }, body, Vec::new(), links)?;
         Ok(Composition { tangle: id, posts: signer.composition.posts, ids: vec![id] })
@@ -122,12 +149,16 @@ impl<'a> Composer<'a> {
 
     /// Composes one `content` post for each body, each a parent of the next.
     pub fn compose_content(&mut self, feed: &Graph, bodies: Vec<Bytes>) -> Result<Composition, ComposeError> {
-        self.compose_sequence(feed, bodies.into_iter().map(|body| (Kind::Content, body)).collect(), &[], &[])
+        self.compose_sequence(
+            feed,
+            bodies.into_iter().map(|body| (Kind::Content, body)).collect(),
+            RequiredAncestors::default(),
+        )
     }
 
     /// Composes any feed post but a root. A `revoke` or `key_notice` has all heads in its past.
     pub fn compose_feed_post(&mut self, feed: &Graph, kind: Kind, body: Bytes) -> Result<Composition, ComposeError> {
-        self.compose_sequence(feed, vec![(kind, body)], &[], &[])
+        self.compose_sequence(feed, vec![(kind, body)], RequiredAncestors::default())
     }
 
     /// Composes a `merge` that also has the distinct entries `required_parents` in its past.
@@ -137,17 +168,26 @@ impl<'a> Composer<'a> {
         body: Bytes,
         required_parents: &[u32],
     ) -> Result<Composition, ComposeError> {
-        self.compose_sequence(feed, vec![(Kind::Merge, body)], &[], required_parents)
+        self.compose_sequence(
+            feed,
+            vec![(Kind::Merge, body)],
+            RequiredAncestors { parents: required_parents, ..Default::default() },
+        )
     }
 
-    fn compose_sequence(
+    /// Fails if composing a post of `kind` would.
+    pub fn check_feed_post(&self, feed: &Graph, kind: Kind) -> Result<(), ComposeError> {
+        self.authorize_drafts(feed, &feed.merge_identity_log(self.identity_log), &[(kind, Bytes::new())]).map(drop)
+    }
+
+    /// Composes one post for each kind and body, each a parent of the next.
+    pub fn compose_sequence(
         &mut self,
         feed: &Graph,
         drafts: Vec<(Kind, Bytes)>,
-        subject_logs: &[Graph],
-        required_parents: &[u32],
+        required: RequiredAncestors,
     ) -> Result<Composition, ComposeError> {
-        let identity_log = self.merge_identity_log(feed);
+        let identity_log = feed.merge_identity_log(self.identity_log);
         let Some(mut signer) = self.authorize_drafts(feed, &identity_log, &drafts)? else {
             return Ok(Composition { tangle: feed.tangle(), posts: Vec::new(), ids: Vec::new() });
         };
@@ -158,16 +198,17 @@ impl<'a> Composer<'a> {
             let previous = feed.get_latest_post(&signer.identity, &self.secret_key.public_key());
             sample_parents(feed, previous, (drafts.len() - 1) * heads_per_post, self.rng)
         };
-        parents.retain(|parent| !required_parents.contains(parent));
-        parents.extend(required_parents);
+        parents.retain(|parent| !required.parents.contains(parent) && !required.epochs.contains(parent));
+        let parents = [required.epochs, &parents, required.parents].concat();
         let mut ancestors = Ancestors::new(feed, &parents);
-        subject_logs.iter().chain([&*identity_log]).for_each(|log| ancestors.link_identity_log(feed, log));
+        required.identity_logs.iter().chain([&*identity_log]).for_each(|log| ancestors.link_identity_log(feed, log));
         signer.composition.posts = ancestors.identity_posts;
 
         let (mut parents, mut links) = (ancestors.parents, ancestors.links);
-        let mut spare_heads = spare_heads.into_iter().map(|head| feed.get_id(head));
+        let epochs = Vec::from_iter(parents.drain(..required.epochs.len()));
+        let mut spare_heads = spare_heads.into_iter().map(|head| feed.get_id(head)).filter(|id| !epochs.contains(id));
         for (kind, body) in drafts {
-            let id = signer.sign_with_merges(kind, body, parents, std::mem::take(&mut links))?;
+            let id = signer.sign_with_merges(kind, body, &epochs, parents, std::mem::take(&mut links))?;
             parents = [id].into_iter().chain(spare_heads.by_ref().take(heads_per_post)).collect();
         }
         Ok(signer.composition)
@@ -197,20 +238,6 @@ impl<'a> Composer<'a> {
             let key_proof = identity_log.authority.get_grant_control(key_grant).id;
             self.create_signer(feed.tangle(), key_proof, Some(feed.authority.get_grant_control(role_grant).id))
         }))
-    }
-
-    /// Returns the identity log together with the identity's posts that only `feed` has.
-    fn merge_identity_log(&self, feed: &Graph) -> Cow<'a, Graph> {
-        let mut log = Cow::Borrowed(self.identity_log);
-        let controls = feed.list_identity_controls(&log.tangle()).into_iter();
-        let missing: Vec<VerifiedPost> = controls
-            .filter(|&control| !log.contains_control(&feed.authority.get_control(control).id))
-            .map(|control| feed.authority.get_post(control).clone())
-            .collect();
-        if !missing.is_empty() {
-            log.to_mut().insert(missing);
-        }
-        log
     }
 
     fn find_live_key_grant(&self, identity_log: &Graph) -> Result<u32, Rejection> {

@@ -26,16 +26,19 @@ fn move_to_end(ids: &mut Vec<PostId>, id: PostId) {
 }
 
 impl Signer<'_> {
-    /// Signs a requested post that has all of `parents` and `links` in its past, and returns its ID.
+    /// Signs a requested post that has all of `parents` and `links` in its past, and returns its ID. Its parents start
+    /// with `epochs`, which are fewer than the limit and distinct from `parents`.
     pub fn sign_with_merges(
         &mut self,
         kind: Kind,
         body: Bytes,
+        epochs: &[PostId],
         mut parents: Vec<PostId>,
         mut links: Vec<PostId>,
     ) -> Result<PostId, FormatError> {
-        let is_over_limit =
-            |parents: &[PostId], links: &[PostId]| parents.len() > MAX_PARENTS || links.len() > MAX_LINKS;
+        let is_over_limit = |parents: &[PostId], links: &[PostId]| {
+            epochs.len() + parents.len() > MAX_PARENTS || links.len() > MAX_LINKS
+        };
         if is_over_limit(&parents, &links) {
             // The first merge takes the end of each list, and needs its own proofs in its past.
             move_to_end(&mut parents, self.role_proof.unwrap_or(self.key_proof));
@@ -49,6 +52,7 @@ impl Signer<'_> {
             let merged_links = links.split_off(links.len().saturating_sub(MAX_LINKS));
             parents.push(self.sign_one(merge_kind, Bytes::new(), merged_parents, merged_links)?);
         }
+        parents.splice(..0, epochs.iter().copied());
         let needs_marker = body.is_empty() && (kind.is_revocation() || matches!(kind, Kind::Grant { .. }));
         let id = self.sign_one(kind, if needs_marker { MARKER_BODY } else { body }, parents, links)?;
         self.composition.ids.push(id);

@@ -39,11 +39,13 @@ struct Traversal {
     position: u32,
     /// Bit `d` is set if the visited entry `start - d` is an ancestor.
     bits: Vec<u64>,
-    /// The known ancestors below `position`, with repetitions.
-    frontier: BinaryHeap<u32>,
+    /// The known ancestors below `position`.
+    frontier: BTreeSet<u32>,
     unvisited_head_count: u32,
-    /// The least parent of the visited entries that are not ancestors.
-    least_outside_parent: u32,
+    /// The parents below `position` of the visited entries that are not ancestors, unless they are in `frontier`. An
+    /// encrypted post has its epoch, which may be very old, as a parent.
+    outside_parents: BTreeSet<u32>,
+    has_skipped_entries: bool,
     counted_bytes: usize,
 }
 
@@ -53,21 +55,24 @@ impl Traversal {
             start,
             position: start + 1,
             bits: Vec::new(),
-            frontier: BinaryHeap::from([start]),
+            frontier: BTreeSet::from([start]),
             unvisited_head_count: log.get_entry(start).head_count,
-            least_outside_parent: u32::MAX,
+            outside_parents: BTreeSet::new(),
+            has_skipped_entries: false,
             counted_bytes: 0,
         }
     }
 
     fn is_ancestor(&mut self, log: &Log, target: u32) -> bool {
         while self.position > target {
-            if self.unvisited_head_count == 0 && self.position <= self.least_outside_parent {
+            let are_all_ancestors =
+                self.unvisited_head_count == 0 && self.outside_parents.is_empty() && !self.has_skipped_entries;
+            if are_all_ancestors || self.frontier.contains(&target) {
                 return true;
             }
-            match self.frontier.peek() {
+            match self.frontier.last() {
                 Some(&next) if next > target && self.position - next > MAX_VISITED_GAP => {
-                    (self.position, self.least_outside_parent) = (next + 1, 0);
+                    (self.position, self.has_skipped_entries) = (next + 1, true);
                 }
                 Some(&next) if next > target => self.visit_next_entry(log),
                 next => return next == Some(&target),
@@ -82,13 +87,12 @@ impl Traversal {
         let entry = log.get_entry(self.position - 1);
         self.position -= 1;
         self.unvisited_head_count -= u32::from(entry.first_child > self.start);
-        if self.frontier.peek() != Some(&self.position) {
-            self.least_outside_parent = entry.get_parents().iter().copied().fold(self.least_outside_parent, u32::min);
+        self.outside_parents.remove(&self.position);
+        if !self.frontier.remove(&self.position) {
+            self.outside_parents.extend(entry.get_parents().iter().filter(|parent| !self.frontier.contains(parent)));
             return;
         }
-        while self.frontier.peek() == Some(&self.position) {
-            self.frontier.pop();
-        }
+        entry.get_parents().iter().for_each(|parent| _ = self.outside_parents.remove(parent));
         self.frontier.extend(entry.get_parents());
         let distance = self.start - self.position;
         self.bits.resize(distance as usize / 64 + 1, 0);
@@ -118,8 +122,10 @@ impl Graph {
         }
         let traversal = cache.traversals.entry(descendant).or_insert_with(|| Traversal::new(&self.log, descendant));
         let is_ancestor = traversal.is_ancestor(&self.log, ancestor);
-        let byte_count = get_allocated_bytes(&traversal.bits) + traversal.frontier.capacity() * size_of::<u32>();
-        cache.traversal_bytes += byte_count - std::mem::replace(&mut traversal.counted_bytes, byte_count);
+        let byte_count = get_allocated_bytes(&traversal.bits)
+            + 2 * (traversal.frontier.len() + traversal.outside_parents.len()) * size_of::<u32>();
+        cache.traversal_bytes =
+            cache.traversal_bytes + byte_count - std::mem::replace(&mut traversal.counted_bytes, byte_count);
         is_ancestor
     }
 

@@ -1,4 +1,5 @@
 //! Integration tests of tangle-core.
 
 mod authorization;
+mod encryption;
 mod format;

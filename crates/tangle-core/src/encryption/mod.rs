@@ -1,0 +1,13 @@
+//! The formats and rules of end-to-end encryption. `docs/encryption.md` specifies them. Validity depends on none.
+
+mod body;
+mod feed_post;
+mod identity_record;
+mod past;
+mod secret;
+
+pub use body::{BodyKey, ENCRYPTION_OVERHEAD_BYTES, EncryptedBody};
+pub use feed_post::{KeyPost, build_key_parts};
+pub use identity_record::{IdentityEpoch, KeyRecord};
+pub use past::{Audience, CausalPast};
+pub use secret::{Epoch, EpochOrigin, EpochSecret, LINK_BYTES, list_envelopes};
