@@ -6,6 +6,7 @@
 
 mod clock;
 mod engine;
+mod keyed_slab;
 pub mod limits;
 pub mod message;
 mod node;
@@ -19,6 +20,7 @@ pub use engine::{
     AcceptOptions, Admission, ConnectionStatistics, Engine, EngineEvent, OpenOptions, Readiness, StreamOffsets, Upload,
     admit_all,
 };
+pub use keyed_slab::KeyedSlab;
 pub use message::{
     Access, ChannelId, ChannelMessage, CloseReason, ControlMessage, Features, Frame, FrameError, Hello, HelloError,
     KeyStatus, MailboxId, MailboxRemoval, Open, Reader, Refusal, RefusalCode, SyncStatus, Violation, blind_tangle_id,

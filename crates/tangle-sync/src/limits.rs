@@ -119,6 +119,11 @@ pub const STORE_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A `Fetch` is ignored while the channel has this many ranges queued.
 pub const MAX_FETCH_QUEUE_RANGES: usize = 4096;
 
+/// A home caches the readers of the feeds that have had at most the first number of members. It empties the cache when
+/// that has the size of the second number of identities, which is 32 MiB.
+pub const MAX_CACHED_READERS_PER_TANGLE: u32 = 32;
+pub const MAX_CACHED_READERS: usize = 1 << 20;
+
 /// The ranges that a broadcast group queues. Beyond it they merge, and an uploader may get its posts back.
 pub const MAX_BROADCAST_QUEUE_RANGES: usize = 64;
 

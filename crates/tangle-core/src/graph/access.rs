@@ -74,6 +74,17 @@ impl Graph {
         if indexes.is_empty() { ReadAccess::None } else { ReadAccess::Past(indexes) }
     }
 
+    /// Returns whether the graph has a key revocation, visible or not. Without one, all keys of an identity above the
+    /// `app` level have the same read access.
+    pub fn has_key_revocation(&self) -> bool {
+        self.authority.has_key_revocation
+    }
+
+    /// Returns the number of identities that have ever had a role, without reading a page.
+    pub fn get_granted_identity_count(&self) -> u32 {
+        self.authority.iterate_members().size_hint().0 as u32
+    }
+
     /// Returns whether the key can add content to this feed, or posts to this identity log.
     /// A key that the log does not know is [`WriteStatus::NotGranted`] while its identity can write;
     /// it may have been added by a revoked key.

@@ -20,7 +20,7 @@ const UNKNOWN_KEY_RETRY_DELAY: Duration = Duration::from_secs(1);
 impl Gateway {
     pub(super) fn forward_to_home(&mut self, context: &mut Context, device: ChannelId, body: &[u8]) {
         let Some(session) = self.sessions.get(&device.connection) else { return };
-        let route = session.routes.get(&device.number).copied();
+        let route = self.routes.find_device_route(device);
         match (ChannelMessage::decode(body), route) {
             (Ok(ChannelMessage::Open(open)), None) => {
                 let result = match session.reader.clone() {
@@ -84,8 +84,9 @@ impl Gateway {
         self.charge_session(context, device.connection, length as u64 + REQUEST_COST_BYTES, Traffic::Request)?;
         let session = self.sessions.get_mut(&device.connection).expect("the caller has the session's reader");
         let limits = &context.options.limits;
-        if session.routes.len() >= limits.max_subscriptions_per_connection {
-            let reason = format!("the connection has {} subscriptions, which is the limit", session.routes.len());
+        let route_count = self.routes.count_device_routes(device.connection);
+        if route_count >= limits.max_subscriptions_per_connection {
+            let reason = format!("the connection has {route_count} subscriptions, which is the limit");
             return Err(context.create_refusal(RefusalCode::SubscriptionLimit, reason, POLICY_RETRY_DELAY));
         }
         if self.routes.get_route_count() >= limits.max_subscriptions {
@@ -98,7 +99,6 @@ impl Gateway {
             self.routes.remove_route(route);
             return Err(refusal);
         }
-        session.routes.insert(device.number, route);
         if let Some((server, homes)) = self.routes.find_relays(context.mesh, &open.tangle) {
             self.vote_requests.add_read(context.mesh, (&open.tangle, homes), (server, route.number));
         }
@@ -185,9 +185,6 @@ impl Gateway {
         tells_home: bool,
     ) {
         let Some(route) = self.routes.remove_route(id) else { return };
-        if let Some(session) = self.sessions.get_mut(&route.device.connection) {
-            session.routes.remove(&route.device.number);
-        }
         if let Some(reason) = reason {
             send_channel_message(context.io, route.device, &ChannelMessage::Close(reason));
         }

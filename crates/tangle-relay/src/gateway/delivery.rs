@@ -6,6 +6,7 @@ use tangle_sync::limits::SEND_QUEUE_BYTES;
 use tangle_sync::{CloseReason, ConnectionId};
 
 use super::Gateway;
+use super::routes::Delivery;
 use crate::context::Context;
 use crate::limits::{MAX_DEVICE_QUEUE_BYTES, SLOW_CONSUMER_QUEUE_BYTES};
 
@@ -20,8 +21,15 @@ impl Gateway {
     ) {
         let Some(subscription) = self.routes.find_subscription(peer_connection, tangle) else { return };
         let is_bulk = subscription.record_broadcast(context.now.monotonic, body.len());
-        self.fan_out.push_broadcast(subscription.iterate_live_channels(origin), body, is_bulk);
-        for route in subscription.list_held_routes() {
+        let mut held_routes = Vec::new();
+        let channels = self.routes.iterate_followers(tangle).filter_map(|(id, route)| {
+            if route.delivery == Delivery::Held {
+                held_routes.push(id);
+            }
+            (route.delivery == Delivery::Live && Some(id.number) != origin).then_some(route.device)
+        });
+        self.fan_out.push_broadcast(channels, body, is_bulk);
+        for route in held_routes {
             self.hold_message(context, route, body);
         }
         self.fan_out.limit_memory(context.options.limits.max_send_queue_bytes);
@@ -45,8 +53,7 @@ impl Gateway {
     /// Makes slow consumers catch up from their checkpoints.
     fn close_dropped_channels(&mut self, context: &mut Context) {
         for channel in self.fan_out.take_dropped_channels() {
-            let session = self.sessions.get(&channel.connection);
-            if let Some(&route) = session.and_then(|session| session.routes.get(&channel.number)) {
+            if let Some(route) = self.routes.find_device_route(channel) {
                 context.counters.slow_consumer_count += 1;
                 self.close_route(context, route, Some(CloseReason::Resync), true);
             }

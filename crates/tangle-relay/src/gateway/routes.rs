@@ -1,11 +1,12 @@
-//! The table of proxied channels, laid out for the fan-out loop.
+//! The table of proxied channels, indexed by the home's channel, by the device's channel and by tangle.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use tangle_core::TangleId;
-use tangle_sync::{ChannelId, ConnectionId};
+use tangle_sync::{ChannelId, ConnectionId, KeyedSlab};
 
 use super::rate_limit::Traffic;
 use crate::limits::{LIVE_BURST_BYTES, LIVE_BYTES_PER_SECOND};
@@ -28,7 +29,6 @@ impl RouteId {
 /// One device channel and its counterpart at a home.
 pub(super) struct Route {
     pub device: ChannelId,
-    pub tangle: TangleId,
     /// Whether the gateway has refused an upload, and discards the rest.
     pub is_refusing: bool,
     /// What its uploads count as.
@@ -37,6 +37,8 @@ pub(super) struct Route {
     pub uploaded_bytes: u32,
     /// Whether the device's authentication is outstanding, so that it may be sent nothing from the home.
     pub is_speculative: bool,
+    pub delivery: Delivery,
+    subscription_index: u32,
     /// The index in the subscription's `followers`.
     follower_index: u32,
 }
@@ -51,19 +53,13 @@ pub(super) enum Delivery {
     Live,
 }
 
-struct Follower {
-    connection: ConnectionId,
-    device_number: u64,
-    route_number: u64,
-    delivery: Delivery,
-}
-
 /// The routes of one tangle. They all use one home, so that each post crosses one peer connection once.
 pub(super) struct Subscription {
     server: RelayId,
     peer_connection: ConnectionId,
     homes: CachedHomes,
-    followers: Vec<Follower>,
+    /// The indexes of its routes.
+    followers: Vec<u32>,
     /// The time at which the bucket that tells live posts from a flood is full again.
     full_time: Duration,
 }
@@ -78,51 +74,47 @@ impl Subscription {
         deficit > get_refill_time(LIVE_BURST_BYTES)
     }
 
-    /// Returns the devices' channels that take broadcasts, except that of the route with the number `origin`.
-    pub fn iterate_live_channels(&self, origin: Option<u64>) -> impl Iterator<Item = ChannelId> {
-        let followers = self.followers.iter();
-        followers.filter(move |found| found.delivery == Delivery::Live && Some(found.route_number) != origin).map(
-            |follower| ChannelId { connection: follower.connection, is_opener: false, number: follower.device_number },
-        )
-    }
-
-    pub fn list_held_routes(&self) -> Vec<RouteId> {
-        let routes = self.followers.iter().zip(self.list_routes());
-        routes.filter(|(follower, _)| follower.delivery == Delivery::Held).map(|(_, route)| route).collect()
-    }
-
     fn is_provisional(&mut self, mesh: &Mesh, tangle: &TangleId) -> bool {
         let is_home = mesh.get_homes(&tangle.0, &mut self.homes).contains(&self.server);
         !is_home || !mesh.is_available(self.server) || mesh.is_avoided(self.server)
-    }
-
-    fn list_routes(&self) -> impl Iterator<Item = RouteId> {
-        self.followers
-            .iter()
-            .map(|follower| RouteId { peer_connection: self.peer_connection, number: follower.route_number })
     }
 }
 
 #[derive(Default)]
 pub(super) struct RouteTable {
-    /// By the two parts of their IDs.
-    routes: HashMap<ConnectionId, HashMap<u64, Route>>,
-    route_count: usize,
+    routes: KeyedSlab<RouteId, Route>,
+    /// The indexes of each device's routes, ascending by the device's channel number.
+    device_routes: HashMap<ConnectionId, Vec<u32>>,
+    subscriptions: KeyedSlab<TangleId, Subscription>,
+    /// The indexes of the subscriptions on each peer connection.
+    peer_subscriptions: HashMap<ConnectionId, HashSet<u32>>,
     /// The subscribed tangles that the return of any relay may give a better server.
     provisional_tangles: HashSet<TangleId>,
-    subscriptions: HashMap<TangleId, Subscription>,
 }
 
 impl RouteTable {
     pub fn get_route_count(&self) -> usize {
-        self.route_count
+        self.routes.len()
     }
 
     pub fn get_route(&mut self, id: RouteId) -> Option<&mut Route> {
-        self.routes.get_mut(&id.peer_connection)?.get_mut(&id.number)
+        self.routes.get_mut(&id)
     }
 
-    /// Adds a route for `device`. `allocate_number` names its channel on the chosen peer connection.
+    pub fn find_device_route(&self, device: ChannelId) -> Option<RouteId> {
+        let indexes = self.device_routes.get(&device.connection)?;
+        Some(*self.routes.get_key(indexes[search_channel(&self.routes, indexes, device).ok()?]))
+    }
+
+    pub fn count_device_routes(&self, connection: ConnectionId) -> usize {
+        self.device_routes.get(&connection).map_or(0, Vec::len)
+    }
+
+    pub fn list_device_routes(&self, connection: ConnectionId) -> Vec<RouteId> {
+        self.device_routes.get(&connection).into_iter().flatten().map(|&index| *self.routes.get_key(index)).collect()
+    }
+
+    /// Adds a route for `device`, which has none. `allocate_number` names its channel on the chosen peer connection.
     pub fn add_route(
         &mut self,
         mesh: &Mesh,
@@ -130,40 +122,34 @@ impl RouteTable {
         tangle: TangleId,
         allocate_number: impl FnOnce(ConnectionId) -> u64,
     ) -> RouteId {
-        let subscription = self.subscriptions.entry(tangle).or_insert_with(|| {
+        let subscription_index = self.subscriptions.find_or_insert(tangle, || {
             let mut homes = CachedHomes::default();
             let server = mesh.choose_server(&tangle.0, &mut homes);
             let peer_connection = mesh.get_connection(server).expect("only connected relays are chosen").id;
-            Subscription { server, peer_connection, homes, followers: Vec::with_capacity(1), full_time: Duration::ZERO }
+            Subscription { server, peer_connection, homes, followers: Vec::new(), full_time: Duration::ZERO }
         });
-        let id = RouteId {
-            peer_connection: subscription.peer_connection,
-            number: allocate_number(subscription.peer_connection),
-        };
-        let follower_index = subscription.followers.len() as u32;
-        let (connection, device_number) = (device.connection, device.number);
-        subscription.followers.push(Follower {
-            connection,
-            device_number,
-            route_number: id.number,
-            delivery: Delivery::Skipped,
-        });
-        if follower_index == 0 && subscription.is_provisional(mesh, &tangle) {
-            self.provisional_tangles.insert(tangle);
+        let subscription = &mut self.subscriptions[subscription_index];
+        let peer_connection = subscription.peer_connection;
+        if subscription.followers.is_empty() {
+            self.peer_subscriptions.entry(peer_connection).or_default().insert(subscription_index);
+            if subscription.is_provisional(mesh, &tangle) {
+                self.provisional_tangles.insert(tangle);
+            }
         }
-        self.route_count += 1;
-        self.routes.entry(id.peer_connection).or_default().insert(
-            id.number,
-            Route {
-                device,
-                tangle,
-                is_refusing: false,
-                traffic: Traffic::Upload,
-                uploaded_bytes: 0,
-                is_speculative: false,
-                follower_index,
-            },
-        );
+        let id = RouteId { peer_connection, number: allocate_number(peer_connection) };
+        let index = self.routes.find_or_insert(id, || Route {
+            device,
+            is_refusing: false,
+            traffic: Traffic::Upload,
+            uploaded_bytes: 0,
+            is_speculative: false,
+            delivery: Delivery::Skipped,
+            subscription_index,
+            follower_index: subscription.followers.len() as u32,
+        });
+        subscription.followers.push(index);
+        let indexes = self.device_routes.entry(device.connection).or_default();
+        indexes.insert(search_channel(&self.routes, indexes, device).expect_err("the channel has no route"), index);
         id
     }
 
@@ -174,29 +160,31 @@ impl RouteTable {
     }
 
     pub fn remove_route(&mut self, id: RouteId) -> Option<Route> {
-        let routes = self.routes.get_mut(&id.peer_connection)?;
-        let route = routes.remove(&id.number)?;
-        self.route_count -= 1;
-        let followers = &mut self.subscriptions.get_mut(&route.tangle)?.followers;
-        followers.swap_remove(route.follower_index as usize);
-        if let Some(moved) = followers.get(route.follower_index as usize) {
-            routes.get_mut(&moved.route_number)?.follower_index = route.follower_index;
-        } else if followers.is_empty() {
-            self.subscriptions.remove(&route.tangle);
-            self.provisional_tangles.remove(&route.tangle);
+        let device = self.routes.get(&id)?.device;
+        let indexes = self.device_routes.get_mut(&device.connection)?;
+        indexes.remove(search_channel(&self.routes, indexes, device).ok()?);
+        if indexes.is_empty() {
+            self.device_routes.remove(&device.connection);
         }
-        if routes.is_empty() {
-            self.routes.remove(&id.peer_connection);
+        let route = self.routes.remove(&id)?;
+        let followers = &mut self.subscriptions[route.subscription_index].followers;
+        followers.swap_remove(route.follower_index as usize);
+        if let Some(&moved_index) = followers.get(route.follower_index as usize) {
+            self.routes[moved_index].follower_index = route.follower_index;
+        } else if followers.is_empty() {
+            let tangle = *self.subscriptions.get_key(route.subscription_index);
+            self.subscriptions.remove(&tangle);
+            self.provisional_tangles.remove(&tangle);
+            let indexes = self.peer_subscriptions.get_mut(&id.peer_connection)?;
+            if indexes.remove(&route.subscription_index) && indexes.is_empty() {
+                self.peer_subscriptions.remove(&id.peer_connection);
+            }
         }
         Some(route)
     }
 
     pub fn set_delivery(&mut self, id: RouteId, delivery: Delivery) {
-        if let Some(route) = self.routes.get(&id.peer_connection).and_then(|routes| routes.get(&id.number))
-            && let Some(subscription) = self.subscriptions.get_mut(&route.tangle)
-        {
-            subscription.followers[route.follower_index as usize].delivery = delivery;
-        }
+        self.get_route(id).into_iter().for_each(|route| route.delivery = delivery);
     }
 
     /// Returns the subscription that a broadcast of `tangle` on `peer_connection` applies to.
@@ -204,10 +192,20 @@ impl RouteTable {
         self.subscriptions.get_mut(tangle).filter(|found| found.peer_connection == peer_connection)
     }
 
+    pub fn iterate_followers<'a>(&'a self, tangle: &TangleId) -> impl Iterator<Item = (RouteId, &'a Route)> + use<'a> {
+        let indexes = self.subscriptions.get(tangle).map_or(&[][..], |subscription| &subscription.followers);
+        indexes.iter().map(|&index| (*self.routes.get_key(index), &self.routes[index]))
+    }
+
+    fn iterate_tangles_on(&self, peer_connection: ConnectionId) -> impl Iterator<Item = &TangleId> {
+        let indexes = self.peer_subscriptions.get(&peer_connection).into_iter().flatten();
+        indexes.map(|&index| self.subscriptions.get_key(index))
+    }
+
     /// Lists the routes over `peer_connection` in a deterministic order.
     pub fn list_routes_on(&self, peer_connection: ConnectionId) -> Vec<RouteId> {
-        let numbers = self.routes.get(&peer_connection).into_iter().flat_map(HashMap::keys);
-        let mut routes: Vec<_> = numbers.map(|&number| RouteId { peer_connection, number }).collect();
+        let followers = self.iterate_tangles_on(peer_connection).flat_map(|tangle| self.iterate_followers(tangle));
+        let mut routes: Vec<_> = followers.map(|(id, _)| id).collect();
         routes.sort_unstable();
         routes
     }
@@ -222,10 +220,10 @@ impl RouteTable {
         let mut tangles = std::mem::take(&mut self.provisional_tangles);
         match changed_relays {
             Some(relays) => {
-                let routes = relays.iter().filter_map(|&relay| self.routes.get(&mesh.get_connection(relay)?.id));
-                tangles.extend(routes.flat_map(HashMap::values).map(|route| route.tangle));
+                let connections = relays.iter().filter_map(|&relay| mesh.get_connection(relay));
+                tangles.extend(connections.flat_map(|connection| self.iterate_tangles_on(connection.id)));
             }
-            None => tangles.extend(self.subscriptions.keys()),
+            None => tangles.extend(self.subscriptions.iter().map(|(tangle, _)| tangle)),
         }
         let mut routes = Vec::new();
         for tangle in tangles {
@@ -236,12 +234,22 @@ impl RouteTable {
             let is_home = mesh.get_homes(&tangle.0, &mut subscription.homes).contains(&subscription.server);
             let is_pinned = is_flooding && is_home && mesh.is_available(subscription.server);
             if !is_pinned && mesh.is_server_obsolete(subscription.server, &tangle.0, &mut subscription.homes) {
-                routes.extend(subscription.list_routes());
+                routes.extend(self.iterate_followers(&tangle).map(|(id, _)| id));
             } else if subscription.is_provisional(mesh, &tangle) {
                 self.provisional_tangles.insert(tangle);
             }
         }
         routes.sort_unstable();
         routes
+    }
+}
+
+/// Searches `indexes`, the routes of one device, for its channel `device`. Most searches are for a new or the last one.
+fn search_channel(routes: &KeyedSlab<RouteId, Route>, indexes: &[u32], device: ChannelId) -> Result<usize, usize> {
+    let compare = |&index: &u32| routes[index].device.number.cmp(&device.number);
+    match indexes.last().map(compare) {
+        None | Some(Ordering::Less) => Err(indexes.len()),
+        Some(Ordering::Equal) => Ok(indexes.len() - 1),
+        Some(Ordering::Greater) => indexes.binary_search_by(compare),
     }
 }

@@ -13,7 +13,6 @@ use tangle_sync::{
 
 use super::Gateway;
 use super::rate_limit::{SessionReserve, Traffic};
-use super::routes::RouteId;
 use super::speculation::Speculation;
 use crate::context::Context;
 use crate::limits::{
@@ -47,8 +46,6 @@ pub(super) struct Session {
     pub deferred_bytes: usize,
     /// The relays that were asked for receipts since the last `ReceiptsOutdated`.
     pub receipt_relays: BTreeSet<RelayId>,
-    /// By the device's channel number.
-    pub routes: BTreeMap<u64, RouteId>,
     /// The watched mailboxes, with the relays that know of the watch.
     pub mailboxes: BTreeMap<MailboxId, RelaySet>,
     /// The posts of the verified receipts that the device presented, and how many of them each peer connection was
@@ -94,7 +91,6 @@ impl Gateway {
             speculation: None,
             deferred_bytes: proof_bytes,
             receipt_relays: BTreeSet::new(),
-            routes: BTreeMap::new(),
             mailboxes: BTreeMap::new(),
             receipted_posts: Vec::new(),
             forwarded_receipt_counts: BTreeMap::new(),
@@ -270,7 +266,7 @@ impl Gateway {
             connection,
             &ControlMessage::Welcome { status, features: Features::SUPPORTED },
         );
-        let routes: Vec<_> = session.routes.values().copied().collect();
+        let routes = self.routes.list_device_routes(connection);
         if !self.confirm_speculation(context, connection) {
             routes.into_iter().for_each(|route| self.close_route(context, route, Some(CloseReason::Resync), true));
         }
@@ -345,7 +341,7 @@ impl Gateway {
         self.fan_out.set_background(connection, false);
         self.pending_sessions.remove(&connection);
         self.pending_bytes -= session.deferred_bytes;
-        for &route in session.routes.values() {
+        for route in self.routes.list_device_routes(connection).into_iter().rev() {
             self.close_route(context, route, None, true);
         }
         let relays: BTreeSet<_> = session.mailboxes.values().flatten().copied().chain(session.authenticator).collect();

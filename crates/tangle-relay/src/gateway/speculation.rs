@@ -36,7 +36,7 @@ impl Gateway {
         let Some(session) = self.sessions.get(&channel.connection) else { return false };
         let is_eligible = !channel.is_opener
             && self.pending_bytes < MAX_PENDING_BYTES / 4
-            && !session.routes.contains_key(&channel.number);
+            && self.routes.find_device_route(*channel).is_none();
         let Some(speculation) = session.speculation.as_ref().filter(|_| is_eligible) else { return false };
         let Ok(ChannelMessage::Open(open)) = ChannelMessage::decode(body) else { return false };
         let reader = speculation.reader.clone();
@@ -69,7 +69,7 @@ impl Gateway {
         let Some(speculation) = speculation.filter(|found| session.reader.as_ref() == Some(&found.reader)) else {
             return false;
         };
-        for &id in session.routes.values() {
+        for id in self.routes.list_device_routes(connection) {
             self.routes.get_route(id).into_iter().for_each(|route| route.is_speculative = false);
         }
         for (id, body) in speculation.held_messages {

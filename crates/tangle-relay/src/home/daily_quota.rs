@@ -113,7 +113,10 @@ pub(super) struct DailyQuotas {
 }
 
 /// The buckets after an upload that [`DailyQuotas::prepare_charge`] admits.
-pub(super) struct Charge(SmallVec<[(BucketKey, TokenBucket); 2]>);
+pub(super) struct Charge {
+    time: Duration,
+    buckets: SmallVec<[(BucketKey, TokenBucket); 2]>,
+}
 
 impl DailyQuotas {
     pub fn prepare_charge(
@@ -123,7 +126,7 @@ impl DailyQuotas {
         size: &UploadSize,
         is_revocation_upload: bool,
     ) -> Result<Charge, Refusal> {
-        let mut charge = Charge(SmallVec::new());
+        let mut charge = Charge { time: now, buckets: SmallVec::new() };
         for (class, byte_count) in PostClass::ALL.into_iter().zip(size.bytes_by_class) {
             let Some(limit) = class.get_daily_bytes(is_revocation_upload).filter(|_| byte_count > 0) else { continue };
             let identity = (size.shared_class != Some(class)).then_some(uploader.identity);
@@ -144,14 +147,19 @@ impl DailyQuotas {
                     );
                     return Err(Refusal::new(RefusalCode::DailyQuota, reason, delay.max(OVERLOAD_RETRY_DELAY)));
                 }
-                charge.0.push((key, bucket));
+                charge.buckets.push((key, bucket));
             }
         }
         Ok(charge)
     }
 
     pub fn apply_charge(&mut self, charge: Charge) {
-        self.buckets.extend(charge.0);
+        // Most buckets are full again within seconds, so the table grows only for the others.
+        if self.buckets.len() + charge.buckets.len() > self.buckets.capacity() {
+            self.remove_full_buckets(charge.time);
+            self.buckets.reserve(self.buckets.len() / 2);
+        }
+        self.buckets.extend(charge.buckets);
     }
 
     pub fn remove_full_buckets(&mut self, now: Duration) {

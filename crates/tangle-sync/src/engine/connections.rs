@@ -1,6 +1,6 @@
 //! What the channels of one connection share: their turns to send, a network window and the stall timeout.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -19,8 +19,6 @@ const FOREGROUND_WEIGHT: u64 = 256;
 
 #[derive(Default)]
 pub(super) struct Connection {
-    /// By `(is_opener, number)`.
-    channels: BTreeMap<(bool, u64), ChannelKey>,
     opened_count: u64,
     /// By priority: the channels with something to send, in round-robin order.
     ready_channels: [VecDeque<ChannelKey>; 2],
@@ -99,10 +97,9 @@ impl Connections {
         self.connections.entry(id).or_default()
     }
 
-    /// Forgets a connection, and returns its channels.
-    pub fn remove(&mut self, id: ConnectionId) -> Vec<ChannelKey> {
+    pub fn remove(&mut self, id: ConnectionId) {
         self.ready.remove(&id);
-        self.connections.remove(&id).into_iter().flat_map(|connection| connection.channels.into_values()).collect()
+        self.connections.remove(&id);
     }
 
     pub fn allocate_channel(&mut self, id: ConnectionId) -> ChannelId {
@@ -113,7 +110,6 @@ impl Connections {
 
     pub fn add_channel(&mut self, channel: ChannelId, key: ChannelKey) {
         let connection = self.get_or_insert(channel.connection);
-        connection.channels.insert((channel.is_opener, channel.number), key);
         connection.has_progressed |= connection.unfinished_channels.is_empty();
         connection.unfinished_channels.insert(key);
         self.unfinished.insert(channel.connection);
@@ -121,17 +117,8 @@ impl Connections {
 
     pub fn remove_channel(&mut self, channel: ChannelId, key: ChannelKey) {
         if let Some(connection) = self.get_mut(channel.connection) {
-            connection.channels.remove(&(channel.is_opener, channel.number));
             connection.unfinished_channels.remove(&key);
         }
-    }
-
-    pub fn find_channel(&self, channel: ChannelId) -> Option<ChannelKey> {
-        self.get(channel.connection)?.channels.get(&(channel.is_opener, channel.number)).copied()
-    }
-
-    pub fn list_channels(&self, id: ConnectionId) -> Vec<ChannelKey> {
-        self.get(id).into_iter().flat_map(|connection| connection.channels.values()).copied().collect()
     }
 
     pub fn schedule_channel(&mut self, id: ConnectionId, key: ChannelKey, priority: Priority) {

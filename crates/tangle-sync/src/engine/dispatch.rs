@@ -9,7 +9,7 @@ use super::channel::{Channel, ChannelKey, Context, Delivery, IdleChannel, Result
 use super::subscribers::BroadcastCache;
 use super::{Admission, ChannelError, Engine, EngineEvent};
 use crate::limits::SEND_QUEUE_BYTES;
-use crate::message::{ChannelMessage, CloseReason, send_channel_message};
+use crate::message::{ChannelId, ChannelMessage, CloseReason, send_channel_message};
 use crate::node::{ConnectionId, Io, Time};
 
 impl Engine {
@@ -20,11 +20,11 @@ impl Engine {
         key: ChannelKey,
         action: impl FnOnce(&mut Channel, &mut Context) -> Result,
     ) {
-        let Self { store, channels, connections, decoding, refills, scan_budget, events, .. } = self;
+        let Self { store, channels, connections, decoding, readers, refills, scan_budget, events, .. } = self;
         let Some(channel) = channels.expand(key) else { return };
         let (id, tangle, was_delivered) = (channel.id, channel.tangle, channel.is_delivered());
         let (connection, was_parking) = (connections.get_or_insert(id.connection), store.set_parking(true));
-        let context = &mut Context { io, store, connection, decoding, refills, scan_budget, events };
+        let context = &mut Context { io, store, connection, decoding, readers, refills, scan_budget, events };
         let result = action(channel, context).and_then(|()| channel.advance(context));
         store.set_parking(was_parking);
         match result {
@@ -78,24 +78,26 @@ impl Engine {
         self.channels.insert(channel);
     }
 
-    pub(super) fn remove_channel(&mut self, key: ChannelKey) -> Option<Box<Channel>> {
-        let mut channel = self.channels.remove(key)?;
-        channel.release_resources(self.connections.get_mut(channel.id.connection), &mut self.decoding);
-        self.connections.remove_channel(channel.id, key);
-        self.subscribers.remove_channel(&channel.tangle, channel.id.connection, key);
-        self.parked_channels.remove(&(channel.tangle, key));
-        Some(channel)
+    pub(super) fn remove_channel(&mut self, key: ChannelKey) -> Option<(ChannelId, TangleId)> {
+        let (id, tangle, channel) = self.channels.remove(key)?;
+        if let Some(mut channel) = channel {
+            channel.release_resources(self.connections.get_mut(id.connection), &mut self.decoding);
+        }
+        self.connections.remove_channel(id, key);
+        self.subscribers.remove_channel(&tangle, id.connection, key);
+        self.parked_channels.remove(&(tangle, key));
+        Some((id, tangle))
     }
 
     /// Ends a channel, and tells the owner and, unless it has closed the channel itself, the peer.
     pub(super) fn fail_channel(&mut self, io: &mut dyn Io, key: ChannelKey, error: ChannelError) {
-        let Some(channel) = self.remove_channel(key) else { return };
-        tracing::debug!(tangle = %channel.tangle, %error, "a channel ended");
+        let Some((channel, tangle)) = self.remove_channel(key) else { return };
+        tracing::debug!(%tangle, %error, "a channel ended");
         let (is_closed_by_peer, reason) = (matches!(error, ChannelError::ClosedByPeer(_)), CloseReason::from(error));
         if !is_closed_by_peer {
-            send_channel_message(io, channel.id, &ChannelMessage::Close(reason.clone()));
+            send_channel_message(io, channel, &ChannelMessage::Close(reason.clone()));
         }
-        self.events.push_back(EngineEvent::Closed { channel: channel.id, tangle: channel.tangle, reason });
+        self.events.push_back(EngineEvent::Closed { channel, tangle, reason });
     }
 
     /// Returns whether there was an event. A post is forwarded only once it is durable.
@@ -104,8 +106,11 @@ impl Engine {
         while let Some(event) = self.store.poll_event() {
             has_events = true;
             match &event {
-                StoreEvent::Committed { tangle, range, source, .. } if self.has_channels(tangle) => {
-                    self.forward_commit(io, tangle, range, ChannelKey::from_source(*source));
+                StoreEvent::Committed { tangle, range, source, .. } => {
+                    self.readers.remove_if_rewritten(tangle, range.start);
+                    if self.has_channels(tangle) {
+                        self.forward_commit(io, tangle, range, ChannelKey::from_source(*source));
+                    }
                 }
                 StoreEvent::Ingested { source, report, .. } => {
                     let key = ChannelKey::from_source(*source);
@@ -116,7 +121,10 @@ impl Engine {
                         self.update_channel(io, key, |channel, _| channel.handle_body_commit(indexes));
                     }
                 }
-                StoreEvent::Damaged { tangle, .. } => self.close_tangle(io, tangle, CloseReason::Resync),
+                StoreEvent::Damaged { tangle, .. } => {
+                    self.readers.remove_if_rewritten(tangle, 0);
+                    self.close_tangle(io, tangle, CloseReason::Resync);
+                }
                 StoreEvent::Loaded { tangle } => self.loaded_tangles.push(*tangle),
                 _ => {}
             }
@@ -132,6 +140,9 @@ impl Engine {
             .read_graph(tangle, |graph| graph.iterate_control_posts(range.clone()).next().is_some())
             .unwrap_or(true);
         self.store.set_parking(was_parking);
+        if !has_control_post {
+            self.readers.skip_content(tangle, range);
+        }
         let uploader = self.channels.get_active(source).filter(|channel| channel.delivery == Delivery::Broadcast);
         for group in self.subscribers.iterate_groups(tangle) {
             let had_work = group.has_work();

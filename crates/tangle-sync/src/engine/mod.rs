@@ -1,13 +1,14 @@
 //! The sync state machine: channels that keep one tangle equal on two peers.
 //!
-//! A `channel` holds the protocol. The other modules hold what channels share: `connections`, `subscribers`, `decoding`
-//! and `refill`. `dispatch` connects them to each other and to the store.
+//! A `channel` holds the protocol. The other modules hold what channels share: `connections`, `subscribers`, `decoding`,
+//! `readers` and `refill`. `dispatch` connects them to each other and to the store.
 
 mod channel;
 mod connections;
 mod decoding;
 mod dispatch;
 mod error;
+mod readers;
 mod refill;
 mod subscribers;
 mod table;
@@ -26,6 +27,7 @@ use self::channel::{Channel, ChannelKey, Delivery, Scope};
 use self::connections::Connections;
 use self::decoding::DecodingQueue;
 use self::error::ChannelError;
+use self::readers::ReaderCache;
 use self::refill::Refills;
 use self::subscribers::Subscribers;
 use self::table::ChannelTable;
@@ -57,6 +59,7 @@ pub struct Engine {
     connections: Connections,
     subscribers: Subscribers,
     decoding: DecodingQueue,
+    readers: ReaderCache,
     refills: Refills,
     scan_budget: ScanBudget,
     /// Channels that may owe an `Ack` or a request for bodies.
@@ -78,6 +81,7 @@ impl Engine {
             connections: Connections::default(),
             subscribers: Subscribers::default(),
             decoding: DecodingQueue::default(),
+            readers: ReaderCache::default(),
             refills: Refills::default(),
             scan_budget: ScanBudget::default(),
             flow_control_channels: BTreeSet::new(),
@@ -148,7 +152,7 @@ impl Engine {
     /// Answers the peer's `Open` or `ProxiedOpen`. Returns false, and does nothing, if the channel number is in use.
     /// After true, the end of the channel is reported like that of any other.
     pub fn accept_channel(&mut self, io: &mut dyn Io, id: ChannelId, open: &Open, options: AcceptOptions) -> bool {
-        if id.is_opener || self.connections.find_channel(id).is_some() {
+        if id.is_opener || self.channels.find_key(id).is_some() {
             return false;
         }
         let own_features = self.connections.get_or_insert(id.connection).get_features(&options.tangle);
@@ -171,7 +175,7 @@ impl Engine {
     /// Handles the `body` of a [`Frame::Channel`](crate::Frame::Channel) that is not an `Open`. A message for an
     /// unknown channel is ignored, since it may have crossed a `Close`.
     pub fn handle_message(&mut self, io: &mut dyn Io, channel: ChannelId, body: &Bytes, admission: &mut Admission) {
-        if let Some(key) = self.connections.find_channel(channel) {
+        if let Some(key) = self.channels.find_key(channel) {
             self.run_channel(io, key, |channel, context| channel.handle_message(context, body, admission));
         }
     }
@@ -255,21 +259,21 @@ impl Engine {
 
     /// Makes channel `id` acknowledge every commit, which by default only an acceptor does.
     pub fn enable_commit_acks(&mut self, io: &mut dyn Io, id: ChannelId) {
-        if let Some(key) = self.connections.find_channel(id) {
+        if let Some(key) = self.channels.find_key(id) {
             self.update_channel(io, key, |channel, _| channel.enable_commit_acks());
         }
     }
 
     /// Makes a channel that was opened or accepted since the last flush send no posts. Its `Synced` has `Access::None`.
     pub fn set_receive_only(&mut self, io: &mut dyn Io, id: ChannelId) {
-        if let Some(key) = self.connections.find_channel(id) {
+        if let Some(key) = self.channels.find_key(id) {
             self.update_channel(io, key, |channel, _| channel.set_scope(Scope::Nothing));
         }
     }
 
     /// Replaces the reader of every channel of `connection`, as after a revocation of the peer's key.
     pub fn set_reader(&mut self, io: &mut dyn Io, connection: ConnectionId, reader: &Reader) {
-        for key in self.connections.list_channels(connection) {
+        for key in self.channels.list_keys(connection) {
             self.update_channel(io, key, |channel, _| channel.set_reader(reader.clone()));
         }
     }
@@ -289,7 +293,7 @@ impl Engine {
     }
 
     pub fn close_channel(&mut self, io: &mut dyn Io, channel: ChannelId, reason: CloseReason) {
-        if let Some(key) = self.connections.find_channel(channel) {
+        if let Some(key) = self.channels.find_key(channel) {
             self.remove_channel(key);
             send_channel_message(io, channel, &ChannelMessage::Close(reason));
         }
@@ -304,13 +308,13 @@ impl Engine {
 
     /// Forgets a lost connection, and returns its channels.
     pub fn remove_connection(&mut self, connection: ConnectionId) -> Vec<(ChannelId, TangleId)> {
-        let channels = self.connections.remove(connection).into_iter().filter_map(|key| self.remove_channel(key));
-        channels.map(|channel| (channel.id, channel.tangle)).collect()
+        self.connections.remove(connection);
+        self.channels.list_keys(connection).into_iter().filter_map(|key| self.remove_channel(key)).collect()
     }
 
     /// Returns the tangle of an open channel.
     pub fn get_tangle(&self, channel: ChannelId) -> Option<TangleId> {
-        self.connections.find_channel(channel).map(|key| self.channels.identify(key).1)
+        self.channels.find_key(channel).map(|key| self.channels.identify(key).1)
     }
 
     /// Tells whether the peer has committed all that this end, the channel's opener, has for it.
@@ -346,6 +350,6 @@ impl Engine {
     }
 
     fn find_active_channel(&self, channel: ChannelId) -> Option<&Channel> {
-        self.channels.get_active(self.connections.find_channel(channel)?)
+        self.channels.get_active(self.channels.find_key(channel)?)
     }
 }

@@ -12,6 +12,7 @@ use tangle_store::Store;
 use super::ChannelError;
 use super::channel::{ChannelKey, Result, count_fitting_entries, get_read_access};
 use super::table::ChannelTable;
+use crate::KeyedSlab;
 use crate::limits::{MAX_BROADCAST_QUEUE_RANGES, STREAM_CHUNK_BYTES};
 use crate::message::{ChannelId, ChannelMessage, encode_value, send_broadcast};
 use crate::node::{ConnectionId, Io};
@@ -20,7 +21,7 @@ use crate::node::{ConnectionId, Io};
 pub(super) type BroadcastCache = HashMap<(TangleId, Range<u32>), (u32, Vec<u8>)>;
 
 #[derive(Default)]
-pub(super) struct Subscribers(HashMap<TangleId, TangleSubscribers>);
+pub(super) struct Subscribers(KeyedSlab<TangleId, TangleSubscribers>);
 
 #[derive(Default)]
 struct TangleSubscribers {
@@ -47,11 +48,12 @@ pub(super) struct BroadcastGroup {
 
 impl Subscribers {
     pub fn contains(&self, tangle: &TangleId) -> bool {
-        self.0.contains_key(tangle)
+        self.0.find_index(tangle).is_some()
     }
 
     pub fn add_channel(&mut self, tangle: TangleId, key: ChannelKey) {
-        self.0.entry(tangle).or_default().ungrouped.insert(key);
+        let index = self.0.find_or_insert(tangle, TangleSubscribers::default);
+        self.0[index].ungrouped.insert(key);
     }
 
     pub fn remove_channel(&mut self, tangle: &TangleId, connection: ConnectionId, key: ChannelKey) {

@@ -1,65 +1,151 @@
 //! All open channels, each in its full or its idle form.
 
-use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
 
 use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use slab::Slab;
 use tangle_core::TangleId;
 
 use super::channel::{Channel, ChannelKey, IdleChannel};
+use crate::KeyedSlab;
 use crate::message::{ChannelId, Reader};
+use crate::node::ConnectionId;
+
+enum Form {
+    Active(Box<Channel>),
+    Idle(IdleChannel),
+}
+
+struct Slot {
+    generation: u32,
+    /// The index in `ChannelTable::tangles`.
+    tangle_index: u32,
+    connection: ConnectionId,
+    number: u64,
+    form: Form,
+}
+
+impl Slot {
+    fn get_id(&self) -> ChannelId {
+        let is_opener = matches!(&self.form, Form::Active(channel) if channel.id.is_opener);
+        ChannelId { connection: self.connection, is_opener, number: self.number }
+    }
+}
+
+/// A key is the index of its slot, below a generation that tells it from the slot's earlier keys.
+fn build_key(generation: u32, index: u32) -> ChannelKey {
+    ChannelKey(ChannelKey::FIRST.0 | u64::from(generation) << u32::BITS | u64::from(index))
+}
 
 #[derive(Default)]
 pub(super) struct ChannelTable {
-    active: HashMap<ChannelKey, Box<Channel>>,
-    idle: HashMap<ChannelKey, Box<IdleChannel>>,
-    key_count: u64,
+    slots: Slab<Slot>,
+    /// The slot indexes of each connection, hashed by channel number.
+    connections: HashMap<ConnectionId, HashTable<u32>>,
+    /// The channels' tangles, with their reference counts.
+    tangles: KeyedSlab<TangleId, u32>,
+    hasher: RandomState,
+    generation: u32,
 }
 
 impl ChannelTable {
+    /// Returns the key of the channel that is inserted next.
     pub fn allocate_key(&mut self) -> ChannelKey {
-        self.key_count += 1;
-        ChannelKey(ChannelKey::FIRST.0 + self.key_count)
+        self.generation = self.generation.wrapping_add(1);
+        build_key(self.generation, self.slots.vacant_key() as u32)
     }
 
     pub fn insert(&mut self, channel: Channel) {
-        self.active.insert(channel.key, Box::new(channel));
+        let (key, ChannelId { connection, number, .. }) = (channel.key, channel.id);
+        let tangle_index = self.tangles.find_or_insert(channel.tangle, || 0);
+        self.tangles[tangle_index] += 1;
+        let form = Form::Active(Box::new(channel));
+        let index = self.slots.insert(Slot { generation: self.generation, tangle_index, connection, number, form });
+        assert_eq!(self.get_key(index as u32), key, "a channel's key must be the last allocated one");
+        let get_hash = |&index: &u32| self.hasher.hash_one(self.slots[index as usize].number);
+        let indexes = self.connections.entry(connection).or_default();
+        indexes.insert_unique(self.hasher.hash_one(number), index as u32, get_hash);
     }
 
-    pub fn remove(&mut self, key: ChannelKey) -> Option<Box<Channel>> {
-        self.active.remove(&key).or_else(|| Some(Box::new(self.idle.remove(&key)?.into_channel(key))))
+    /// Returns the ID and the tangle of the removed channel, and its state unless that was idle.
+    pub fn remove(&mut self, key: ChannelKey) -> Option<(ChannelId, TangleId, Option<Box<Channel>>)> {
+        let index = self.find_index(key)?;
+        let ((id, tangle), slot) = (self.identify(key), self.slots.remove(index));
+        self.tangles[slot.tangle_index] -= 1;
+        if self.tangles[slot.tangle_index] == 0 {
+            self.tangles.remove(&tangle);
+        }
+        let indexes = self.connections.get_mut(&id.connection)?;
+        indexes.find_entry(self.hasher.hash_one(id.number), |&other| other as usize == index).ok()?.remove();
+        if indexes.is_empty() {
+            self.connections.remove(&id.connection);
+        }
+        Some((id, tangle, if let Form::Active(channel) = slot.form { Some(channel) } else { None }))
     }
 
     pub fn len(&self) -> usize {
-        self.active.len() + self.idle.len()
+        self.slots.len()
+    }
+
+    pub fn find_key(&self, id: ChannelId) -> Option<ChannelKey> {
+        let is_match = |&index: &u32| self.slots[index as usize].get_id() == id;
+        Some(self.get_key(*self.connections.get(&id.connection)?.find(self.hasher.hash_one(id.number), is_match)?))
+    }
+
+    /// Lists the channels of `connection` in the order of their IDs.
+    pub fn list_keys(&self, connection: ConnectionId) -> Vec<ChannelKey> {
+        let mut indexes = Vec::from_iter(self.connections.get(&connection).into_iter().flatten().copied());
+        indexes.sort_by_cached_key(|&index| self.slots[index as usize].get_id());
+        indexes.into_iter().map(|index| self.get_key(index)).collect()
     }
 
     pub fn get_active(&self, key: ChannelKey) -> Option<&Channel> {
-        self.active.get(&key).map(Box::as_ref)
+        if let Form::Active(channel) = &self.slots[self.find_index(key)?].form { Some(channel) } else { None }
     }
 
     /// Returns the channel in its full form.
     pub fn expand(&mut self, key: ChannelKey) -> Option<&mut Channel> {
-        Some(match self.active.entry(key) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(Box::new(self.idle.remove(&key)?.into_channel(key))),
-        })
+        let index = self.find_index(key)?;
+        let slot = &mut self.slots[index];
+        if let Form::Idle(idle) = &slot.form {
+            let channel = idle.to_channel(key, slot.get_id(), *self.tangles.get_key(slot.tangle_index));
+            slot.form = Form::Active(Box::new(channel));
+        }
+        if let Form::Active(channel) = &mut slot.form { Some(channel) } else { None }
     }
 
     pub fn replace_with_idle(&mut self, key: ChannelKey, channel: IdleChannel) {
-        self.active.remove(&key);
-        self.idle.insert(key, Box::new(channel));
+        if let Some(index) = self.find_index(key) {
+            self.slots[index].form = Form::Idle(channel);
+        }
     }
 
     /// Returns the ID and the tangle of an open channel.
     pub fn identify(&self, key: ChannelKey) -> (ChannelId, TangleId) {
-        match self.idle.get(&key) {
-            Some(idle) => (idle.get_id(), idle.tangle),
-            None => (self.active[&key].id, self.active[&key].tangle),
-        }
+        let slot = self.get_slot(key);
+        (slot.get_id(), *self.tangles.get_key(slot.tangle_index))
     }
 
     /// Returns the reader of an open channel.
     pub fn get_reader(&self, key: ChannelKey) -> Reader {
-        self.idle.get(&key).map_or_else(|| self.active[&key].reader.clone(), |idle| Reader::Key(idle.principal.clone()))
+        match &self.get_slot(key).form {
+            Form::Active(channel) => channel.reader.clone(),
+            Form::Idle(idle) => Reader::Key(idle.principal.clone()),
+        }
+    }
+
+    fn get_key(&self, index: u32) -> ChannelKey {
+        build_key(self.slots[index as usize].generation, index)
+    }
+
+    fn find_index(&self, key: ChannelKey) -> Option<usize> {
+        let index = key.0 as u32;
+        (self.slots.contains(index as usize) && self.get_key(index) == key).then_some(index as usize)
+    }
+
+    fn get_slot(&self, key: ChannelKey) -> &Slot {
+        &self.slots[self.find_index(key).expect("the channel is open")]
     }
 }

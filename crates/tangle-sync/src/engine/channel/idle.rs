@@ -1,4 +1,4 @@
-//! The compact form of a channel that only takes broadcasts. A relay has 300,000 of them, at a quarter of the memory.
+//! The compact form of a channel that only takes broadcasts. A relay has 300,000 of them, at a tenth of the memory.
 
 use std::sync::Arc;
 
@@ -12,16 +12,15 @@ use super::{Channel, ChannelKey, Delivery, Scope};
 use crate::engine::Readiness;
 use crate::limits::INITIAL_UPLOAD_WINDOW_BYTES;
 use crate::message::{ChannelId, Features, Reader};
-use crate::node::ConnectionId;
 
 pub(in crate::engine) struct IdleChannel {
-    connection: ConnectionId,
-    number: u64,
-    pub tangle: TangleId,
     pub principal: Arc<Principal>,
     features: Features,
-    shared: SharedEntries,
-    credit: SendCredit,
+    shared_count: u32,
+    /// `None` if the first `shared_count` entries are all shared.
+    partly_shared: Option<Box<SharedEntries>>,
+    /// The sent bytes, the acknowledged bytes and the limit of the sender's credit.
+    credit: [u32; 3],
 }
 
 impl IdleChannel {
@@ -31,8 +30,8 @@ impl IdleChannel {
         let Channel {
             delivery: Delivery::Broadcast,
             key: _,
-            id,
-            tangle,
+            id: ChannelId { is_opener: false, .. },
+            tangle: _,
             reader: Reader::Key(principal),
             is_scheduled: false,
             features,
@@ -54,29 +53,31 @@ impl IdleChannel {
         let is_receiver_idle = receiver.state == ReceiveState::Synced
             && receiver.credit.received_bytes == 0
             && !receiver.is_revocation_upload;
-        (is_sender_idle && is_receiver_idle && bodies.is_idle() && parked_messages.is_empty()).then(|| Self {
-            connection: id.connection,
-            number: id.number,
-            tangle: *tangle,
+        if !(is_sender_idle && is_receiver_idle && bodies.is_idle() && parked_messages.is_empty()) {
+            return None;
+        }
+        let SendCredit { sent_bytes, acknowledged_bytes, limit_bytes } = sender.credit;
+        let shorten = |byte_count: u64| u32::try_from(byte_count).ok();
+        Some(Self {
+            credit: [shorten(sent_bytes)?, shorten(acknowledged_bytes)?, shorten(limit_bytes)?],
             principal: principal.clone(),
             features: *features,
-            shared: std::mem::take(shared),
-            credit: sender.credit,
+            shared_count: shared.count,
+            partly_shared: (!shared.excluded.is_empty()).then(|| Box::new(std::mem::take(shared))),
         })
     }
 
-    pub fn get_id(&self) -> ChannelId {
-        ChannelId { connection: self.connection, is_opener: false, number: self.number }
-    }
-
-    pub fn into_channel(self, key: ChannelKey) -> Channel {
-        let mut channel =
-            Channel::new(key, self.get_id(), self.tangle, Reader::Key(self.principal), Readiness::Current);
-        (channel.delivery, channel.features, channel.shared) = (Delivery::Broadcast, self.features, self.shared);
+    pub fn to_channel(&self, key: ChannelKey, id: ChannelId, tangle: TangleId) -> Channel {
+        let mut channel = Channel::new(key, id, tangle, Reader::Key(self.principal.clone()), Readiness::Current);
+        (channel.delivery, channel.features) = (Delivery::Broadcast, self.features);
+        channel.shared =
+            SharedEntries { count: self.shared_count, ..self.partly_shared.as_deref().cloned().unwrap_or_default() };
+        let [sent_bytes, acknowledged_bytes, limit_bytes] = self.credit.map(u64::from);
+        channel.sender.credit = SendCredit { sent_bytes, acknowledged_bytes, limit_bytes };
         channel.receiver.state = ReceiveState::Synced;
         channel.receiver.credit.limit_bytes = INITIAL_UPLOAD_WINDOW_BYTES;
         channel.sender.access = AccessCheck::Fresh(ReadAccess::Full);
-        (channel.sender.announcement, channel.sender.credit) = (Announcement::Sent(CURRENT_STATUS), self.credit);
+        channel.sender.announcement = Announcement::Sent(CURRENT_STATUS);
         channel
     }
 }

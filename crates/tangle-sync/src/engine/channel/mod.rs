@@ -31,6 +31,7 @@ use self::sender::Sender;
 use super::ChannelError;
 use super::connections::Connection;
 use super::decoding::DecodingQueue;
+use super::readers::ReaderCache;
 use super::refill::Refills;
 use super::types::{EngineEvent, Readiness, StreamOffsets};
 use crate::message::{ChannelId, ChannelMessage, Features, Reader, send_channel_message};
@@ -39,7 +40,7 @@ use crate::reconcile::ScanBudget;
 
 pub(super) type Result<T = ()> = std::result::Result<T, ChannelError>;
 
-/// The engine's own name for a channel, never reused. It is also the channel's [`Source`] in the store.
+/// The engine's own name for a channel, not reused for 2^31 channels. It is also the channel's [`Source`] in the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct ChannelKey(pub u64);
 
@@ -62,6 +63,7 @@ pub(super) struct Context<'a> {
     pub store: &'a mut Store,
     pub connection: &'a mut Connection,
     pub decoding: &'a mut DecodingQueue,
+    pub readers: &'a mut ReaderCache,
     pub refills: &'a mut Refills,
     pub scan_budget: &'a mut ScanBudget,
     pub events: &'a mut VecDeque<EngineEvent>,

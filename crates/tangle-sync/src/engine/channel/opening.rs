@@ -73,11 +73,11 @@ pub(super) struct Reconciliation {
 }
 
 /// The intersection of the two sets that a channel compared, which its chunks name by short references.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct SharedEntries {
-    count: u32,
+    pub count: u32,
     /// Ascending: the entries below `count` that the peer lacked.
-    excluded: Box<[Range<u32>]>,
+    pub excluded: Box<[Range<u32>]>,
 }
 
 impl SharedEntries {

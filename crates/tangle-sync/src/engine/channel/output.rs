@@ -139,13 +139,27 @@ impl Channel {
             Scope::Nothing => ReadAccess::None,
             Scope::Revocation(index) => ReadAccess::Past(vec![index]),
             Scope::Readable if self.reader == Reader::Relay => ReadAccess::Full,
-            Scope::Readable => context.store.read_graph(&self.tangle, |graph| get_read_access(graph, &self.reader))?,
+            Scope::Readable => self.read_access(context)?,
         };
         if self.delivery == Delivery::Broadcast && access != ReadAccess::Full {
             return Err(ChannelError::AccessLost);
         }
         self.sender.set_access(access);
         Ok(())
+    }
+
+    fn read_access(&self, context: &mut Context) -> Result<ReadAccess> {
+        if let Reader::Key(principal) = &self.reader
+            && context.readers.contains(&self.tangle, context.store.get_durable_count(&self.tangle), principal)
+        {
+            return Ok(ReadAccess::Full);
+        }
+        Ok(context.store.read_graph(&self.tangle, |graph| {
+            if self.delivery == Delivery::Proxied {
+                context.readers.add_graph(graph);
+            }
+            get_read_access(graph, &self.reader)
+        })?)
     }
 
     /// Withholds the unreadable entries at the front of the queue, and returns how many readable ones follow them.
