@@ -198,6 +198,11 @@ pub const SMALL_TANGLE_BYTES: u64 = 64 << 10;
 pub const SMALL_COPY_DELAY: Duration = Duration::from_secs(10);
 /// The absences of a relay within this period add up.
 pub const ABSENCE_PERIOD: Duration = Duration::from_secs(24 * 3600);
+/// A relay reports new absences to the others while at most this many relays are absent, or this fraction of the roster.
+pub const MIN_REPORTED_ABSENCES: usize = 4;
+pub const REPORTED_ABSENCE_DIVISOR: usize = 8;
+/// The most earlier rosters by which a gateway tells the homes that are still fetching a tangle.
+pub const MAX_FORMER_PLACEMENTS: usize = 8;
 /// After a start, no other relay counts as absent for this long, so that a fleet can start in any order.
 pub const STARTUP_COPY_DELAY: Duration = Duration::from_secs(9);
 /// Two relays whose connections time out within this time may be behind one partition.

@@ -75,6 +75,8 @@ pub(crate) struct Health {
     pub is_writable: bool,
     /// Whether the relay has finished the repair that follows a start, a pause or an isolation.
     pub is_caught_up: bool,
+    /// The newest roster under which the relay has fetched its whole share.
+    pub fetched_roster_version: u64,
     /// Whether a damaged record has cost posts that are not fetched again yet.
     pub has_damage: bool,
     pub slow_resource: Option<SlowResource>,

@@ -34,11 +34,12 @@ struct Candidate {
 /// Ranks the relays of one roster version.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct Placement {
+    /// Ascending by ID.
     candidates: Vec<Candidate>,
 }
 
 impl Placement {
-    /// Takes the roster's relays in roster order. Draining relays are never selected.
+    /// Draining relays are never selected.
     pub fn new<'a>(relays: impl IntoIterator<Item = (RelayId, &'a RelayInfo)>) -> Self {
         Self::with_draining(relays.into_iter().filter(|(_, relay)| !relay.is_draining))
     }
@@ -51,7 +52,9 @@ impl Placement {
             let zone = *zones.entry(&relay.zone).or_insert(zone_count);
             Candidate { id, seed: hash_to_u64(&relay.key.0), zone }
         };
-        Self { candidates: relays.into_iter().map(create_candidate).collect() }
+        let mut candidates: Vec<_> = relays.into_iter().map(create_candidate).collect();
+        candidates.sort_unstable_by_key(|candidate| candidate.id);
+        Self { candidates }
     }
 
     /// Returns the first three eligible relays in the rank of `name`, in different zones where possible.
@@ -59,24 +62,39 @@ impl Placement {
     /// A relay that is selected among all relays is also selected among any subset that includes it. So a home is
     /// active in every view that reaches it.
     pub fn select_relays(&self, name: &[u8; 32], is_eligible: impl Fn(RelayId) -> bool) -> RelaySet {
-        let name_hash = hash_to_u64(name);
-        let mut selected: SmallVec<[&Candidate; HOME_COUNT]> = SmallVec::new();
-        for _ in 0..HOME_COUNT {
-            let mut best = None;
-            for candidate in &self.candidates {
-                let is_new_zone = selected.iter().all(|other| other.zone != candidate.zone);
-                let rank = (is_new_zone, mix_bits(name_hash ^ candidate.seed));
-                if best.is_none_or(|(best_rank, _)| rank > best_rank)
-                    && selected.iter().all(|other| other.id != candidate.id)
-                    && is_eligible(candidate.id)
-                {
-                    best = Some((rank, candidate));
-                }
-            }
-            selected.extend(best.map(|(_, candidate)| candidate));
-        }
-        selected.iter().map(|candidate| candidate.id).collect()
+        select_candidates(self.candidates.iter(), name, is_eligible)
     }
+
+    /// Like [`Self::select_relays`] with only `relays` eligible, at a cost that does not depend on the roster's size.
+    pub fn select_among<'a>(&self, name: &[u8; 32], relays: impl Iterator<Item = &'a RelayId>) -> RelaySet {
+        let indexes = relays.filter_map(|relay| self.candidates.binary_search_by_key(relay, |found| found.id).ok());
+        let candidates: SmallVec<[_; 8]> = indexes.map(|index| &self.candidates[index]).collect();
+        select_candidates(candidates.iter().copied(), name, |_| true)
+    }
+}
+
+fn select_candidates<'a>(
+    candidates: impl Iterator<Item = &'a Candidate> + Clone,
+    name: &[u8; 32],
+    is_eligible: impl Fn(RelayId) -> bool,
+) -> RelaySet {
+    let name_hash = hash_to_u64(name);
+    let mut selected: SmallVec<[&Candidate; HOME_COUNT]> = SmallVec::new();
+    for _ in 0..HOME_COUNT {
+        let mut best = None;
+        for candidate in candidates.clone() {
+            let is_new_zone = selected.iter().all(|other| other.zone != candidate.zone);
+            let rank = (is_new_zone, mix_bits(name_hash ^ candidate.seed));
+            if best.is_none_or(|(best_rank, _)| rank > best_rank)
+                && selected.iter().all(|other| other.id != candidate.id)
+                && is_eligible(candidate.id)
+            {
+                best = Some((rank, candidate));
+            }
+        }
+        selected.extend(best.map(|(_, candidate)| candidate));
+    }
+    selected.iter().map(|candidate| candidate.id).collect()
 }
 
 /// Returns the keys of the homes of a tangle or mailbox, in rank order.

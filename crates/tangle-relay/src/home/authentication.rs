@@ -84,13 +84,17 @@ impl Authenticator {
 
     fn answer_client(&mut self, context: &mut Context, replication: &mut Replication, client: Client) {
         let Some(watch) = self.watches.get_mut(&client) else { return };
+        let is_confirmed = matches!(watch.answer, Some(Some(Reader::Key(_))))
+            || replication.is_copy_current(context.mesh, &watch.identity)
+            || replication.find_retained_partner(context.mesh, &watch.identity).is_some();
         // Another home may hold a revocation of this key that this one is still fetching.
-        if watch.answer.is_none() && replication.get_reported_readiness(&watch.identity) == Readiness::Syncing {
+        if !is_confirmed
+            && watch.answer.is_none()
+            && replication.get_reported_readiness(&watch.identity) == Readiness::Syncing
+        {
             return;
         }
         let Watch { identity, key, .. } = *watch;
-        let is_confirmed =
-            matches!(watch.answer, Some(Some(Reader::Key(_)))) || replication.is_copy_current(context.mesh, &identity);
         let authenticate = |log: &Graph| {
             let (is_key_logged, proof) =
                 (log.get_principal(&key) != Err(PrincipalError::Unknown), watch.key_proof.as_ref());

@@ -236,7 +236,9 @@ impl Mesh {
             // A relay that has closed its connection and refuses the next one has stopped.
             peer.silence_time.take_if(|_| !is_timeout && !peer.is_silent);
             peer.failure_count += 1;
-            if !std::mem::replace(&mut peer.is_resolved, true) || (is_timeout && !peer.is_silent) {
+            // A relay that closes after the handshake runs. It refuses this one until the previous connection has ended.
+            let is_unreachable = is_timeout || !peer.has_sent_hello;
+            if is_unreachable && (!std::mem::replace(&mut peer.is_resolved, true) || (is_timeout && !peer.is_silent)) {
                 self.events.push_back(MeshEvent::Changed(relay));
             }
         } else {

@@ -19,7 +19,7 @@ use self::absence::{Absence, AbsenceStage};
 use self::duplicates::DuplicateDetector;
 use self::latency::{LocalLatency, PeerLatency};
 pub(crate) use self::selection::{CachedHomes, CopyReason, Targets};
-use crate::limits::{HOME_COUNT, JOINT_SILENCE_WINDOW};
+use crate::limits::{HOME_COUNT, JOINT_SILENCE_WINDOW, MAX_FORMER_PLACEMENTS};
 use crate::message::{Health, RelayMessage};
 use crate::placement::{Placement, RelayId};
 
@@ -84,8 +84,11 @@ struct Peer {
 
 pub(crate) struct Mesh {
     roster: SignedRoster,
-    /// The version of the roster that this relay used before, since its start.
-    previous_roster_version: Option<u64>,
+    roster_generation: u32,
+    /// The versions of the rosters that this relay has used before since its start, with their placements.
+    former_placements: VecDeque<(u64, Placement)>,
+    /// The relays that the last roster change has put into service, or into another zone.
+    added_relays: Vec<RelayId>,
     /// In roster order.
     roster_relays: Vec<RelayId>,
     placement: Placement,
@@ -142,7 +145,9 @@ impl Mesh {
             peers: vec![local],
             ids: BTreeMap::from([(key, RelayId::LOCAL)]),
             connections: HashMap::from_iter([(ConnectionId::LOOPBACK, RelayId::LOCAL)]),
-            previous_roster_version: None,
+            roster_generation: 1,
+            former_placements: VecDeque::new(),
+            added_relays: Vec::new(),
             roster_relays: Vec::new(),
             incarnation: rng.random(),
             latency: LocalLatency::default(),
@@ -164,8 +169,15 @@ impl Mesh {
 
     /// Switches to a verified, newer roster, and tells the other relays its version.
     pub fn adopt_roster(&mut self, now: Duration, io: &mut dyn Io, roster: SignedRoster) {
-        self.previous_roster_version = Some(std::mem::replace(&mut self.roster, roster).roster.version);
+        let previous = std::mem::replace(&mut self.roster, roster).roster;
+        self.former_placements.push_back((previous.version, std::mem::take(&mut self.placement)));
+        self.former_placements.drain(..self.former_placements.len().saturating_sub(MAX_FORMER_PLACEMENTS));
+        self.roster_generation += 1;
         self.index_roster(now);
+        let in_service = previous.relays.iter().filter(|relay| !relay.is_draining);
+        let zones: BTreeMap<_, _> = in_service.map(|relay| (relay.key, &relay.zone)).collect();
+        let added = self.roster.roster.relays.iter().filter(|relay| zones.get(&relay.key) != Some(&&relay.zone));
+        self.added_relays = added.filter(|relay| !relay.is_draining).map(|relay| self.ids[&relay.key]).collect();
         self.send_to_all(io, &RelayMessage::RosterVersion(self.get_roster_version()));
         for relay in self.list_other_relays() {
             if !self.is_listed(relay) {
@@ -219,7 +231,12 @@ impl Mesh {
     }
 
     pub fn get_previous_roster_version(&self) -> Option<u64> {
-        self.previous_roster_version
+        self.former_placements.back().map(|(version, _)| *version)
+    }
+
+    /// Counts the rosters that this relay has used since its start.
+    pub fn get_roster_generation(&self) -> u32 {
+        self.roster_generation
     }
 
     pub fn get_key(&self, relay: RelayId) -> PublicKey {
@@ -314,6 +331,10 @@ impl Mesh {
             && times.is_some_and(|(first, second)| {
                 first.max(second) <= now && first.abs_diff(second) <= JOINT_SILENCE_WINDOW
             })
+    }
+
+    pub fn is_silent(&self, relay: RelayId) -> bool {
+        self.get_peer(relay).is_silent
     }
 
     pub fn is_resolved(&self, relay: RelayId) -> bool {

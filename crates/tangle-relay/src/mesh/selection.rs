@@ -4,24 +4,40 @@ use serde::{Deserialize, Serialize};
 
 use super::Mesh;
 use super::absence::AbsenceStage;
-use crate::limits::QUORUM_COUNT;
-use crate::placement::{RelayId, RelaySet};
+use crate::limits::{HOME_COUNT, QUORUM_COUNT};
+use crate::placement::{Placement, RelayId, RelaySet};
 
-/// The homes of a name, cached for one roster version.
+/// The homes of a name, cached for one roster.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct CachedHomes {
-    /// 0 before the first use.
-    roster_version: u64,
+    /// A value of [`Mesh::get_roster_generation`]; 0 before the first use.
+    generation: u32,
     homes: RelaySet,
-    /// The first roster version under which the cache had these homes.
-    pub first_version: u64,
-    /// Has a bit for each of `homes` that is known to have been a home under the previous roster.
-    retained_mask: u8,
+    /// For each of `homes`, the generation since which it is known to have been a home.
+    home_generations: [u32; HOME_COUNT],
 }
 
 impl CachedHomes {
-    pub fn was_home(&self, relay: RelayId) -> bool {
-        self.homes.iter().position(|home| *home == relay).is_some_and(|index| self.retained_mask & (1 << index) != 0)
+    pub fn has_same_homes(&self, other: &Self) -> bool {
+        self.homes == other.homes
+    }
+
+    /// Yields the relays that have been homes under every roster since `generation`.
+    pub fn iterate_homes_since(&self, generation: u32) -> impl Iterator<Item = RelayId> {
+        self.homes
+            .iter()
+            .zip(self.home_generations)
+            .filter(move |(_, first)| *first <= generation)
+            .map(|(home, _)| *home)
+    }
+
+    /// Yields the homes that may not have been homes under the previous roster.
+    pub fn iterate_new_homes(&self) -> impl Iterator<Item = RelayId> {
+        self.homes
+            .iter()
+            .zip(self.home_generations)
+            .filter(|(_, first)| *first == self.generation)
+            .map(|(home, _)| *home)
     }
 }
 
@@ -44,16 +60,36 @@ pub(crate) struct Targets {
 impl Mesh {
     /// Returns the homes of `name`, reachable or not.
     pub fn get_homes<'a>(&self, name: &[u8; 32], cache: &'a mut CachedHomes) -> &'a RelaySet {
-        let roster_version = self.get_roster_version();
-        if cache.roster_version != roster_version {
-            let homes = self.placement.select_relays(name, |_| true);
-            let is_previous = Some(cache.roster_version) == self.previous_roster_version;
-            let retained = homes.iter().enumerate().filter(|(_, home)| is_previous && cache.homes.contains(home));
-            let retained_mask = retained.map(|(index, _)| 1 << index).sum();
-            let first_version = if homes == cache.homes { cache.first_version } else { roster_version };
-            *cache = CachedHomes { roster_version, homes, first_version, retained_mask };
+        if cache.generation != self.roster_generation {
+            *cache = self.select_homes(name, cache);
         }
         &cache.homes
+    }
+
+    fn select_homes(&self, name: &[u8; 32], cache: &CachedHomes) -> CachedHomes {
+        let generation = self.roster_generation;
+        let previous_homes = if cache.generation + 1 == generation { &cache.homes[..] } else { &[] };
+        let is_unchanged = |home: &RelayId| self.is_in_service(*home) && !self.added_relays.contains(home);
+        let homes = match !previous_homes.is_empty() && previous_homes.iter().all(is_unchanged) {
+            true => self.placement.select_among(name, previous_homes.iter().chain(&self.added_relays)),
+            false => self.placement.select_relays(name, |_| true),
+        };
+        let home_generations = std::array::from_fn(|index| {
+            let position = previous_homes.iter().position(|home| Some(home) == homes.get(index));
+            position.map_or(generation, |position| cache.home_generations[position])
+        });
+        CachedHomes { generation, homes, home_generations }
+    }
+
+    /// Tells whether `relay` may still be fetching `name` after a start or a roster change.
+    fn is_behind(&self, relay: RelayId, name: &[u8; 32]) -> bool {
+        let health = self.get_health(relay);
+        let was_home = |(version, placement): &(u64, Placement)| {
+            *version == health.fetched_roster_version && placement.select_relays(name, |_| true).contains(&relay)
+        };
+        !health.is_caught_up
+            || (health.fetched_roster_version < self.get_roster_version()
+                && !self.former_placements.iter().any(was_home))
     }
 
     /// Returns the relays that take new posts: the available homes, with substitutes if those cannot save a post.
@@ -99,8 +135,7 @@ impl Mesh {
         }
         let homes = self.get_homes(name, cache);
         let get_penalty = |&relay: &RelayId| {
-            let is_behind = !self.get_health(relay).is_caught_up;
-            (!homes.contains(&relay), is_behind, self.is_avoided(relay), relay != RelayId::LOCAL)
+            (!homes.contains(&relay), self.is_behind(relay, name), self.is_avoided(relay), relay != RelayId::LOCAL)
         };
         candidates.into_iter().min_by_key(get_penalty).unwrap_or(RelayId::LOCAL)
     }
@@ -110,8 +145,7 @@ impl Mesh {
     pub fn is_server_obsolete(&self, server: RelayId, name: &[u8; 32], cache: &mut CachedHomes) -> bool {
         let homes = self.get_homes(name, cache);
         if self.is_available(server) && self.is_in_service(server) {
-            let is_faster =
-                |home| self.is_avoided(server) && !self.is_avoided(home) && self.get_health(home).is_caught_up;
+            let is_faster = |home| self.is_avoided(server) && !self.is_avoided(home) && !self.is_behind(home, name);
             return homes.iter().any(|&home| self.is_available(home) && (!homes.contains(&server) || is_faster(home)));
         }
         self.choose_server(name, cache) != server

@@ -13,7 +13,7 @@ use super::coverage::Coverage;
 use super::peers::Evidence;
 use super::tangles::LocalCopy;
 use crate::context::Context;
-use crate::limits::QUORUM_COUNT;
+use crate::limits::{HOME_COUNT, QUORUM_COUNT};
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, RelaySet};
 
@@ -69,7 +69,7 @@ impl Replication {
         if self.epoch.number == 0 || !self.is_copy_current(mesh, tangle) {
             return false;
         }
-        let homes = mesh.get_homes(&tangle.0, &mut self.tangles.get_or_add_state(tangle).homes);
+        let (homes, _) = self.list_voters(mesh, tangle);
         homes.iter().filter(|&&home| mesh.get_connection(home).is_some()).count() >= QUORUM_COUNT.min(homes.len())
     }
 
@@ -108,7 +108,8 @@ impl Replication {
         let is_complete = uses_inventories && self.local.claim.complete.covers_homes(&homes);
         // Neither a roster that keeps its homes nor the return of one of them holds up a current copy. A quorum read
         // finds what that home has saved with the third.
-        if is_complete && self.epoch.continues(state.current_epoch, state.homes.first_version) {
+        let generation = self.epoch.find_generation(state.current_epoch).filter(|_| is_complete);
+        if generation.is_some_and(|generation| state.homes.iterate_homes_since(generation).count() == homes.len()) {
             return Readiness::Current;
         }
         if state.peers.iter().any(|peer| peer.has_inventory_offer()) {
@@ -140,12 +141,34 @@ impl Replication {
                 complete_count += usize::from(evidence.is_some_and(|evidence| evidence.is_complete(&homes)));
             }
         }
-        let has_quorum = is_inherited || complete_count >= QUORUM_COUNT || reconciled_count == homes.len();
+        let has_quorum = is_inherited
+            || complete_count >= QUORUM_COUNT
+            || reconciled_count == homes.len()
+            || (is_complete && self.covers_partners(mesh, &homes));
         if !has_quorum || self.lacks_former_homes(mesh, tangle, &homes, (uses_inventories, is_inherited)) {
             return if self.epoch.is_settled() { Readiness::Stale } else { Readiness::Syncing };
         }
         self.tangles.get_or_add_state(tangle).current_epoch = self.epoch.number;
         Readiness::Current
+    }
+
+    /// Tells whether this relay is one of `homes`, and needs neither of the others, since one is suspended.
+    pub(super) fn covers_partners(&self, mesh: &Mesh, homes: &[RelayId]) -> bool {
+        let partners: RelaySet = homes.iter().copied().filter(|&home| home != RelayId::LOCAL).collect();
+        matches!(partners[..], [first, second] if homes.len() == HOME_COUNT && self.absences.covers_pair(mesh, first, second))
+    }
+
+    /// Returns a relay that has been a home of `tangle` together with this one ever since the local copy was current.
+    /// Those two are a quorum under each roster in between, so they need not wait for a new home or for inventories.
+    pub fn find_retained_partner(&self, mesh: &Mesh, tangle: &TangleId) -> Option<RelayId> {
+        let is_usable = self.epoch.follows_roster_change()
+            && mesh.is_available(RelayId::LOCAL)
+            && !self.ingest_barriers.contains_key(tangle);
+        let state = is_usable.then(|| self.tangles.find_state(tangle)).flatten()?;
+        let homes: RelaySet =
+            state.homes.iterate_homes_since(self.epoch.find_generation(state.current_epoch)?).collect();
+        let partner = homes.iter().copied().find(|&home| home != RelayId::LOCAL && mesh.is_available(home));
+        partner.filter(|_| homes.contains(&RelayId::LOCAL))
     }
 
     fn find_evidence(&self, relay: RelayId) -> Option<&Evidence> {

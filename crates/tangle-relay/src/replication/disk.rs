@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
 use tangle_core::{PublicKey, TangleId};
 use tangle_store::Store;
 
+use super::absences::Absences;
 use super::coverage::{Coverage, EncodedCoverage};
 use super::message::{RepairMessage, StoreClaim};
 use super::peers::Evidence;
@@ -18,15 +20,26 @@ use crate::values::{read_value, write_value};
 const COMPLETE_KEY: &[u8] = b"relay/has_kept_disk";
 /// Otherwise the relay's key, and the stored coverage of the tangles for which it is.
 const PARTLY_COMPLETE_KEY: &[u8] = b"relay/complete_tangles";
+/// The value is the [`TornCommit`] that the store has yet to make up for.
+const TORN_COMMIT_KEY: &[u8] = b"relay/torn_commit";
 
 /// Makes a relay that opens `store` treat it as refilled from nothing, as is right for a restored backup.
 pub(crate) fn mark_disk_as_replaced(store: &mut Store) {
     delete_claim(store);
+    store.delete_value(TORN_COMMIT_KEY);
     set_filter_complete(store, false);
 }
 
 fn delete_claim(store: &mut Store) {
     [COMPLETE_KEY, PARTLY_COMPLETE_KEY].into_iter().for_each(|key| store.delete_value(key));
+}
+
+/// An unreadable last commit may have been durable, but its posts were not saved together with an absent relay. So the
+/// earlier vouchers count for those again once they are fetched.
+#[derive(Default, Serialize, Deserialize)]
+struct TornCommit {
+    vouchers: BTreeSet<PublicKey>,
+    absent_keys: Vec<PublicKey>,
 }
 
 pub(super) struct LocalClaim {
@@ -52,8 +65,13 @@ impl LocalClaim {
         let current = Coverage::without_relays(mesh.list_peers());
         let claim = StoreClaim { complete, current, is_founder };
         let mut local = Self { claim, damaged_tangles: BTreeSet::new(), has_grown: false };
-        // An unreadable last commit may have been durable, but its posts were not saved together with an absent relay.
         if store.get_open_report().may_have_lost_data() {
+            let mut torn = read_value(store, TORN_COMMIT_KEY)
+                .unwrap_or_else(|| TornCommit { vouchers: BTreeSet::new(), absent_keys: absent_keys.to_vec() });
+            torn.absent_keys.retain(|key| absent_keys.contains(key));
+            let vouchers = mesh.list_peers().filter(|&relay| local.claim.complete.has_vouched(relay));
+            torn.vouchers.extend(vouchers.map(|relay| mesh.get_key(relay)));
+            write_value(store, TORN_COMMIT_KEY, &torn);
             for relay in mesh.list_peers().filter(|&relay| !absent_keys.contains(&mesh.get_key(relay))) {
                 local.claim.complete.set_unknown(relay, true);
             }
@@ -108,8 +126,9 @@ impl LocalClaim {
         &mut self,
         (store, mesh): (&mut Store, &Mesh),
         fetched: &[(RelayId, &Evidence)],
-        is_isolated: bool,
+        (is_isolated, absences): (bool, &Absences),
     ) {
+        let torn: TornCommit = read_value(store, TORN_COMMIT_KEY).unwrap_or_default();
         let StoreClaim { complete, current, .. } = &mut self.claim;
         let mut has_changed = false;
         for &(relay, _) in fetched {
@@ -118,11 +137,19 @@ impl LocalClaim {
         }
         for &(relay, evidence) in fetched {
             let is_current = |third| !is_isolated && !evidence.claim.current.has_gap(RelayId::LOCAL, third);
-            has_changed |= complete.record_voucher(relay, is_current);
+            has_changed |= complete.record_voucher(relay, |third| {
+                is_current(third)
+                    || (torn.vouchers.contains(&mesh.get_key(relay)) && torn.absent_keys.contains(&mesh.get_key(third)))
+            });
             self.has_grown |= current.record_voucher(relay, |third| {
                 let homes = [RelayId::LOCAL, relay, third];
-                is_current(third) || (complete.covers_homes(&homes) && evidence.is_complete(&homes))
+                is_current(third)
+                    || (complete.covers_homes(&homes)
+                        && (evidence.is_complete(&homes) || absences.covers_pair(mesh, relay, third)))
             });
+        }
+        if complete.is_vouched_for(mesh.get_relay_count()) {
+            store.delete_value(TORN_COMMIT_KEY);
         }
         if has_changed {
             self.has_grown = true;

@@ -23,23 +23,25 @@ use crate::placement::RelayId;
 pub(super) struct Epoch {
     /// Starts at 1.
     pub number: u64,
-    /// The number of the last epoch that no roster change began. Each later one has the next of `roster_versions`.
+    /// The number of the last epoch that no roster change began. Each later one has the next roster generation.
     base_number: u64,
-    roster_versions: Vec<u64>,
+    base_generation: u32,
+    /// Whether that epoch or a later one has settled.
+    is_base_settled: bool,
     /// Set until every relay has sent its inventory or was found unreachable.
     inventory_timeout: Option<Duration>,
     pub is_isolated: bool,
     /// Whether the relay has fetched all inventories since it last forgot its currentness.
     is_caught_up: bool,
+    fetched_roster_version: u64,
     /// Whether something has changed that `update_progress` depends on.
     pub is_progress_stale: bool,
 }
 
 impl Epoch {
-    /// Tells whether only roster changes have followed the epoch `number`, whose roster was `roster_version` or newer.
-    pub fn continues(&self, number: u64, roster_version: u64) -> bool {
-        let version = number.checked_sub(self.base_number).and_then(|index| self.roster_versions.get(index as usize));
-        version.is_some_and(|version| *version >= roster_version)
+    /// Returns the roster generation of the epoch `number`, if only roster changes have followed it.
+    pub fn find_generation(&self, number: u64) -> Option<u32> {
+        number.checked_sub(self.base_number).filter(|_| number > 0).map(|count| self.base_generation + count as u32)
     }
 
     pub fn follows_roster_change(&self) -> bool {
@@ -73,9 +75,9 @@ impl Replication {
         let now = context.now.monotonic;
         (self.epoch.number, self.epoch.inventory_timeout) = (self.epoch.number + 1, Some(now + INVENTORY_TIMEOUT));
         if base_version.is_none() {
-            (self.epoch.base_number, self.epoch.roster_versions) = (self.epoch.number, Vec::new());
+            (self.epoch.base_number, self.epoch.is_base_settled) = (self.epoch.number, false);
+            self.epoch.base_generation = context.mesh.get_roster_generation();
         }
-        self.epoch.roster_versions.push(context.mesh.get_roster_version());
         self.anti_entropy_time = now + context.options.anti_entropy_interval;
         self.former_homes = FormerHomes::load(context.engine.get_store(), context.mesh);
         self.peers.resize_with(context.mesh.list_other_relays().count() + 1, PeerState::default);
@@ -83,7 +85,12 @@ impl Replication {
             self.peers[relay.to_index()].evidence = None;
             self.request_inventory(context, relay, base_version);
         }
-        self.handle_relay_change(context, RelayId::LOCAL);
+        if base_version.is_some() {
+            self.scan.set_moved_tangles(self.tangles.list_moved_tangles(context.mesh));
+            self.update_isolation(context);
+        } else {
+            self.handle_relay_change(context, RelayId::LOCAL);
+        }
     }
 
     /// Switches the mesh to a verified, newer roster.
@@ -98,7 +105,10 @@ impl Replication {
         removed_keys.iter().for_each(|key| record_removal_coverage(store, mesh, key, &self.local.claim.current));
         let previous_relays: BTreeSet<_> = mesh.list_roster_relays().collect();
         context.mesh.adopt_roster(context.now.monotonic, context.io, roster);
-        self.reads.record_roster_change();
+        self.reads.invalidate_local_readiness();
+        for relay in context.mesh.list_peers().filter(|relay| !previous_relays.contains(relay)) {
+            self.absences.add_partner(context.mesh.get_key(relay));
+        }
         self.local.record_roster(context.engine.get_store_mut(), context.mesh, &previous_relays);
         self.start_epoch(context, context.mesh.get_previous_roster_version());
     }
@@ -125,7 +135,11 @@ impl Replication {
             return;
         }
         // The scan records which tangles are current, for the next roster change.
-        self.scan.request_scan(if self.epoch.inventory_timeout.take().is_some() { Scope::All } else { Scope::Awaited });
+        self.scan.request_scan(match self.epoch.inventory_timeout.take() {
+            Some(_) if std::mem::replace(&mut self.epoch.is_base_settled, true) => Scope::Moved,
+            Some(_) => Scope::All,
+            None => Scope::Awaited,
+        });
         if !mesh.is_available(RelayId::LOCAL) {
             return;
         }
@@ -134,7 +148,7 @@ impl Replication {
         let fetched: Vec<_> = fetched.collect();
         let absent_count = mesh.list_peers().count() - fetched.len();
         let unvouched: Vec<_> = mesh.list_peers().filter(|&id| !self.local.claim.current.has_vouched(id)).collect();
-        self.local.record_inventories((store, mesh), &fetched, self.epoch.is_isolated);
+        self.local.record_inventories((store, mesh), &fetched, (self.epoch.is_isolated, &self.absences));
         unvouched.into_iter().for_each(|relay| self.peers[relay.to_index()].is_claim_used = absent_count > 0);
         if absent_count == 0 {
             self.former_homes.forget_removed_relays(store, mesh);
@@ -144,13 +158,17 @@ impl Replication {
             if !self.local.is_store_complete(mesh) {
                 tracing::warn!(absent_count, "the disk is new, and may lack posts that only unreachable relays have");
             }
+        }
+        if !is_fetching {
+            self.epoch.fetched_roster_version = mesh.get_roster_version();
             self.publish_health(context);
         }
     }
 
     pub(super) fn publish_health(&self, context: &mut Context) {
-        let (is_caught_up, has_damage) = (self.epoch.is_caught_up, self.local.has_damage());
-        let health = Health { is_caught_up, has_damage, ..context.mesh.get_health(RelayId::LOCAL) };
+        let (&Epoch { is_caught_up, fetched_roster_version, .. }, has_damage) = (&self.epoch, self.local.has_damage());
+        let health =
+            Health { is_caught_up, fetched_roster_version, has_damage, ..context.mesh.get_health(RelayId::LOCAL) };
         context.mesh.set_health(context.io, RelayId::LOCAL, health);
     }
 
@@ -208,16 +226,17 @@ impl Replication {
         self.doubt_pairs(context, relay, &partners);
     }
 
-    /// The same holds for two relays that stop together while this one has yet to fetch posts from either.
+    /// The same holds for two relays that stop together while posts from either may not have arrived here, and for
+    /// a relay that is lost while it may have had a connection to a silent one.
     pub(super) fn handle_joint_loss(&mut self, context: &Context, relay: RelayId) {
-        let now = context.now.monotonic;
+        let (mesh, now) = (&*context.mesh, context.now.monotonic);
         self.peers[relay.to_index()].loss_time = Some(now);
         let is_recent = |time: Option<Duration>| time.is_some_and(|time| now <= time + JOINT_SILENCE_WINDOW);
-        let has_lagged = |relay: RelayId| is_recent(self.peers[relay.to_index()].lag_time);
+        let has_lagged = |relay: RelayId| is_recent(self.peers[relay.to_index()].lag_time) || mesh.is_silent(relay);
         let is_partner = |&other: &RelayId| {
-            other != relay
-                && is_recent(self.peers[other.to_index()].loss_time)
-                && (has_lagged(relay) || has_lagged(other))
+            let may_have_met = is_recent(self.peers[other.to_index()].loss_time)
+                || (mesh.is_silent(other) && !self.absences.has_reported(mesh, relay, other));
+            other != relay && may_have_met && (has_lagged(relay) || has_lagged(other))
         };
         let partners: Vec<_> = context.mesh.list_peers().filter(is_partner).collect();
         self.doubt_pairs(context, relay, &partners);
@@ -244,6 +263,7 @@ impl Replication {
     /// Ends the currentness of the tangles whose homes include `relay` and one for which `is_partner` holds.
     fn doubt_tangles(&mut self, context: &Context, relay: RelayId, is_partner: impl Fn(RelayId, &Mesh) -> bool) {
         self.local.claim.current.set_unknown(relay, true);
+        self.reads.invalidate_local_readiness();
         for tangle in self.tangles.list_dependents([relay].into_iter()) {
             let state = self.tangles.get_or_add_state(&tangle);
             let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);

@@ -1,5 +1,7 @@
 //! What homes tell each other about the tangles that they hold.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tangle_core::{PostId, PublicKey, RelayInfo, TangleId};
 
@@ -45,6 +47,8 @@ pub(crate) enum RepairMessage {
         roster_version: u64,
         votes: Vec<Vote>,
     },
+    /// The changes of the absences that the sender sees. `None` means that the relay is available again.
+    Absences(BTreeMap<PublicKey, Option<AbsenceReport>>),
     #[serde(other)]
     Unknown,
 }
@@ -69,8 +73,15 @@ pub(crate) struct StoreClaim<C> {
     pub is_founder: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AbsenceReport {
+    pub is_long: bool,
+    /// The absent relay's last `Progress`, as the sender remembers it.
+    pub progress: Option<DiskProgress>,
+}
+
 /// A point in the life of a relay's store.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct DiskProgress {
     /// Names one start of the process. It exceeds all earlier ones that the relay knows of, by a random step.
     pub run_id: u64,
@@ -120,7 +131,16 @@ pub(crate) struct Vote {
     pub digest: [u8; 32],
     /// Where the replica channel to the receiver had carried that log, if it had.
     pub offset: Option<ChannelOffset>,
-    pub is_current: bool,
+    pub currentness: Currentness,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Currentness {
+    /// The copy may lack posts that its relay has saved.
+    Unknown,
+    /// The copy was current under another roster.
+    OtherRoster,
+    Current,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

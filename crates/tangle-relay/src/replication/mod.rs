@@ -5,8 +5,10 @@
 //! One idempotent step (`reconcile`) starts whatever a tangle needs, such as a repair or a `handoff`.
 //!
 //! `currentness` decides what the relay claims about its copy in an `epoch`. That depends on each relay's `disk`, whose
-//! `history` shows a rollback, and on the tangle's `former_homes`. A device's read also needs a `quorum` of homes.
+//! `history` shows a rollback, on reported `absences` and on the tangle's `former_homes`. A device's read also needs a
+//! `quorum` of homes.
 
+mod absences;
 mod channels;
 mod coverage;
 mod currentness;
@@ -36,14 +38,15 @@ use tangle_core::{IdentityId, PublicKey, TangleId};
 use tangle_store::{Source, Store, StoreEvent, SubmissionId};
 use tangle_sync::{ConnectionId, Readiness};
 
+use self::absences::Absences;
 use self::disk::LocalClaim;
 pub(crate) use self::disk::mark_disk_as_replaced;
 use self::epoch::Epoch;
 use self::former_homes::FormerHomes;
 pub(crate) use self::former_homes::record_removed_relays;
 use self::history::DiskHistory;
-use self::message::Vote;
 pub(crate) use self::message::{Ballot, RepairMessage};
+use self::message::{Currentness, Vote};
 use self::outbox::Outbox;
 use self::peers::PeerState;
 use self::reads::ReadTable;
@@ -65,6 +68,7 @@ pub(crate) struct Replication {
     local: LocalClaim,
     history: DiskHistory,
     former_homes: FormerHomes,
+    absences: Absences,
     reads: ReadTable,
     /// The tangles whose posts from a lost relay await their commit. No other reachable home may have those.
     ingest_barriers: BTreeMap<TangleId, SubmissionId>,
@@ -92,6 +96,7 @@ impl Replication {
             local: LocalClaim::load(store, mesh, is_founder, absent_keys),
             history: DiskHistory::start_run(store, seed),
             former_homes: FormerHomes::default(),
+            absences: Absences::load(store),
             reads: ReadTable::default(),
             ingest_barriers: BTreeMap::new(),
             scan: Scan::default(),
@@ -106,6 +111,10 @@ impl Replication {
     pub fn handle_connected(&mut self, context: &mut Context, relay: RelayId) {
         self.handle_joint_silence(context, relay);
         self.peers[relay.to_index()].loss_time = None;
+        let reports = self.absences.list_own_reports();
+        if !reports.is_empty() {
+            context.send_repair_message(relay, RepairMessage::Absences(reports));
+        }
         self.request_inventory(context, relay, None);
     }
 
@@ -132,12 +141,17 @@ impl Replication {
         self.scan.cancel_request(relay);
         self.history.remove_recipient(relay);
         self.handle_joint_loss(context, relay);
+        self.absences.remove_reporter(relay);
         self.handle_joint_silence(context, relay);
     }
 
     /// Follows any change of the availability of `relay`.
     pub fn handle_relay_change(&mut self, context: &mut Context, relay: RelayId) {
         self.scan.add_changed_relay(relay);
+        self.update_isolation(context);
+    }
+
+    fn update_isolation(&mut self, context: &mut Context) {
         self.epoch.is_progress_stale = true;
         let was_isolated = std::mem::replace(&mut self.epoch.is_isolated, context.mesh.is_isolated());
         if self.epoch.is_isolated && !was_isolated {
@@ -196,11 +210,13 @@ impl Replication {
                 requests.iter().for_each(|(tangle, ballot)| self.send_vote(context, relay, tangle, *ballot));
             }
             RepairMessage::Votes { roster_version, votes } => {
+                let limit =
+                    if roster_version == local_version { Currentness::Current } else { Currentness::OtherRoster };
                 for vote in votes {
-                    let is_current = vote.is_current && roster_version == local_version;
-                    self.handle_vote(context, relay, Vote { is_current, ..vote });
+                    self.handle_vote(context, relay, Vote { currentness: vote.currentness.min(limit), ..vote });
                 }
             }
+            RepairMessage::Absences(reports) => self.record_absences(context.mesh, relay, reports),
             RepairMessage::Unknown => {}
         }
     }
@@ -253,6 +269,8 @@ impl Replication {
         self.history.exchange_progress(context);
         self.reads.expire_early_votes();
         self.local.announce_claim(context);
+        self.report_absences(context);
+        self.update_covered_pairs(context);
     }
 
     pub fn save_progress_reports(&mut self, store: &mut Store) {

@@ -8,11 +8,11 @@ use tangle_sync::{AcceptOptions, ChannelId, Features, Open, Reader, Readiness, S
 
 use super::Replication;
 use super::inventory::has_prefix;
-use super::message::{Ballot, ChannelOffset, Vote};
+use super::message::{Ballot, ChannelOffset, Currentness, Vote};
 use crate::context::Context;
 use crate::limits::{MAX_PENDING_VOTES, SYNCING_TIMEOUT, VOTE_RETRY_DELAY};
-use crate::mesh::CachedHomes;
-use crate::placement::RelayId;
+use crate::mesh::{CachedHomes, Mesh};
+use crate::placement::{RelayId, RelaySet};
 
 impl Replication {
     /// Answers a device's `Open`, which the gateway `relay` has passed on.
@@ -39,6 +39,12 @@ impl Replication {
         if context.engine.accept_channel(context.io, channel, open, options) && is_read {
             let votes = self.reads.add_read(context.now.monotonic, &tangle, (channel, id), local_readiness);
             votes.into_iter().for_each(|(voter, vote)| self.handle_vote(context, voter, vote));
+            // The gateway has asked only the homes.
+            if let (voters, true) = self.list_voters(context.mesh, &tangle) {
+                for voter in voters.into_iter().filter(|&voter| voter != RelayId::LOCAL) {
+                    self.outbox.get_batch(voter).vote_requests.push((tangle, Ballot::Read(id)));
+                }
+            }
             self.update_read(context, &tangle, channel);
         }
     }
@@ -56,14 +62,20 @@ impl Replication {
         else {
             return;
         };
-        let is_current = !store.is_damaged(tangle) && self.is_copy_current(context.mesh, tangle);
+        let currentness = if store.is_damaged(tangle) {
+            Currentness::Unknown
+        } else if self.is_copy_current(context.mesh, tangle) {
+            Currentness::Current
+        } else {
+            self.find_retained_partner(context.mesh, tangle).map_or(Currentness::Unknown, |_| Currentness::OtherRoster)
+        };
         let channel = self.tangles.find_state(tangle).and_then(|state| state.get_channel(server));
         let offset = channel.and_then(|channel| {
             let sent_bytes = context.engine.get_stream_offsets(channel).filter(|found| found.has_sent_log)?.sent_bytes;
             Some(ChannelOffset { is_opener: channel.is_opener, channel_number: channel.number, sent_bytes })
         });
         let (count, digest) = (checkpoint.count, checkpoint.digest);
-        self.outbox.get_batch(server).votes.push(Vote { tangle: *tangle, ballot, count, digest, offset, is_current });
+        self.outbox.get_batch(server).votes.push(Vote { tangle: *tangle, ballot, count, digest, offset, currentness });
     }
 
     pub(super) fn handle_vote(&mut self, context: &mut Context, voter: RelayId, mut vote: Vote) {
@@ -105,7 +117,7 @@ impl Replication {
         }
         for channel in self.reads.list_channels(tangle, vote.ballot) {
             if let Some(read) = self.reads.find_reads(tangle).and_then(|found| found.reads.get_mut(&channel)) {
-                read.add_voter(voter, vote.is_current);
+                read.add_voter(voter, vote.currentness);
                 self.update_read(context, tangle, channel);
             }
         }
@@ -135,19 +147,33 @@ impl Replication {
         }
     }
 
-    fn update_read(&mut self, context: &mut Context, tangle: &TangleId, channel: ChannelId) {
-        let Some(read) = self.reads.find_reads(tangle).and_then(|found| found.reads.get(&channel)) else { return };
-        let (mesh, mut uncached_homes) = (&*context.mesh, CachedHomes::default());
+    /// Returns the relays of which a read needs a quorum, and whether substitutes are among them.
+    pub(super) fn list_voters(&mut self, mesh: &Mesh, tangle: &TangleId) -> (RelaySet, bool) {
+        let mut uncached_homes = CachedHomes::default();
         let cache = self.tangles.find_state_mut(tangle).map_or(&mut uncached_homes, |state| &mut state.homes);
-        let is_reachable = |relay| mesh.get_connection(relay).is_some();
-        let mut readiness = read.evaluate(mesh.get_homes(&tangle.0, cache), is_reachable, context.now.monotonic);
-        // A quorum of the new homes need not intersect one of the former homes, so the local copy must be current
-        // under the new roster too.
-        if readiness == Readiness::Current && self.reads.find_read_of_earlier_roster(tangle, channel).is_some() {
+        let homes = RelaySet::from_slice(mesh.get_homes(&tangle.0, cache));
+        let is_last_home = homes.iter().all(|&home| home == RelayId::LOCAL || mesh.get_connection(home).is_none());
+        match is_last_home && self.covers_partners(mesh, &homes) {
+            true => (mesh.list_available(&tangle.0, &mut CachedHomes::default()), true),
+            false => (homes, false),
+        }
+    }
+
+    fn update_read(&mut self, context: &mut Context, tangle: &TangleId, channel: ChannelId) {
+        let (mesh, now) = (&*context.mesh, context.now.monotonic);
+        let ((voters, _), partner) = (self.list_voters(mesh, tangle), self.find_retained_partner(mesh, tangle));
+        let Some(read) = self.reads.find_reads(tangle).and_then(|found| found.reads.get(&channel)) else { return };
+        let mut readiness = read.evaluate(&voters, |relay| mesh.get_connection(relay).is_some(), now);
+        if partner.is_some_and(|partner| read.has_vote(partner, Currentness::OtherRoster)) {
+            readiness = Readiness::Current;
+        } else if readiness == Readiness::Current && self.reads.find_invalidated_read(tangle, channel).is_some() {
             readiness = self.prepare_to_serve(context, tangle);
-            if let Some(read) = self.reads.find_read_of_earlier_roster(tangle, channel) {
+            if let Some(read) = self.reads.find_invalidated_read(tangle, channel) {
                 read.local_readiness = readiness;
             }
+        }
+        if partner.is_some() {
+            readiness = readiness.max(Readiness::Unconfirmed);
         }
         context.engine.raise_readiness(context.io, channel, readiness);
         if readiness == Readiness::Current {
@@ -169,10 +195,10 @@ impl Replication {
     pub(super) fn retry_reads(&mut self, context: &mut Context, tangle: &TangleId) {
         self.update_reads(context, tangle, Readiness::Syncing);
         let (ballot, now) = (self.reads.get_ballot(), context.now.monotonic);
+        let (voters, _) = self.list_voters(context.mesh, tangle);
         let Some(reads) = self.reads.find_reads(tangle).map(|found| &found.reads) else { return };
-        let homes = context.mesh.get_homes(&tangle.0, &mut self.tangles.get_or_add_state(tangle).homes);
         let mut needs_timer = reads.values().any(|read| now < read.start_time + SYNCING_TIMEOUT);
-        for &home in homes.iter().filter(|&&home| context.mesh.get_connection(home).is_some()) {
+        for &home in voters.iter().filter(|&&home| context.mesh.get_connection(home).is_some()) {
             if reads.values().any(|read| !read.has_voter(home) && now >= read.start_time + VOTE_RETRY_DELAY) {
                 self.outbox.get_batch(home).vote_requests.push((*tangle, ballot));
                 needs_timer = true;

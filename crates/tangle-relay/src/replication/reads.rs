@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use tangle_core::TangleId;
 use tangle_sync::{ChannelId, Readiness};
 
-use super::message::{Ballot, Vote};
+use super::message::{Ballot, Currentness, Vote};
 use crate::limits::{MAX_EARLY_VOTES, QUORUM_COUNT, SYNCING_TIMEOUT, VOTE_RETRY_DELAY};
 use crate::placement::RelayId;
 
@@ -17,21 +17,25 @@ pub(super) struct Read {
     /// The value of `ReadTable::read_count` that this read raised it to.
     number: u64,
     pub start_time: Duration,
-    /// The readiness of this relay's own copy, which only a roster change can lower.
+    /// The readiness of this relay's own copy when it was last evaluated.
     pub local_readiness: Readiness,
-    /// The homes whose logs, as of a time after the read began, are committed here, and whether each was current.
-    voters: SmallVec<[(RelayId, bool); 4]>,
+    /// The homes whose logs, as of a time after the read began, are committed here.
+    voters: SmallVec<[(RelayId, Currentness); 4]>,
 }
 
 impl Read {
-    pub fn add_voter(&mut self, relay: RelayId, is_current: bool) {
-        if !self.voters.contains(&(relay, is_current)) {
-            self.voters.push((relay, is_current));
+    pub fn add_voter(&mut self, relay: RelayId, currentness: Currentness) {
+        if !self.voters.contains(&(relay, currentness)) {
+            self.voters.push((relay, currentness));
         }
     }
 
+    pub fn has_vote(&self, relay: RelayId, min_currentness: Currentness) -> bool {
+        self.voters.iter().any(|&(voter, currentness)| voter == relay && currentness >= min_currentness)
+    }
+
     pub fn has_voter(&self, relay: RelayId) -> bool {
-        relay == RelayId::LOCAL || self.voters.iter().any(|(voter, _)| *voter == relay)
+        relay == RelayId::LOCAL || self.has_vote(relay, Currentness::Unknown)
     }
 
     /// Returns what the device may be told. Any two homes include one of the two that saved a post.
@@ -41,7 +45,7 @@ impl Read {
         }
         let count_homes = |is_counted: &dyn Fn(RelayId) -> bool| homes.iter().filter(|&&home| is_counted(home)).count();
         let quorum_count = QUORUM_COUNT.min(homes.len());
-        let current_count = count_homes(&|home| home == RelayId::LOCAL || self.voters.contains(&(home, true)));
+        let current_count = count_homes(&|home| home == RelayId::LOCAL || self.has_vote(home, Currentness::Current));
         let possible_count = count_homes(&|home| self.has_voter(home) || is_reachable(home));
         // A home that is not current may have lost posts. Its vote suffices only if no other home can be asked.
         if possible_count < quorum_count {
@@ -73,8 +77,8 @@ pub(super) struct ReadTable {
     /// Ascending, since all timers have one delay.
     retry_timers: VecDeque<(Duration, TangleId)>,
     read_count: u64,
-    /// The value of `read_count` at the last roster change.
-    roster_change_read_count: u64,
+    /// The value of `read_count` when local copies last stopped being current.
+    invalidated_read_count: u64,
 }
 
 impl ReadTable {
@@ -108,14 +112,14 @@ impl ReadTable {
         self.tangles.get_mut(tangle)
     }
 
-    pub fn record_roster_change(&mut self) {
-        self.roster_change_read_count = self.read_count;
+    pub fn invalidate_local_readiness(&mut self) {
+        self.invalidated_read_count = self.read_count;
     }
 
-    /// Returns the read of `channel` if it began under an earlier roster.
-    pub fn find_read_of_earlier_roster(&mut self, tangle: &TangleId, channel: ChannelId) -> Option<&mut Read> {
+    /// Returns the read of `channel` if its `local_readiness` may be too high.
+    pub fn find_invalidated_read(&mut self, tangle: &TangleId, channel: ChannelId) -> Option<&mut Read> {
         let read = self.tangles.get_mut(tangle)?.reads.get_mut(&channel)?;
-        (read.number <= self.roster_change_read_count).then_some(read)
+        (read.number <= self.invalidated_read_count).then_some(read)
     }
 
     pub fn list_tangles(&self) -> Vec<TangleId> {
@@ -189,7 +193,8 @@ mod tests {
     fn a_read_needs_a_second_current_home_or_all_reachable_ones() {
         let homes = [RelayId::LOCAL, RelayId(1), RelayId(2)];
         let evaluate = |voters: &[(u16, bool)], reachable: &[u16], now| {
-            let voters = voters.iter().map(|&(relay, is_current)| (RelayId(relay), is_current)).collect();
+            let convert = |is_current| if is_current { Currentness::Current } else { Currentness::Unknown };
+            let voters = voters.iter().map(|&(relay, is_current)| (RelayId(relay), convert(is_current))).collect();
             let read =
                 Read { id: 0, number: 1, start_time: Duration::ZERO, local_readiness: Readiness::Current, voters };
             read.evaluate(&homes, |relay| reachable.contains(&relay.0), now)

@@ -11,6 +11,7 @@ use super::message::{InventoryRequest, OfferKind};
 use super::tangles::{LocalCopy, TangleTable};
 use crate::context::Context;
 use crate::limits::{BATCH_TANGLES, SCAN_INTERVAL_PER_RECONCILIATION, SCAN_INTERVAL_PER_TANGLE};
+use crate::mesh::Mesh;
 use crate::placement::{RelayId, RelaySet};
 
 /// What a scan visits. Each scope includes those before it.
@@ -20,6 +21,8 @@ pub(super) enum Scope {
     Awaited,
     /// The tangles that depend on the changed relays.
     Dependents,
+    /// The tangles that the last roster change has moved.
+    Moved,
     All,
     /// It also offers each tangle to its targets.
     AntiEntropy,
@@ -31,6 +34,7 @@ pub(super) struct Scan {
     scope: Option<Scope>,
     changed_relays: BTreeSet<RelayId>,
     requests: BTreeMap<RelayId, InventoryRequest>,
+    moved_tangles: Vec<TangleId>,
     earliest_start_time: Duration,
     running: Option<RunningScan>,
 }
@@ -39,6 +43,13 @@ struct RunningScan {
     scope: Scope,
     unvisited_tangles: Vec<TangleId>,
     requests: BTreeMap<RelayId, InventoryRequest>,
+}
+
+impl InventoryRequest {
+    /// Tells whether the sender needs only the tangles that the last roster change gave it.
+    fn is_incremental(&self, mesh: &Mesh) -> bool {
+        self.base_version.is_some() && self.base_version == mesh.get_previous_roster_version()
+    }
 }
 
 impl Scan {
@@ -55,10 +66,19 @@ impl Scan {
         self.request_scan(if relay == RelayId::LOCAL { Scope::All } else { Scope::Dependents });
     }
 
+    pub fn set_moved_tangles(&mut self, tangles: Vec<TangleId>) {
+        if self.scope < Some(Scope::Moved) {
+            self.moved_tangles.clear();
+        }
+        self.moved_tangles.extend(tangles);
+        self.earliest_start_time = Duration::ZERO;
+        self.request_scan(Scope::Moved);
+    }
+
     pub fn add_request(&mut self, relay: RelayId, request: InventoryRequest) {
         self.cancel_request(relay);
         self.requests.insert(relay, request);
-        self.add_changed_relay(relay);
+        self.request_scan(Scope::Dependents);
     }
 
     pub fn cancel_request(&mut self, relay: RelayId) {
@@ -109,10 +129,27 @@ impl Replication {
         let version = context.mesh.get_roster_version();
         let requests: BTreeMap<_, _> =
             scan.requests.extract_if(.., |_, found| found.roster_version == version).collect();
-        let changed_relays = std::mem::take(&mut scan.changed_relays).into_iter().chain([TangleTable::ANY_RELAY]);
+        let mut changed_relays = std::mem::take(&mut scan.changed_relays);
+        let (gaining_relays, other_relays): (Vec<_>, Vec<_>) =
+            requests.keys().partition(|relay| requests[relay].is_incremental(context.mesh));
+        changed_relays.extend(other_relays);
         let unvisited_tangles = match scope {
             Scope::Awaited => Vec::new(),
-            Scope::Dependents => self.tangles.list_dependents(changed_relays),
+            Scope::Dependents | Scope::Moved => {
+                let any_relay = (!changed_relays.is_empty()).then_some(TangleTable::ANY_RELAY);
+                let mut tangles = self.tangles.list_dependents(changed_relays.into_iter().chain(any_relay));
+                let is_requested = |tangle: &&TangleId| {
+                    let mut gained =
+                        self.tangles.find_state(tangle).into_iter().flat_map(|state| state.homes.iterate_new_homes());
+                    scope == Scope::Moved || gained.any(|home| gaining_relays.binary_search(&home).is_ok())
+                };
+                if scope == Scope::Moved || !gaining_relays.is_empty() {
+                    tangles.extend(scan.moved_tangles.iter().filter(is_requested));
+                    tangles.sort_unstable();
+                    tangles.dedup();
+                }
+                tangles
+            }
             Scope::All | Scope::AntiEntropy => self.tangles.list_tangles(),
         };
         let read_tangles = if scope == Scope::Awaited { Vec::new() } else { self.reads.list_tangles() };
@@ -126,13 +163,13 @@ impl Replication {
 
     fn visit_tangle(&mut self, context: &Context, scan: &RunningScan, tangle: &TangleId) {
         self.update_targets(context, tangle);
-        if scan.scope >= Scope::All && self.tangles.find_state(tangle).is_some() {
+        if scan.scope >= Scope::Moved && self.tangles.find_state(tangle).is_some() {
             self.evaluate_readiness(context.mesh, tangle);
         }
         let Some(state) = self.tangles.find_state_mut(tangle) else { return };
         let homes = RelaySet::from_slice(context.mesh.get_homes(&tangle.0, &mut state.homes));
         if let LocalCopy::RetainedFor(home) = state.copy
-            && (scan.scope >= Scope::All || !context.mesh.is_available(home) || scan.requests.contains_key(&home))
+            && (scan.scope >= Scope::Moved || !context.mesh.is_available(home) || scan.requests.contains_key(&home))
         {
             state.copy = LocalCopy::Stored;
         }
@@ -148,7 +185,9 @@ impl Replication {
             let (request, is_home) = (scan.requests.get(&relay), homes.contains(&relay));
             let kind = state.targets.reason.filter(|_| !is_home).map_or(OfferKind::Update, OfferKind::Copy);
             let is_known = |request: &InventoryRequest| {
-                request.base_version == context.mesh.get_previous_roster_version() && state.homes.was_home(relay)
+                request.is_incremental(context.mesh)
+                    && is_home
+                    && state.homes.iterate_new_homes().all(|home| home != relay)
             };
             if request.is_some_and(|request| !is_known(request)) {
                 state.mark_unconfirmed(relay);

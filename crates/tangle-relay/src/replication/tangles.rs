@@ -9,7 +9,7 @@ use tangle_sync::{ChannelId, Readiness};
 
 use super::message::{Offer, OfferKind};
 use crate::limits::SYNCING_TIMEOUT;
-use crate::mesh::{CachedHomes, Targets};
+use crate::mesh::{CachedHomes, Mesh, Targets};
 use crate::placement::{RelayId, RelaySet};
 
 /// Which way a replica channel carries posts. A relay that is about to drop its copy gets none.
@@ -208,6 +208,17 @@ impl TangleTable {
         indexes.sort_unstable();
         indexes.dedup();
         indexes.into_iter().filter_map(|index| Some(*self.states.get_index(index)?.0)).collect()
+    }
+
+    /// Updates the homes of all tangles after a roster change, which takes a few hashes each. Lists those that have other
+    /// homes now, or whose substitutes may change.
+    pub fn list_moved_tangles(&mut self, mesh: &Mesh) -> Vec<TangleId> {
+        let find_moved = |(tangle, state): (&TangleId, &mut TangleState)| {
+            let previous = state.homes.clone();
+            let is_home = mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
+            (!is_home || state.targets.reason.is_some() || !state.homes.has_same_homes(&previous)).then_some(*tangle)
+        };
+        self.states.iter_mut().filter_map(find_moved).collect()
     }
 
     /// Leaves out the tangles that only await their first transfer.

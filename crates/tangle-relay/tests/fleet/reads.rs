@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use tangle_virtual::DutyCycle;
+use tangle_core::TangleId;
+use tangle_virtual::{DutyCycle, HostId, Stop};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, create_posts, get_tangle};
+
+const SUSPENSION_TIME: Duration = Duration::from_secs(16 * 60);
 
 /// Saves a post in each of 30 feeds while a follower is offline, and reconnects it after `delay`, many times.
 fn check_reconnects(degrade_fleet: impl FnOnce(&mut Fleet), delay: Duration) {
@@ -123,4 +126,67 @@ fn a_home_commits_what_two_lost_homes_had_sent_before_it_accepts_an_empty_ones_v
     fleet.set_online(follower, true);
     fleet.wait_until(|fleet| fleet.get_device(follower).get_feed(feeds[0]).unwrap().is_current);
     assert_eq!(fleet.count_shown_posts(follower, &feeds), 2);
+}
+
+/// Returns a fleet in which two homes of a feed have died `interval` apart, the first of them 16 minutes ago.
+fn lose_two_homes(interval: Duration) -> (Fleet, HostId, TangleId, Vec<usize>) {
+    let mut fleet = Fleet::start(7);
+    let (author, feeds) = fleet.start_author(1);
+    let relays = fleet.rank_relays(&feeds[0]);
+    fleet.network.run_for(Duration::from_secs(1));
+    for (home, duration) in [(relays[0], interval), (relays[1], SUSPENSION_TIME - interval)] {
+        fleet.network.stop_node(fleet.hosts[home], Stop::PowerLoss);
+        fleet.publish_post(author, feeds[0], 200);
+        fleet.network.run_for(duration);
+    }
+    (fleet, author, feeds[0], relays)
+}
+
+#[test]
+fn a_feed_with_two_absent_homes_is_current_once_one_of_them_is_suspended() {
+    for interval in [Duration::from_secs(10), SUSPENSION_TIME - Duration::from_secs(10)] {
+        let (mut fleet, _, feed, relays) = lose_two_homes(interval);
+        for _ in 0..2 {
+            let follower = fleet.start_follower(&[feed]);
+            fleet.wait_until_device_is_current(follower);
+            assert_eq!(fleet.count_shown_posts(follower, &[feed]), 2);
+            relays[2..].iter().for_each(|&index| fleet.kill_relay(index));
+            relays[2..].iter().for_each(|&index| fleet.start_relay(index));
+        }
+    }
+}
+
+#[test]
+fn a_feed_is_not_current_while_two_absent_homes_may_have_the_only_copies_of_a_post() {
+    let (mut fleet, _, feed, relays) = lose_two_homes(Duration::ZERO);
+    fleet.assert_never_current(&relays[2..], &feed);
+
+    let (mut fleet, author, feed, relays) = lose_two_homes(Duration::from_secs(10));
+    fleet.kill_relay(relays[2]);
+    relays[..2].iter().for_each(|&index| fleet.start_relay(index));
+    fleet.publish_post(author, feed, 200);
+    fleet.network.run_for(Duration::from_secs(8));
+    relays[..2].iter().for_each(|&index| fleet.kill_relay(index));
+    fleet.network.run_for(SUSPENSION_TIME);
+    fleet.start_relay(relays[2]);
+    fleet.assert_never_current(&relays[2..], &feed);
+}
+
+/// The second home would offer the post to the first only 200 ms after its commit.
+#[test]
+fn a_home_does_not_vouch_for_a_lost_one_that_still_reached_the_silent_third() {
+    let (mut fleet, tangle) = (Fleet::start(5), get_tangle(0));
+    let [first, second, third, ..] = fleet.rank_relays(&tangle)[..] else { unreachable!() };
+    fleet.network.cut_links([(fleet.hosts[first], fleet.hosts[third]), (fleet.hosts[third], fleet.hosts[first])]);
+    fleet.network.run_for(Duration::from_secs(8));
+    fleet.insert_posts(third, create_posts(0, &[1]));
+    fleet.wait_until(|fleet| fleet.get_post_count(second, &tangle) == 2);
+    fleet.kill_relay(third);
+    fleet.wipe_relay(second);
+    fleet.start_relay(second);
+    fleet.network.run_for(Duration::from_millis(100));
+    fleet.assert_never_current(&[first, second], &tangle);
+    fleet.network.heal_links();
+    fleet.start_relay(third);
+    fleet.wait_until_current(first, &tangle, 2);
 }

@@ -121,9 +121,12 @@ fn check_cost_of_changes(relay_count: usize, share_count: usize) {
     assert!((shared_count..=2 * shared_count).contains(&visit_count) && offer_count == 0);
     let [visit_count, offer_count, _] = measure_change("return", |fleet| fleet.start_relay(0));
     assert!(visit_count <= 3 * shared_count && (shared_count..=2 * shared_count).contains(&offer_count));
-    let [_, offer_count, _] = measure_change("addition", |fleet| _ = fleet.add_relay());
+    let [visit_count, offer_count, _] = measure_change("addition", |fleet| _ = fleet.add_relay());
+    let drain_counts = measure_change("drain", |fleet| fleet.drain_relay(0));
     let moved_count = fleet.get_status(relay_count).tangle_count;
     assert!((moved_count..=8 * moved_count).contains(&offer_count), "{moved_count} tangles moved");
+    // Three holders visit a moved tangle for the change, for the new home's inventory and once the epoch has settled.
+    assert!(visit_count <= 12 * moved_count && drain_counts[0] <= 6 * shared_count, "{moved_count} tangles moved");
 }
 
 #[test]
