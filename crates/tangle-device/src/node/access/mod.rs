@@ -94,7 +94,14 @@ impl DeviceNode {
         self.check_access_change(&change)?;
         let tangle = self.get_changed_tangle(&change);
         let previous_revocation = self.access.deliveries.get_last_post(&tangle);
+        let is_departure = match &change {
+            AccessChange::Remove { identities, .. } => identities[..] == [self.get_identity()],
+            change => matches!(change, AccessChange::Leave { .. }),
+        };
         let result = self.sign_access_change(now, change);
+        if is_departure && result.is_ok() {
+            self.invites.cancel_join(&mut self.context, tangle);
+        }
         self.propagate_changes(now);
         let Some(mut report) = result? else { return Ok(None) };
         self.update_delivery_state(&mut report, &tangle);

@@ -267,7 +267,7 @@ impl DeviceNode {
     pub fn unfollow_feed(&mut self, now: Time, feed: TangleId) -> Result<()> {
         let result = self.feed_list.unfollow(&mut self.context, now, feed);
         self.propagate_changes(now);
-        result
+        result.map(|()| self.invites.cancel_join(&mut self.context, feed))
     }
 
     /// Fails unless `feed` is followed.

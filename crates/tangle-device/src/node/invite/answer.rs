@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tangle_core::{IdentityId, PublicKey};
+use tangle_core::{Graph, IdentityId, PostId, PublicKey};
 use tangle_store::BarrierId;
 use tangle_sync::{Time, hash_mailbox_message};
 
@@ -29,17 +29,27 @@ const STANDBY_STEP: Duration = Duration::from_millis(500);
 const MAX_STANDBY_SPAN: Duration = Duration::from_secs(4);
 /// How long a request waits for the identity logs that it needs.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a request waits for a departure. Afterwards it stays only in its mailbox.
+const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The requests of one grant and one commit. Each takes about five signature checks on the node's thread.
 const MAX_BATCH_REQUESTS: usize = 64;
 /// What a request counts against the queue's limit beyond its bytes.
 const REQUEST_OVERHEAD_BYTES: usize = 256;
 
+/// What a request names, and this device lacks.
+#[derive(Clone, Copy)]
+pub(super) enum Dependency {
+    /// A part of the requester's identity log.
+    IdentityLog(IdentityId),
+    /// The post with which the requester gave up the role that it still has here.
+    Departure(PostId),
+}
+
 pub(super) struct QueuedRequest {
     pub route: Route,
     pub message: Bytes,
     pub hash: [u8; 32],
-    /// The requester, if the request lacks part of its identity log.
-    pub looked_up_identity: Option<IdentityId>,
+    pub dependency: Option<Dependency>,
     arrival_time: Duration,
 }
 
@@ -81,7 +91,8 @@ impl Answerer {
     }
 
     pub fn has_requests(&self) -> bool {
-        !self.queues.is_empty()
+        let mut requests = self.queues.values().flat_map(|queue| &queue.requests);
+        requests.any(|request| !matches!(request.dependency, Some(Dependency::Departure(_))))
     }
 
     /// A request that exceeds the queue's limit stays in its mailbox, and its sender repeats it.
@@ -93,7 +104,7 @@ impl Answerer {
         let queue = self.queues.entry(id).or_default();
         if queue.keys.insert((route, hash)) {
             let (message, arrival_time) = (Bytes::copy_from_slice(message), now.monotonic);
-            queue.requests.push(QueuedRequest { route, message, hash, looked_up_identity: None, arrival_time });
+            queue.requests.push(QueuedRequest { route, message, hash, dependency: None, arrival_time });
             self.queued_bytes += size;
         }
     }
@@ -127,12 +138,15 @@ impl Answerer {
             if !requests.is_empty() {
                 // The requests of a batch that fails stay in their mailbox.
                 let result = answer_batch(context, now, ledger, mailboxes, id, &requests);
-                let incomplete_logs = log_failure("answer requests to join", result).unwrap_or_default();
+                let dependencies = log_failure("answer requests to join", result).unwrap_or_default();
                 for (index, request) in requests.into_iter().enumerate() {
-                    if let Some(&identity) = incomplete_logs.get(&index) {
-                        lookups.look_up_identity(now, identity);
-                        let (looked_up_identity, arrival_time) = (Some(identity), now.monotonic);
-                        queue.requests.push(QueuedRequest { looked_up_identity, arrival_time, ..request });
+                    let is_timed_out =
+                        now.monotonic >= request.arrival_time + DEPARTURE_TIMEOUT && request.dependency.is_some();
+                    if let dependency @ Some(_) = dependencies.get(&index).copied().filter(|_| !is_timed_out) {
+                        if let Some(Dependency::IdentityLog(identity)) = dependency {
+                            lookups.look_up_identity(now, identity);
+                        }
+                        queue.requests.push(QueuedRequest { dependency, arrival_time: now.monotonic, ..request });
                     } else {
                         queue.keys.remove(&(request.route, request.hash));
                         self.queued_bytes -= request.message.len() + REQUEST_OVERHEAD_BYTES;
@@ -173,10 +187,21 @@ impl Answerer {
         }
         let start_time = *queue.standby_start_time.get_or_insert(now.monotonic);
         let has_issuer_log = connectivity.is_caught_up(&issuer);
+        let awaited_departures = queue.requests.iter().filter_map(|request| match request.dependency {
+            Some(Dependency::Departure(post)) => Some(post),
+            _ => None,
+        });
+        let list_arrived =
+            |graph: &Graph| BTreeSet::from_iter(awaited_departures.filter(|id| graph.get_index(id).is_some()));
+        let arrived_departures = context.get_store_mut().read_graph(&feed, list_arrived).unwrap_or_default();
         let get_due_time = |request: &QueuedRequest| {
-            let has_logs =
-                has_issuer_log && request.looked_up_identity.is_none_or(|log| connectivity.is_caught_up(&log));
-            start_time.max(request.arrival_time) + if has_logs { delay } else { delay + LOOKUP_TIMEOUT }
+            let timeout = match request.dependency {
+                Some(Dependency::Departure(post)) if !arrived_departures.contains(&post) => DEPARTURE_TIMEOUT,
+                Some(Dependency::IdentityLog(log)) if !connectivity.is_caught_up(&log) => LOOKUP_TIMEOUT,
+                _ if !has_issuer_log => LOOKUP_TIMEOUT,
+                _ => Duration::ZERO,
+            };
+            start_time.max(request.arrival_time) + delay + timeout
         };
         let due_requests = queue.requests.extract_if(.., |request| get_due_time(request) <= now.monotonic);
         let due_requests = due_requests.take(MAX_BATCH_REQUESTS).collect();

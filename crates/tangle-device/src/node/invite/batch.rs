@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tangle_core::{Graph, IdentityId, KeyLevel, KeyProof, VerifiedPost};
 use tangle_sync::{ControlMessage, MailboxRemoval, Time};
 
-use super::answer::QueuedRequest;
+use super::answer::{Dependency, QueuedRequest};
 use super::body::{InviteBody, InviteId};
 use super::is_admin_device;
 use super::ledger::Ledger;
@@ -25,7 +25,7 @@ struct VerifiedRequest {
     is_live_device: bool,
 }
 
-/// Returns, by their indexes in `requests`, the requesters whose identity logs must be fetched first. All other requests
+/// Returns, by their indexes in `requests`, the requests that must wait. All others
 /// have been answered, or are not for this device to answer.
 pub(super) fn answer_batch(
     context: &mut Context,
@@ -34,20 +34,28 @@ pub(super) fn answer_batch(
     mailboxes: &mut Mailboxes,
     id: InviteId,
     requests: &[QueuedRequest],
-) -> Result<BTreeMap<usize, IdentityId>> {
-    let mut lookups = BTreeMap::new();
-    let Some(keys) = ledger.get_record(&id).and_then(|record| record.keys.clone()) else { return Ok(lookups) };
+) -> Result<BTreeMap<usize, Dependency>> {
+    let mut dependencies = BTreeMap::new();
+    let Some(keys) = ledger.get_record(&id).and_then(|record| record.keys.clone()) else { return Ok(dependencies) };
     let record = ledger.refresh_record(context, id)?;
     // A former admin can still tell that an invite has ended.
     if record.state <= InviteState::UsedUp && !is_admin_device(context, record.feed)? {
-        return Ok(lookups);
+        return Ok(dependencies);
     }
     let (mut admitted, mut answers, mut hashes) = (BTreeMap::new(), Vec::new(), Vec::new());
     for (index, queued) in requests.iter().enumerate() {
         if let Some(verified) = verify_request(context, record, &keys, &queued.message)? {
             let has_whole_log = verified.identity_posts.len() >= verified.request.identity_post_count as usize;
-            if !has_whole_log && queued.looked_up_identity.is_none() {
-                lookups.insert(index, verified.identity);
+            if !has_whole_log && queued.dependency.is_none() {
+                dependencies.insert(index, Dependency::IdentityLog(verified.identity));
+                continue;
+            }
+            let find_departure = |graph: &Graph| {
+                let has_role = graph.get_role(&verified.identity) >= Some(record.terms.role);
+                verified.request.departures.iter().copied().find(|id| has_role && graph.get_index(id).is_none())
+            };
+            if let Some(departure) = context.get_store_mut().read_uncommitted_graph(&record.feed, find_departure)? {
+                dependencies.insert(index, Dependency::Departure(departure));
                 continue;
             }
             let reply_key = verified.request.reply_key;
@@ -76,7 +84,7 @@ pub(super) fn answer_batch(
         let removal = MailboxRemoval::sign(&keys.answer_key, hashes);
         mailboxes.queue_message(context, Route::Gateway, ControlMessage::MailboxRemove(removal));
     }
-    Ok(lookups)
+    Ok(dependencies)
 }
 
 fn verify_request(
@@ -116,8 +124,9 @@ fn decide_request(
     })?;
     // A use is a person, so one who returns takes none.
     let new_use_count = admitted.keys().filter(|identity| !record.admitted.contains(identity)).count() as u32;
-    let has_use = record.admitted.contains(&identity)
-        || record.count_uses().saturating_add(new_use_count) < record.terms.max_use_count;
+    let other_use_count =
+        record.count_uses().saturating_add(new_use_count) - u32::from(record.admitted.contains(&identity));
+    let has_use = other_use_count < record.terms.max_use_count;
     let refusal = match record.state {
         _ if !is_live_device => JoinRefusal::KeyNotAllowed,
         _ if role >= Some(record.terms.role) || admitted.contains_key(&identity) => return Ok(Answer::Accepted),

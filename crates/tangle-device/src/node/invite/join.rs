@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use tangle_core::{KeyProof, PostId, Role, SecretKey, TangleId};
+use tangle_core::{Graph, KeyProof, PostId, Role, SecretKey, TangleId};
 use tangle_store::Store;
 use tangle_sync::{ConnectionId, ControlMessage, Io, MailboxId, Time, send_control_message};
 
@@ -48,6 +48,10 @@ struct Attempt {
     /// The connections that have got the request in this interval.
     informed_connections: BTreeSet<ConnectionId>,
     departures: BTreeSet<PostId>,
+    /// The person's grants and revocations in the feed when the request was last sent.
+    role_change_count: usize,
+    /// Whether the device has synced the feed without the role, so that a role from now on is a new one.
+    has_synced_without_role: bool,
     /// It takes effect once the device has caught up on the feed, where a grant may be waiting.
     answer: Option<Answer>,
 }
@@ -60,6 +64,8 @@ impl Attempt {
             repeat_timer: RepeatTimer::default(),
             informed_connections: BTreeSet::new(),
             departures: BTreeSet::new(),
+            role_change_count: 0,
+            has_synced_without_role: false,
             answer: None,
         }
     }
@@ -141,6 +147,13 @@ impl Joins {
         self.has_changed = true;
         context.record_change();
         Ok(())
+    }
+
+    /// Ends the join of `feed` if it is pending.
+    pub fn cancel_join(&mut self, context: &mut Context, feed: TangleId) {
+        if self.attempts.contains_key(&feed) {
+            self.set_outcome(context, feed, Err(JoinRefusal::Cancelled));
+        }
     }
 
     /// Forgets the join of `feed` if it has ended. Returns whether it had.
@@ -274,7 +287,15 @@ impl Attempt {
         }
         // Another device of the person may have been admitted, and have left again.
         if is_list_caught_up {
-            self.add_departures(context.get_store_mut().read_graph(&feed, |graph| list_departures(graph, &identity))?);
+            let read = |graph: &Graph| (list_departures(graph, &identity), graph.list_role_changes(&identity).len());
+            let (departures, role_change_count) = context.get_store_mut().read_graph(&feed, read)?;
+            self.add_departures(departures);
+            // An admin may have dropped the request because of a role that has ended since.
+            if std::mem::replace(&mut self.role_change_count, role_change_count) != role_change_count
+                && context.find_role(feed)? < Some(join.ticket.offer.role)
+            {
+                self.informed_connections.clear();
+            }
             self.send_request(context, io, connectivity, join);
         }
         Ok(None)
@@ -288,13 +309,16 @@ impl Attempt {
         join: &Join,
     ) -> Result<Option<Result<Role, JoinRefusal>>> {
         let offer = &join.ticket.offer;
-        let is_synced = connectivity.subscriptions.is_synced(&offer.feed);
-        // A part of the feed may have an old grant without the revocation that followed it.
-        let is_role_reliable = is_synced
-            || self.answer == Some(Answer::Accepted)
-            || !join.had_role && connectivity.gateway.network.is_none();
-        if let Some(role) = context.find_role(offer.feed)?.filter(|role| is_role_reliable && *role >= offer.role) {
-            return Ok(Some(Ok(role)));
+        let Connectivity { gateway, subscriptions, .. } = connectivity;
+        // A part of the feed, or a stale copy, may have an old grant without the revocation that followed it.
+        let is_role_reliable = subscriptions.is_current(&offer.feed)
+            || subscriptions.is_synced(&offer.feed) && self.has_synced_without_role
+            || self.answer == Some(Answer::Accepted) && !gateway.is_relay_expected()
+            || !join.had_role && gateway.network.is_none();
+        match context.find_role(offer.feed)?.filter(|role| *role >= offer.role) {
+            Some(role) if is_role_reliable => return Ok(Some(Ok(role))),
+            Some(_) => {}
+            None => self.has_synced_without_role |= subscriptions.is_synced(&offer.feed),
         }
         // A relay refuses the channel of a feed that the person may not read.
         if !connectivity.is_caught_up(&offer.feed) && connectivity.subscriptions.get_refusal(&offer.feed).is_none() {

@@ -156,6 +156,11 @@ impl Invites {
         self.joins.handle_control_posts(context, feed)
     }
 
+    /// Ends a pending join, because this device's user has left or unfollowed `feed`.
+    pub fn cancel_join(&mut self, context: &mut Context, feed: TangleId) {
+        self.joins.cancel_join(context, feed);
+    }
+
     /// Repeats the requests and watches, which the lost home may have been the only one to get.
     pub fn handle_home_loss(&mut self) {
         self.joins.repeat_requests();

@@ -97,3 +97,51 @@ fn a_new_device_does_not_take_an_old_grant_for_its_admission() {
     world.network.set_bandwidth(laptop, 200_000);
     assert_eq!(use_invite(&mut world, laptop, &ticket), Ok(create_refusal(JoinRefusal::Removed)));
 }
+
+#[test]
+fn leaving_or_unfollowing_offline_cancels_a_pending_join() {
+    for is_leaving in [true, false] {
+        let (mut world, owner, feed) = start_feed();
+        let (ticket, person) = (issue_invite(&mut world, owner, feed, 1), world.add_person());
+        world.set_online(person, false);
+        assert_eq!(use_invite(&mut world, person, &ticket), Ok(JoinState::Pending));
+        match is_leaving {
+            true => leave_feed(&mut world, person, feed),
+            false => world.call(person, |node, now| node.unfollow_feed(now, feed)).unwrap(),
+        }
+        reconnect_device(&mut world, person);
+        assert_eq!(get_join_state(&mut world, person), create_refusal(JoinRefusal::Cancelled));
+        assert_eq!(find_role(&mut world, owner, feed, person), None);
+    }
+}
+
+#[test]
+fn a_request_that_overtakes_the_departure_before_it_is_answered_when_that_arrives() {
+    let (mut world, owner, feed) = start_feed();
+    let ticket = issue_invite(&mut world, owner, feed, 1);
+    let (member, _) = add_newcomer(&mut world, &ticket);
+    world.network.set_bandwidth(member, 200_000);
+    (0..5).for_each(|_| _ = world.publish(member, feed, 1000).unwrap());
+    world.call(member, |node, now| node.leave_feed(now, feed)).unwrap();
+    world.network.run_for(Duration::from_millis(100));
+    world.call(member, |node, now| node.start_join(now, &ticket)).unwrap();
+    assert!(world.wait_until_settled(member) < Duration::from_secs(4));
+    world.set_online(member, false);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(find_role(&mut world, owner, feed, member), Some(Role::Writer));
+}
+
+#[test]
+fn a_stale_relay_does_not_make_a_removed_member_report_a_join() {
+    let (mut world, owner, feed) = start_feed();
+    let ticket = issue_invite(&mut world, owner, feed, 1);
+    let (member, _) = add_newcomer(&mut world, &ticket);
+    let gateway = world.find_gateway(member);
+    world.network.partition_hosts(&[member, gateway]);
+    remove_member(&mut world, owner, feed, member);
+    world.restart_device(member, true);
+    assert_eq!(use_invite(&mut world, member, &ticket), Ok(JoinState::Pending));
+    world.network.heal_links();
+    world.network.run_for(TIMEOUT);
+    assert_eq!(get_join_state(&mut world, member), create_refusal(JoinRefusal::Removed));
+}
