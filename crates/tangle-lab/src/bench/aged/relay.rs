@@ -30,6 +30,8 @@ const MAX_MISSED_POST_COUNT: usize = 1000;
 /// With `--old-day-count`, one feed in this many is old.
 const FEEDS_PER_OLD_FEED: usize = 30;
 const MAX_OLD_POST_COUNT: f64 = 1e6;
+/// The end of the history, whose indexes are flushed as often as a relay does.
+const FINAL_DAY_COUNT: f64 = 0.5;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -199,7 +201,9 @@ impl DataSet {
             return Ok(Self { people, feeds, device_feeds });
         }
 
-        let writer = StoreWriter::start(directory, StoreOptions::for_relay());
+        // Small flushes cost most of the time, and only the runs of the latest ones remain.
+        let writer =
+            StoreWriter::start(directory, StoreOptions { max_memtable_bytes: 512 << 20, ..StoreOptions::for_relay() });
         let logs = people.iter().map(|person| (person.identity, &person.log));
         let list_round =
             |round| feeds.iter().zip(&groups).filter_map(move |(feed, groups)| Some((feed.id, groups.get(round)?)));
@@ -217,7 +221,12 @@ impl DataSet {
         }
         let mut aged_feeds: Vec<_> =
             feeds.iter_mut().enumerate().map(|(index, feed)| (feed, get_old_days(index))).collect();
-        write_history(&mut aged_feeds, args.day_count, Draft::trust, &[&writer]);
+        let early_day_count = (args.day_count - FINAL_DAY_COUNT).max(0.0);
+        write_history(&mut aged_feeds, early_day_count, Draft::trust, &[&writer]);
+        writer.finish()?;
+        aged_feeds.iter_mut().for_each(|(_, age_days)| *age_days += early_day_count);
+        let writer = StoreWriter::start(directory, StoreOptions::for_relay());
+        write_history(&mut aged_feeds, args.day_count - early_day_count, Draft::trust, &[&writer]);
         writer.finish()?;
         Ok(Self { people, feeds, device_feeds })
     }

@@ -1,5 +1,7 @@
-//! Fills a store as live arrival does: one commit for each post, interleaved across feeds.
+//! Fills a store as live arrival does: one record for each post, interleaved across feeds.
 
+use std::collections::HashSet;
+use std::io;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -7,14 +9,16 @@ use std::thread::JoinHandle;
 use anyhow::Result;
 use rayon::prelude::*;
 use tangle_core::{TangleId, VerifiedPost};
-use tangle_store::{FileDisk, Source, Store, StoreOptions};
+use tangle_store::{Disk, FileDisk, FileName, Job, Lane, Source, Store, StoreOptions};
 
 use crate::history::{CommunityFeed, DAY_MS, Draft};
 
 /// The history that is generated at a time.
 const SLICE_MS: u64 = DAY_MS / 8;
+/// The writer waits for a maintenance job after this many commits, so that it cannot outrun compaction.
+const COMMITS_PER_MAINTENANCE_JOB: u32 = 12;
 
-/// Each entry is one commit.
+/// Each entry is one record.
 pub type Arrivals = Arc<[(TangleId, Vec<VerifiedPost>)]>;
 
 /// Writes on a thread of its own.
@@ -27,35 +31,106 @@ pub fn open_store(directory: &Path, options: StoreOptions) -> Result<Store> {
     Ok(Store::open(Arc::new(FileDisk::open(directory)?), options)?)
 }
 
-/// Replaces the files of `destination` by those of `source`.
-fn copy_files(source: &Path, destination: &Path) -> Result<()> {
-    std::fs::read_dir(destination)?.try_for_each(|entry| std::fs::remove_file(entry?.path()))?;
-    for entry in std::fs::read_dir(source)? {
-        let entry = entry?;
-        std::fs::copy(entry.path(), destination.join(entry.file_name()))?;
+/// A directory on which millions of syncs take no time.
+struct UnsyncedDisk(FileDisk);
+
+impl Disk for UnsyncedDisk {
+    fn list_files(&self) -> io::Result<Vec<FileName>> {
+        self.0.list_files()
     }
-    Ok(())
+
+    fn get_length(&self, name: FileName) -> io::Result<u64> {
+        self.0.get_length(name)
+    }
+
+    fn read_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_cached_at(name, offset, buffer).or_else(|_| self.0.read_at(name, offset, buffer))
+    }
+
+    fn create_file(&self, name: FileName) -> io::Result<()> {
+        self.0.create_file(name)
+    }
+
+    fn write_at(&self, name: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.0.write_at(name, offset, data)
+    }
+
+    fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {
+        self.0.set_length(name, length)
+    }
+
+    fn sync_file(&self, _: FileName) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn rename_file(&self, source: FileName, destination: FileName) -> io::Result<()> {
+        self.0.rename_file(source, destination)
+    }
+
+    fn remove_file(&self, name: FileName) -> io::Result<()> {
+        self.0.remove_file(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn generate_marker(&self) -> [u8; 8] {
+        self.0.generate_marker()
+    }
+}
+
+/// Commits the arrivals of distinct tangles together, which leaves the same records as a commit for each. Maintenance
+/// runs on a second thread.
+fn write_store(mut store: Store, receiver: mpsc::Receiver<Arrivals>) -> Result<()> {
+    let ((job_sender, jobs), (result_sender, results)) = (mpsc::channel::<Job>(), mpsc::channel());
+    std::thread::spawn(move || jobs.into_iter().all(|job| result_sender.send(job.run()).is_ok()));
+    let (mut uncommitted_tangles, mut commits_during_maintenance) = (HashSet::new(), None);
+    for arrivals in receiver {
+        for (tangle, posts) in arrivals.iter() {
+            if uncommitted_tangles.contains(tangle) {
+                uncommitted_tangles.clear();
+                commits_during_maintenance = commits_during_maintenance.map(|count| count + 1);
+                let must_wait = commits_during_maintenance > Some(COMMITS_PER_MAINTENANCE_JOB);
+                if let Some(result) = if must_wait { Some(results.recv()?) } else { results.try_recv().ok() } {
+                    store.complete_job(result);
+                    commits_during_maintenance = None;
+                }
+                while let Some(job) = store.poll_job() {
+                    if job.lane() == Lane::Maintenance {
+                        commits_during_maintenance = job_sender.send(job).is_ok().then_some(0);
+                    } else {
+                        store.complete_job(job.run());
+                    }
+                }
+                while store.poll_event().is_some() {}
+            }
+            uncommitted_tangles.insert(*tangle);
+            store.insert_verified(*tangle, posts.clone(), Source(0))?;
+        }
+        // This thread is the bottleneck, so another frees the posts.
+        rayon::spawn(|| drop(arrivals));
+    }
+    if commits_during_maintenance.is_some() {
+        store.complete_job(results.recv()?);
+    }
+    store.run_until_idle()?;
+    Ok(store.close()?)
 }
 
 impl StoreWriter {
-    /// Extends the store in `directory`. It works on a copy in memory, where millions of syncs take no time.
+    /// Extends the store in `directory`.
     pub fn start(directory: &Path, options: StoreOptions) -> Self {
         let ((sender, receiver), directory) = (mpsc::sync_channel::<Arrivals>(1), directory.to_owned());
+        // Larger caches spare the writer most reads.
+        let options = StoreOptions {
+            max_graph_memory_bytes: 12 << 30,
+            max_graph_page_bytes: 8 << 30,
+            index_cache_bytes: 1 << 30,
+            ..options
+        };
         let thread = std::thread::spawn(move || {
-            let copy = tempfile::tempdir_in("/dev/shm")?;
-            tangle_store::create_private_directory(&directory)?;
-            copy_files(&directory, copy.path())?;
-            // Larger caches spare the writer most reads.
-            let options = StoreOptions { max_graph_memory_bytes: 8 << 30, index_cache_bytes: 1 << 30, ..options };
-            let mut store = open_store(copy.path(), options)?;
-            for arrivals in receiver {
-                for (tangle, posts) in arrivals.iter() {
-                    store.insert_verified(*tangle, posts.clone(), Source(0))?;
-                    store.run_until_idle()?;
-                }
-            }
-            store.close()?;
-            copy_files(copy.path(), &directory)
+            write_store(Store::open(Arc::new(UnsyncedDisk(FileDisk::open(directory)?)), options)?, receiver)
         });
         Self { sender, thread }
     }
