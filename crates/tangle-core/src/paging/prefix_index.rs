@@ -20,6 +20,7 @@ const DIGIT_BITS: u32 = 4;
 const FANOUT: usize = 1 << DIGIT_BITS;
 const MAX_DEPTH: u32 = u64::BITS / DIGIT_BITS;
 const MAX_NODE_PAIRS: usize = 256;
+const BUCKET_BITS: u32 = 5;
 const PAIR_BYTES: usize = size_of::<Pair>();
 
 #[derive(Clone, Copy)]
@@ -35,12 +36,16 @@ impl Pair {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Node {
     /// Page numbers. The root is page 0, so 0 stands for no child.
     children: [u32; FANOUT],
     /// Ascending by prefix.
     pairs: Vec<Pair>,
+    /// The leading bits that all keys of `pairs` share. The next ones select a bucket.
+    shared_bit_count: u32,
+    /// The end of each bucket in `pairs`. A search of a whole node would miss the CPU cache five times.
+    bucket_ends: [u16; 1 << BUCKET_BITS],
 }
 
 fn get_digit(key: u64, depth: u32) -> usize {
@@ -48,6 +53,29 @@ fn get_digit(key: u64, depth: u32) -> usize {
 }
 
 impl Node {
+    fn new(children: [u32; FANOUT], pairs: Vec<Pair>) -> Self {
+        let ends = pairs.first().zip(pairs.last());
+        let shared_bit_count = ends.map_or(0, |(first, last)| (first.get_key() ^ last.get_key()).leading_zeros());
+        let mut node = Self { children, pairs, shared_bit_count, bucket_ends: Default::default() };
+        for bucket in 0..node.bucket_ends.len() {
+            let end = node.pairs.partition_point(|pair| node.get_bucket(pair.get_key()) <= bucket);
+            node.bucket_ends[bucket] = end.try_into().unwrap_or(u16::MAX);
+        }
+        node
+    }
+
+    #[inline]
+    fn get_bucket(&self, key: u64) -> usize {
+        (key.unbounded_shl(self.shared_bit_count) >> (u64::BITS - BUCKET_BITS)) as usize
+    }
+
+    #[inline]
+    fn iterate_indexes(&self, key: u64) -> impl Iterator<Item = u32> {
+        let start = self.get_bucket(key).checked_sub(1).map_or(0, |previous| self.bucket_ends[previous]);
+        let pairs = &self.pairs[start.into()..self.bucket_ends[self.get_bucket(key)].into()];
+        pairs.iter().filter(move |pair| pair.get_key() == key).map(|pair| pair.index)
+    }
+
     #[inline]
     fn iterate_range(&self, keys: RangeInclusive<u64>) -> impl Iterator<Item = u32> {
         let pairs = self.pairs[self.pairs.partition_point(|pair| pair.get_key() < *keys.start())..].iter();
@@ -71,10 +99,10 @@ impl Page for Box<Node> {
         let (pairs, []) = pairs.as_chunks::<PAIR_BYTES>() else { return None };
         let decode_pair =
             |&[prefix @ .., a, b, c, d]: &[u8; PAIR_BYTES]| Pair { prefix, index: u32::from_le_bytes([a, b, c, d]) };
-        Some(Box::new(Node {
-            children: std::array::from_fn(|digit| u32::from_le_bytes(children.as_chunks().0[digit])),
-            pairs: pairs.iter().map(decode_pair).collect(),
-        }))
+        Some(Box::new(Node::new(
+            std::array::from_fn(|digit| u32::from_le_bytes(children.as_chunks().0[digit])),
+            pairs.iter().map(decode_pair).collect(),
+        )))
     }
 
     fn estimate_memory_bytes(&self) -> usize {
@@ -138,7 +166,7 @@ impl PrefixIndex {
         let mut number = (self.nodes.get_page_count() > 0).then_some(0)?;
         for depth in 0..=MAX_DEPTH {
             let node = self.nodes.get_page(number);
-            if let Some(index) = node.iterate_range(key..=key).find(|&index| is_match(index)) {
+            if let Some(index) = node.iterate_indexes(key).find(|&index| is_match(index)) {
                 return Some(index);
             }
             number = Some(node.children[get_digit(key, depth)]).filter(|&child| child != 0)?;
@@ -196,7 +224,7 @@ impl PrefixIndex {
             }
             pairs = groups.concat();
         }
-        rewrite.nodes.push((number, Node { children, pairs }));
+        rewrite.nodes.push((number, Node::new(children, pairs)));
     }
 
     pub fn estimate_changed_bytes(&self) -> usize {
