@@ -104,3 +104,21 @@ impl DeviceNode {
         Ok(scope)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_finds_its_app_after_a_reload_and_after_its_revocation() {
+        let (context, now) = (&mut Context::create_for_test(1), Time::default());
+        let scope = Vec::from_iter(context.identity.personal_feed);
+        let (app, token) = Apps::load(context).add(context, now, "bot", scope).unwrap();
+        let apps = Apps::load(context);
+        let find_app =
+            |context: &Context, token| apps.find_by_token(context, token).map(|app| (app.key, app.is_revoked));
+        assert_eq!([&token, &token[1..]].map(|token| find_app(context, token)), [Some((app.key, false)), None]);
+        context.post_to_identity_log(now, Kind::RevokeKey { keys: vec![app.key] }, Default::default()).unwrap();
+        assert_eq!(find_app(context, &token), Some((app.key, true)));
+    }
+}

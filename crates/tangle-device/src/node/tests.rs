@@ -4,12 +4,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tangle_core::{NetworkTicket, PostId, PublicKey, SecretKey, TangleId};
-use tangle_sync::{ConnectionId, DisconnectReason, Io, Keepalive, Time};
+use tangle_sync::pair::{CONNECTION, RecordingIo};
+use tangle_sync::{
+    Access, ClockBounds, ConnectionId, ConnectionInfo, DisconnectReason, EngineEvent, Io, Keepalive, SyncStatus, Time,
+};
 
 use super::Context;
+use super::clock::Clock;
 use super::feed_list::FeedList;
 use super::gateway::Gateway;
+use super::idempotency::{IdempotencyKeys, IdempotentRequest};
 use super::outbox::Outbox;
+use super::peer::{Peers, Scope};
+use super::subscriptions::{Purpose, Subscriptions};
 
 /// Publishes to the personal feed, and commits.
 fn publish_posts(context: &mut Context, post_count: usize) -> (TangleId, Vec<PostId>) {
@@ -76,4 +83,83 @@ fn gateway_backs_off_from_unreachable_relays_only_in_the_background() {
     };
     assert!(count_attempts_in_a_minute(false) > 100);
     assert_eq!(count_attempts_in_a_minute(true), 1);
+}
+
+#[test]
+fn subscriptions_are_current_without_the_temporary_ones_and_only_on_one_connection() {
+    let (context, io, now) = (&mut Context::create_for_test(1), &mut RecordingIo::default(), Time::default());
+    let (mut subscriptions, mut outbox, tangle) =
+        (Subscriptions::default(), Outbox::load(context), context.identity.id);
+    subscriptions.set_purpose(tangle, Some(Purpose::Account));
+    subscriptions.set_purpose(TangleId::from_bytes([1; 32]), Some(Purpose::Temporary));
+    subscriptions.flush(context, now, io, Some((CONNECTION, [0; 32])), &mut outbox);
+    let channel = context.engine.list_channels(&tangle)[0];
+    let report_synced = |subscriptions: &mut Subscriptions, is_current| {
+        let status = SyncStatus { access: Access::Full, is_current };
+        subscriptions.handle_event(context.get_store(), now, &EngineEvent::Synced { channel, tangle, status });
+        subscriptions.are_all_current()
+    };
+    assert_eq!([false, true].map(|is_current| report_synced(&mut subscriptions, is_current)), [false, true]);
+    subscriptions.handle_disconnect(now.monotonic);
+    assert!(!report_synced(&mut subscriptions, true));
+}
+
+#[test]
+fn peers_tell_a_silent_stranger_nothing_and_then_forget_it() {
+    let (context, io) = (&mut Context::create_for_test(1), &mut RecordingIo::default());
+    let mut peers = Peers::load(context, vec!["device:1".into()]);
+    let (feed_list, subscriptions) = (&FeedList::load(context.get_store()), &Subscriptions::default());
+    let (gateway, outbox) = (&Gateway::load(context, false), &Outbox::load(context));
+    let scope = &mut Scope { context, feed_list, subscriptions, gateway, outbox, now: Time::default(), io };
+    let peer_key = SecretKey::from_bytes([2; 32]).public_key();
+    let info = ConnectionInfo {
+        peer_key,
+        is_outbound: false,
+        remote_ip: [192, 0, 2, 1].into(),
+        salt: [0; 32],
+        handshake_time: Default::default(),
+    };
+    peers.handle_connected(scope, CONNECTION, &info);
+    peers.flush(scope);
+    scope.now.monotonic = peers.get_next_timeout().unwrap();
+    peers.flush(scope);
+    assert_eq!((peers.get_next_timeout(), peers.list_live_connections().count(), io.frames.len()), (None, 0, 0));
+}
+
+#[test]
+fn clock_keeps_its_correction_across_a_reload_and_confirms_no_expiry_with_it() {
+    const DAY_MS: u64 = 86_400_000;
+    let mut context = Context::create_for_test(1);
+    let (store, get_time) = (context.get_store_mut(), |day| Time { monotonic: Duration::ZERO, unix_ms: day * DAY_MS });
+    let (mut clock, true_ms) = (Clock::load(store), 100 * DAY_MS);
+    clock.record_relay_time(
+        store,
+        get_time(70),
+        Duration::ZERO,
+        ClockBounds { earliest_ms: true_ms, latest_ms: true_ms },
+    );
+    assert!(clock.has_passed(get_time(70), true_ms));
+    let clock = Clock::load(store);
+    assert_eq!([71, 101].map(|day| clock.get_time_ms(get_time(day))), [101 * DAY_MS; 2]);
+    assert!(!clock.has_passed(get_time(101), true_ms));
+}
+
+#[test]
+fn idempotency_keys_refuse_other_content_and_evict_the_oldest_result() {
+    let mut context = Context::create_for_test(1);
+    let (feed, store) = (context.identity.id, context.get_store_mut());
+    let create_request = |key: &str, body: &'static [u8]| {
+        let request = crate::PublishRequest {
+            bodies: vec![body.into()],
+            idempotency_key: Some(key.into()),
+            ..Default::default()
+        };
+        IdempotentRequest::new(&feed, &request).unwrap()
+    };
+    let ids = vec![feed; crate::limits::MAX_PUBLISH_POSTS];
+    for index in 0..=crate::limits::MAX_IDEMPOTENT_POSTS / ids.len() {
+        IdempotencyKeys::default().record_result(store, create_request(&index.to_string(), b"text"), &ids);
+    }
+    assert_eq!(["0", "1"].map(|key| create_request(key, b"text").find_result(store).unwrap()), [None, Some(ids)]);
+    assert!(create_request("1", b"other").find_result(store).is_err());
 }

@@ -9,6 +9,8 @@ mod migration;
 mod notices;
 mod recovery;
 mod reviews;
+#[cfg(test)]
+mod tests;
 mod types;
 
 use std::ops::Range;

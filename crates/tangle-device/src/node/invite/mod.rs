@@ -23,6 +23,8 @@ mod pairing_request;
 mod policy;
 mod record;
 mod sharing;
+#[cfg(test)]
+mod tests;
 mod ticket;
 #[cfg(test)]
 mod vectors;
