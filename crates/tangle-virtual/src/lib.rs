@@ -41,12 +41,22 @@ pub enum Stop {
 }
 
 /// Totals over all hosts.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Traffic {
     pub dial_count: u64,
     /// Heartbeats are not frames.
     pub frame_count: u64,
     pub frame_bytes: u64,
+    /// By sender and receiver.
+    link_bytes: BTreeMap<(HostId, HostId), u64>,
+}
+
+impl Traffic {
+    /// Returns the frame bytes between `side` and all other hosts, in both directions.
+    pub fn count_crossing_bytes(&self, side: &[HostId]) -> u64 {
+        let crossing = self.link_bytes.iter().filter(|((from, to), _)| side.contains(from) != side.contains(to));
+        crossing.map(|(_, byte_count)| byte_count).sum()
+    }
 }
 
 trait AnyNode: Node + Any {}

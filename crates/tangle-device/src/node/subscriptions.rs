@@ -30,6 +30,8 @@ const LONG_ABSENCE: Duration = Duration::from_secs(12 * 3600);
 const FULL_WINDOW_COUNT: usize = 3;
 const FULL_WINDOW_BATCH_SIZE: usize =
     (tangle_sync::limits::OPEN_WINDOW_BUDGET_BYTES / tangle_sync::limits::MAX_FIRST_WINDOW_BYTES) as usize;
+/// A channel that was deferred gets the first window of such a batch, since it may have to yield to a peer's.
+const DEFERRED_BATCH_SIZE: usize = 16 * FULL_WINDOW_BATCH_SIZE;
 
 /// Why a tangle has a channel. A flight opens channels in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,6 +59,8 @@ struct Subscription {
     activity: u64,
     /// The time of the latest commit that may have raced with posts at the homes.
     race_time: Option<Duration>,
+    /// Whether the local network moves the tangle's backlog for now.
+    is_deferred: bool,
     session: SessionState,
 }
 
@@ -66,6 +70,8 @@ struct SessionState {
     channel: Option<ChannelId>,
     progress: Progress,
     failure_count: u32,
+    /// Whether the channel has been deferred, so that a peer may have uploaded the own posts.
+    was_deferred: bool,
     reopen_time: Option<Duration>,
     refusal: Option<Refusal>,
 }
@@ -77,6 +83,7 @@ pub(super) struct Subscriptions {
     stale: BTreeSet<TangleId>,
     /// The tangles whose channel the next flush opens.
     unopened: BTreeSet<TangleId>,
+    are_feeds_deferred: bool,
     reopen_times: BTreeSet<(Duration, TangleId)>,
     obsolete_channels: Vec<ChannelId>,
     /// When the previous connection stopped carrying posts.
@@ -99,7 +106,7 @@ impl Subscriptions {
     /// Tells whether another gateway may do better. One that has made some tangles current reaches the other relays,
     /// so a tangle that it reports as not current lacks homes.
     pub fn awaits_gateway(&self) -> bool {
-        self.stale.iter().any(|tangle| !self.is_synced(tangle))
+        self.stale.iter().any(|tangle| !self.is_synced(tangle) && !self.is_deferred(tangle))
             || !self.tangles.values().any(|state| state.session.progress == Progress::Current)
     }
 
@@ -115,6 +122,43 @@ impl Subscriptions {
         self.tangles.get(tangle)?.session.refusal.as_ref()
     }
 
+    /// Tells whether the tangle's uploads are refused or deferred.
+    pub fn is_blocked(&self, tangle: &TangleId) -> bool {
+        self.get_refusal(tangle).is_some() || self.is_deferred(tangle)
+    }
+
+    /// The identity log and the feed lists are small, and may have revocations, so they are never deferred.
+    fn is_deferred(&self, tangle: &TangleId) -> bool {
+        let state = self.tangles.get(tangle).filter(|state| state.purpose == Purpose::Feed);
+        state.is_some_and(|state| state.is_deferred || self.are_feeds_deferred)
+    }
+
+    /// Tells whether the gateway has committed all that this device has of `tangle`.
+    pub fn is_delivered(&self, engine: &Engine, tangle: &TangleId) -> bool {
+        self.tangles
+            .get(tangle)
+            .and_then(|state| state.session.channel)
+            .is_some_and(|channel| engine.is_delivered(channel))
+    }
+
+    /// Closes the channel of `tangle`, or with `None` of every feed, or lets it open again.
+    pub fn set_deferred(&mut self, tangle: Option<TangleId>, is_deferred: bool) {
+        match tangle {
+            Some(tangle) => drop(self.tangles.entry(tangle).and_modify(|state| state.is_deferred = is_deferred)),
+            None => self.are_feeds_deferred = is_deferred,
+        }
+        for tangle in tangle.map_or_else(|| Vec::from_iter(self.tangles.keys().copied()), |tangle| vec![tangle]) {
+            let is_deferred = self.is_deferred(&tangle);
+            let Some(session) = self.tangles.get_mut(&tangle).map(|state| &mut state.session) else { continue };
+            if is_deferred {
+                self.obsolete_channels.extend(session.channel.take());
+                session.progress = Progress::Syncing;
+            }
+            self.unopened.extend((session.channel.is_none() && session.reopen_time.is_none()).then_some(tangle));
+            self.update_staleness(tangle);
+        }
+    }
+
     /// Sorts `tangles` with the most recently active first.
     pub fn sort_by_activity(&self, tangles: &mut [TangleId]) {
         tangles.sort_by_cached_key(|tangle| Reverse(self.tangles.get(tangle).map_or(0, |state| state.activity)));
@@ -125,7 +169,13 @@ impl Subscriptions {
         match (purpose, self.tangles.get_mut(&tangle)) {
             (Some(purpose), Some(state)) => state.purpose = purpose,
             (Some(purpose), None) => {
-                let state = Subscription { purpose, activity: 0, race_time: None, session: SessionState::default() };
+                let state = Subscription {
+                    purpose,
+                    activity: 0,
+                    race_time: None,
+                    is_deferred: false,
+                    session: SessionState::default(),
+                };
                 self.tangles.insert(tangle, state);
                 self.unopened.insert(tangle);
             }
@@ -215,17 +265,17 @@ impl Subscriptions {
         }
     }
 
-    /// Takes an event of a channel to the gateway. Returns whether that is the present channel of its tangle.
-    pub fn handle_event(&mut self, store: &Store, now: Time, event: &EngineEvent) -> bool {
+    /// Takes an event of a channel to the gateway. Returns its tangle, if it is the present channel of that.
+    pub fn handle_event(&mut self, store: &Store, now: Time, event: &EngineEvent) -> Option<TangleId> {
         let (EngineEvent::Synced { channel, tangle, .. }
         | EngineEvent::Delivered { channel, tangle }
         | EngineEvent::Refused { channel, tangle, .. }
         | EngineEvent::Closed { channel, tangle, .. }) = *event
         else {
-            return false;
+            return None;
         };
         let session = self.tangles.get_mut(&tangle).map(|state| &mut state.session);
-        let Some(session) = session.filter(|session| session.channel == Some(channel)) else { return false };
+        let session = session.filter(|session| session.channel == Some(channel))?;
         match event {
             EngineEvent::Synced { status, .. } => {
                 session.failure_count = 0;
@@ -248,7 +298,7 @@ impl Subscriptions {
             EngineEvent::Store(_) => {}
         }
         self.update_staleness(tangle);
-        true
+        Some(tangle)
     }
 
     /// Opens a refused tangle again soon, because a grant may have removed the reason for the refusal.
@@ -300,7 +350,12 @@ impl Subscriptions {
                 true => batch_size.max(FULL_WINDOW_BATCH_SIZE * rank.saturating_sub(FULL_WINDOW_COUNT - 2)),
                 false => batch_size,
             };
+            let is_deferred = self.is_deferred(&tangle);
             let Some(state) = self.tangles.get_mut(&tangle) else { continue };
+            state.session.was_deferred |= is_deferred;
+            if is_deferred {
+                continue;
+            }
             if context.identity.is_revoked() || state.session.refusal.is_some() {
                 for receipt in list_kept_receipts(context.get_store(), &tangle) {
                     send_control_message(io, connection, &ControlMessage::Receipt(receipt));
@@ -314,8 +369,10 @@ impl Subscriptions {
                 reader: Reader::Relay,
                 salt,
                 is_blinded: false,
-                first_unconfirmed_index: outbox.find_first_unconfirmed_index(&tangle, committed_count),
-                batch_size,
+                first_unconfirmed_index: outbox
+                    .find_first_unconfirmed_index(&tangle, committed_count)
+                    .filter(|_| !state.session.was_deferred),
+                batch_size: if state.session.was_deferred { batch_size.max(DEFERRED_BATCH_SIZE) } else { batch_size },
                 has_hint,
                 always_sends_synced: false,
                 readiness: Readiness::Current,

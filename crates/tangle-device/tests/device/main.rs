@@ -19,4 +19,5 @@ mod pairing;
 mod peer_limits;
 mod peers;
 mod revocations;
+mod shared_uplink;
 mod slow_links;

@@ -95,6 +95,9 @@ impl Transport {
             Some(_) => {
                 self.traffic.frame_count += 1;
                 self.traffic.frame_bytes += frame.len() as u64;
+                if let Endpoint { host, peer_host: Some(peer_host), .. } = self.endpoints[&id] {
+                    *self.traffic.link_bytes.entry((host, peer_host)).or_default() += frame.len() as u64;
+                }
                 self.send_packet(get_peer_id(id), Packet::Frame(frame));
             }
             None => return,

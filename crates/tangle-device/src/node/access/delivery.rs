@@ -1,7 +1,7 @@
 //! The device's own revocations, until every reachable home has them.
 //!
 //! Two receipts save a post, but a third home would still serve the revoked key or member. So the gateway names the
-//! homes that it reaches, and each must sign a receipt. If the tangle's uploads are refused, a second channel carries
+//! homes that it reaches, and each must sign a receipt. If the tangle's uploads are refused or deferred, a second channel carries
 //! only the revocation's causal past, which passes the quotas.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -178,6 +178,11 @@ impl Deliveries {
         (self.retry_time, self.retry_count) = (None, 0);
     }
 
+    /// Makes the next flush start the uploads of the tangles whose own channel has become blocked.
+    pub fn recheck_uploads(&mut self) {
+        self.due_uploads.extend(self.tangles.keys());
+    }
+
     pub fn handle_homes(&mut self, homes: Vec<(TangleId, Vec<PublicKey>)>) {
         for (tangle, homes) in homes {
             if let Some(delivery) = self.tangles.get_mut(&tangle) {
@@ -248,7 +253,7 @@ impl Deliveries {
         now: Time,
         io: &mut dyn Io,
         gateway: Option<(ConnectionId, Salt)>,
-        is_refused: impl Fn(&TangleId) -> bool,
+        is_blocked: impl Fn(&TangleId) -> bool,
     ) {
         for channel in self.obsolete_channels.drain(..) {
             context.engine.close_channel(io, channel, CloseReason::Finished);
@@ -275,7 +280,7 @@ impl Deliveries {
         }
         for tangle in std::mem::take(&mut self.due_uploads) {
             let Some(delivery) = self.tangles.get(&tangle) else { continue };
-            if !is_refused(&tangle) || self.uploads.contains_key(&tangle) || delivery.is_at_reachable_homes() {
+            if !is_blocked(&tangle) || self.uploads.contains_key(&tangle) || delivery.is_at_reachable_homes() {
                 continue;
             }
             match context.get_store_mut().read_graph(&tangle, |graph| graph.get_index(&delivery.record.last_post)) {

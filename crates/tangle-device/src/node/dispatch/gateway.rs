@@ -13,7 +13,7 @@ use crate::node::invite::Route;
 impl DeviceNode {
     pub(super) fn flush_gateway(&mut self, now: Time, io: &mut dyn Io) {
         let is_waiting = self.subscriptions.awaits_gateway()
-            || self.outbox.list_tangles().any(|tangle| self.subscriptions.get_refusal(tangle).is_none());
+            || self.outbox.list_tangles().any(|tangle| !self.subscriptions.is_blocked(tangle));
         self.gateway.flush(&mut self.context, now, io, is_waiting);
         let connection = self.gateway.get_trusted_connection();
         // The audit stays out of the first flight.
@@ -26,8 +26,8 @@ impl DeviceNode {
         }
         self.subscriptions.flush(&mut self.context, now, io, connection.zip(self.gateway.get_salt()), &mut self.outbox);
         self.outbox.flush(&mut self.context, now, io, connection);
-        let is_refused = |tangle: &TangleId| self.subscriptions.get_refusal(tangle).is_some();
-        self.access.deliveries.flush(&mut self.context, now, io, connection.zip(self.gateway.get_salt()), is_refused);
+        let is_blocked = |tangle: &TangleId| self.subscriptions.is_blocked(tangle);
+        self.access.deliveries.flush(&mut self.context, now, io, connection.zip(self.gateway.get_salt()), is_blocked);
     }
 
     /// A feed that is still in use stays until the next audit.
@@ -119,9 +119,8 @@ impl DeviceNode {
 
     pub(super) fn handle_gateway_channel_event(&mut self, now: Time, event: EngineEvent) {
         self.access.deliveries.handle_channel_event(&event);
-        if !self.subscriptions.handle_event(self.context.get_store(), now, &event) {
-            return;
-        }
+        let Some(tangle) = self.subscriptions.handle_event(self.context.get_store(), now, &event) else { return };
+        self.peers.handle_gateway_channel_change(tangle);
         match event {
             EngineEvent::Synced { tangle, status, .. } => {
                 self.access.notices.handle_synced(&self.context, tangle);

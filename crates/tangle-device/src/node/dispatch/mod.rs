@@ -62,8 +62,8 @@ impl Node for DeviceNode {
             self.rename.link_next_batch(&mut self.context, now, &self.feed_list.followed);
             self.propagate_changes(now);
             self.flush_gateway(now, io);
-            self.call_peers(now, io, Peers::flush);
             let change_count = self.context.change_count;
+            self.call_peers(now, io, Peers::flush);
             let has_lookups = self.flush_invites(now, io);
             if has_lookups || self.context.change_count != change_count {
                 // The mailboxes come after the first flight, and their answers may need further channels.
@@ -178,6 +178,11 @@ impl DeviceNode {
         call(peers, &mut Scope { context, feed_list, subscriptions, gateway, outbox, now, io });
         while let Some(event) = self.peers.poll_event() {
             match event {
+                PeerEvent::Deferral { tangle, is_deferred } => {
+                    self.subscriptions.set_deferred(tangle, is_deferred);
+                    self.access.deliveries.recheck_uploads();
+                    self.context.record_change();
+                }
                 PeerEvent::PostCopied { tangle, post } => {
                     log_failure("record a peer's copy", self.outbox.handle_peer_copy(&mut self.context, tangle, post));
                 }
@@ -224,9 +229,11 @@ impl DeviceNode {
             self.context.record_change();
             match event {
                 EngineEvent::Store(event) => {
-                    if let StoreEvent::Committed { tangle, source, .. } = &event {
+                    if let StoreEvent::Committed { tangle, source, range, .. } = &event {
                         let is_local = *source == super::LOCAL_SOURCE;
-                        self.call_peers(now, io, |peers, scope| peers.handle_commit(scope, tangle, is_local));
+                        self.call_peers(now, io, |peers, scope| {
+                            peers.handle_commit(scope, tangle, range.len(), is_local)
+                        });
                     }
                     self.handle_store_event(now, event);
                 }

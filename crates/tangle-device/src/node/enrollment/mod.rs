@@ -140,6 +140,7 @@ impl Enrollment {
                 let peer_ticket = grant.peer_ticket.take();
                 let mut node = DeviceNode::create_paired(now, store, secret_key, grant, options)?;
                 let sync = peer_ticket.and_then(|ticket| node.start_sync(&ticket).ok());
+                sync.iter().for_each(|&sync| node.peers.take_history_from_sync(now.monotonic, sync));
                 (node, sync.map_or(Goal::Current, Goal::DirectSync))
             }
             Authorization::Recovery(plan) => {

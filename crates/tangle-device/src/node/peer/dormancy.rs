@@ -2,6 +2,7 @@
 //!
 //! It announces nothing, dials nobody, and answers a probe with an empty list of tags.
 
+use super::turns::Uplink;
 use super::{Mode, Peers, Scope};
 
 impl Peers {
@@ -13,13 +14,12 @@ impl Peers {
         scope.io.set_discovery_paused(is_dormant);
         self.addresses.set_paused(scope.now, is_dormant);
         for (tangle, tree) in &mut self.overlay.trees {
-            tree.topology.update_own_advertisement(|own| own.is_dormant = is_dormant);
+            tree.topology.update_own_advertisement(|own| own.uplink = Uplink::Dormant);
+            self.uplink.changed_tangles.insert(*tangle);
             self.overlay.unflooded_tangles.insert(*tangle);
         }
         self.flood_advertisements(scope);
-        if is_dormant {
-            self.overlay = Default::default();
-        }
+        self.overlay = Default::default();
         for connection in Vec::from_iter(self.connections.keys().copied()) {
             if let Some(Mode::Live(live)) = self.connections.get_mut(&connection).map(|peer| &mut peer.mode) {
                 live.invalidate_tags(scope.now);

@@ -3,6 +3,7 @@
 use tangle_sync::{ChannelId, ConnectionId};
 
 use super::topology::Advertisement;
+use super::turns::Uplink;
 use super::{Mode, PeerMessage, Peers, Scope, send_peer_message};
 use crate::limits::MAX_ADVERTISED_MEMBERS;
 
@@ -40,7 +41,7 @@ impl Peers {
                     continue;
                 };
                 for advertisement in std::mem::take(&mut channel.flooding.received) {
-                    let dormant_member = advertisement.is_dormant.then_some(advertisement.member);
+                    let dormant_member = (advertisement.uplink == Uplink::Dormant).then_some(advertisement.member);
                     if topology.apply_advertisement(advertisement, connection) {
                         dormant_member.into_iter().for_each(|member| self.addresses.await_announcement(member));
                         has_news = true;
@@ -56,6 +57,7 @@ impl Peers {
                 }
             }
             if has_news {
+                self.uplink.changed_tangles.insert(tangle);
                 self.overlay.schedule_update(scope.now.monotonic + SELECTION_DELAY);
             }
         }

@@ -22,6 +22,8 @@ mod selection;
 mod standby;
 mod topology;
 mod tree;
+mod turns;
+mod uplink;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -88,6 +90,11 @@ pub(super) enum PeerEvent {
         mailbox: MailboxId,
         message: bytes::Bytes,
     },
+    /// Whether `tangle`, or with `None` every feed, must have no channel to the gateway for now.
+    Deferral {
+        tangle: Option<TangleId>,
+        is_deferred: bool,
+    },
     /// A reader of `tangle` says that it has committed `post`.
     PostCopied {
         tangle: TangleId,
@@ -105,6 +112,7 @@ pub(super) struct Peers {
     connections: BTreeMap<ConnectionId, Peer>,
     pub addresses: addresses::AddressBook,
     overlay: overlay::Overlay,
+    uplink: uplink::UplinkSharing,
     courier: courier::Courier,
     remembered: remembered::RememberedPeers,
     syncs: direct::DirectSyncs,
@@ -160,6 +168,7 @@ impl Peers {
             connections: BTreeMap::new(),
             addresses: Default::default(),
             overlay: Default::default(),
+            uplink: Default::default(),
             courier: courier::Courier::load(context.get_store()),
             remembered: Default::default(),
             syncs: Default::default(),
@@ -184,6 +193,7 @@ impl Peers {
             .chain([
                 self.addresses.get_next_timeout(),
                 self.overlay.get_next_timeout(),
+                self.uplink.get_next_timeout(),
                 self.courier.get_next_timeout(),
             ])
             .flatten()

@@ -133,18 +133,23 @@ impl Peers {
             | std::mem::take(&mut self.addresses.has_device_returned)
         {
             self.update_selections(scope);
-            self.flood_advertisements(scope);
         }
+        self.update_deferrals(scope);
+        self.flood_advertisements(scope);
         if self.overlay.anti_entropy_time.is_none() && self.overlay.neighbors.0.len() > 1 {
             let interval = scope.context.rng.random_range(ANTI_ENTROPY_INTERVAL);
             self.overlay.anti_entropy_time = Some(scope.now.monotonic + interval);
         }
     }
 
-    pub(super) fn handle_overlay_commit(&mut self, scope: &mut Scope, tangle: &TangleId) {
-        let (now, store) = (scope.now, scope.context.get_store_mut());
+    pub(super) fn handle_overlay_commit(&mut self, scope: &mut Scope, tangle: &TangleId, entry_count: usize) {
         let Some(tree) = self.overlay.trees.get_mut(tangle) else { return };
-        tree.ingest.record_commit(now.monotonic, store.get_stored_bytes(tangle));
+        let gateway = scope.gateway.get_trusted_connection();
+        let gateway_post_count =
+            gateway.map_or(0, |gateway| scope.context.engine.get_statistics(gateway).posts_received);
+        let (now, store) = (scope.now, scope.context.get_store_mut());
+        tree.ingest.record_commit(now.monotonic, entry_count, store.get_stored_bytes(tangle), gateway_post_count);
+        self.uplink.changed_tangles.insert(*tangle);
         for key in self.overlay.neighbors.take_new_readers(store, tangle) {
             self.addresses.schedule_probes(now, Some(key));
             self.overlay.schedule_update(now.monotonic);
@@ -177,6 +182,7 @@ impl Peers {
         for (key, neighbor) in &self.overlay.neighbors.0 {
             neighbor.common_tangles.keys().for_each(|tangle| followers.entry(*tangle).or_default().push(*key));
         }
+        self.uplink.changed_tangles.extend(self.overlay.trees.keys().chain(followers.keys()));
         self.overlay.trees.retain(|tangle, _| followers.contains_key(tangle));
 
         let (mut selections, mut dial_groups) = (BTreeMap::<PublicKey, BTreeMap<_, Purpose>>::new(), Vec::new());

@@ -2,12 +2,14 @@
 //!
 //! Advertisements are unsigned. They decide only which connections a device makes and whom it waits for briefly.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tangle_core::PublicKey;
 use tangle_sync::ConnectionId;
 
+use super::turns::Uplink;
 use crate::limits::{MAX_ADVERTISED_MEMBERS, MAX_PEERS};
 
 /// The first bytes of a device's key. IDs are ordered like their keys.
@@ -27,8 +29,9 @@ pub(super) struct Advertisement {
     sequence: u64,
     /// The other ends of its tree edges.
     pub edges: BTreeSet<MemberId>,
-    /// The member leaves the tree, and must not be dialed before its next announcement.
-    pub is_dormant: bool,
+    pub uplink: Uplink,
+    /// The length of its log when `uplink` last changed, or after substantial growth since.
+    pub entry_count: u32,
 }
 
 struct Entry {
@@ -42,26 +45,37 @@ pub(super) struct Topology {
     own_id: MemberId,
     entries: BTreeMap<MemberId, Entry>,
     version: u64,
+    connected_members: OnceCell<BTreeSet<MemberId>>,
 }
 
 impl Topology {
     pub fn new(own_id: MemberId) -> Self {
-        let mut topology = Self { own_id, entries: BTreeMap::new(), version: 0 };
-        topology.insert(Advertisement { member: own_id, sequence: 0, edges: BTreeSet::new(), is_dormant: false }, None);
+        let mut topology = Self { own_id, entries: BTreeMap::new(), version: 0, connected_members: OnceCell::new() };
+        topology.insert(
+            Advertisement {
+                member: own_id,
+                sequence: 0,
+                edges: BTreeSet::new(),
+                uplink: Uplink::Absent,
+                entry_count: 0,
+            },
+            None,
+        );
         topology
     }
 
-    /// Returns whether `change` had an effect.
-    pub fn update_own_advertisement(&mut self, change: impl FnOnce(&mut Advertisement)) -> bool {
-        let previous = &self.entries[&self.own_id].advertisement;
+    pub fn get_own_advertisement(&self) -> &Advertisement {
+        &self.entries[&self.own_id].advertisement
+    }
+
+    pub fn update_own_advertisement(&mut self, change: impl FnOnce(&mut Advertisement)) {
+        let previous = self.get_own_advertisement();
         let mut advertisement = previous.clone();
         change(&mut advertisement);
-        let has_changed = advertisement != *previous;
-        if has_changed {
+        if advertisement != *previous {
             advertisement.sequence = advertisement.sequence.saturating_add(1);
             self.insert(advertisement, None);
         }
-        has_changed
     }
 
     /// Returns whether `advertisement` is new. One in this device's name, as from its previous run, is superseded.
@@ -71,7 +85,7 @@ impl Topology {
             return false;
         }
         if advertisement.member == self.own_id {
-            let own = self.entries[&self.own_id].advertisement.clone();
+            let own = self.get_own_advertisement().clone();
             self.insert(Advertisement { sequence: advertisement.sequence.saturating_add(1), ..own }, None);
             return false;
         }
@@ -87,6 +101,10 @@ impl Topology {
 
     fn insert(&mut self, advertisement: Advertisement, source: Option<ConnectionId>) {
         self.version += 1;
+        if self.entries.get(&advertisement.member).is_none_or(|known| known.advertisement.edges != advertisement.edges)
+        {
+            self.connected_members.take();
+        }
         self.entries.insert(advertisement.member, Entry { advertisement, version: self.version, source });
     }
 
@@ -99,6 +117,16 @@ impl Topology {
         // A new channel may follow a restart of the peer's table.
         let is_unsent = |entry: &&Entry| previous == 0 || entry.version > previous && entry.source != Some(connection);
         self.entries.values().filter(is_unsent).map(|entry| entry.advertisement.clone()).collect()
+    }
+
+    /// Lists the other members that the tree connects this device to.
+    pub fn list_connected_members(&self) -> Vec<&Advertisement> {
+        let members = self.connected_members.get_or_init(|| self.list_component(self.own_id, |_| true));
+        members
+            .iter()
+            .filter(|member| **member != self.own_id)
+            .map(|member| &self.entries[member].advertisement)
+            .collect()
     }
 
     /// Maps each member below this device to the lowest one that it reaches through such members.

@@ -1,13 +1,13 @@
 //! A building without an uplink: daemons in network namespaces, which find each other by mDNS on a bridge.
-//!
-//! Each host has a second interface for its API, so the counters of `lan0` hold only the traffic between devices.
+
+pub mod bridge;
+mod uplink;
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -15,11 +15,12 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use tangle_harness::{Device, Harness};
 
-use crate::correctness::chaos::namespaces::{Router, find_unshare_options, get_host_ip, restart_in_new_namespace};
+use self::bridge::Bridge;
+use crate::correctness::chaos::namespaces::{find_unshare_options, restart_in_new_namespace};
 use crate::correctness::chaos::setup::map_in_parallel;
 use crate::histogram::Histogram;
 use crate::output::Output;
-use crate::processes::{create_harness, run_program};
+use crate::processes::create_harness;
 
 const SMALL_FEED_SIZES: [usize; 6] = [2, 3, 4, 6, 8, 12];
 const BODY_BYTES: usize = 200;
@@ -51,6 +52,9 @@ pub struct Args {
     /// Makes all hosts share one medium of this speed while that backlog spreads.
     #[arg(long)]
     medium_mbit_s: Option<u32>,
+    /// Measures instead how an uplink of this speed returns, with `--backlog-count` posts on each side.
+    #[arg(long, conflicts_with = "medium_mbit_s")]
+    uplink_kbit_s: Option<u32>,
     /// Set when the command has restarted itself in a new network namespace: the ID of the one that it left.
     #[arg(long, hide = true)]
     outer_namespace: Option<PathBuf>,
@@ -90,6 +94,9 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     ensure!(args.member_count >= 2, "--member-count is {}; expected at least 2", args.member_count);
     ensure!(args.post_count > 0 && args.backlog_count > 0, "--post-count and --backlog-count must be at least 1");
     let Some(outer_namespace) = &args.outer_namespace else { return restart_in_new_namespace(find_unshare_options()?) };
+    if let Some(kbit_s) = args.uplink_kbit_s {
+        return output.print_report(&uplink::measure_returning_uplink(&args, kbit_s, outer_namespace)?);
+    }
     let report = measure_lan(&args, outer_namespace)?;
     output.print_report(&report)?;
     let lost_count = report.common_feed.lost_count + report.small_feeds.lost_count;
@@ -204,90 +211,4 @@ fn measure_convergence(harness: &Harness, feed: &str, devices: &[&Device], post_
         harness.wait_until("all posts arrive", CONVERGENCE_TIMEOUT.saturating_sub(start.elapsed()), has_posts).ok()?;
     }
     Some(start.elapsed().as_secs_f64())
-}
-
-#[derive(Default)]
-struct Traffic {
-    byte_count: u64,
-    packet_count: u64,
-}
-
-struct Bridge {
-    router: Router,
-    host_count: usize,
-}
-
-fn get_lan_ip(host: usize) -> String {
-    format!("10.98.{host}.2")
-}
-
-fn run_batch(program: &str, commands: &str) -> Result<()> {
-    run_program(Command::new(program).args(["-batch", "-"]), commands)
-}
-
-impl Bridge {
-    fn create(harness: &Harness, host_count: usize, outer_namespace: &Path) -> Result<Self> {
-        let router = Router::create(harness, host_count, outer_namespace)?;
-        run_batch("ip", "link add name bridge0 up type bridge mcast_snooping 0\n")?;
-        for host in 0..host_count {
-            let (pid, prefix) = (router.get_host_process_id(host), router.create_prefix(host));
-            run_batch(
-                "ip",
-                &format!("link add name port{host} up master bridge0 type veth peer name lan0 netns {pid}\n"),
-            )?;
-            let commands = format!("address add {}/16 dev lan0\nlink set lan0 up\n", get_lan_ip(host));
-            run_program(Command::new(&prefix[0]).args(&prefix[1..]).args(["ip", "-batch", "-"]), &commands)?;
-        }
-        Ok(Self { router, host_count })
-    }
-
-    /// Starts a new person's daemon, without discovery.
-    fn create_device(&self, harness: &Harness, host: usize) -> Result<Device> {
-        let mut device = harness.create_device(&format!("device-{host}"));
-        device.process.invocation.prefix = self.router.create_prefix(host);
-        device.api_address = format!("{}:0", get_host_ip(host));
-        device.listen_address = format!("{}:0", get_lan_ip(host));
-        device.init_identity(&format!("Person {host}"), None)?;
-        device.start()?;
-        Ok(device)
-    }
-
-    /// Connects `host` to the other hosts or separates it. Its interface stays up.
-    fn set_attached(&self, host: usize, is_attached: bool) -> Result<()> {
-        run_batch("ip", &format!("link set port{host} {}\n", if is_attached { "master bridge0" } else { "nomaster" }))
-    }
-
-    /// Passes what all hosts send through one queue.
-    fn limit_medium(&self, mbit_s: u32) -> Result<()> {
-        run_batch("ip", "link add name medium0 up type ifb\n")?;
-        let queue = format!("qdisc add dev medium0 root tbf rate {mbit_s}mbit burst 16k latency 100ms\n");
-        let redirects = (0..self.host_count).map(|host| {
-            format!(
-                "qdisc add dev port{host} ingress\n\
-                 filter add dev port{host} ingress u32 match u32 0 0 action mirred egress redirect dev medium0\n"
-            )
-        });
-        run_batch("tc", &String::from_iter([queue].into_iter().chain(redirects)))
-    }
-
-    fn measure_traffic<T>(&self, action: impl FnOnce() -> Result<T>) -> Result<(T, Traffic)> {
-        let (start, result, end) = (self.read_traffic()?, action()?, self.read_traffic()?);
-        let (byte_count, packet_count) = (end.byte_count - start.byte_count, end.packet_count - start.packet_count);
-        Ok((result, Traffic { byte_count, packet_count }))
-    }
-
-    fn read_traffic(&self) -> Result<Traffic> {
-        let mut traffic = Traffic::default();
-        for host in 0..self.host_count {
-            let path = format!("/proc/{}/net/dev", self.router.get_host_process_id(host));
-            let table = std::fs::read_to_string(&path)?;
-            let (_, counters) = table.split_once("lan0:").with_context(|| format!("{path} does not list lan0"))?;
-            // Eight receive counters come first.
-            let mut counters = counters.split_whitespace().skip(8);
-            for total in [&mut traffic.byte_count, &mut traffic.packet_count] {
-                *total += counters.next().with_context(|| format!("{path} has too few columns"))?.parse::<u64>()?;
-            }
-        }
-        Ok(traffic)
-    }
 }
