@@ -1,7 +1,9 @@
 //! Loopback ports that stay reserved while their process is down.
 
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self as unix, UnixDatagram};
 
 use crate::{Error, Result};
 
@@ -9,17 +11,18 @@ use crate::{Error, Result};
 const PORT_RANGE: Range<u16> = 10_000..32_000;
 const MAX_ATTEMPT_COUNT: usize = 10_000;
 
-/// A free TCP port. Holding the UDP port of the same number keeps every other harness on the machine away from it.
+/// A free port. Holding an abstract Unix socket that is named after it keeps every other harness on the machine away from it.
 pub struct ReservedPort {
     pub address: SocketAddr,
-    _lock: UdpSocket,
+    _lock: UnixDatagram,
 }
 
 impl ReservedPort {
     pub fn reserve() -> Result<Self> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let address = SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(PORT_RANGE)));
-            match UdpSocket::bind(address).and_then(|lock| check_tcp_port(address).map(|()| lock)) {
+            let name = unix::SocketAddr::from_abstract_name(format!("tangle-harness-port-{}", address.port()))?;
+            match UnixDatagram::bind_addr(&name).and_then(|lock| check_tcp_port(address).map(|()| lock)) {
                 Ok(lock) => return Ok(Self { address, _lock: lock }),
                 Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {}
                 Err(error) => return Err(error.into()),

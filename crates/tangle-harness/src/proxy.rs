@@ -1,11 +1,13 @@
-//! A TCP proxy that delays, throttles or silently cuts traffic, without privileges.
+//! A TCP and UDP proxy that delays, throttles or silently cuts traffic, without privileges.
 
+use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -13,6 +15,9 @@ use crate::Result;
 
 const CHUNK_LENGTH: usize = 64 * 1024;
 const MAX_QUEUED_CHUNK_COUNT: usize = 1024;
+const MAX_DATAGRAM_LENGTH: usize = 2048;
+/// Like a NAT, the proxy forgets a client's UDP flow after this long without an answer.
+const FLOW_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -20,12 +25,24 @@ pub enum Direction {
     FromTarget,
 }
 
-#[derive(Clone, Copy, Default)]
+type DatagramFilter = Arc<dyn Fn(Direction, &[u8]) -> bool + Send + Sync>;
+
+#[derive(Clone, Default)]
 struct Conditions {
     one_way_delay: Duration,
     bits_per_second: Option<u64>,
     /// Indexed by [`Direction`].
     is_cut: [bool; 2],
+    datagram_filter: Option<DatagramFilter>,
+}
+
+impl Conditions {
+    /// Returns when `length` bytes that were read at `read_time` arrive, and advances `link_idle_time`.
+    fn schedule_arrival(&self, link_idle_time: &mut Instant, read_time: Instant, length: usize) -> Instant {
+        let transfer_s = self.bits_per_second.map_or(0.0, |rate| 8.0 * length as f64 / rate as f64);
+        *link_idle_time = read_time.max(*link_idle_time) + Duration::from_secs_f64(transfer_s);
+        *link_idle_time + self.one_way_delay
+    }
 }
 
 /// Dropping the proxy closes its connections.
@@ -38,11 +55,19 @@ pub struct Proxy {
 impl Proxy {
     /// Listens on a free loopback port, and forwards to `target`.
     pub fn start(target: SocketAddr) -> Result<Self> {
-        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let (listener, udp_socket) = loop {
+            let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+            match std::net::UdpSocket::bind(listener.local_addr()?) {
+                Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {}
+                result => break (listener, result?),
+            }
+        };
+        udp_socket.set_nonblocking(true)?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
         let (conditions, receiver) = watch::channel(Conditions::default());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.spawn(accept_datagrams(udp_socket, target, receiver.clone()));
         std::thread::spawn(move || runtime.block_on(accept_connections(listener, target, receiver)));
         Ok(Self { address, target, conditions })
     }
@@ -58,9 +83,14 @@ impl Proxy {
     }
 
     /// Stops delivering data and closes in `direction`, on old and new connections. Like TCP behind a packet filter,
-    /// a connection that outlasts the cut delivers everything afterwards.
+    /// a connection that outlasts the cut delivers everything afterwards. Datagrams are dropped.
     pub fn cut_direction(&self, direction: Direction) {
         self.conditions.send_modify(|conditions| conditions.is_cut[direction as usize] = true);
+    }
+
+    /// Forwards only the datagrams for which `filter` returns true.
+    pub fn filter_datagrams(&self, filter: impl Fn(Direction, &[u8]) -> bool + Send + Sync + 'static) {
+        self.conditions.send_modify(|conditions| conditions.datagram_filter = Some(Arc::new(filter)));
     }
 
     /// Cuts both directions.
@@ -134,12 +164,8 @@ async fn forward_stream(
     let write_chunks = async move {
         let mut link_idle_time = Instant::now();
         while let Some((read_at, chunk)) = receiver.recv().await {
-            let Conditions { one_way_delay, bits_per_second, .. } = *conditions.borrow();
-            let transfer_s = bits_per_second.map_or(0.0, |rate| 8.0 * chunk.len() as f64 / rate as f64);
-            link_idle_time = link_idle_time.max(read_at) + Duration::from_secs_f64(transfer_s);
-            if link_idle_time + one_way_delay > Instant::now() {
-                tokio::time::sleep_until(link_idle_time + one_way_delay).await;
-            }
+            let arrival_time = conditions.borrow().schedule_arrival(&mut link_idle_time, read_at, chunk.len());
+            sleep_until(arrival_time).await;
             wait_until_open(&mut conditions, direction).await;
             if chunk.is_empty() || writer.write_all(&chunk).await.is_err() {
                 return;
@@ -147,6 +173,64 @@ async fn forward_stream(
         }
     };
     tokio::join!(read_chunks, write_chunks);
+}
+
+async fn accept_datagrams(
+    socket: std::net::UdpSocket,
+    target: SocketAddr,
+    conditions: watch::Receiver<Conditions>,
+) -> std::io::Result<()> {
+    let (socket, mut buffer) = (Arc::new(UdpSocket::from_std(socket)?), vec![0; CHUNK_LENGTH]);
+    let mut flows = HashMap::<SocketAddr, (DatagramQueue, tokio::task::JoinHandle<()>)>::new();
+    loop {
+        let (length, client) = socket.recv_from(&mut buffer).await?;
+        if flows.get(&client).is_none_or(|(_, reader)| reader.is_finished()) {
+            flows.retain(|_, (_, reader)| !reader.is_finished());
+            let upstream = Arc::new(UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).await?);
+            upstream.connect(target).await?;
+            let requests = spawn_datagram_queue(upstream.clone(), target, Direction::ToTarget, conditions.clone());
+            let answers = spawn_datagram_queue(socket.clone(), client, Direction::FromTarget, conditions.clone());
+            flows.insert(client, (requests, tokio::spawn(read_answers(upstream, answers))));
+        }
+        let _ = flows[&client].0.send((Instant::now(), buffer[..length].to_vec()));
+    }
+}
+
+async fn read_answers(socket: Arc<UdpSocket>, queue: DatagramQueue) {
+    let mut buffer = [0; MAX_DATAGRAM_LENGTH];
+    while let Ok(Ok(length)) = tokio::time::timeout(FLOW_TIMEOUT, socket.recv(&mut buffer)).await {
+        let _ = queue.send((Instant::now(), buffer[..length].to_vec()));
+    }
+}
+
+type DatagramQueue = mpsc::UnboundedSender<(Instant, Vec<u8>)>;
+
+fn spawn_datagram_queue(
+    socket: Arc<UdpSocket>,
+    destination: SocketAddr,
+    direction: Direction,
+    conditions: watch::Receiver<Conditions>,
+) -> DatagramQueue {
+    let (sender, mut receiver): (DatagramQueue, _) = mpsc::unbounded_channel();
+    let mut link_idle_time = Instant::now();
+    tokio::spawn(async move {
+        while let Some((read_time, datagram)) = receiver.recv().await {
+            let arrival_time = conditions.borrow().schedule_arrival(&mut link_idle_time, read_time, datagram.len());
+            sleep_until(arrival_time).await;
+            let Conditions { is_cut, datagram_filter, .. } = conditions.borrow().clone();
+            if !is_cut[direction as usize] && datagram_filter.is_none_or(|filter| filter(direction, &datagram)) {
+                let _ = socket.send_to(&datagram, destination).await;
+            }
+        }
+    });
+    sender
+}
+
+/// Tokio's own function waits for the next millisecond even if `time` has passed.
+async fn sleep_until(time: Instant) {
+    if time > Instant::now() {
+        tokio::time::sleep_until(time).await;
+    }
 }
 
 async fn wait_until_open(conditions: &mut watch::Receiver<Conditions>, direction: Direction) {

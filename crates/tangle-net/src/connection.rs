@@ -1,10 +1,11 @@
-//! One TCP connection: its socket, its phase and its deadlines.
+//! One connection: its sockets, its phase and its deadlines.
 
 use std::io::{self, ErrorKind, Write};
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use mio::Registry;
 use mio::net::TcpStream;
 use tangle_sync::Keepalive;
 
@@ -12,6 +13,7 @@ use crate::TrafficCounters;
 use crate::buffer_pool::BufferPool;
 use crate::dial::Dial;
 use crate::limits::{DEFAULT_KEEPALIVE, WRITE_CHUNK_BYTES};
+use crate::network::QuicPath;
 use crate::session::Session;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,10 +47,12 @@ pub(crate) struct Connection {
     pub remote_ip: IpAddr,
     pub is_inbound: bool,
     pub dial: Option<Box<Dial>>,
+    /// Present during the first seconds of a connection with early data.
+    pub quic: Option<Box<QuicPath>>,
     /// When the first flight was written.
     pub handshake_start_time: Duration,
     /// Encrypted bytes that the socket did not accept.
-    unsent_bytes: Vec<u8>,
+    pub unsent_bytes: Vec<u8>,
     pub write_state: WriteState,
     pub is_read_scheduled: bool,
     /// The peer closed or reset the stream. No further readiness event follows, so reads continue to its end.
@@ -77,6 +81,7 @@ impl Connection {
             remote_ip: Ipv4Addr::UNSPECIFIED.into(),
             is_inbound: false,
             dial: None,
+            quic: None,
             handshake_start_time: Duration::ZERO,
             unsent_bytes: Vec::new(),
             write_state: WriteState::Idle,
@@ -99,8 +104,29 @@ impl Connection {
         self.session.get_queued_bytes() + self.unsent_bytes.len()
     }
 
+    /// Returns the TCP socket, which is no longer polled.
+    pub fn take_socket(&mut self, registry: &Registry) -> Option<TcpStream> {
+        let mut socket = self.socket.take()?;
+        // Closing alone leaves the registration if a forked child still holds the descriptor.
+        let _ = registry.deregister(&mut socket);
+        (self.is_read_closed, self.write_state) = (false, WriteState::Idle);
+        Some(socket)
+    }
+
+    /// Tells whether the session's output goes to the TCP socket.
+    pub fn writes_to_tcp(&self) -> bool {
+        self.quic.as_ref().is_none_or(|path| path.is_output_moved())
+    }
+
+    /// Tells whether there are bytes for the TCP socket.
     pub fn has_output(&self) -> bool {
-        !self.unsent_bytes.is_empty() || self.session.has_output()
+        (self.writes_to_tcp() && self.session.has_output())
+            || (!self.unsent_bytes.is_empty() && self.quic.as_ref().is_none_or(|path| path.is_tcp_in_use()))
+    }
+
+    /// Tells whether the TCP socket is shut down once its output is written.
+    pub fn is_shutdown_due(&self) -> bool {
+        self.phase == Phase::Closing && self.writes_to_tcp()
     }
 
     /// Returns the time after which the connection has failed.

@@ -31,8 +31,10 @@ impl Dial {
         Self { name: name.to_owned(), untried_addresses: None, attempts: Vec::new(), timer_time: now + RESOLVE_TIMEOUT }
     }
 
+    /// Makes the first attempt due.
     pub fn set_addresses(&mut self, addresses: &[SocketAddr]) {
         self.untried_addresses = Some(interleave_families(addresses));
+        self.timer_time = Duration::ZERO;
     }
 
     /// Checks the attempts and starts the one that is due. Returns the first that has connected.

@@ -118,6 +118,7 @@ impl<N: Node> EventLoop<N> {
 
     fn run_input_phase(&mut self, budget: Duration) {
         self.deliver_events();
+        self.network.read_datagrams();
         while self.network.run_next_timer() {
             self.deliver_events();
         }
@@ -208,6 +209,7 @@ impl<N: Node> EventLoop<N> {
                 self.network.events.push_back(Event::JobDone(result));
             }
             Notification::Resolved(name, result) => self.network.handle_resolved(&name, result),
+            Notification::Joined(id, socket) => self.network.handle_joined(id, socket),
             Notification::Discovered(address) => {
                 self.network.events.push_back(Event::Discovered { address: address.to_string() });
             }

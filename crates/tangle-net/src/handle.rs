@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use mio::Waker;
-use tangle_sync::{Io, Time};
+use tangle_sync::{ConnectionId, Io, Time};
 
 use crate::network::FinishedJob;
 use crate::{NetError, TrafficCounters};
@@ -16,6 +16,8 @@ pub(crate) type Call<N> = Box<dyn FnOnce(&mut N, Time, &mut dyn Io) + Send>;
 pub(crate) enum Notification {
     JobDone(FinishedJob),
     Resolved(String, Result<Vec<SocketAddr>, String>),
+    /// The TCP socket of a connection that has started on QUIC.
+    Joined(ConnectionId, mio::net::TcpStream),
     Discovered(SocketAddr),
 }
 

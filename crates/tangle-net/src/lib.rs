@@ -1,7 +1,7 @@
 //! Authenticated transport, the event loop and LAN discovery.
 //!
 //! [`Transport::bind`] opens the sockets and [`Transport::start`] runs a [`Node`](tangle_sync::Node) on its own
-//! thread. Bytes pass from `connection` (the socket) through `session` (handshake and encryption) and `frame` to the node.
+//! thread. Bytes pass from `connection` (TCP) or `quic` through `session` (handshake and encryption) and `frame` to the node.
 //! `docs/transport.md` specifies the wire format.
 
 mod buffer_pool;
@@ -17,6 +17,7 @@ mod listener;
 mod network;
 mod options;
 mod pool;
+mod quic;
 mod resolver;
 mod runtime_waiter;
 mod session;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tangle_sync::Keepalive;
+use tangle_sync::{Keepalive, Rate};
 
 /// The default limit on inbound connections: five times a relay's share of the peak load.
 pub const MAX_CONNECTIONS: usize = 50_000;
@@ -34,6 +34,44 @@ pub const MAX_SESSION_TICKETS: usize = 8 << 20;
 /// The most servers whose tickets a client stores, and the most names whose addresses it stores.
 pub const MAX_STORED_TICKETS: usize = 1024;
 pub const MAX_CACHED_NAMES: usize = 4096;
+
+/// The most inbound connections of one event loop that are on QUIC, at about 40 kB each. Further ones start on TCP.
+pub const MAX_QUIC_CONNECTIONS: usize = 512;
+
+/// The rate at which one event loop computes handshakes for addresses that may be forged.
+pub const UNVALIDATED_QUIC_RATE: Rate = Rate::per_second(250, 250);
+
+/// A sender moves to TCP after this many bytes or this long, even during a transfer.
+pub const MAX_QUIC_BYTES: u64 = 4 << 20;
+pub const MAX_QUIC_DURATION: Duration = Duration::from_secs(120);
+
+/// The bytes that a QUIC peer may send beyond those that were read.
+pub const QUIC_CLIENT_WINDOW_BYTES: u32 = 4 << 20;
+pub const QUIC_SERVER_WINDOW_BYTES: u32 = 512 << 10;
+
+/// The most plaintext that is encrypted ahead of a full QUIC stream.
+pub const QUIC_WRITE_CHUNK_BYTES: usize = 16 << 10;
+
+/// The most that a server sends before the first acknowledgement, and its highest rate in bytes a second.
+pub const MAX_FIRST_WINDOW_BYTES: u64 = 448 << 10;
+pub const MAX_FIRST_WINDOW_RATE: u64 = 10_000_000;
+
+/// A client whose QUIC flight has no answer repeats it on TCP this long after that has connected, or an eighth of the
+/// connection time if that is longer.
+pub const MIN_TCP_RACE_DELAY: Duration = Duration::from_millis(5);
+
+/// After a QUIC path has fallen silent, connections start on TCP for this long.
+pub const QUIC_PAUSE_DURATION: Duration = Duration::from_secs(60);
+
+/// The time for which a token shows that its client receives at an IP address, and the memory for detecting its reuse.
+pub const ADDRESS_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+pub const ADDRESS_TOKEN_LOG_BYTES: usize = 4 << 20;
+
+/// The size that is requested for a UDP socket's buffers. Linux caps it at `net.core.rmem_max` and `wmem_max`.
+pub const UDP_BUFFER_BYTES: usize = 4 << 20;
+
+/// The most reads from one UDP socket in one loop iteration.
+pub const DATAGRAM_BATCH_COUNT: usize = 256;
 
 /// The time for which a closed connection may still write its queue and await the peer's FIN.
 pub const LINGER_TIMEOUT: Duration = Duration::from_secs(2);

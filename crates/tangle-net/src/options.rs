@@ -19,6 +19,8 @@ pub struct TransportOptions {
     pub select_outbound_key: Option<OutboundKeySelector>,
     /// `HOST:PORT` for inbound connections. Port 0 picks a free port.
     pub listen_address: Option<String>,
+    /// Also listens on the UDP port of `listen_address`, for clients that send early data.
+    pub accepts_quic: bool,
     /// Announces the listener by mDNS and reports other devices. A loopback listener does neither.
     pub is_discovery_enabled: bool,
     /// The limit on inbound connections. The open-file limit may lower it.
@@ -43,6 +45,7 @@ impl TransportOptions {
             secret_key,
             select_outbound_key: None,
             listen_address: None,
+            accepts_quic: false,
             is_discovery_enabled: false,
             max_connections: limits::MAX_CONNECTIONS,
             max_connections_per_address: limits::MAX_CONNECTIONS_PER_ADDRESS,
@@ -65,6 +68,7 @@ pub struct TrafficCounters {
     hold_time_us: AtomicU64,
     pub(crate) connection_count: AtomicU64,
     pub(crate) refused_count: AtomicU64,
+    pub(crate) quic_start_count: AtomicU64,
 }
 
 impl TrafficCounters {
@@ -105,6 +109,11 @@ impl TrafficCounters {
     /// Returns the number of connections that are open, opening or closing.
     pub fn get_connection_count(&self) -> u64 {
         self.connection_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the number of inbound connections that have started on QUIC.
+    pub fn get_quic_start_count(&self) -> u64 {
+        self.quic_start_count.load(Ordering::Relaxed)
     }
 
     /// Returns the number of inbound connections refused at a connection limit.

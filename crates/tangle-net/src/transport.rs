@@ -13,7 +13,7 @@ use crate::event_loop::{EventLoop, LISTENER_TOKEN, WAKER_TOKEN};
 use crate::handle::LoopSender;
 use crate::limits::RESERVED_FILE_DESCRIPTORS;
 use crate::listener::{InboundLimiter, bind_listener};
-use crate::network::{Network, NetworkSettings};
+use crate::network::{Network, NetworkSettings, QuicSettings};
 use crate::{NetError, NodeHandle, RunningNode, SessionConfig, TrafficCounters, TransportOptions};
 
 /// A bound transport that has no node yet, so that the node can be built with the listen address.
@@ -89,6 +89,7 @@ impl Transport {
         tracing::debug!(max_connections, "starting the transport");
         let settings = NetworkSettings {
             session_config,
+            quic: QuicSettings::new(),
             select_outbound_key: options.select_outbound_key,
             protocol_version: options.protocol_version,
             handshake_timeout: options.handshake_timeout,
@@ -97,6 +98,9 @@ impl Transport {
         let limiter = InboundLimiter::new(max_connections, options.max_connections_per_address);
         let mut network = Network::new(settings, poll.registry().try_clone()?, limiter, notifier, counters.clone());
         network.discovery = discovery;
+        if let Some(address) = listen_address.filter(|_| options.accepts_quic) {
+            network.listen_on_udp(address);
+        }
         let event_loop = EventLoop::new(node, poll, network, listener, requests, notifications);
         let handle = NodeHandle { requests: request_sender, listen_address, counters };
         Ok((handle, event_loop, ExitGuard(options.on_exit)))

@@ -52,7 +52,11 @@ impl Network {
     fn dial_addresses(&mut self, id: ConnectionId, addresses: &[SocketAddr]) {
         let Some(dial) = self.connections.get_mut(&id).and_then(|connection| connection.dial.as_mut()) else { return };
         dial.set_addresses(addresses);
-        self.poll_dial(id);
+        match addresses.first() {
+            // The timer sends the SYN after the datagrams, so on a narrow link it is also answered after them.
+            Some(&address) if self.start_quic(id, address) => self.arm_timer(id),
+            _ => self.poll_dial(id),
+        }
     }
 
     pub(super) fn poll_dial(&mut self, id: ConnectionId) {
@@ -66,6 +70,7 @@ impl Network {
                 connection.remote_ip = address.ip().to_canonical();
                 connection.handshake_start_time = self.now;
                 connection.phase_deadline = self.now + self.settings.handshake_timeout;
+                self.update_tcp_state(id);
                 self.schedule_write(id);
             }
             Err(reason) => self.abort_connection(id, reason),

@@ -1,6 +1,8 @@
 //! The table of connections, which implements [`Io`] and produces the node's events.
 
+mod datagrams;
 mod establish;
+mod fast_start;
 mod jobs;
 mod timers;
 mod transfer;
@@ -18,6 +20,9 @@ use tangle_store::Job;
 use tangle_sync::limits::SEND_QUEUE_BYTES;
 use tangle_sync::{ConnectionId, DisconnectReason, Event, Io, Keepalive};
 
+pub(crate) use self::datagrams::QuicSettings;
+use self::datagrams::QuicSockets;
+pub(crate) use self::fast_start::QuicPath;
 pub(crate) use self::jobs::FinishedJob;
 use self::jobs::JobRunner;
 pub(crate) use self::transfer::ReadQueue;
@@ -32,6 +37,7 @@ use crate::session::{Role, SessionConfig, SessionTicket};
 
 pub(crate) struct NetworkSettings {
     pub session_config: Arc<SessionConfig>,
+    pub quic: QuicSettings,
     pub select_outbound_key: Option<crate::options::OutboundKeySelector>,
     pub protocol_version: u32,
     pub handshake_timeout: Duration,
@@ -51,6 +57,7 @@ pub(crate) struct Network {
     registry: Registry,
     limiter: InboundLimiter,
     counters: Arc<TrafficCounters>,
+    quic: QuicSockets,
     resolver: Resolver,
     /// The latest ticket from each server.
     tickets: HashMap<PublicKey, SessionTicket>,
@@ -83,6 +90,7 @@ impl Network {
             events: VecDeque::new(),
             jobs: JobRunner::new(notifier.clone(), settings.commits_inline),
             discovery: None,
+            quic: QuicSockets::new(settings.quic.clone(), notifier.clone()),
             settings,
             registry,
             limiter,
@@ -105,7 +113,7 @@ impl Network {
     /// Returns the time by which the event loop must run again. A past time means that work is ready.
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let has_reads = self.read_queues.iter().any(|queue| !queue.is_empty());
-        if has_reads || !self.events.is_empty() || !self.scheduled_writes.is_empty() {
+        if has_reads || self.quic.has_work() || !self.events.is_empty() || !self.scheduled_writes.is_empty() {
             return Some(Duration::ZERO);
         }
         let timer_time = self.timers.peek().map(|Reverse((time, _))| *time);
@@ -124,15 +132,18 @@ impl Network {
     }
 
     fn remove_connection(&mut self, id: ConnectionId) {
-        let Some(connection) = self.connections.remove(&id) else { return };
+        self.take_connection(id);
+    }
+
+    /// Removes the connection, and returns its TCP socket.
+    fn take_connection(&mut self, id: ConnectionId) -> Option<mio::net::TcpStream> {
+        self.end_quic(id);
+        let mut connection = self.connections.remove(&id)?;
         self.counters.connection_count.fetch_sub(1, Ordering::Relaxed);
-        if connection.is_inbound {
+        if connection.is_inbound && connection.socket.is_some() {
             self.limiter.release(connection.remote_ip);
         }
-        // Closing alone leaves the registration if a forked child still holds the descriptor.
-        if let Some(mut socket) = connection.socket {
-            let _ = self.registry.deregister(&mut socket);
-        }
+        connection.take_socket(&self.registry)
     }
 
     /// Queues [`Event::Closed`], unless the node has closed the connection or has never seen it.
@@ -188,8 +199,8 @@ impl Io for Network {
         }
         let queued_bytes = connection.get_queued_bytes();
         connection.is_drained_event_due |= queued_bytes >= SEND_QUEUE_BYTES;
-        if connection.socket.is_none() {
-            return;
+        if connection.socket.is_none() || connection.quic.is_some() {
+            return self.schedule_write(id);
         }
         let may_delay = self.is_busy && queued_bytes < COALESCING_BYTES;
         match connection.write_state {

@@ -41,6 +41,10 @@ impl Network {
             self.poll_dial(id);
             return true;
         }
+        if let Some(path) = connection.quic.as_mut().filter(|path| path.timer_time < self.now) {
+            path.timer_time = Duration::MAX;
+            self.quic.scheduled_writes.insert(id);
+        }
         if get_silence_time(connection) < self.now {
             connection.is_silent = true;
             self.events.push_back(Event::Silent { connection: id });
@@ -58,7 +62,13 @@ impl Network {
 
 fn get_timer_time(connection: &Connection) -> Duration {
     let dial_time = connection.dial.as_ref().map_or(Duration::MAX, |dial| dial.timer_time);
-    connection.get_deadline().min(dial_time).min(get_heartbeat_time(connection)).min(get_silence_time(connection))
+    let quic_time = connection.quic.as_ref().map_or(Duration::MAX, |path| path.timer_time);
+    connection
+        .get_deadline()
+        .min(dial_time)
+        .min(quic_time)
+        .min(get_heartbeat_time(connection))
+        .min(get_silence_time(connection))
 }
 
 fn get_silence_time(connection: &Connection) -> Duration {

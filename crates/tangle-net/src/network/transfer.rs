@@ -8,6 +8,8 @@ use tangle_sync::limits::SEND_QUEUE_BYTES;
 use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Event};
 
 use super::Network;
+use super::datagrams::UDP_TOKEN_BIT;
+use super::fast_start::InputSource;
 use crate::connection::{Phase, WriteState};
 use crate::limits::MAX_STORED_TICKETS;
 use crate::session::{Received, describe_failure};
@@ -21,7 +23,11 @@ pub(crate) enum ReadQueue {
 
 impl Network {
     pub fn handle_readiness(&mut self, event: &mio::event::Event) {
-        let id = ConnectionId(event.token().0 as u64);
+        let id = ConnectionId((event.token().0 & !UDP_TOKEN_BIT) as u64);
+        if event.token().0 & UDP_TOKEN_BIT != 0 {
+            self.quic.readable_endpoints.insert(id);
+            return;
+        }
         self.poll_dial(id);
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if connection.socket.is_none() {
@@ -29,24 +35,33 @@ impl Network {
         }
         connection.is_read_closed |= event.is_read_closed() || event.is_error();
         let is_readable = event.is_readable() || connection.is_read_closed;
-        // Input that waits for its turn in the read queue proves that the peer is alive.
-        if is_readable && connection.accepts_input_at(self.now) {
-            connection.last_receive_time = self.now;
+        // The peer may have died, which its host reports only in answer to a datagram.
+        if let Some(path) = connection.quic.as_mut().filter(|_| connection.is_read_closed) {
+            path.stream.send_ping();
+            self.quic.scheduled_writes.insert(id);
         }
-        if is_readable && std::mem::take(&mut connection.is_silent) {
-            self.arm_timer(id);
-        }
-        let Some(connection) = self.connections.get_mut(&id) else { return };
         if event.is_writable() && connection.write_state == WriteState::Blocked {
             connection.write_state = WriteState::Idle;
-            self.schedule_write(id);
+            self.schedule_tcp_write(id);
         }
         if is_readable {
-            self.schedule_read(id);
+            self.record_input(id);
         }
     }
 
-    fn schedule_read(&mut self, id: ConnectionId) {
+    /// Schedules a read. Input that waits for its turn in the read queue already proves that the peer is alive.
+    pub(super) fn record_input(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if connection.accepts_input_at(self.now) {
+            connection.last_receive_time = self.now;
+        }
+        if std::mem::take(&mut connection.is_silent) {
+            self.arm_timer(id);
+        }
+        self.schedule_read(id);
+    }
+
+    pub(super) fn schedule_read(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if !std::mem::replace(&mut connection.is_read_scheduled, true) {
             let is_handshaking = connection.phase == Phase::Handshaking;
@@ -57,7 +72,17 @@ impl Network {
 
     /// Lists the connection for this iteration's writes, without a coalescing delay.
     pub(super) fn schedule_write(&mut self, id: ConnectionId) {
+        match self.connections.get(&id).is_some_and(|connection| connection.quic.is_some()) {
+            true => _ = self.quic.scheduled_writes.insert(id),
+            false => self.schedule_tcp_write(id),
+        }
+    }
+
+    pub(super) fn schedule_tcp_write(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        if connection.socket.is_none() || !(connection.has_output() || connection.is_shutdown_due()) {
+            return;
+        }
         match connection.write_state {
             WriteState::Idle => {}
             WriteState::Delayed(start_time) => self.counters.record_held_write(self.now.saturating_sub(start_time)),
@@ -84,6 +109,18 @@ impl Network {
         if connection.is_inbound && connection.is_read_closed && connection.bytes_received == 0 {
             return self.remove_connection(id);
         }
+        match if connection.quic.is_some() { self.read_quic(id) } else { InputSource::Tcp } {
+            InputSource::Buffer(length) => {
+                self.decode_input(id, length);
+                self.schedule_read(id);
+            }
+            InputSource::Tcp => self.read_tcp(id),
+            InputSource::None => {}
+        }
+    }
+
+    fn read_tcp(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
         let Some(socket) = &mut connection.socket else { return };
         let length = match socket.read(&mut self.read_buffer) {
             Ok(0) => return self.abort_connection(id, DisconnectReason::ClosedByPeer),
@@ -102,9 +139,10 @@ impl Network {
         connection.last_receive_time = self.now;
         // A short read empties a stream socket, which saves the read that would return `WouldBlock`.
         let has_more_input = length == self.read_buffer.len() || connection.is_read_closed;
-        if connection.phase != Phase::Closing {
-            self.decode_input(id, length);
+        if connection.quic.is_some() {
+            self.choose_tcp(id);
         }
+        self.decode_input(id, length);
         if has_more_input {
             self.schedule_read(id);
         }
@@ -112,9 +150,17 @@ impl Network {
 
     fn decode_input(&mut self, id: ConnectionId, length: usize) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        if connection.phase == Phase::Closing {
+            return;
+        }
+        let mut join_token = None;
         let result = connection.session.receive(&self.read_buffer[..length], |received| {
             self.events.push_back(match received {
+                Received::Join(token) => return join_token = Some(token),
                 Received::Handshake(peer) => {
+                    if let Some(path) = &mut connection.quic {
+                        path.join_token = Some(peer.derive_join_token());
+                    }
                     if !connection.is_inbound {
                         if self.tickets.len() >= MAX_STORED_TICKETS {
                             self.tickets.clear();
@@ -139,13 +185,16 @@ impl Network {
             self.report_closed(id, reason);
             return self.start_closing(id);
         }
+        if let Some(token) = join_token {
+            self.report_closed(id, DisconnectReason::ClosedByPeer);
+            return self.forward_join(id, token);
+        }
         if connection.phase == Phase::Handshaking {
             if connection.session.is_authenticated() {
                 connection.phase = Phase::Open;
+                self.update_tcp_state(id);
             }
-            if connection.has_output() {
-                self.schedule_write(id);
-            }
+            self.schedule_write(id);
             self.arm_timer(id);
         }
     }
@@ -162,6 +211,9 @@ impl Network {
                 self.schedule_write(id);
             }
         }
+        for id in std::mem::take(&mut self.quic.scheduled_writes) {
+            self.write_quic(id);
+        }
         let write_count = self.scheduled_writes.len();
         for index in 0..write_count {
             self.write_connection(self.scheduled_writes[index]);
@@ -172,13 +224,20 @@ impl Network {
     /// Writes until every connection is empty or blocked.
     pub fn write_all(&mut self) {
         self.is_busy = false;
-        while !self.scheduled_writes.is_empty() || !self.delayed_writes.is_empty() {
+        while !self.scheduled_writes.is_empty()
+            || !self.delayed_writes.is_empty()
+            || !self.quic.scheduled_writes.is_empty()
+        {
             self.write_scheduled();
         }
     }
 
     fn write_connection(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        // The socket may have been replaced since the write was scheduled.
+        if connection.write_state != WriteState::Scheduled {
+            return;
+        }
         connection.last_write_time = self.now;
         connection.write_state =
             match connection.write_once(&mut self.write_buffer, &mut self.buffer_pool, &self.counters) {
@@ -187,7 +246,7 @@ impl Network {
                     self.scheduled_writes.push(id);
                     WriteState::Scheduled
                 }
-                Ok(true) if connection.phase != Phase::Closing => WriteState::Idle,
+                Ok(true) if !connection.is_shutdown_due() => WriteState::Idle,
                 // After an error, the reads still deliver the peer's last frames and then end the connection.
                 Ok(true) | Err(_) => {
                     if let Some(socket) = &connection.socket {
@@ -196,6 +255,13 @@ impl Network {
                     WriteState::Ended
                 }
             };
+        if connection.is_drained_event_due {
+            self.report_empty_queue(id);
+        }
+    }
+
+    pub(super) fn report_empty_queue(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
         if connection.is_drained_event_due && connection.get_queued_bytes() < SEND_QUEUE_BYTES {
             connection.is_drained_event_due = false;
             self.events.push_back(Event::Drained { connection: id });

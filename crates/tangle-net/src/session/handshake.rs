@@ -36,6 +36,13 @@ impl SessionConfig {
         [super::PREAMBLE_MAGIC, self.protocol_version.to_be_bytes()].concat()
     }
 
+    /// Returns all that a client writes to a socket that joins a connection.
+    pub(crate) fn create_join_message(&self, token: super::JoinToken) -> Vec<u8> {
+        let mut message = self.create_preamble();
+        append_record(RecordKind::Join, &token, &mut message);
+        message
+    }
+
     pub(super) fn lock_ticket_issuer(&self) -> MutexGuard<'_, TicketIssuer> {
         self.ticket_issuer.lock().unwrap_or_else(PoisonError::into_inner)
     }

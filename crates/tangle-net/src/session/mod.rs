@@ -47,6 +47,8 @@ enum SessionError {
     ModifiedRecord,
     #[error("the early data exceeds the limit of {MAX_EARLY_BYTES} bytes")]
     TooMuchEarlyData,
+    #[error("the peer closed the connection")]
+    Closed,
     #[error(transparent)]
     Frame(#[from] FrameError),
 }
@@ -60,11 +62,21 @@ pub struct PeerInfo {
     pub ticket: SessionTicket,
 }
 
+pub(crate) type JoinToken = [u8; 32];
+
+impl PeerInfo {
+    pub(crate) fn derive_join_token(&self) -> JoinToken {
+        blake3::derive_key("tangle v3 join token", &self.salt)
+    }
+}
+
 /// What [`Session::receive`] decoded.
 #[derive(Debug)]
 pub enum Received {
     Handshake(PeerInfo),
     Frame(Bytes),
+    /// In place of a handshake: the stream belongs to the connection with this token.
+    Join(JoinToken),
 }
 
 /// How a session starts.
@@ -101,6 +113,7 @@ struct Handshake {
 pub struct Session {
     handshake: Option<Box<Handshake>>,
     is_authenticated: bool,
+    is_output_finished: bool,
     sending: RecordCipher,
     receiving: RecordCipher,
     /// The preamble and handshake records to send. No buffer holds an allocation while it is empty.
@@ -143,6 +156,10 @@ impl Session {
     /// Tells whether [`Received::Handshake`] has been delivered.
     pub fn is_authenticated(&self) -> bool {
         self.is_authenticated
+    }
+
+    pub(crate) fn is_early_client(&self) -> bool {
+        matches!(self.handshake.as_deref(), Some(Handshake { role: Role::EarlyClient { .. }, .. }))
     }
 
     pub fn get_queued_bytes(&self) -> usize {
@@ -195,6 +212,13 @@ impl Session {
         }
     }
 
+    /// Appends the record that ends the connection, once all other output has been taken.
+    pub(crate) fn finish_output(&mut self, output: &mut Vec<u8>) {
+        if !self.has_output() && !std::mem::replace(&mut self.is_output_finished, true) {
+            append_record(RecordKind::Close, &[], output);
+        }
+    }
+
     /// Consumes bytes of the stream, and passes the completed handshake and each non-empty frame to `deliver`.
     /// The session is unusable after an error.
     pub fn receive(&mut self, mut input: &[u8], mut deliver: impl FnMut(Received)) -> Result<(), DisconnectReason> {
@@ -206,19 +230,26 @@ impl Session {
             let (head, rest) = input.split_at((length - self.partial_record.len()).min(input.len()));
             input = rest;
             if head.len() == length {
-                self.receive_unit(head, &mut deliver)?;
+                self.receive_unit(head, &mut deliver).inspect_err(|_| self.answer_preamble())?;
                 continue;
             }
             self.partial_record.extend_from_slice(head);
             if self.partial_record.len() == self.get_unit_length(&self.partial_record) {
                 let unit = std::mem::take(&mut self.partial_record);
-                self.receive_unit(&unit, &mut deliver)?;
+                self.receive_unit(&unit, &mut deliver).inspect_err(|_| self.answer_preamble())?;
             }
         }
         if self.partial_frame.is_empty() {
             self.partial_frame = BytesMut::new();
         }
         Ok(())
+    }
+
+    /// Makes a server that fails before the handshake name its protocol and version. A joining socket gets no preamble.
+    fn answer_preamble(&mut self) {
+        if let Some(Handshake { config, noise: None, early_client: None, .. }) = self.handshake.as_deref() {
+            self.handshake_output = config.create_preamble();
+        }
     }
 
     /// Returns the length of the preamble or record that starts with `prefix`, as far as it is known.
@@ -231,12 +262,12 @@ impl Session {
 
     fn receive_unit(&mut self, unit: &[u8], deliver: &mut impl FnMut(Received)) -> Result<(), DisconnectReason> {
         let Some(handshake) = self.handshake.as_mut().filter(|handshake| !handshake.is_preamble_received) else {
-            return self.receive_record(unit, deliver).map_err(describe_failure);
+            return self.receive_record(unit, deliver).map_err(|error| match error {
+                SessionError::Closed => DisconnectReason::ClosedByPeer,
+                error => describe_failure(error),
+            });
         };
         handshake.is_preamble_received = true;
-        if matches!(handshake.role, Role::Server { .. }) {
-            self.handshake_output = handshake.config.create_preamble();
-        }
         check_preamble(unit, handshake.config.protocol_version)
     }
 
@@ -257,6 +288,10 @@ impl Session {
                     self.report_peer(peer, deliver);
                 }
             }
+            (RecordKind::Join, Some(Handshake { noise: None, early_client: None, .. })) => {
+                deliver(Received::Join(content.try_into().map_err(|_| SessionError::UnexpectedRecord)?));
+            }
+            (RecordKind::Close, _) => return Err(SessionError::Closed),
             (RecordKind::WrongKey, Some(Handshake { role: Role::EarlyClient { server_key, .. }, .. })) => {
                 return Err(SessionError::WrongKey(*server_key));
             }
@@ -287,7 +322,10 @@ impl Session {
         let noise = match &mut handshake.noise {
             Some(noise) if noise.kind == kind => noise,
             Some(_) => return Err(SessionError::UnexpectedRecord),
-            None => handshake.noise.insert(Noise::start_server(&handshake.config, kind)?),
+            None => {
+                self.handshake_output = handshake.config.create_preamble();
+                handshake.noise.insert(Noise::start_server(&handshake.config, kind)?)
+            }
         };
         let is_early = kind == RecordKind::EarlyHandshake;
         let payload = noise.read_message(message).inspect_err(|_| {

@@ -22,10 +22,15 @@ pub(crate) enum RecordKind {
     EarlyHandshake,
     /// The server cannot decrypt the first IK message.
     WrongKey,
+    /// Names the connection that this TCP socket continues.
+    Join,
+    /// Ends a connection on QUIC, where the end of the stream means that TCP continues it.
+    Close,
 }
 
 impl RecordKind {
-    const ALL: [Self; 5] = [Self::Data, Self::EarlyData, Self::Handshake, Self::EarlyHandshake, Self::WrongKey];
+    const ALL: [Self; 7] =
+        [Self::Data, Self::EarlyData, Self::Handshake, Self::EarlyHandshake, Self::WrongKey, Self::Join, Self::Close];
 }
 
 fn encode_header(kind: RecordKind, length: usize) -> [u8; HEADER_BYTES] {

@@ -34,7 +34,11 @@ pub struct Peer {
 
 pub fn create_options() -> TransportOptions {
     let secret_key = SecretKey::generate(&mut rand::rng());
-    TransportOptions { listen_address: Some("127.0.0.1:0".into()), ..TransportOptions::new(secret_key) }
+    TransportOptions {
+        listen_address: Some("127.0.0.1:0".into()),
+        accepts_quic: true,
+        ..TransportOptions::new(secret_key)
+    }
 }
 
 impl Peer {

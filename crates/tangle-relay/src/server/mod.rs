@@ -59,6 +59,7 @@ impl RelayServer {
         let (exit_sender, exit) = oneshot::channel();
         let transport = Transport::bind(TransportOptions {
             listen_address: Some(config.get_listen_address()),
+            accepts_quic: true,
             max_connections: config.limits.max_connections.saturating_add(CONNECTION_HEADROOM),
             max_connections_per_address: config.limits.max_connections_per_address.saturating_add(CONNECTION_HEADROOM),
             on_exit: Some(Box::new(move || drop(exit_sender))),

@@ -36,8 +36,8 @@ impl<'a> PacketFilter<'a> {
         filter.run_script(&format!(
             "table {} {{
                 set cut {{ type ipv4_addr . inet_service; flags timeout; }}
-                chain input {{ type filter hook input priority 0; ip saddr . tcp sport @cut drop; }}
-                chain output {{ type filter hook output priority 0; ip daddr . tcp dport @cut drop; }}
+                chain input {{ type filter hook input priority 0; ip saddr . th sport @cut drop; }}
+                chain output {{ type filter hook output priority 0; ip daddr . th dport @cut drop; }}
             }}",
             filter.table
         ))?;
