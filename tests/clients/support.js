@@ -18,6 +18,9 @@ export const TIMEOUT_MS = 20_000;
 const BINARY = process.env.TANGLE_BINARY ?? join(REPOSITORY, "target/debug/tangle");
 const POLL_INTERVAL_MS = 50;
 
+// Keeps the traffic of every command on loopback.
+Object.assign(process.env, { TANGLE_LISTEN: "127.0.0.1:0", TANGLE_NO_DISCOVERY: "true" });
+
 export class Harness {
   directory = mkdtempSync(join(tmpdir(), "tangle-clients-"));
   /** @type {ChildProcess[]} */

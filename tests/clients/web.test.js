@@ -349,3 +349,21 @@ test("a request that is refused after a wait shows the reason until it is dismis
   await banner.waitFor({ state: "detached" });
   checkNoFaults();
 });
+
+test("a post that a neighbour's device has received says so", async (context) => {
+  const { openPage, checkNoFaults } = await startBrowser(context);
+  const harness = new Harness(context);
+  const author = await harness.startDevice("--name", "Wu Lin");
+  const neighbour = await harness.startDevice("--name", "Zhao Min");
+  const { id } = await author.callApi("POST", "/feeds", { name: "Garden" });
+  const { contact, peer_ticket: peer } = await neighbour.callApi("GET", "/status");
+  await author.callApi("POST", `/feeds/${id}/grants`, { identities: [contact], role: "writer" });
+  await neighbour.callApi("PUT", `/feeds/${id}/subscription`);
+  await author.callApi("POST", `/feeds/${id}/posts`, { text: "No water today" });
+  const page = await openPage(author, DESKTOP);
+  await page.getByRole("link", { name: "Garden" }).click();
+  await findPost(page, "No water today").getByText("On this device").waitFor();
+  await author.callApi("POST", "/sync", { peer });
+  await findPost(page, "No water today").getByText("On another device").waitFor();
+  checkNoFaults();
+});

@@ -97,7 +97,6 @@ export const chineseErrors = {
   not_lapsed: () => "此人没有可恢复的角色。请重新打开成员列表。",
   unconfirmed_admin_role: () => "此操作会使对方成为管理员。请确认该角色，或选择较低的角色。",
   identity_not_on_network: () => "此网络中没有该身份。请检查恢复短语和网络代码。",
-  identity_log_unavailable: () => "无法从中继获取身份记录。请检查网络连接后重试。",
   kept_key_not_live: () => "要保留的密钥不存在或已被撤销。请核对设备列表。",
   kept_app_without_device: () => "不能只保留应用而撤销添加它的设备。请同时保留该设备。",
   // Applications

@@ -32,8 +32,6 @@ define_error! {
              the identity has never been online"
         )]
         IdentityNotOnNetwork { identity: IdentityId } => (NotFound, "identity_not_on_network"),
-        #[error("cannot fetch the identity log ({detail}); check the network ticket and the connection, and try again")]
-        IdentityLogUnavailable { detail: String } => (Unavailable, "identity_log_unavailable"),
         #[error("key {key} cannot be kept, because it is not a live key of the identity")]
         KeptKeyNotLive { key: PublicKey } => (NotFound, "kept_key_not_live"),
         #[error("app key {key} cannot be kept without the device {device} that added it")]

@@ -194,6 +194,19 @@ fn segments_that_have_never_met_converge_when_they_join() {
 }
 
 #[test]
+fn two_members_that_have_never_met_sync_when_their_segments_join_after_540_s() {
+    let mut lan = Lan::start(2);
+    let hosts = lan.hosts.clone();
+    let feed = lan.create_feed(&hosts);
+    lan.world.publish(hosts[0], feed, 1).unwrap();
+    lan.set_reachability(&[]);
+    lan.announce_one_by_one(&hosts);
+    lan.world.network.run_for(Duration::from_secs(540));
+    lan.world.network.heal_links();
+    lan.assert_convergence(feed, &hosts, 1);
+}
+
+#[test]
 fn outsiders_removed_members_and_a_stolen_phone_neither_read_nor_split_a_feed() {
     let mut lan = Lan::start(110);
     let (hosts, sorted) = (lan.hosts.clone(), lan.list_hosts_by_key());

@@ -36,7 +36,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let session = Session::from_device(context, device.clone(), Some(&args.server)).await?;
     let serve = async |session: &Session| {
         let (api_url, listen_address) =
-            (&session.client.url, device.get_listen_address().unwrap_or(args.server.listen));
+            (&session.client.url, device.get_listen_address().unwrap_or(args.server.peers.listen));
         let ready = json!({ "api_url": api_url, "listen_address": listen_address });
         context
             .output
@@ -52,7 +52,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 
 async fn open_device(options: &ServerOptions, context: &Context) -> anyhow::Result<Device> {
     let (directory, started_at) = (context.get_data_directory()?, Instant::now());
-    let options = DeviceOptions { shares_runtime: true, ..options.get_device_options(context) };
+    let options = DeviceOptions { shares_runtime: true, ..options.peers.get_device_options(context) };
     loop {
         match Device::open(&directory, options.clone()).await {
             Err(Error::Disk(DiskError::Locked { .. })) if started_at.elapsed() < LOCK_TIMEOUT => {

@@ -6,7 +6,7 @@ use anyhow::Context as _;
 use serde_json::json;
 use tangle_api::types::{AccessWarningCode, DeviceKey};
 use tangle_core::NetworkTicket;
-use tangle_device::{Device, DeviceOptions, RecoveryPhrase};
+use tangle_device::{AccessWarning, Device, DeviceOptions, RecoveryPhrase};
 
 use super::feed::{format_join, join_feed};
 use super::warnings::format_access_warning;
@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::input::{join_ticket, read_stdin};
 use crate::output::format::{format_count, format_table, format_time, format_variant, quote_argument, shorten_id};
 use crate::output::{Progress, escape_line, print_to_stderr};
-use crate::session::{Session, get_brief_options};
+use crate::session::{PeerOptions, Session, get_brief_options};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -25,9 +25,10 @@ Examples:
   tangle init --recover --network TICKET           after losing the devices; asks for the 24 words";
 
 const DEFERRED_REVOCATION_NOTE: &str = "\
-warning: no earlier key is revoked yet, because without --network this device does not know them. It revokes each one \
+warning: no earlier key is revoked yet, because without a relay this device does not know them. It revokes each one \
 when a relay or a direct sync brings it. If a `manage` device was stolen, the thief can revoke this key in turn, so \
-repeat this command with --network and the ticket from a neighbour's `tangle status` as soon as you can.";
+repeat this command with --network and the ticket from a neighbour's `tangle status` as soon as a relay is reachable. \
+Until then, `tangle sync PEER_TICKET` with a member finds the feeds that you share.";
 
 const PHRASE_WORD_COUNT: usize = 24;
 
@@ -58,6 +59,8 @@ pub struct Args {
     /// Omit the warning that a recovery without --network revokes the earlier keys only when a sync brings them
     #[arg(long, conflicts_with_all = ["name", "link", "network"])]
     defer_revocation: bool,
+    #[command(flatten, next_help_heading = "Options of --link, which takes the history from a device nearby")]
+    peers: PeerOptions,
 }
 
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
@@ -70,16 +73,16 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let (directory, options) = (context.get_data_directory()?, get_brief_options(context));
     let device = if args.recover {
         let phrase = read_phrase()?;
-        let needs_note = network.is_none() && !args.defer_revocation;
         let device = Device::recover(&directory, &phrase, network, &args.keep, options).await?;
-        if needs_note {
+        let warnings = device.get_status().await?.access_warnings;
+        if warnings.contains(&AccessWarning::IncompleteRecovery) && !args.defer_revocation {
             print_to_stderr(DEFERRED_REVOCATION_NOTE);
         }
         device
     } else {
         let ticket = join_ticket(&args.link);
         tokio::select! {
-            device = Device::link(&directory, &ticket, options) => device?,
+            device = Device::link(&directory, &ticket, args.peers.get_device_options(context)) => device?,
             () = show_link_progress(context) => unreachable!("the progress loop never ends"),
         }
     };

@@ -54,7 +54,7 @@ pub struct ConnectArgs {
 pub async fn run_sync(args: SyncArgs, context: &Context) -> anyhow::Result<()> {
     let session = Session::open(context, Some(&args.server)).await?;
     if args.peer.is_empty() {
-        return session.run(async |session| sync_with_relays(session, !args.server.no_discovery).await).await;
+        return session.run(async |session| sync_with_relays(session, !args.server.peers.no_discovery).await).await;
     }
     session.run(async |session| sync_with_peer(session, join_ticket(&args.peer)).await).await
 }

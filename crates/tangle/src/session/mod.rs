@@ -20,7 +20,7 @@ use self::api_file::ApiLease;
 pub use self::client::{Client, encode_component};
 pub use self::events::EventReader;
 pub use self::relay_wait::{BRIEF_TIMEOUT, RelayWait};
-pub use self::server::{ApiServer, ServerOptions};
+pub use self::server::{ApiServer, PeerOptions, ServerOptions};
 use crate::context::Context;
 use crate::error::create_error;
 use crate::output::Output;
@@ -63,7 +63,7 @@ impl Session {
     pub async fn open(context: &Context, server_options: Option<&ServerOptions>) -> anyhow::Result<Self> {
         let directory = context.get_data_directory()?;
         let options = match server_options {
-            Some(server_options) => server_options.get_device_options(context),
+            Some(server_options) => server_options.peers.get_device_options(context),
             None => get_brief_options(context),
         };
         let (started_at, mut has_noted_wait) = (Instant::now(), false);

@@ -24,6 +24,12 @@ pub struct ServerOptions {
     /// Address of the HTTP API; port 0 picks a free port
     #[arg(long, env = "TANGLE_API", value_name = "ADDR", default_value = "127.0.0.1:0", value_parser = parse_address)]
     pub api: SocketAddr,
+    #[command(flatten)]
+    pub peers: PeerOptions,
+}
+
+#[derive(clap::Args)]
+pub struct PeerOptions {
     /// Address at which other devices connect directly
     #[arg(long, env = "TANGLE_LISTEN", value_name = "ADDR", default_value = "0.0.0.0:0", value_parser = parse_address)]
     pub listen: SocketAddr,
@@ -41,7 +47,7 @@ fn parse_address(text: &str) -> Result<SocketAddr, String> {
         .map_err(|cause| format!("{cause}; expected HOST:PORT, such as 127.0.0.1:7700"))
 }
 
-impl ServerOptions {
+impl PeerOptions {
     pub fn get_device_options(&self, context: &Context) -> DeviceOptions {
         DeviceOptions {
             listen_address: Some(self.listen),

@@ -183,6 +183,7 @@ impl DeviceNode {
                     self.access.deliveries.recheck_uploads();
                     self.context.record_change();
                 }
+                PeerEvent::FeedFound(feed) => drop(log_failure("follow a feed", self.follow_feed(now, feed))),
                 PeerEvent::PostCopied { tangle, post } => {
                     log_failure("record a peer's copy", self.outbox.handle_peer_copy(&mut self.context, tangle, post));
                 }

@@ -76,16 +76,12 @@ impl LogFetch {
         self.node.is_current() || !self.node.uses_relays() || self.deadline.is_none()
     }
 
-    /// Fails if the log is not current, or if the network has nothing of the identity, since no key could be revoked.
+    /// Fails if the network has nothing of the identity, since no key could be revoked.
     pub fn create_plan(&self) -> Result<RecoveryPlan> {
         let Self { node, request, .. } = self;
         let (network, roster) = (node.gateway.network.clone(), node.gateway.roster.clone());
         let (identity, log) = (node.get_identity(), &node.context.identity.log);
         let is_log_current = node.is_tangle_current(&identity);
-        if network.is_some() && !is_log_current {
-            let detail = node.get_relay_error().unwrap_or("no home of the identity has caught up").to_owned();
-            return Err(AccessError::IdentityLogUnavailable { detail }.into());
-        }
         if is_log_current && log.len() <= 1 {
             return Err(AccessError::IdentityNotOnNetwork { identity }.into());
         }

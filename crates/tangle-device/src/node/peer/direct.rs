@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tangle_core::{PublicKey, TangleId, decode_ticket, encode_ticket};
+use tangle_store::BarrierId;
 use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, EngineEvent, Io, RefusalCode};
 
 use super::authentication::Authentication;
+use super::feed_search::FeedSearch;
 use super::{Mode, Peer, Peers, Scope, Token};
 use crate::error::PeerError;
 use crate::node::DeviceNode;
@@ -43,6 +45,8 @@ impl PeerTicket {
 #[derive(Default)]
 pub(super) struct DirectSyncs {
     next_id: u64,
+    /// Whether the latest sync was requested during an incomplete recovery.
+    searches_for_feeds: bool,
     requested: Vec<(SyncId, PeerTicket)>,
     attempts: BTreeMap<ConnectionId, (SyncId, Token, String)>,
     results: BTreeMap<SyncId, Result<SyncReport>>,
@@ -68,6 +72,8 @@ impl DirectSyncs {
             id,
             token,
             address,
+            feed_search: if self.searches_for_feeds { FeedSearch::Due } else { FeedSearch::Answered(Vec::new()) },
+            barrier: None,
             offered: BTreeSet::new(),
             channels: BTreeMap::new(),
             unsynced: BTreeSet::new(),
@@ -100,6 +106,9 @@ pub(super) struct DirectSync {
     pub id: SyncId,
     pub token: Token,
     address: String,
+    pub feed_search: FeedSearch,
+    /// Follows what the device signs once it has found feeds, such as the revocations of its earlier keys.
+    pub barrier: Option<BarrierId>,
     offered: BTreeSet<TangleId>,
     channels: BTreeMap<TangleId, ChannelId>,
     /// The open channels without the peer's `Synced`.
@@ -174,6 +183,7 @@ impl Peers {
 
     /// Starts the next round if the present one is complete, or ends the sync.
     pub(super) fn advance_direct_sync(&mut self, scope: &mut Scope, connection: ConnectionId) {
+        self.request_feeds(scope, connection);
         let Some(Peer {
             key,
             mode: Mode::DirectOpener(sync),
@@ -183,11 +193,19 @@ impl Peers {
         else {
             return;
         };
+        let Some(named_feeds) = sync.feed_search.get_named_feeds() else { return };
         let is_refused =
             |tangle| sync.channels.get(tangle).is_some_and(|id| scope.context.engine.is_refusing_uploads(*id));
         if !sync.unsynced.iter().all(is_refused)
+            || sync.barrier.is_some_and(|barrier| !scope.context.is_barrier_reached(barrier))
             || !sync.channels.values().all(|channel| scope.context.engine.is_delivered(*channel))
         {
+            return;
+        }
+        if sync.round_count > 0 && !named_feeds.is_empty() {
+            return self.conclude_feed_search(scope, connection);
+        }
+        if sync.barrier.is_some() && scope.context.get_store().get_statistics().pending_bytes > 0 {
             return;
         }
         let own_identity = scope.context.identity.id;
@@ -204,6 +222,8 @@ impl Peers {
             true => scope.feed_list.list_tangles(scope.context),
             false => [Vec::from_iter(scope.feed_list.followed.iter().copied()), vec![*identity, own_identity]].concat(),
         };
+        tangles.retain(|tangle| named_feeds.binary_search(tangle).is_err());
+        tangles.extend(named_feeds);
         tangles.retain(|tangle| !sync.offered.contains(tangle) || may_differ(tangle));
         if tangles.is_empty() {
             let (bytes_sent, bytes_received) = scope.io.get_traffic(connection);
@@ -249,6 +269,7 @@ impl DeviceNode {
 
     /// Starts a sync with the device of `peer_ticket`.
     pub fn start_sync(&mut self, peer_ticket: &str) -> Result<SyncId> {
+        self.peers.syncs.searches_for_feeds = self.access.recovery.is_incomplete();
         self.peers.start_sync(self.context.key, peer_ticket)
     }
 

@@ -12,6 +12,7 @@ mod channels;
 mod courier;
 mod direct;
 mod dormancy;
+mod feed_search;
 mod flooding;
 mod live;
 mod neighbors;
@@ -62,11 +63,23 @@ enum PeerMessage {
     /// Those of the sender's tags that it needs on this connection. Sent again when they change.
     Selection(Vec<(live::Tag, selection::Purpose)>),
     /// Concerns the tangle of an open channel.
-    Report { channel_number: u64, report: reports::Report },
+    Report {
+        channel_number: u64,
+        report: reports::Report,
+    },
     /// News of the tree that the channel is an edge of.
-    Advertisements { channel_number: u64, advertisements: Vec<topology::Advertisement> },
+    Advertisements {
+        channel_number: u64,
+        advertisements: Vec<topology::Advertisement>,
+    },
     /// The sender's new heads in a tangle for which the connection stands by.
-    Heads { tag: live::Tag, heads: Vec<IdPrefix> },
+    Heads {
+        tag: live::Tag,
+        heads: Vec<IdPrefix>,
+    },
+    /// In a direct sync, asks once for the receiver's feeds in which the sender's identity has a role.
+    FeedRequest,
+    Feeds(Vec<TangleId>),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -95,6 +108,8 @@ pub(super) enum PeerEvent {
         tangle: Option<TangleId>,
         is_deferred: bool,
     },
+    /// A peer has brought a feed in which the person has a role, and which the feed list does not know.
+    FeedFound(TangleId),
     /// A reader of `tangle` says that it has committed `post`.
     PostCopied {
         tangle: TangleId,
@@ -139,7 +154,9 @@ struct Peer {
 enum Mode {
     /// An inbound peer that has not stated its purpose. It may present an invite.
     Undecided,
-    DirectAcceptor,
+    DirectAcceptor {
+        has_named_feeds: bool,
+    },
     DirectOpener(direct::DirectSync),
     Live(Box<live::LivePeer>),
 }
@@ -155,7 +172,7 @@ impl Peer {
             // The peer selects another parent.
             Mode::Live(live) if live.selection.is_empty() => Some(3),
             Mode::Live(_) => Some(4),
-            Mode::DirectAcceptor | Mode::DirectOpener(_) => None,
+            Mode::DirectAcceptor { .. } | Mode::DirectOpener(_) => None,
         }
     }
 }
@@ -296,7 +313,7 @@ impl Peers {
             match peer.mode {
                 Mode::DirectOpener(_) => self.advance_direct_sync(scope, connection),
                 Mode::Live(_) => self.update_live_peer(scope, connection),
-                Mode::Undecided | Mode::DirectAcceptor => {}
+                Mode::Undecided | Mode::DirectAcceptor { .. } => {}
             }
         }
         self.courier.flush(scope);
@@ -356,7 +373,7 @@ impl Peers {
                     if blake3::hash(&token) != blake3::hash(&self.token) {
                         return Err(create_refusal(RefusalCode::InvalidTicket, "the peer ticket is not this device's"));
                     }
-                    peer.mode = Mode::DirectAcceptor;
+                    peer.mode = Mode::DirectAcceptor { has_named_feeds: false };
                     self.admit(scope, connection);
                 }
                 (Ok(PeerMessage::Tags(tags)), Mode::Undecided | Mode::Live(_)) => {
@@ -376,6 +393,13 @@ impl Peers {
                 (Ok(PeerMessage::Report { channel_number: number, report }), _) => {
                     let channel = ChannelId { connection, is_opener: peer.is_outbound, number };
                     self.handle_report(scope, channel, report);
+                }
+                (Ok(PeerMessage::FeedRequest), Mode::DirectAcceptor { has_named_feeds: has_named_feeds @ false }) => {
+                    *has_named_feeds = true;
+                    self.answer_feed_request(scope, connection);
+                }
+                (Ok(PeerMessage::Feeds(feeds)), Mode::DirectOpener(_)) => {
+                    self.handle_named_feeds(scope, connection, feeds)
                 }
                 (Ok(PeerMessage::Unknown), _) => {}
                 (Ok(_), _) => return refuse_violation(Violation::UnexpectedMessage),

@@ -1,0 +1,87 @@
+//! How a device that was recovered without the relays finds its feeds: a peer names those in which it has a role.
+//!
+//! The device syncs them, and follows only those whose posts prove that role.
+
+use tangle_core::TangleId;
+use tangle_sync::{CloseReason, ConnectionId};
+
+use super::authentication::is_reader;
+use super::{HANDSHAKE_TIMEOUT, Mode, Peer, PeerEvent, PeerMessage, Peers, Scope, send_peer_message};
+use crate::error::log_failure;
+use crate::limits::MAX_FOLLOWED_FEEDS;
+
+/// The search of one direct sync.
+pub(super) enum FeedSearch {
+    Due,
+    Requested,
+    /// The peer has named these feeds, which were new to the device.
+    Answered(Vec<TangleId>),
+}
+
+impl FeedSearch {
+    pub fn get_named_feeds(&self) -> Option<&[TangleId]> {
+        if let Self::Answered(feeds) = self { Some(feeds) } else { None }
+    }
+}
+
+impl Peers {
+    pub(super) fn request_feeds(&mut self, scope: &mut Scope, connection: ConnectionId) {
+        if let Some(peer @ Peer { authentication: Some(_), .. }) = self.connections.get_mut(&connection)
+            && let Mode::DirectOpener(sync) = &mut peer.mode
+            && matches!(sync.feed_search, FeedSearch::Due)
+        {
+            sync.feed_search = FeedSearch::Requested;
+            peer.handshake_deadline = Some(scope.now.monotonic + HANDSHAKE_TIMEOUT);
+            send_peer_message(scope.io, connection, &PeerMessage::FeedRequest);
+        }
+    }
+
+    pub(super) fn answer_feed_request(&self, scope: &mut Scope, connection: ConnectionId) {
+        let Some(Peer { authentication: Some(peer), .. }) = self.connections.get(&connection) else { return };
+        let store = scope.context.get_store_mut();
+        let has_role = |feed: &TangleId| {
+            store.read_graph(feed, |graph| graph.get_role(&peer.identity)).is_ok_and(|role| role.is_some())
+                && peer.reader.may_revoke()
+                && is_reader(store, &peer.reader, feed)
+        };
+        let feeds = scope.feed_list.followed.iter().copied().filter(has_role).collect();
+        send_peer_message(scope.io, connection, &PeerMessage::Feeds(feeds));
+    }
+
+    pub(super) fn handle_named_feeds(&mut self, scope: &Scope, connection: ConnectionId, mut feeds: Vec<TangleId>) {
+        if let Some(peer) = self.connections.get_mut(&connection)
+            && let Mode::DirectOpener(sync) = &mut peer.mode
+            && matches!(sync.feed_search, FeedSearch::Requested)
+        {
+            let (list, store) = (scope.feed_list, scope.context.get_store());
+            feeds.retain(|feed| {
+                !(list.is_followed(feed)
+                    || list.is_list(feed)
+                    || list.unfollowed.contains(feed)
+                    || store.contains_tangle(feed))
+            });
+            feeds.sort_unstable();
+            feeds.dedup();
+            feeds.truncate(MAX_FOLLOWED_FEEDS.saturating_sub(list.followed.len()));
+            (sync.feed_search, peer.handshake_deadline) = (FeedSearch::Answered(feeds), None);
+        }
+    }
+
+    /// After the round that has synced the named feeds, keeps the proven ones.
+    pub(super) fn conclude_feed_search(&mut self, scope: &mut Scope, connection: ConnectionId) {
+        let Some(Peer { mode: Mode::DirectOpener(sync), .. }) = self.connections.get_mut(&connection) else { return };
+        let FeedSearch::Answered(feeds) = &mut sync.feed_search else { return };
+        let (identity, feeds) = (scope.context.identity.id, std::mem::take(feeds));
+        for feed in &feeds {
+            match scope.context.get_store_mut().read_graph(feed, |graph| (graph.is_feed(), graph.get_role(&identity))) {
+                Ok((true, Some(_))) => self.events.push_back(PeerEvent::FeedFound(*feed)),
+                Ok((true, None)) if !scope.feed_list.is_followed(feed) && !scope.feed_list.is_list(feed) => {
+                    scope.context.engine.close_tangle(scope.io, feed, CloseReason::Finished);
+                    log_failure("drop a feed", scope.context.get_store_mut().drop_tangle(feed).map_err(Into::into));
+                }
+                _ => {}
+            }
+        }
+        sync.barrier = Some(scope.context.request_barrier());
+    }
+}
