@@ -2,6 +2,7 @@
 
 mod authorization;
 mod base32;
+mod change;
 mod codec;
 mod compose;
 pub mod encryption;
@@ -21,6 +22,9 @@ mod verify;
 
 pub use authorization::{Action, Rejection};
 pub use base32::ParseError;
+pub use change::{
+    Change, ChangeBody, ChangeDenial, ChangeKind, ChangeOutcome, ChangeSigner, ChangedValue, encode_edit, select_winner,
+};
 pub use codec::{
     DecodeError, Dictionary, PostDecoder, PostEncoder, UnsupportedPost, decode_posts, encode_posts, encode_slices,
 };

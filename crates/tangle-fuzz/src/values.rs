@@ -2,7 +2,7 @@
 
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use tangle_core::{Post, PostDecoder, PostEncoder, PostId, SignedRoster, decode_posts, encode_posts};
+use tangle_core::{ChangeBody, Post, PostDecoder, PostEncoder, PostId, SignedRoster, decode_posts, encode_posts};
 use tangle_device::body::{Body, ChangeKind};
 use tangle_sync::{ChannelMessage, ConnectionId, Frame};
 
@@ -97,20 +97,22 @@ pub fn list_roster_seeds() -> Vec<Vec<u8>> {
 
 /// A body has exactly one encoding.
 pub fn check_body(input: &[u8]) -> bool {
-    Body::decode(input).inspect(|body| assert_eq!(body.encode(), input)).is_some()
+    let is_encodable = |change: &ChangeBody| change.kind != ChangeKind::Edit || change.legacy_text.is_some();
+    let change = ChangeBody::decode(input).inspect(|change| assert!(!is_encodable(change) || change.encode() == input));
+    Body::decode(input).inspect(|body| assert_eq!(body.encode(), input)).is_some() || change.is_some()
 }
 
 pub fn list_body_seeds() -> Vec<Vec<u8>> {
     let (target, text) = (PostId([7; 32]), || "吴 text".to_owned());
-    let bodies = [
-        Body::from_text(text()),
-        Body::Text { text: text(), reply_to: Some(target) },
-        Body::Change { kind: ChangeKind::Edit, target, text: text() },
-        Body::Change { kind: ChangeKind::Delete, target, text: String::new() },
-        Body::LegacyChange { kind: ChangeKind::Edit, target, text: text() },
-        Body::LegacyChange { kind: ChangeKind::Delete, target, text: String::new() },
-        Body::LegacyChange { kind: ChangeKind::Hide, target, text: String::new() },
-        Body::FeedName { name: text() },
+    let bodies =
+        [Body::from_text(text()), Body::Text { text: text(), reply_to: Some(target) }, Body::FeedName { name: text() }];
+    let changes = [
+        (ChangeKind::Delete, None),
+        (ChangeKind::Edit, Some("吴 text")),
+        (ChangeKind::Delete, Some("")),
+        (ChangeKind::Hide, Some("")),
     ];
-    bodies.iter().map(|body| body.encode().into()).collect()
+    let changes = changes.map(|(kind, legacy_text)| ChangeBody { kind, target, legacy_text }.encode());
+    let edit = tangle_core::encode_edit(target, text().into()).unwrap().0;
+    bodies.iter().map(Body::encode).chain(changes).chain([edit]).map(Vec::from).collect()
 }

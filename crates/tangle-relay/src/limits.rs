@@ -23,6 +23,7 @@ pub struct RelayLimits {
     pub max_send_queue_bytes: usize,
     pub max_mailbox_storage_bytes: usize,
     pub drain_window_seconds: u64,
+    pub retention_seconds: u64,
 }
 
 impl Default for RelayLimits {
@@ -41,6 +42,7 @@ impl Default for RelayLimits {
             max_send_queue_bytes: 128 << 20,
             max_mailbox_storage_bytes: 64 << 20,
             drain_window_seconds: 3600,
+            retention_seconds: tangle_store::limits::DEFAULT_RETENTION.as_secs(),
         }
     }
 }

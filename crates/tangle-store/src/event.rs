@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tangle_core::{BodyDigest, PostId, Rejection, TangleId};
+use tangle_core::{PostId, Rejection, TangleId};
 
 /// The caller's tag for the origin of a submission. The store only hands it back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,8 +31,12 @@ pub enum StoreEvent {
     /// Every post of a submission that the store keeps, duplicates and held posts included, is durable.
     /// It follows the submission's `Committed` events. A tangle's `submit` calls are reported in order.
     Ingested { submission: SubmissionId, tangle: TangleId, source: Source, report: IngestReport },
-    /// The bodies that `put_bodies` accepted for the entries `indexes` are durable and readable.
-    BodiesCommitted { tangle: TangleId, indexes: Vec<u32> },
+    /// The entries `indexes`, which ascend, have got their bodies from `source`, or are no longer withheld.
+    BodiesCommitted { tangle: TangleId, indexes: Vec<u32>, source: Source },
+    /// More parts of entry `index` are durable. They concern every reader if they include the common or the last one.
+    PartsCommitted { tangle: TangleId, index: u32, source: Source, concerns_readers: bool },
+    /// The committed entries `indexes`, which ascend, have begun to lack their bodies or some parts.
+    BodiesNeeded { tangle: TangleId, indexes: Vec<u32> },
     /// Everything that was inserted, put or deleted before the barrier was requested is durable.
     BarrierReached { barrier: BarrierId },
     /// The calls on `tangle` that failed with [`StoreError::Loading`](crate::StoreError::Loading) can be repeated.
@@ -74,14 +78,6 @@ pub struct Arrival {
     pub first_sequence: u64,
     pub tangle: TangleId,
     pub range: Range<u32>,
-}
-
-/// A log entry that lacks its body.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct MissingBody {
-    pub index: u32,
-    pub id: PostId,
-    pub digest: BodyDigest,
 }
 
 /// What opening a store found.

@@ -35,9 +35,7 @@ pub use check::{CheckReport, check_store};
 pub use disk::FileDisk;
 pub use disk::{Disk, FileName, MemoryDisk, TreeName};
 pub use error::{Result, StoreError};
-pub use event::{
-    Arrival, BarrierId, IngestReport, MissingBody, OpenReport, Source, StoreEvent, StoreStatistics, SubmissionId,
-};
+pub use event::{Arrival, BarrierId, IngestReport, OpenReport, Source, StoreEvent, StoreStatistics, SubmissionId};
 pub use job::{Job, JobResult, Lane};
 pub use options::StoreOptions;
 #[cfg(unix)]
@@ -45,6 +43,7 @@ pub use private_file::{create_private_directory, write_secret_file};
 pub use rows::RowReader;
 pub use salvage::IncompletePost;
 pub use store::Store;
+pub use store::content::{Audience, ClockReading, MissingBody, PostWithParts, SliceAnswer, Supply};
 pub use store::log_check::{LogCheck, LogReport};
 pub use tree::RowKey;
 pub use verification::Priority;

@@ -5,7 +5,7 @@ pub const FORMAT_VERSION: u32 = 2;
 /// The layout of the log's index. An index with another version is rebuilt when a store is opened.
 pub const INDEX_VERSION: u32 = 1;
 /// The layout of the rows of `put_rows`. Rows with another version are discarded when a store is opened.
-pub const ROW_VERSION: u32 = 1 + tangle_core::PAGE_FORMAT_VERSION;
+pub const ROW_VERSION: u32 = 5 + tangle_core::PAGE_FORMAT_VERSION;
 /// Signatures in one verification job.
 pub const MAX_BATCH_POSTS: usize = 1024;
 /// Missing ancestors in one ingest report.
@@ -35,3 +35,7 @@ pub const MAX_READ_AHEAD_PAGES: u32 = 256;
 pub const REPLAY_STEP_ENTRIES: u32 = 8192;
 /// A graph's changes are written to its pages when they take this much memory.
 pub const MAX_UNWRITTEN_GRAPH_BYTES: usize = 1 << 20;
+/// The slices that travel in a stream with one post. The receiver asks for any others.
+pub const MAX_CARRIED_SLICE_BYTES: usize = 400 << 10;
+/// How long homes and the author's devices keep the bytes of a deleted or removed post by default.
+pub const DEFAULT_RETENTION: std::time::Duration = std::time::Duration::from_hours(7 * 24);

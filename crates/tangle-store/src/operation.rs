@@ -120,6 +120,7 @@ pub(crate) fn estimate_post_bytes(post: &Post) -> usize {
     let header = post.header();
     POST_OVERHEAD_BYTES
         + post.body().bytes_or_empty().len()
+        + post.count_slice_bytes()
         + (header.parents.len() + header.links.len()) * size_of::<PostId>()
 }
 

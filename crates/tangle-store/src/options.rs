@@ -44,6 +44,8 @@ pub struct StoreOptions {
     /// Whether an empty frame follows each commit without a sync, so that damage to the last commit is not taken for a
     /// torn write. It can double the blocks written, and is off for relays, whose posts have other copies.
     pub confirms_commits: bool,
+    /// How long the bytes of a deleted or removed post are kept for a restore, where they are kept at all.
+    pub retention: std::time::Duration,
     /// Whether the root of a tangle that `insert_verified` starts has a second copy until `set_unsaved_range` excludes it.
     /// It is off for relays, which sign no posts.
     pub copies_roots: bool,
@@ -70,6 +72,7 @@ impl StoreOptions {
             compacts_eagerly: true,
             commits_digests: false,
             confirms_commits: true,
+            retention: crate::limits::DEFAULT_RETENTION,
             copies_roots: true,
         }
     }

@@ -3,6 +3,7 @@
 use std::io;
 use std::iter::Peekable;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tangle_core::{PostId, Rejection, TangleId, VerifiedPost, decode_posts, verify_posts};
@@ -13,7 +14,9 @@ use crate::index::schema::{Blob, Extent, IndexedTangle, Table};
 use crate::log::reader::{ReadMode, RecordReader};
 use crate::log::record::{Record, RecordKind, TangleNumber};
 use crate::log::sequences::SequenceRuns;
+use crate::maintenance::erasure::PendingErasures;
 use crate::serialization::compute_checksum;
+use crate::store::content::TangleBlobs;
 use crate::tree::{PinnedTree, TreeReader};
 
 /// The extents that a scan looks up before it reads their records.
@@ -27,8 +30,8 @@ pub(crate) struct TangleReader {
     pub number: TangleNumber,
     /// The tangle's state when the reader was created.
     pub indexed: IndexedTangle,
-    /// The entries whose bodies are erased but may still be on the disk, ascending.
-    pub erased_indexes: Vec<u32>,
+    pub erasures: PendingErasures,
+    pub pending_blobs: Option<Arc<TangleBlobs>>,
 }
 
 #[derive(Default)]
@@ -47,7 +50,14 @@ pub(crate) fn split_metadata(record: &Record) -> Option<(SequenceRuns, &[u8])> {
 impl TangleReader {
     /// Returns `None` if the tangle has no ID.
     pub fn new(tree: &TreeReader, number: TangleNumber, indexed: IndexedTangle) -> Option<Self> {
-        Some(Self { tree: tree.clone(), id: indexed.id?, number, indexed, erased_indexes: Vec::new() })
+        Some(Self {
+            tree: tree.clone(),
+            id: indexed.id?,
+            number,
+            indexed,
+            erasures: Default::default(),
+            pending_blobs: None,
+        })
     }
 
     /// Returns a reader whose reads fail with `WouldBlock` instead of waiting for the disk.
@@ -191,7 +201,7 @@ impl TangleReader {
                     None => return Ok(None),
                 },
             };
-        if self.erased_indexes.binary_search(&index).is_ok() {
+        if self.erasures.indexes.contains(&index) {
             return Ok(Some((signature, body.to_detached())));
         }
         match if body.is_detached() { self.read_blob(Table::Bodies, index)? } else { None } {

@@ -30,6 +30,12 @@ impl ClockBounds {
     }
 }
 
+impl From<ClockBounds> for tangle_store::ClockReading {
+    fn from(ClockBounds { earliest_ms, latest_ms }: ClockBounds) -> Self {
+        Self { earliest_ms, latest_ms }
+    }
+}
+
 /// Bounds that advance with the monotonic clock, so that a step of the wall clock does not move them.
 #[derive(Clone, Copy, Debug)]
 pub struct NetworkTime {

@@ -9,7 +9,7 @@ use crate::token_bucket::Rate;
 /// The version of the wire protocol, which the transport's handshake compares.
 pub const PROTOCOL_VERSION: u32 = 3;
 
-/// The largest frame. It exceeds [`STREAM_CHUNK_BYTES`] plus the largest post.
+/// The largest frame. It exceeds [`STREAM_CHUNK_BYTES`] plus the largest post with its slices.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;
 
 /// The send queue size from which a sender stops adding posts to a connection.
@@ -93,14 +93,15 @@ pub const MIN_FIRST_SYNC_HEADERS_FIRST_POSTS: usize = 1024;
 pub const NEWEST_FULL_POSTS: u32 = 128;
 pub const MAX_UNDEFERRED_BODY_BYTES: usize = 64;
 
-/// The unanswered `FetchBodies` on one channel.
+/// The unanswered requests for bodies and parts on one channel.
 pub const MAX_BODY_REQUESTS: usize = 128;
 /// A `Bodies` ends with the body that reaches this size. A request that exceeds it gets empty bodies for the rest.
+/// A `Parts` with several slices stays below it.
 pub const MAX_BODY_ANSWER_BYTES: usize = 256 << 10;
 /// The bodies that one channel has requested and not yet committed.
 pub const MAX_UNCOMMITTED_BODY_BYTES: u64 = 4 << 20;
 
-/// The most posts that one `Fetch`, `FetchBodies` or `BodiesAvailable` names.
+/// The most posts that one `Fetch`, `FetchBodies` or `BodiesAvailable` names, and slices that one `FetchParts` does.
 pub const MAX_FETCH_IDS: usize = 1024;
 
 /// The most post IDs in one `ReceiptRequest`.

@@ -85,7 +85,7 @@ impl Authority {
         let PreparedControl { control, subjects, grant, shielded_grants } = prepared;
         let first_grant = if grant.is_some() && !subjects.is_empty() { self.grants.len() } else { NONE };
         let index = self.controls.push(Control { first_grant, ..control });
-        self.posts.push(if post.body().is_empty() { post.clone() } else { post.detach() });
+        self.posts.push(if post.body().is_empty() { post.clone() } else { post.with_slices(Vec::new()).detach() });
         self.control_ids.insert_index(get_control_key(post.id().get_prefix()), index);
         self.record_shielded_grants(shielded_grants);
         for (name, subject_index) in subjects {

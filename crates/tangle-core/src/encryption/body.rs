@@ -40,6 +40,12 @@ impl<'a> EncryptedBody<'a> {
     }
 }
 
+/// Returns the bytes with which encrypted `content` names its epoch, and none for other content. The clear body of a post
+/// whose content is in its parts repeats them.
+pub(crate) fn get_epoch_reference(content: &[u8]) -> &[u8] {
+    if let [ENCRYPTED_BODY_TAG, _, ..] = content { &content[..PREFIX_BYTES] } else { &[] }
+}
+
 /// The key for the bodies that one signing key writes under one epoch.
 pub struct BodyKey(ChaCha20Poly1305);
 

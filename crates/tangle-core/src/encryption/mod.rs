@@ -6,6 +6,7 @@ mod identity_record;
 mod past;
 mod secret;
 
+pub(crate) use body::get_epoch_reference;
 pub use body::{BodyKey, ENCRYPTION_OVERHEAD_BYTES, EncryptedBody};
 pub use feed_post::{KeyPost, build_key_parts};
 pub use identity_record::{IdentityEpoch, KeyRecord};

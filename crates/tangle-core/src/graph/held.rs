@@ -19,7 +19,9 @@ use crate::{Post, PostId, VerifiedPost};
 const INDEX_BYTES: usize = 96;
 
 fn estimate_held_bytes(post: &Post) -> usize {
-    estimate_post_bytes(post) + INDEX_BYTES * (1 + post.header().parents.len() + post.header().links.len())
+    estimate_post_bytes(post)
+        + post.count_slice_bytes()
+        + INDEX_BYTES * (1 + post.header().parents.len() + post.header().links.len())
 }
 
 #[derive(Clone)]

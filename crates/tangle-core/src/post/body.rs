@@ -5,10 +5,13 @@ use serde::{Deserialize, Serialize};
 
 use super::PartsRoot;
 use crate::PostId;
+use crate::encryption::get_epoch_reference;
 use crate::limits::MAX_CLEAR_BODY_BYTES;
 
 /// The first byte of a [`ClearBody`].
 const CLEAR_BODY_TAG: u8 = 0x80;
+/// The size of a clear body with a target and nothing else.
+const MAX_TEXTLESS_CHANGE_BYTES: usize = 4 + size_of::<PostId>();
 
 /// What a post's ID covers of its body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,12 +67,25 @@ impl PostBody {
         ClearBody::decode(self.bytes()?)?.parts
     }
 
+    /// Returns the position, among its post's parents, of the epoch under which this body or its parts are encrypted.
+    pub fn get_epoch_position(&self) -> Option<usize> {
+        let bytes = self.bytes()?;
+        Some((*get_epoch_reference(ClearBody::decode(bytes).map_or(bytes, |body| body.data)).last()?).into())
+    }
+
     /// Hashes a present body.
     pub fn compute_digest(&self) -> BodyDigest {
         match self {
             Self::Present(bytes) => BodyDigest::from_bytes(bytes),
             Self::Detached(digest) => *digest,
         }
+    }
+
+    /// Tells whether a `content` post, or with `is_merge` a `merge` post, may be without this body. A deletion, a restore
+    /// and a change of visibility are too short for that, so no peer can pass one on without its meaning.
+    pub fn is_detachable(&self, is_merge: bool) -> bool {
+        self.len() > if is_merge { MAX_TEXTLESS_CHANGE_BYTES } else { 0 }
+            && self.bytes().is_none_or(|bytes| ClearBody::decode(bytes).is_none())
     }
 
     /// Returns the detached form, unless the body is empty or a [`ClearBody`]. Those stay with their header.

@@ -87,6 +87,10 @@ impl Post {
         &self.0.slices
     }
 
+    pub fn count_slice_bytes(&self) -> usize {
+        self.slices().iter().map(|slice| slice.encoded().len()).sum()
+    }
+
     /// Returns a copy that carries `slices`, which must be of this post's parts.
     pub fn with_slices(&self, slices: Vec<PartSlice>) -> Self {
         let (header, body) = (self.header().clone(), self.body().clone());
@@ -108,11 +112,18 @@ impl Post {
         (BodyDigest::from_bytes(&bytes) == self.body().compute_digest()).then(|| self.replace_body(bytes.into()))
     }
 
-    /// Returns a copy without slices that owns its body. A decoded body is a slice of its whole chunk and
+    /// Returns an equal post that owns its bytes. A decoded body is a slice of its whole chunk and
     /// keeps that chunk allocated, so a post that stays in memory for long should be copied.
     pub fn detach(&self) -> Self {
         match self.body() {
-            PostBody::Present(bytes) => self.replace_body(Bytes::copy_from_slice(bytes).into()),
+            PostBody::Present(bytes) => {
+                let (header, body) = (self.header().clone(), Bytes::copy_from_slice(bytes).into());
+                let copy = |slice: &PartSlice| {
+                    PartSlice::from_trusted_storage(slice.id(), Bytes::copy_from_slice(slice.encoded()))
+                };
+                let slices = self.slices().iter().map(copy).collect();
+                Self(Arc::new(PostData { id: self.id(), signature: self.signature(), header, body, slices }))
+            }
             PostBody::Detached(_) => self.clone(),
         }
     }

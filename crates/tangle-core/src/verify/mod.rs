@@ -15,10 +15,14 @@ const MIN_PROBED_BATCH_SIZE: usize = 128;
 const MIN_GROUP_SIZE: usize = 8;
 const MAX_GROUP_SIZE: usize = 64;
 
-/// Splits `posts` into the verified and the invalid ones, each in input order. Only `content` may lack its body:
-/// a peer could otherwise pass on a deletion or a name without its meaning.
+/// Splits `posts` into the verified and the invalid ones, each in input order. A `content` post may lack its body,
+/// and so may a `merge` post that can be an erased edit of version 0.1.
 pub fn verify_posts(posts: Vec<Post>) -> (Vec<VerifiedPost>, Vec<Post>) {
-    verify_posts_if(posts, |post| !post.body().is_detached() || *post.kind() == Kind::Content)
+    verify_posts_if(posts, |post| match post.kind() {
+        _ if !post.body().is_detached() => true,
+        Kind::Content | Kind::Merge => post.body().is_detachable(*post.kind() == Kind::Merge),
+        _ => false,
+    })
 }
 
 /// Like [`verify_posts`], with `is_complete` as the rule for bodies.

@@ -72,7 +72,9 @@ impl Device {
 
     /// Reads the first posts of the non-empty `range` of committed entries.
     pub(super) async fn read_chunk(&self, tangle: TangleId, range: std::ops::Range<u32>) -> Result<Vec<Post>> {
-        let read = move |node: &mut DeviceNode, _| Ok(node.get_store_mut().read_posts(&tangle, range, CHUNK_BYTES)?);
+        let read = move |node: &mut DeviceNode, _| {
+            Ok(node.get_store_mut().read_posts_with_slices(&tangle, range, CHUNK_BYTES)?)
+        };
         let posts = self.call(read).await?;
         if posts.is_empty() { Err(DiskError::Repairing { tangle }.into()) } else { Ok(posts) }
     }

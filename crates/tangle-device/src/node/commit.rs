@@ -42,7 +42,7 @@ impl Commits {
                 }
             }
             StoreEvent::BarrierReached { barrier } => context.reached_barrier = Some(barrier),
-            StoreEvent::BodiesCommitted { .. } => context.record_change(),
+            StoreEvent::BodiesCommitted { .. } | StoreEvent::PartsCommitted { .. } => context.record_change(),
             StoreEvent::WriteFailed { error } => {
                 tracing::error!(%error, "cannot write to the store");
                 self.retry_time = Some(now.monotonic + WRITE_RETRY_INTERVAL);
@@ -73,6 +73,11 @@ impl DeviceNode {
                     .collect()
             })?;
             store.put_bodies(&tangle, bodies)?;
+        }
+        for post in posts.iter().filter(|post| !post.slices().is_empty()) {
+            if let Some(index) = store.read_graph(&tangle, |graph| graph.get_index(&post.id()))? {
+                store.put_parts(&tangle, index, post.slices(), IMPORT_SOURCE)?;
+            }
         }
         let submission = self.get_store_mut().submit(tangle, posts, IMPORT_SOURCE)?;
         self.commits.imports.insert(submission, None);

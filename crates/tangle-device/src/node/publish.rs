@@ -2,13 +2,17 @@
 
 use bytes::Bytes;
 use tangle_core::limits::MAX_BODY_BYTES;
-use tangle_core::{ComposeError, Composer, Composition, Graph, Kind, PostId, PublicKey, SecretKey, TangleId};
+use tangle_core::{
+    ChangeBody, ChangeKind, ComposeError, Composer, Composition, Graph, Kind, PostId, PublicKey, SecretKey, TangleId,
+    encode_edit,
+};
 use tangle_sync::Time;
 
 use super::DeviceNode;
 use super::idempotency::IdempotentRequest;
 use crate::error::FeedError;
 use crate::limits::{MAX_NAME_BYTES, MAX_PUBLISH_POSTS};
+use crate::view::ChangeDraft;
 use crate::{PublishRequest, Result, body};
 
 impl DeviceNode {
@@ -34,19 +38,24 @@ impl DeviceNode {
         Ok(ids)
     }
 
-    /// Signs a `merge` that has the entries `parents` among its parents.
-    pub(crate) fn publish_merge(
+    pub(crate) fn publish_change(
         &mut self,
         now: Time,
         feed: TangleId,
-        body: Bytes,
-        parents: &[u32],
+        draft: ChangeDraft,
         app_key: Option<PublicKey>,
     ) -> Result<()> {
         self.feed_list.check_followed(&feed)?;
         let signer = app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?;
-        self.sign_posts(now, feed, signer.as_ref(), |composer, graph| composer.compose_merge(graph, body, parents))
-            .map(drop)
+        let ChangeDraft { kind, target, content, parents } = draft;
+        let compose = |composer: &mut Composer, graph: &Graph| match kind {
+            ChangeKind::Edit => {
+                let (body, parts) = encode_edit(target, content)?;
+                Ok(composer.compose_merge(graph, body, &parents)?.with_parts(parts))
+            }
+            _ => composer.compose_merge(graph, ChangeBody { kind, target, legacy_text: None }.encode(), &parents),
+        };
+        self.sign_posts(now, feed, signer.as_ref(), compose).map(drop)
     }
 
     /// Creates a feed and follows it.

@@ -5,7 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tangle_core::{Graph, Kind, PostId, PublicKey, TangleId, VerifiedPost};
+use tangle_core::{
+    ChangeBody, ClearBody, Composition, Graph, Kind, PostBody, PostId, PostParts, PublicKey, TangleId, VerifiedPost,
+};
 use tangle_sync::Time;
 
 use super::DeviceNode;
@@ -67,9 +69,24 @@ impl DeviceNode {
             };
             let body = if self.is_feed_list(&feed) { body } else { replace_references(body, new_ids) };
             let app_key = self.apps.get_secret_key(&key).ok();
-            let ids = self.sign_posts(now, feed, app_key.as_ref(), |composer, graph| match kind {
-                Kind::Merge => composer.compose_feed_post(graph, kind, body),
-                _ => composer.compose_content(graph, vec![body]),
+            let parts = match PostBody::from(body.clone()).get_parts_root() {
+                Some(root) => {
+                    Some(PostParts { root, slices: self.get_store_mut().read_stranded_slices(&feed, id, root)? })
+                }
+                None => None,
+            };
+            let has_lost_target =
+                ChangeBody::decode(&body).is_some_and(|change| new_ids.get(&change.target) == Some(&None));
+            if has_lost_target || parts.as_ref().is_some_and(|parts| parts.slices.is_empty()) {
+                new_ids.insert(id, None);
+                continue;
+            }
+            let ids = self.sign_posts(now, feed, app_key.as_ref(), |composer, graph| {
+                let composition = match kind {
+                    Kind::Merge => composer.compose_feed_post(graph, kind, body),
+                    _ => composer.compose_content(graph, vec![body]),
+                };
+                Ok(parts.into_iter().fold(composition?, Composition::with_parts))
             })?;
             new_ids.insert(id, Some(ids[0]));
             report.reposted_count += 1;
@@ -117,16 +134,14 @@ fn sort_topologically(posts: Vec<VerifiedPost>) -> Vec<VerifiedPost> {
 
 /// Points a reply or a change at the replacement of its target.
 fn replace_references(body: Bytes, new_ids: &BTreeMap<PostId, Option<PostId>>) -> Bytes {
-    let replace_target = || {
-        let mut decoded = Body::decode(&body)?;
-        let (Body::Text { reply_to: Some(target), .. }
-        | Body::Change { target, .. }
-        | Body::LegacyChange { target, .. }) = &mut decoded
-        else {
-            return None;
-        };
-        *target = (*new_ids.get(target)?)?;
-        Some(decoded.encode())
+    let find_new_id = |id: PostId| *new_ids.get(&id)?;
+    let replace_target = || match (ClearBody::decode(&body), ChangeBody::decode(&body), Body::decode(&body)) {
+        (Some(clear), ..) => Some(ClearBody { target: Some(find_new_id(clear.target?)?), ..clear }.encode()),
+        (_, Some(change), _) => Some(ChangeBody { target: find_new_id(change.target)?, ..change }.encode()),
+        (.., Some(Body::Text { text, reply_to })) => {
+            Some(Body::Text { text, reply_to: Some(find_new_id(reply_to?)?) }.encode())
+        }
+        _ => None,
     };
     replace_target().unwrap_or(body)
 }

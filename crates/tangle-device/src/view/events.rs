@@ -1,9 +1,8 @@
 //! Messages in arrival order.
 
-use tangle_core::{Kind, TangleId};
+use tangle_core::{Change, Kind, TangleId};
 use tangle_store::Arrival;
 
-use super::changes::Change;
 use super::limits::{MAX_EVENT_BATCH_TEXT_BYTES, READ_CHUNK_POST_COUNT};
 use super::reader::FeedReader;
 use super::{EventBatch, EventKind, PostEvent, TextState};

@@ -1,15 +1,14 @@
-//! What rendering needs beyond the graph, in the store's rows: each message's changes, and people's names.
+//! What rendering needs beyond the graph, in the store's rows: people's names.
 //!
-//! The rows derive from the control and `merge` posts alone. Each read first extends them to the end of the log.
+//! The rows derive from the control posts alone. Each read first extends them to the end of the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use tangle_core::{IdentityId, Kind, PostId, TangleId};
+use tangle_core::{Change, ChangeOutcome, IdentityId, Kind, PostId, TangleId};
 use tangle_store::{RowKey, StoreError};
 
-use super::changes::{Change, Outcome};
 use super::limits::{MAX_CACHED_OUTCOME_COUNT, READ_CHUNK_POST_COUNT};
 use super::reader::FeedReader;
 use crate::Result;
@@ -20,10 +19,6 @@ use crate::profile::get_display_name;
 pub(super) enum Table {
     /// The length of the log prefix that the other tables cover.
     ScannedCount = 0x80,
-    /// A [`ChangedMessage`] by its ID.
-    ChangedMessages,
-    /// By the target's ID and the change's log index.
-    Changes,
     /// By identity.
     Names,
     /// By the hash of a name's skeleton.
@@ -36,20 +31,13 @@ impl Table {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct ChangedMessage {
-    id: PostId,
-    /// The changes that no other supersedes, in log order.
-    relevant_changes: Vec<Change>,
-}
-
 /// The outcomes in one state of one feed, so that replaying many concurrent edits of a message compares them once.
 #[derive(Default)]
 pub(crate) struct OutcomeCache {
     /// The feed, the length of its log and its last entry.
     version: Option<(TangleId, u32, PostId)>,
     /// By the message's log index.
-    outcomes: BTreeMap<u32, Outcome>,
+    outcomes: BTreeMap<u32, ChangeOutcome>,
 }
 
 impl FeedReader<'_> {
@@ -78,45 +66,28 @@ impl FeedReader<'_> {
 
     /// Returns the changes that count for the message at `target_index`, in log order.
     pub fn list_changes(&mut self, target_index: u32) -> Result<Vec<Change>> {
-        let target = self.read_graph(|graph| graph.get_id(target_index))?;
-        let changes = self.scan_rows(Table::Changes, &target.0)?;
-        self.filter_permitted_changes(changes, target_index)
+        Ok(self.node.get_store_mut().list_changes(&self.feed, target_index)?)
     }
 
     /// Like [`list_changes`](Self::list_changes), without the superseded ones.
     pub fn list_relevant_changes(&mut self, target_index: u32) -> Result<Vec<Change>> {
-        let target = self.read_graph(|graph| graph.get_id(target_index))?;
-        match self.get_row::<ChangedMessage>(Table::ChangedMessages, &target.0)? {
-            Some(message) => self.filter_permitted_changes(message.relevant_changes, target_index),
-            None => Ok(Vec::new()),
-        }
-    }
-
-    fn filter_permitted_changes(&mut self, changes: Vec<Change>, target_index: u32) -> Result<Vec<Change>> {
-        self.read_graph(|graph| changes.into_iter().filter(|change| change.has_right(graph, target_index)).collect())
+        Ok(self.node.get_store_mut().list_relevant_changes(&self.feed, target_index)?)
     }
 
     /// Returns the log indexes of the messages that may have changes.
     pub fn list_changed_messages(&mut self) -> Result<BTreeSet<u32>> {
-        let targets = self.scan_rows::<ChangedMessage>(Table::ChangedMessages, &[])?;
-        self.read_graph(|graph| {
-            targets
-                .iter()
-                .filter_map(|target| graph.get_index(&target.id))
-                .filter(|&index| graph.is_content(index))
-                .collect()
-        })
+        Ok(self.node.get_store_mut().list_changed_messages(&self.feed)?)
     }
 
-    pub fn get_outcome(&mut self, target_index: u32) -> Result<Outcome> {
+    pub fn get_outcome(&mut self, target_index: u32) -> Result<ChangeOutcome> {
         if let Some(outcome) = self.node.view.outcomes.get(&target_index) {
             return Ok(*outcome);
         }
         let changes = self.list_relevant_changes(target_index)?;
         if changes.is_empty() {
-            return Ok(Outcome::default());
+            return Ok(ChangeOutcome::default());
         }
-        let outcome = self.read_graph(|graph| Outcome::compute(graph, &changes))?;
+        let outcome = self.read_graph(|graph| ChangeOutcome::compute(graph, &changes))?;
         if self.node.view.outcomes.len() >= MAX_CACHED_OUTCOME_COUNT {
             self.node.view.outcomes.clear();
         }
@@ -140,7 +111,6 @@ impl FeedReader<'_> {
             })?;
             let Some(last_index) = indexes.last() else { return Ok(()) };
             self.index_names(&indexes, &mut named_identities)?;
-            self.index_changes(&indexes)?;
             scanned_count = last_index + 1;
             self.put_row(Table::ScannedCount, &[], Some(&scanned_count));
         }
@@ -160,31 +130,6 @@ impl FeedReader<'_> {
                 let name = self.read_graph(|graph| get_display_name(graph, &identity))?;
                 self.set_name(identity, name)?;
             }
-        }
-        Ok(())
-    }
-
-    fn index_changes(&mut self, indexes: &[u32]) -> Result<()> {
-        let indexes: Vec<u32> =
-            self.read_graph(|graph| indexes.iter().copied().filter(|&index| !graph.is_control(index)).collect())?;
-        for (post, index) in self.read_posts(&indexes)?.iter().zip(indexes) {
-            if let Some((change, target)) = Change::decode(index, post.body().bytes_or_empty())
-                && self.read_graph(|graph| change.has_target_in_past(graph, &target))?
-            {
-                self.put_row(Table::Changes, &[&target.0[..], &index.to_be_bytes()].concat(), Some(&change));
-                self.add_relevant_change(target, change)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn add_relevant_change(&mut self, id: PostId, change: Change) -> Result<()> {
-        let message = self.get_row::<ChangedMessage>(Table::ChangedMessages, &id.0)?;
-        let mut relevant_changes = message.map(|message| message.relevant_changes).unwrap_or_default();
-        if relevant_changes.last().is_none_or(|last| last.index < change.index) {
-            self.read_graph(|graph| relevant_changes.retain(|earlier| !change.supersedes(graph, earlier)))?;
-            relevant_changes.push(change);
-            self.put_row(Table::ChangedMessages, &id.0, Some(&ChangedMessage { id, relevant_changes }));
         }
         Ok(())
     }

@@ -3,7 +3,6 @@
 //! Only durable posts are shown. The operations are methods of [`DeviceNode`]; run them with
 //! [`Device::call`](crate::Device::call), or follow new messages with a [`PostStream`].
 
-mod changes;
 mod events;
 mod explain;
 mod index;
@@ -31,12 +30,21 @@ pub use write::encode_message;
 
 pub(crate) use self::index::OutcomeCache;
 use self::reader::FeedReader;
+pub(crate) use self::write::ChangeDraft;
 use crate::{DeviceNode, Result};
 
 impl DeviceNode {
     /// Returns the display names of `identities` in `feed`, each different from every other person's there.
     pub fn list_names(&mut self, feed: TangleId, identities: &[IdentityId]) -> Result<Vec<String>> {
         self.read_feed(feed, |reader| identities.iter().map(|identity| reader.get_name(identity)).collect())
+    }
+
+    /// Returns the text that the message or edit `id` was signed with, if this device still has it.
+    pub fn get_signed_text(&mut self, feed: TangleId, id: PostId) -> Result<Option<String>> {
+        self.read_feed(feed, |reader| match reader.read_graph(|graph| graph.get_index(&id))? {
+            Some(index) => reader.read_text(index),
+            None => Ok(None),
+        })
     }
 
     pub fn get_change_history(&mut self, feed: TangleId, target: PostId) -> Result<ChangeHistory> {

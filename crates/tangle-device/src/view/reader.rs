@@ -1,6 +1,7 @@
 //! Reads and renders the committed posts of one tangle.
 
-use tangle_core::{Graph, Post, PostId, TangleId};
+use bytes::Bytes;
+use tangle_core::{COMMON_PART, ChangeBody, ClearBody, Graph, Post, PostId, TangleId};
 
 use super::{ChangeHistory, RenderedPost, TextState};
 use crate::body::{Body, ChangeKind, ChangedValue};
@@ -47,12 +48,25 @@ impl<'a> FeedReader<'a> {
         Ok(posts)
     }
 
-    /// Returns the text of the message or edit at `index`, which is empty if this version cannot decode it.
-    pub fn read_text(&mut self, index: u32) -> Result<String> {
-        let post = self.read_posts(&[index])?.remove(0);
-        match Body::decode(post.body().bytes().ok_or(ViewError::TextMissing { id: post.id() })?) {
-            Some(Body::Text { text, .. } | Body::Change { text, .. } | Body::LegacyChange { text, .. }) => Ok(text),
-            _ => Ok(String::new()),
+    /// Returns the text of the message or edit at `index`, also if it is only retained, or `None` if the device lacks it.
+    /// The text is empty if this version cannot decode it.
+    pub fn read_text(&mut self, index: u32) -> Result<Option<String>> {
+        let store = self.node.get_store_mut();
+        let Some((_, mut content)) = store.read_retained_bodies(&self.feed, &[index], usize::MAX, None)?.pop() else {
+            return Ok(None);
+        };
+        if ClearBody::decode(&content).is_some_and(|body| body.parts.is_some()) {
+            let Some(part) = store.read_retained_part(&self.feed, index, COMMON_PART)? else { return Ok(None) };
+            content = part;
+        }
+        Ok(Some(decode_edit(&self.read_posts(&[index])?[0], &content)))
+    }
+
+    /// Returns the body of `post`, which is entry `index`, or its common part if it has parts.
+    fn read_content(&mut self, post: &Post, index: u32) -> Result<Option<Bytes>> {
+        match post.body().get_parts_root() {
+            Some(_) => Ok(self.node.get_store_mut().read_part(&self.feed, index, COMMON_PART)?),
+            None => Ok(post.body().bytes().cloned()),
         }
     }
 
@@ -92,15 +106,23 @@ impl<'a> FeedReader<'a> {
         let outcome = self.get_outcome(index)?;
         rendered.is_concurrent_with_revocation =
             outcome.has_labelled_change || self.read_graph(|graph| graph.is_concurrent_with_revocation(index))?;
-        if let Some(Body::Text { text, reply_to }) = Body::decode(post.body().bytes_or_empty()) {
-            (rendered.state, rendered.text, rendered.reply_to) = (TextState::Original, text, reply_to);
+        match self.read_content(post, index)?.map(|content| decode_text(&content)) {
+            Some(Some((text, reply_to))) => {
+                (rendered.state, rendered.text, rendered.reply_to) = (TextState::Original, text, reply_to)
+            }
+            Some(None) => {}
+            None => rendered.state = TextState::Missing,
         }
         if outcome.is_deleted() {
             (rendered.state, rendered.text) = (TextState::Deleted, String::new());
         } else if outcome.get_kind(ChangedValue::Visibility) != ChangeKind::Show {
             (rendered.state, rendered.text) = (TextState::Hidden, String::new());
         } else if let Some(edit) = outcome.get_winner(ChangedValue::Text) {
-            (rendered.state, rendered.text) = (TextState::Edited, self.read_text(edit.index)?);
+            let edit_post = self.read_posts(&[edit.index])?.remove(0);
+            (rendered.state, rendered.text) = match self.read_content(&edit_post, edit.index)? {
+                Some(content) => (TextState::Edited, decode_edit(&edit_post, &content)),
+                None => (TextState::Missing, String::new()),
+            };
         }
         // What the user sees is only as saved as the least saved of the own posts that produce it.
         for change in outcome.winners.into_iter().flatten() {
@@ -126,5 +148,20 @@ impl<'a> FeedReader<'a> {
                 visibility: outcome.get_kind(ChangedValue::Visibility),
             }
         })
+    }
+}
+
+/// Returns the text of a message's `content`, and the post that it answers.
+fn decode_text(content: &[u8]) -> Option<(String, Option<PostId>)> {
+    let Body::Text { text, reply_to } = Body::decode(content)? else { return None };
+    Some((text, reply_to))
+}
+
+/// Returns the text in the `content` of `post`, which may be an edit of version 0.1.
+fn decode_edit(post: &Post, content: &[u8]) -> String {
+    let is_legacy = *post.kind() == tangle_core::Kind::Merge && post.body().get_parts_root().is_none();
+    match ChangeBody::decode(content).and_then(|body| body.legacy_text).filter(|_| is_legacy) {
+        Some(text) => text.to_owned(),
+        None => decode_text(content).unwrap_or_default().0,
     }
 }

@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
-use tangle_core::{Post, PostId, Role, TangleId};
+use tangle_core::{ChangeBody, Post, PostId, Role, TangleId};
 use tempfile::TempDir;
 
 use super::{PageCursor, PostChange, RenderedPost, TextState};
@@ -41,7 +41,7 @@ impl Peer {
     async fn read_log(&self) -> Vec<Post> {
         let feed = self.feed;
         self.device
-            .call(move |node, _| Ok(node.get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX)?))
+            .call(move |node, _| Ok(node.get_store_mut().read_posts_with_slices(&feed, 0..u32::MAX, usize::MAX)?))
             .await
             .unwrap()
     }
@@ -51,9 +51,9 @@ impl Peer {
     }
 
     /// Signs any body without the checks of `change_post`, as a modified client would.
-    async fn publish_body(&self, body: Body) -> PostId {
-        let is_merge = !matches!(body, Body::Text { .. });
-        let request = PublishRequest { bodies: vec![body.encode()], is_merge, ..PublishRequest::default() };
+    async fn publish_body(&self, body: bytes::Bytes) -> PostId {
+        let is_merge = ChangeBody::decode(&body).is_some();
+        let request = PublishRequest { bodies: vec![body], is_merge, ..PublishRequest::default() };
         self.device.publish(self.feed, request).await.unwrap()[0]
     }
 
@@ -72,8 +72,11 @@ impl Peer {
     }
 }
 
-fn create_change(kind: ChangeKind, target: PostId, text: &str) -> Body {
-    Body::Change { kind, target, text: text.to_owned() }
+fn create_change(kind: ChangeKind, target: PostId, text: &str) -> bytes::Bytes {
+    match kind {
+        ChangeKind::Edit => tangle_core::encode_edit(target, Body::from_text(text).encode()).unwrap().0,
+        _ => ChangeBody { kind, target, legacy_text: None }.encode(),
+    }
 }
 
 fn create_edit(text: &str) -> PostChange {
@@ -83,7 +86,7 @@ fn create_edit(text: &str) -> PostChange {
 #[tokio::test]
 async fn changes_without_the_right_are_refused_and_ignored() {
     let owner = Peer::create("Wu Lin", None).await;
-    let target = owner.publish_body(Body::from_text("original")).await;
+    let target = owner.publish_body(Body::from_text("original").encode()).await;
     let writer = owner.add_member("Zhao Min", Role::Writer).await;
     for change in [create_edit("forged"), PostChange::Delete, PostChange::SetHidden { is_hidden: true }] {
         assert_eq!(writer.change_post(target, change).await.unwrap_err().get_kind(), ErrorKind::Forbidden);
@@ -91,7 +94,7 @@ async fn changes_without_the_right_are_refused_and_ignored() {
     writer.publish_body(create_change(ChangeKind::Edit, target, "forged")).await;
     writer.publish_body(create_change(ChangeKind::Delete, target, "")).await;
     writer.publish_body(create_change(ChangeKind::Hide, target, "")).await;
-    let own_post = writer.publish_body(Body::from_text("before the demotion")).await;
+    let own_post = writer.publish_body(Body::from_text("before the demotion").encode()).await;
     owner.pull_from(&writer).await;
 
     owner.device.grant_role(owner.feed, vec![writer.device.get_identity().to_string()], Role::Reader).await.unwrap();
@@ -114,7 +117,7 @@ async fn every_arrival_order_renders_alike() {
     let writer = owner.add_member("WU LIN", Role::Writer).await;
     let mut ids = Vec::new();
     for text in ["edited", "deleted", "contested", "hidden"] {
-        ids.push(writer.publish_body(Body::from_text(text)).await);
+        ids.push(writer.publish_body(Body::from_text(text).encode()).await);
     }
     owner.pull_from(&writer).await;
     let admin = owner.add_member("Zhao Min", Role::Admin).await;
@@ -151,10 +154,10 @@ async fn every_arrival_order_renders_alike() {
 #[tokio::test]
 async fn a_removed_admins_concurrent_changes_stay_until_the_owner_undoes_them() {
     let owner = Peer::create("Wu Lin", None).await;
-    let hidden = owner.publish_body(Body::from_text("visible")).await;
+    let hidden = owner.publish_body(Body::from_text("visible").encode()).await;
     let admin = owner.add_member("Zhao Min", Role::Admin).await;
-    let edited = admin.publish_body(Body::from_text("original")).await;
-    let deleted = admin.publish_body(Body::from_text("secret")).await;
+    let edited = admin.publish_body(Body::from_text("original").encode()).await;
+    let deleted = admin.publish_body(Body::from_text("secret").encode()).await;
     owner.pull_from(&admin).await;
     owner.device.revoke_members(owner.feed, vec![admin.device.get_identity().to_string()]).await.unwrap();
     admin.change_post(hidden, PostChange::SetHidden { is_hidden: true }).await.unwrap();
@@ -180,9 +183,11 @@ async fn only_a_legacy_revocation_voids_a_legacy_edit_and_no_grant_revives_it() 
     for (revocation_body, expected_text) in [(&[][..], "original"), (&[0], "rewritten")] {
         let owner = Peer::create("Wu Lin", None).await;
         let writer = owner.add_member("Zhao Min", Role::Writer).await;
-        let target = writer.publish_body(Body::from_text("original")).await;
+        let target = writer.publish_body(Body::from_text("original").encode()).await;
         owner.pull_from(&writer).await;
-        writer.publish_body(Body::LegacyChange { kind: ChangeKind::Edit, target, text: "rewritten".into() }).await;
+        writer
+            .publish_body(ChangeBody { kind: ChangeKind::Edit, target, legacy_text: Some("rewritten") }.encode())
+            .await;
         let grant = owner.read_log().await.into_iter().find(|post| post.kind().name() == "grant").unwrap();
         let kind = tangle_core::Kind::Revoke { identities: vec![writer.device.get_identity()], kept_role: None };
         let header = tangle_core::Header { parents: vec![target], links: Vec::new(), kind, ..grant.header().clone() };
@@ -268,7 +273,7 @@ async fn a_read_returns_only_what_is_durable_and_misses_no_post_that_awaits_its_
 #[tokio::test]
 async fn a_name_and_an_overview_open_no_unchanged_graph_and_follow_changes() {
     let owner = Peer::create("Wu Lin", None).await;
-    owner.publish_body(Body::from_text("first")).await;
+    owner.publish_body(Body::from_text("first").encode()).await;
     let member = owner.add_member("Zhao Min", Role::Reader).await;
     let feed = member.feed;
     let get_overview = async |device: &Device| {
@@ -290,7 +295,7 @@ async fn a_name_and_an_overview_open_no_unchanged_graph_and_follow_changes() {
     device.call(move |node, _| node.mark_read(feed)).await.unwrap();
     assert_eq!(get_overview(&device).await, (Some(Role::Reader), 0, true));
     owner.device.grant_role(feed, vec![device.get_identity().to_string()], Role::Writer).await.unwrap();
-    owner.publish_body(Body::from_text("second")).await;
+    owner.publish_body(Body::from_text("second").encode()).await;
     device.import_posts(feed, owner.read_log().await).await.unwrap();
     assert_eq!(get_overview(&device).await, (Some(Role::Writer), 1, true));
 }
@@ -298,7 +303,7 @@ async fn a_name_and_an_overview_open_no_unchanged_graph_and_follow_changes() {
 #[tokio::test]
 async fn a_lookup_after_a_restart_leaves_only_the_graph_with_the_post_open() {
     let owner = Peer::create("Wu Lin", None).await;
-    let (feed, id) = (owner.feed, owner.publish_body(Body::from_text("first")).await);
+    let (feed, id) = (owner.feed, owner.publish_body(Body::from_text("first").encode()).await);
     let other_feed = owner.device.create_feed("Garden".to_owned(), false).await.unwrap();
     // A feed with unsaved posts is loaded at the start, so the lookups run on a device that has signed nothing there.
     let member = owner.add_member("Zhao Min", Role::Reader).await;

@@ -2,13 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use tangle_core::{PostId, TangleId};
+use tangle_core::{Change, PostId, TangleId, select_winner};
 use tangle_sync::Time;
 
-use super::changes::{Change, select_winner};
+use super::ChangeDraft;
 use super::limits::CHANGE_REVIEW_PERIOD;
 use super::reader::FeedReader;
-use super::write::ChangeDraft;
 use super::{ChangeFilter, RevokedChange};
 use crate::body::{ChangeKind, ChangedValue};
 use crate::error::{ErrorKind, ViewError};
@@ -48,7 +47,7 @@ impl DeviceNode {
         }
         let value_count = drafts_by_feed.iter().map(|(_, drafts)| drafts.len()).sum();
         for (feed, drafts) in drafts_by_feed {
-            drafts.into_iter().try_for_each(|draft| self.publish_merge(now, feed, draft.body, &draft.parents, None))?;
+            drafts.into_iter().try_for_each(|draft| self.publish_change(now, feed, draft, None))?;
         }
         Ok(value_count)
     }
@@ -130,7 +129,11 @@ impl FeedReader<'_> {
                 let previous = self.read_graph(|graph| select_winner(graph, &changes, value))?;
                 let kind = previous.map_or(value.get_initial_kind(), |change| change.kind);
                 let text = match kind {
-                    ChangeKind::Edit => self.read_text(previous.map_or(target_index, |change| change.index))?,
+                    ChangeKind::Edit => {
+                        let id = self.read_graph(|graph| graph.get_id(target_index))?;
+                        self.read_text(previous.map_or(target_index, |change| change.index))?
+                            .ok_or(ViewError::TextMissing { id })?
+                    }
                     _ => String::new(),
                 };
                 drafts.push(self.draft_change(target_index, kind, text)?);

@@ -1,11 +1,10 @@
 //! Publishes messages and changes to them.
 
 use bytes::Bytes;
-use tangle_core::{PostId, PublicKey, TangleId};
+use tangle_core::{ChangeDenial, ChangeSigner, PostId, PublicKey, TangleId};
 use tangle_sync::Time;
 
 use super::PostChange;
-use super::changes::Authority;
 use super::limits::MAX_TEXT_BYTES;
 use super::reader::FeedReader;
 use crate::body::{Body, ChangeKind, ChangedValue};
@@ -25,9 +24,21 @@ fn check_text_size(text: &str) -> Result<()> {
     Ok(())
 }
 
+fn convert_denial(denial: ChangeDenial) -> ViewError {
+    match denial {
+        ChangeDenial::AppCannotHide => ViewError::AppCannotHide,
+        ChangeDenial::NotAuthor => ViewError::NotAuthor,
+        ChangeDenial::NotSignedByApp => ViewError::NotSignedByApp,
+        ChangeDenial::NeedsRole(role) => ViewError::ChangeNeedsRole { role },
+    }
+}
+
 /// A change that is ready to be signed.
-pub(super) struct ChangeDraft {
-    pub body: Bytes,
+pub(crate) struct ChangeDraft {
+    pub kind: ChangeKind,
+    pub target: PostId,
+    /// The new body of an edited message.
+    pub content: Bytes,
     /// The target and its latest changes.
     pub parents: Vec<u32>,
 }
@@ -37,8 +48,8 @@ impl FeedReader<'_> {
     pub fn check_change(&mut self, target_index: u32, value: ChangedValue, app_key: Option<PublicKey>) -> Result<()> {
         let (identity, key) = (self.node.get_identity(), app_key.unwrap_or(self.node.get_key()));
         Ok(self.read_graph(|graph| {
-            let authority = Authority { identity, key, is_app: app_key.is_some(), role: graph.get_role(&identity) };
-            authority.check_change(value, graph.get_author(target_index))
+            let signer = ChangeSigner { identity, key, is_app: app_key.is_some(), role: graph.get_role(&identity) };
+            signer.check_change(value, graph.get_author(target_index)).map_err(convert_denial)
         })??)
     }
 
@@ -53,7 +64,7 @@ impl FeedReader<'_> {
             let parents = ChangedValue::ALL.into_iter().flat_map(list_latest).chain([target_index]);
             (graph.get_id(target_index), parents.collect())
         })?;
-        Ok(ChangeDraft { body: Body::Change { kind, target, text }.encode(), parents })
+        Ok(ChangeDraft { kind, target, content: Body::from_text(text).encode(), parents })
     }
 }
 
@@ -85,6 +96,6 @@ impl DeviceNode {
                 (true, _) => Err(ViewError::PostDeleted { id: target }.into()),
             }
         })?;
-        draft.map_or(Ok(()), |draft| self.publish_merge(now, feed, draft.body, &draft.parents, app_key))
+        draft.map_or(Ok(()), |draft| self.publish_change(now, feed, draft, app_key))
     }
 }

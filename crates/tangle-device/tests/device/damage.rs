@@ -164,7 +164,7 @@ fn an_unfollowed_feed_with_own_posts_is_not_downloaded() {
 }
 
 /// ```text
-/// lost (unsaved, then destroyed) ── first ── second ── third ── deletion of second
+/// lost (unsaved, then destroyed) ── first ── second ── third ── edit of second
 /// ```
 #[test]
 fn a_repair_signs_the_descendants_of_a_destroyed_unsaved_post_again() {
@@ -182,7 +182,9 @@ fn a_repair_signs_the_descendants_of_a_destroyed_unsaved_post_again() {
         world.network.run_for(SECOND);
         world.call(phone, |node, now| node.publish(now, feed, request)).unwrap()[0]
     });
-    world.call(phone, |node, now| node.change_post(now, feed, ids[2], PostChange::Delete, None)).unwrap();
+    world
+        .call(phone, |node, now| node.change_post(now, feed, ids[2], PostChange::Edit { text: "edited".into() }, None))
+        .unwrap();
     world.network.run_for(SECOND);
     world.network.stop_node(phone, Stop::Kill);
     let disk = world.devices[&phone].1.clone();
@@ -197,7 +199,7 @@ fn a_repair_signs_the_descendants_of_a_destroyed_unsaved_post_again() {
     world.restart_device(phone, true);
     world.wait_until_settled(phone);
     let page = world.get_node(phone).list_posts(feed, PageCursor::After(None), 10).unwrap();
-    assert_eq!(Vec::from_iter(page.posts.iter().map(|post| post.text.as_str())), ["first", "", "third"]);
+    assert_eq!(Vec::from_iter(page.posts.iter().map(|post| post.text.as_str())), ["first", "edited", "third"]);
 }
 
 #[test]

@@ -51,7 +51,9 @@ impl Gateway {
             (Ok(ChannelMessage::Posts { data, .. }), Some(route)) => {
                 self.forward_upload(context, route, body, data.len())
             }
-            (Ok(ChannelMessage::Bodies(_)), Some(route)) => self.forward_upload(context, route, body, 0),
+            (Ok(ChannelMessage::Bodies(_) | ChannelMessage::Parts { .. }), Some(route)) => {
+                self.forward_upload(context, route, body, 0)
+            }
             (Ok(message), Some(route)) => {
                 // The device has sent `Synced` behind posts that the gateway discarded, so it would be untrue.
                 let is_refusing = self.routes.get_route(route).is_some_and(|route| route.is_refusing);
@@ -157,7 +159,9 @@ impl Gateway {
             Ok(ChannelMessage::Live) => self.routes.set_delivery(id, Delivery::Live),
             Ok(ChannelMessage::Close(reason)) => self.close_route(context, id, Some(reason), false),
             Ok(ChannelMessage::Admitted(byte_count)) => self.refund_upload(context, id, byte_count),
-            Ok(ChannelMessage::Posts { .. } | ChannelMessage::Bodies(_))
+            // A post with this device's own parts must not overtake the queued broadcasts of its ancestors.
+            Ok(ChannelMessage::BroadcastPosts(_)) => self.fan_out.push_broadcast([device].into_iter(), body, false),
+            Ok(ChannelMessage::Posts { .. } | ChannelMessage::Bodies(_) | ChannelMessage::Parts { .. })
                 if self.is_over_budget(context, device.connection) =>
             {
                 context.counters.slow_consumer_count += 1;

@@ -86,6 +86,12 @@ impl UploadSize {
                 PostClass::Other
             };
             size.bytes_by_class[class as usize] += byte_count;
+            // Parts that follow later count against the storage quota alone, so here they count with their declared size.
+            if let Some(root) = post.body().get_parts_root().filter(|_| post.tangle() == tangle) {
+                let carried_bytes = post.count_slice_bytes() as u64;
+                let declared_bytes = if class == PostClass::Other { 0 } else { root.get_max_total_bytes() };
+                size.bytes_by_class[class as usize] += carried_bytes.max(declared_bytes);
+            }
         }
         size
     }

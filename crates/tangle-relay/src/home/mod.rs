@@ -13,6 +13,7 @@ mod receipts;
 mod storage_quota;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tangle_store::{Source, StoreEvent};
 use tangle_sync::{ConnectionId, send_relay_message};
@@ -28,6 +29,10 @@ use crate::replication::Replication;
 
 /// The store's source of the posts that the home submits outside a channel.
 pub(crate) const HOME_SOURCE: Source = Source(0);
+
+/// A relay that was off counts that time only after this long, so that it first learns of the revocations that suspend
+/// an expiry.
+const RETENTION_START_DELAY: Duration = Duration::from_secs(600);
 
 /// A device's session at the gateway behind `peer_connection`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,6 +63,7 @@ pub(crate) struct Home {
     authenticator: Authenticator,
     receipts: ReceiptIssuer,
     mailboxes: Mailboxes,
+    start_time: Option<Duration>,
 }
 
 impl Home {
@@ -124,6 +130,10 @@ impl Home {
                     tracing::warn!(%tangle, %error, "cannot copy key revocations to their identity logs");
                 }
             }
+            StoreEvent::BodiesCommitted { tangle, .. }
+            | StoreEvent::PartsCommitted { tangle, concerns_readers: true, .. } => {
+                self.receipts.check_loaded_tangle(context, tangle);
+            }
             StoreEvent::Loaded { tangle } => {
                 self.receipts.check_loaded_tangle(context, tangle);
                 self.authenticator.answer_clients(context, replication, tangle);
@@ -143,8 +153,20 @@ impl Home {
     pub fn handle_tick(&mut self, context: &mut Context, replication: &mut Replication) {
         self.authenticator.retry_confirmations(context, replication);
         self.mailboxes.send_offers(context);
+        self.update_retention(context);
         self.receipts.remove_expired_requests(context.now.monotonic);
         self.admission.handle_tick(context.engine.get_store_mut(), (context.now, &context.options.limits));
+    }
+
+    /// Gives the store its retention period, and the relays' time unless one clock decides that.
+    fn update_retention(&mut self, context: &mut Context) {
+        let start_time = *self.start_time.get_or_insert(context.now.monotonic);
+        let is_usable = context.mesh.get_roster().roster.relays.len() > 1
+            && context.now.monotonic >= start_time + RETENTION_START_DELAY;
+        let bounds = context.network_time.filter(|_| is_usable).map(|time| time.get_bounds(context.now));
+        let store = context.engine.get_store_mut();
+        store.set_retention(Duration::from_secs(context.options.limits.retention_seconds));
+        store.set_clocks(bounds.map(|bounds| [bounds.into(); 2]));
     }
 
     pub fn remove_expired_state(&mut self, context: &mut Context) {

@@ -25,11 +25,27 @@ struct Generation {
     requests: HashMap<(TangleId, PostId), SmallVec<[Client; 1]>>,
     client_counts: HashMap<Client, usize>,
     request_count: usize,
-    /// The requested posts whose lookups wait for the disk.
+    /// The requested posts whose lookups wait for the disk, or that wait for a body or for parts.
     parked_posts: HashMap<TangleId, Vec<PostId>>,
 }
 
 impl Generation {
+    fn add_request(&mut self, client: Client, (tangle, post): (TangleId, PostId), is_parked: bool) {
+        let client_count = self.client_counts.entry(client).or_default();
+        if *client_count >= MAX_CLIENT_REQUESTS || self.request_count >= MAX_PENDING_RECEIPT_REQUESTS / 2 {
+            return;
+        }
+        let clients = self.requests.entry((tangle, post)).or_default();
+        if let Err(position) = clients.binary_search(&client) {
+            clients.insert(position, client);
+            *client_count += 1;
+            self.request_count += 1;
+            if is_parked {
+                self.parked_posts.entry(tangle).or_default().push(post);
+            }
+        }
+    }
+
     fn fulfill_request(
         &mut self,
         request: &(TangleId, PostId),
@@ -54,26 +70,10 @@ pub(super) struct ReceiptIssuer {
 
 impl ReceiptIssuer {
     pub fn add_requests(&mut self, context: &mut Context, client: Client, posts: Vec<(TangleId, PostId)>) {
-        let generation = &mut self.generations[0];
-        let store = context.engine.get_store_mut();
         for (tangle, post) in posts {
-            let durability = check_durability(store, &tangle, &post);
-            if durability == Poll::Ready(true) {
-                self.due_posts.entry(client).or_default().push((tangle, post));
-                continue;
-            }
-            let client_count = generation.client_counts.entry(client).or_default();
-            if *client_count >= MAX_CLIENT_REQUESTS || generation.request_count >= MAX_PENDING_RECEIPT_REQUESTS / 2 {
-                continue;
-            }
-            let clients = generation.requests.entry((tangle, post)).or_default();
-            if let Err(position) = clients.binary_search(&client) {
-                clients.insert(position, client);
-                *client_count += 1;
-                generation.request_count += 1;
-                if durability.is_pending() {
-                    generation.parked_posts.entry(tangle).or_default().push(post);
-                }
+            match check_durability(context.engine.get_store_mut(), &tangle, &post) {
+                Poll::Ready(true) => self.due_posts.entry(client).or_default().push((tangle, post)),
+                durability => self.generations[0].add_request(client, (tangle, post), durability.is_pending()),
             }
         }
     }
@@ -105,7 +105,7 @@ impl ReceiptIssuer {
         }
     }
 
-    /// Continues the lookups in `tangle` that waited for the disk.
+    /// Checks the parked requests of `tangle` again, after a load or a commit that is not theirs.
     pub fn check_loaded_tangle(&mut self, context: &mut Context, tangle: &TangleId) {
         for generation in &mut self.generations {
             let Some(mut posts) = generation.parked_posts.remove(tangle) else { continue };
@@ -126,8 +126,9 @@ impl ReceiptIssuer {
         for (client, posts) in std::mem::take(&mut self.due_posts) {
             let mut groups = [Coverage::CausalPast, Coverage::NamedPosts].map(|coverage| (coverage, Vec::new()));
             for (tangle, post) in posts {
-                if let Some(coverage) = find_coverage(context.engine.get_store_mut(), &tangle, &post) {
-                    groups[coverage as usize].1.push(post);
+                match context.engine.get_store_mut().try_read(|store| find_coverage(store, &tangle, &post)) {
+                    Poll::Ready(Ok(Some(coverage))) => groups[coverage as usize].1.push(post),
+                    _ => self.generations[0].add_request(client, (tangle, post), true),
                 }
             }
             for (coverage, posts) in groups {
@@ -148,16 +149,25 @@ impl ReceiptIssuer {
     }
 }
 
-/// Returns what a receipt for the durable `post` may cover, or `None` if its own body is missing.
-fn find_coverage(store: &mut Store, tangle: &TangleId, post: &PostId) -> Option<Coverage> {
-    if !store.may_lack_bodies(tangle) {
-        return Some(Coverage::CausalPast);
+/// Returns what a receipt for the durable `post` may cover, or `None` if it or its epoch lacks a body or a part.
+fn find_coverage(store: &mut Store, tangle: &TangleId, post: &PostId) -> tangle_store::Result<Option<Coverage>> {
+    if !store.may_lack_bodies(tangle) || store.find_newest_missing_body(tangle, u32::MAX)?.is_none() {
+        return Ok(Some(Coverage::CausalPast));
     }
-    let index = store.read_graph(tangle, |graph| graph.get_index(post)).ok()??;
-    match store.find_newest_missing_body(tangle, index + 1).ok()? {
-        None => Some(Coverage::CausalPast),
-        Some(missing_index) => (missing_index < index).then_some(Coverage::NamedPosts),
+    let Some(index) = store.read_graph(tangle, |graph| graph.get_index(post))? else { return Ok(None) };
+    if store.find_newest_missing_body(tangle, index + 1)?.is_none() {
+        return Ok(Some(Coverage::CausalPast));
     }
+    let epoch_position =
+        store.read_payloads(tangle, index..index + 1, 1)?.pop().and_then(|(_, body)| body.get_epoch_position());
+    let epoch_index = store.read_graph(tangle, |graph| graph.get_parents(index).get(epoch_position?).copied())?;
+    for entry_index in epoch_index.into_iter().chain([index]) {
+        if store.find_newest_missing_body(tangle, entry_index + 1)? == Some(entry_index) {
+            // After a restore, nobody may have the bytes any more.
+            return Ok(store.was_ever_erased(tangle, index)?.then_some(Coverage::NamedPosts));
+        }
+    }
+    Ok(Some(Coverage::NamedPosts))
 }
 
 /// A post that cannot be looked up counts as not durable. Its author asks again.

@@ -135,15 +135,25 @@ pub(crate) fn decode_control_post(encoded: &[u8]) -> Option<Post> {
     PostDecoder::new().decode(Bytes::copy_from_slice(encoded)).ok()?.pop()
 }
 
-/// Lists those of the encoded `entries` that were stored without their bodies. Returns `None` if one is malformed.
-pub(crate) fn list_detached_indexes(entries: &[u8], range: Range<u32>) -> Option<Vec<u32>> {
-    let (mut decoder, mut indexes) = (EntryDecoder::new(entries), Vec::new());
+/// What the index keeps of a record's entries.
+#[derive(Default)]
+pub(crate) struct EntrySummary {
+    /// Those that were stored without their bodies.
+    pub detached_indexes: Vec<u32>,
+    /// The index after that of the last `merge` post, or 0.
+    pub merge_end_index: u32,
+}
+
+/// Returns `None` if one of the encoded `entries` is malformed.
+pub(crate) fn summarize_entries(entries: &[u8], range: Range<u32>) -> Option<EntrySummary> {
+    let (mut decoder, mut summary) = (EntryDecoder::new(entries), EntrySummary::default());
     for index in range {
-        if matches!(decoder.decode_entry(index)?, Entry::Content(entry) if entry.is_detached) {
-            indexes.push(index);
+        if let Entry::Content(entry) = decoder.decode_entry(index)? {
+            summary.detached_indexes.extend(entry.is_detached.then_some(index));
+            summary.merge_end_index = if entry.is_merge { index + 1 } else { summary.merge_end_index };
         }
     }
-    Some(indexes)
+    Some(summary)
 }
 
 impl ContentEntry<'_> {

@@ -3,8 +3,8 @@
 use tangle_core::TangleId;
 
 use super::schema::{Blob, Extent, Table, Truncations};
-use crate::entry::list_detached_indexes;
-use crate::log::record::{Location, Record, RecordKind, TangleNumber};
+use crate::entry::{EntrySummary, summarize_entries};
+use crate::log::record::{ChangeProgress, Location, Record, RecordKind, TangleNumber};
 use crate::log::sequences::SequenceRuns;
 
 pub(crate) struct Change {
@@ -22,13 +22,14 @@ pub(crate) enum Effect {
     /// A key with its new value, or with `None` to delete it.
     Value(Vec<u8>, Option<Vec<u8>>),
     Blobs(TangleNumber, Table, Vec<(u32, Option<Blob>)>),
+    AppliedChanges(TangleNumber, ChangeProgress),
 }
 
 pub(crate) struct NewEntries {
     pub extent: Extent,
     pub digest: Option<[u8; 32]>,
     pub sequences: SequenceRuns,
-    pub detached_indexes: Vec<u32>,
+    pub summary: EntrySummary,
 }
 
 impl Change {
@@ -44,8 +45,8 @@ fn decode_effect(record: &Record) -> Option<Effect> {
         RecordKind::Entries { count, digest, .. } => {
             let (tangle, extent) = Extent::from_record(record)?;
             let sequences = SequenceRuns::take_from(&mut metadata, count)?;
-            let detached_indexes = list_detached_indexes(metadata, extent.get_range())?;
-            Effect::Entries(tangle, NewEntries { extent, digest, sequences, detached_indexes })
+            let summary = summarize_entries(metadata, extent.get_range())?;
+            Effect::Entries(tangle, NewEntries { extent, digest, sequences, summary })
         }
         RecordKind::Tangle { tangle, id } => Effect::Tangle(tangle, id, postcard::from_bytes(metadata).ok()?),
         RecordKind::DropTangle { tangle } => Effect::DropTangle(tangle),
@@ -55,6 +56,7 @@ fn decode_effect(record: &Record) -> Option<Effect> {
             let (key, value) = metadata.split_at_checked(key_length as usize)?;
             Effect::Value(key.to_vec(), Some(value.to_vec()))
         }
+        RecordKind::AppliedChanges { tangle, progress } => Effect::AppliedChanges(tangle, progress),
         RecordKind::DeleteValue => Effect::Value(metadata.to_vec(), None),
         RecordKind::Blobs { tangle, epoch } => {
             let (table, indexes): (Table, Vec<u32>) = postcard::from_bytes(metadata).ok()?;

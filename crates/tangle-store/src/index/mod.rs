@@ -120,13 +120,37 @@ impl Index {
                 self.change_tangle(tangle).stored_bytes += u64::from(location.length);
                 for (index, blob) in blobs {
                     self.put_row(tangle, table, index, blob.as_ref().map_or(Cell::new(None), encode_row));
-                    if blob.is_some() && matches!(table, Table::Bodies | Table::Erased) {
-                        self.put_row(tangle, Table::Missing, !index, Cell::new(None));
-                    }
+                    self.update_missing_row(tangle, table, index, blob);
                 }
             }
-            None => {}
+            Some(Effect::AppliedChanges(tangle, progress))
+                if self
+                    .tangles
+                    .get(&tangle)
+                    .is_some_and(|indexed| indexed.changes.generation <= progress.generation) =>
+            {
+                self.change_tangle(tangle).changes = progress;
+            }
+            Some(Effect::AppliedChanges(..)) | None => {}
         }
+    }
+
+    /// Applies what putting `blob`, or with `None` deleting it, means for the bytes that entry `index` lacks.
+    fn update_missing_row(&mut self, tangle: TangleNumber, table: Table, index: u32, blob: Option<Blob>) {
+        let indexed = self.change_tangle(tangle);
+        let cell = match (table, blob) {
+            (Table::Demands, Some(blob)) => {
+                indexed.record_missing_entry(index);
+                encode_row(&blob.epoch)
+            }
+            (Table::Withheld, Some(_)) => {
+                indexed.withheld_end_index = indexed.withheld_end_index.max(index.saturating_add(1));
+                Cell::new(None)
+            }
+            (Table::Demands, None) | (Table::Bodies | Table::Erased, Some(_)) => Cell::new(None),
+            _ => return,
+        };
+        self.put_row(tangle, Table::Missing, !index, cell);
     }
 
     /// Returns the tangle for a change that the next flush stores, creating it if needed.
@@ -181,10 +205,8 @@ impl Index {
         // Only the rows of a tangle that has done nothing but grow are certain to be new.
         let is_fresh = extent.epoch == 0 && extent.first_index >= indexed.count;
         indexed.has_gap |= extent.first_index != indexed.count;
-        if let Some(last_index) = entries.detached_indexes.iter().max() {
-            indexed.has_detached_entries = true;
-            indexed.missing_end_index.update(|end_index| Some(end_index?.max(last_index + 1)));
-        }
+        entries.summary.detached_indexes.last().inspect(|index| indexed.record_missing_entry(**index));
+        indexed.merge_end_index = indexed.merge_end_index.max(entries.summary.merge_end_index);
         indexed.stored_bytes += u64::from(extent.location.length);
         (indexed.count, indexed.digest) = (extent.get_range().end, entries.digest);
         for &(first_sequence, count) in entries.sequences.list_runs() {
@@ -197,7 +219,7 @@ impl Index {
     fn put_entry_rows(&mut self, tangle: TangleNumber, entries: &NewEntries, is_fresh: bool) {
         let extent = &entries.extent;
         self.put_row(tangle, Table::Extents, extent.get_range().end, Cell { is_fresh, ..encode_row(extent) });
-        for index in &entries.detached_indexes {
+        for index in &entries.summary.detached_indexes {
             self.put_row(tangle, Table::Missing, !index, Cell { is_fresh, ..encode_row(&extent.epoch) });
         }
         self.add_arrivals(tangle, extent, &entries.sequences);
@@ -260,6 +282,8 @@ impl Index {
 
 fn truncate_tangle(indexed: &mut IndexedTangle, count: u32) {
     indexed.truncations.0.push(count);
+    indexed.merge_end_index = indexed.merge_end_index.min(count);
+    indexed.changes.restart();
     indexed.stored_bytes = indexed.stored_bytes / u64::from(indexed.count.max(1)) * u64::from(count.min(indexed.count));
     (indexed.count, indexed.digest, indexed.has_gap) = (count.min(indexed.count), None, false);
 }

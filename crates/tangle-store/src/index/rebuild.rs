@@ -54,7 +54,7 @@ impl Index {
         }
         for tangle in rebuild.index.dirty_tangles.clone() {
             rebuild.check_extents(tangle)?;
-            rebuild.remove_filled_rows(tangle)?;
+            rebuild.update_missing_rows(tangle)?;
         }
         for (file, usage) in &mut rebuild.index.header.files {
             let live_bytes = rebuild.live_bytes.get(file).copied().unwrap_or(0);
@@ -124,7 +124,9 @@ impl Rebuild<'_> {
         match effect {
             Effect::Entries(tangle, entries) if entries.extent.is_live(&index.tangles.get(&tangle)?.truncations) => {
                 index.header.files.entry(record.location.file).or_default().entries_record_count += 1;
-                index.tangles.get_mut(&tangle)?.has_detached_entries |= !entries.detached_indexes.is_empty();
+                let indexed = index.tangles.get_mut(&tangle)?;
+                entries.summary.detached_indexes.last().inspect(|index| indexed.record_missing_entry(**index));
+                indexed.merge_end_index = indexed.merge_end_index.max(entries.summary.merge_end_index);
                 index.put_entry_rows(tangle, &entries, false);
             }
             Effect::Blobs(tangle, table, blobs) => {
@@ -177,14 +179,15 @@ impl Rebuild<'_> {
         self.limit_memory()
     }
 
-    fn remove_filled_rows(&mut self, tangle: TangleNumber) -> io::Result<()> {
+    fn update_missing_rows(&mut self, tangle: TangleNumber) -> io::Result<()> {
         if !self.index.tangles[&tangle].has_detached_entries {
             return Ok(());
         }
         let reader = self.index.tree.get_reader().clone();
-        for table in [Table::Bodies, Table::Erased] {
+        for table in [Table::Bodies, Table::Erased, Table::Withheld, Table::Demands] {
             for row in table.scan_rows::<Blob>(&reader.pin_version(), tangle, 0) {
-                self.index.put_row(tangle, Table::Missing, !row?.0, Cell::new(None));
+                let (index, blob) = row?;
+                self.index.update_missing_row(tangle, table, index, Some(blob));
                 self.limit_memory()?;
             }
         }

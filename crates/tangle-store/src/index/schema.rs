@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{PostId, TangleId};
 
 use crate::log::frame::LogPosition;
-use crate::log::record::{Location, LogFile, Marker, Record, RecordKind, Slot, TangleNumber};
+use crate::log::record::{ChangeProgress, Location, LogFile, Marker, Record, RecordKind, Slot, TangleNumber};
 use crate::serialization::encode_value;
 use crate::tree::{Cell, PinnedTree, RowKey, Space};
 
@@ -23,6 +23,9 @@ pub(crate) const ARRIVALS_PREFIX: u8 = 2;
 pub(crate) const INTERNAL_VALUE_PREFIX: &[u8] = b"\xff";
 pub(crate) const ERASURE_PREFIX: &[u8] = b"\xfferasure/";
 pub(crate) const LOST_POSTS_PREFIX: &[u8] = b"\xfflost/";
+pub(crate) const OWN_KEY_KEY: &[u8] = b"\xffkey";
+pub(crate) const RETENTION_PREFIX: &[u8] = b"\xffretention/";
+pub(crate) const RUNNING_TIME_KEY: &[u8] = b"\xffrunning-time";
 pub(crate) const OWN_IDENTITY_KEY: &[u8] = b"\xffidentity";
 
 /// The state of the whole log at `end`, which the index's manifest and the catalog both store.
@@ -74,13 +77,24 @@ pub(crate) struct IndexedTangle {
     pub stored_bytes: u64,
     /// The highest arrival sequence number of its entries, if arrivals are tracked.
     pub last_sequence: u64,
-    /// Some entry was stored without its body.
+    /// Some entry has lacked its body or a part.
     pub has_detached_entries: bool,
     /// If known, an index from which on no body is missing. Scans start there, past the tombstones of fetched bodies.
-    #[serde(skip)]
     pub missing_end_index: std::cell::Cell<Option<u32>>,
     /// Some entries below `count` are lost.
     pub has_gap: bool,
+    /// No `merge` post, and so no change, is at this index or above it.
+    pub merge_end_index: u32,
+    /// No entry at this index or above it is withheld.
+    pub withheld_end_index: u32,
+    pub changes: ChangeProgress,
+}
+
+impl IndexedTangle {
+    pub fn record_missing_entry(&mut self, index: u32) {
+        self.has_detached_entries = true;
+        self.missing_end_index.update(|end_index| Some(end_index?.max(index.saturating_add(1))));
+    }
 }
 
 /// A tangle's entry count after each of its truncations. Truncated records and their rows stay, and this tells them
@@ -136,14 +150,17 @@ pub(crate) struct Blob {
 pub(crate) enum Table {
     /// An [`Extent`] by the end of its range.
     Extents,
-    /// The epoch of each entry that lacks its body, by the complement of its index, so that the newest comes first.
+    /// The epoch of each entry that lacks bytes, by the complement of its index, so that the newest comes first.
     Missing,
     /// The [`Blob`] of a body that is stored apart from its entry, by log index.
     Bodies,
     /// The [`Blob`] with the signature and the body digest of an entry whose body was erased, by log index.
     Erased,
-    /// The [`Blob`] of each part of a post, by part index. The ID keeps it valid when a repair moves the post.
+    /// The [`Blob`] of each slice of a post's parts, by its ID. The post's ID keeps it valid when a repair moves the post.
     Parts(PostId),
+    /// The [`Blob`]s that mark the entries with bytes to fetch, and those whose bytes are not served, by log index.
+    Demands,
+    Withheld,
 }
 
 impl Table {

@@ -103,6 +103,27 @@ pub(crate) enum RecordKind {
         tangle: TangleNumber,
         epoch: u32,
     },
+    AppliedChanges {
+        tangle: TangleNumber,
+        progress: ChangeProgress,
+    },
+}
+
+/// How far a tangle's deletions, removals and restores have taken effect on its stored bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChangeProgress {
+    /// The number of times that the work has started again.
+    pub generation: u32,
+    /// The length of the log prefix whose changes are applied.
+    pub count: u32,
+    /// A deletion of version 0.1 may precede its target, and a later revocation can void it.
+    pub has_legacy_deletions: bool,
+}
+
+impl ChangeProgress {
+    pub fn restart(&mut self) {
+        *self = Self { generation: self.generation.wrapping_add(1), ..Self::default() };
+    }
 }
 
 #[derive(Serialize, Deserialize)]

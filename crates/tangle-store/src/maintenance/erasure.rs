@@ -23,6 +23,13 @@ pub(crate) enum Erasure {
     Parts { post: PostId },
 }
 
+/// The bodies, by log index, and the parts, by post, that are erased but may still be on the disk.
+#[derive(Clone, Default)]
+pub(crate) struct PendingErasures {
+    pub indexes: BTreeSet<u32>,
+    pub posts: BTreeSet<PostId>,
+}
+
 /// The blobs of one table whose bytes were erased.
 pub(crate) struct ErasedBlobs {
     pub table: Table,

@@ -1,6 +1,6 @@
 //! Group commit: one commit is in flight while the next one collects operations.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use tangle_core::{Post, TangleId, VerifiedPost};
@@ -8,7 +8,7 @@ use tangle_core::{Post, TangleId, VerifiedPost};
 use super::Store;
 use crate::entry::encode_metadata;
 use crate::index::change::Change;
-use crate::index::schema::{Table, Truncations};
+use crate::index::schema::Truncations;
 use crate::job::{CommitOutcome, CommitTask, Task};
 use crate::limits::TARGET_RECORD_BYTES;
 use crate::log::record::TangleNumber;
@@ -28,7 +28,6 @@ struct Commit {
     /// The events to emit once the commit is durable.
     events: Vec<StoreEvent>,
     bytes: usize,
-    blobs: BTreeSet<(TangleNumber, Table, u32)>,
 }
 
 /// Commits are numbered from 1. A failed commit merges into the next one.
@@ -95,13 +94,9 @@ impl CommitQueue {
         self.request_commit();
     }
 
-    pub fn is_blob_pending(&self, tangle: TangleNumber, table: Table, index: u32) -> bool {
-        self.in_flight.iter().chain([&self.open]).any(|commit| commit.blobs.contains(&(tangle, table, index)))
-    }
-
-    /// Returns false if the blob was pending already.
-    pub fn mark_blob_pending(&mut self, tangle: TangleNumber, table: Table, index: u32) -> bool {
-        !self.is_blob_pending(tangle, table, index) && self.open.blobs.insert((tangle, table, index))
+    /// Adds `operation` to the next commit that has another cause.
+    pub fn push_deferred_operation(&mut self, operation: Operation) {
+        self.operations.push(operation);
     }
 
     pub fn push_operation(&mut self, operation: Operation, bytes: usize) {
@@ -246,7 +241,9 @@ impl Store {
         if let Some(appends) = &mut commits.appends {
             appends.push((*tangle, range.clone()));
         }
+        let mut posts_with_parts = Vec::new();
         for (index, post) in range.zip(posts) {
+            posts_with_parts.extend(post.body().get_parts_root().map(|_| (index, post.clone())));
             let source = get_source(&post);
             let sequence = former_sequences.next().flatten().unwrap_or_else(|| {
                 commits.last_sequence += 1 + std::mem::take(&mut commits.sequence_gap);
@@ -276,6 +273,7 @@ impl Store {
             encode_metadata(graph, index, &post, &mut record.metadata);
             record.push_post(post, if self.options.tracks_arrivals { sequence } else { UNTRACKED });
         }
+        posts_with_parts.into_iter().for_each(|(index, post)| self.queue_carried_slices(tangle, index, &post));
     }
 
     pub(super) fn start_disk_task(&mut self) -> Option<Task> {
@@ -325,6 +323,9 @@ impl Store {
             if let StoreEvent::Committed { tangle, range, .. } = event {
                 self.counters.committed_post_count += range.len() as u64;
                 self.tangles.entry(*tangle).and_modify(|state| state.durable_count = Some(range.end));
+                self.schedule_changes(tangle);
+            } else if let StoreEvent::BodiesCommitted { tangle, .. } = event {
+                self.schedule_changes(tangle);
             }
         }
         self.counters.commit_count += 1;
@@ -338,6 +339,7 @@ impl Store {
             self.events.push_back(StoreEvent::WriteRecovered);
         }
         self.events.extend(events);
+        self.forget_committed_blobs();
     }
 
     fn requeue_commit(&mut self, operations: Vec<Operation>, error: String) {
@@ -346,7 +348,6 @@ impl Store {
         commits.operations.splice(..0, operations);
         commits.open.events.splice(..0, failed.events);
         commits.open.bytes += failed.bytes;
-        commits.open.blobs.extend(failed.blobs);
         commits.request_commit();
         commits.is_awaiting_retry = true;
         if commits.write_error.replace(error.clone()).is_none() {

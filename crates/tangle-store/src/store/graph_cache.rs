@@ -34,6 +34,8 @@ pub(super) struct LoadedGraph {
     pub is_write_pending: bool,
     /// The read that the last job has made. It may wait when it is repeated, so that it cannot be parked for ever.
     pub prefetched_read: Option<ReadName>,
+    /// The last turn in which that read still needed the disk. The operation's further reads then wait too.
+    uncached_turn: Option<u64>,
     /// The first indexes of the latest calls of `read_payloads`.
     pub recent_read_starts: [Option<u32>; 16],
     /// The commits with entries that are in no page. Each is a record that the next opening would have to read.
@@ -60,6 +62,7 @@ impl LoadedGraph {
             stored_counts,
             is_write_pending: false,
             prefetched_read: None,
+            uncached_turn: None,
             recent_read_starts: Default::default(),
             last_use: 0,
             read_count: 0,
@@ -226,6 +229,16 @@ impl Store {
                 self.evict_pages();
             }
         }
+    }
+
+    /// Tells whether parking the read `name` cannot help, because the operating system does not keep what a job reads.
+    pub(super) fn is_prefetch_futile(&mut self, tangle: &TangleId, name: &ReadName) -> bool {
+        let turn = Some(self.graph_cache.turn);
+        let Some(loaded) = self.get_loaded_mut(tangle) else { return false };
+        if loaded.prefetched_read.as_ref() == Some(name) {
+            loaded.uncached_turn = turn;
+        }
+        loaded.uncached_turn == turn
     }
 
     fn has_parked_operations(&self, tangle: &TangleId) -> bool {

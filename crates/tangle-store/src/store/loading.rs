@@ -223,9 +223,7 @@ impl Store {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             result => return Ok(result?),
         }
-        if self.may_wait()
-            || self.get_loaded(tangle).is_some_and(|loaded| loaded.prefetched_read.as_ref() == Some(&name))
-        {
+        if self.may_wait() || self.is_prefetch_futile(tangle, &name) {
             self.count_waits(tangle, self.may_wait().into());
             return Ok(read(true)?);
         }

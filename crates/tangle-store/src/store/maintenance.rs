@@ -168,6 +168,7 @@ impl Store {
         create_task(work, |store, (result, index)| {
             let damaged_tangles = store.index.adopt_rebuilt(index, result)?;
             store.report_damaged_numbers(damaged_tangles);
+            store.reapply_all_changes();
             store.maintenance.backoff_commit_count = 0;
             store.retire_compacted_files();
             Ok(())

@@ -1,8 +1,8 @@
 //! The store: paged graphs that run ahead of a durable log.
 
 mod arrivals;
-mod bodies;
 mod commit;
+pub(crate) mod content;
 mod graph_cache;
 mod graph_opening;
 mod graphs;
@@ -29,6 +29,7 @@ use foldhash::HashMap;
 use tangle_core::{Checkpoint, IdentityId, TangleId};
 
 use self::commit::CommitQueue;
+use self::content::{Bans, PendingBlobs, Retention};
 use self::graph_cache::{GraphCache, LoadedGraph};
 use self::ingest::IngestQueue;
 use self::loading::Loads;
@@ -70,6 +71,9 @@ pub struct Store {
     submitted_bytes: usize,
     submission_count: u64,
     commits: CommitQueue,
+    pending_blobs: PendingBlobs,
+    bans: Bans,
+    retention: Retention,
     unsynced: UnsyncedValues,
     rows: RowStore,
     maintenance: Maintenance,
@@ -103,6 +107,7 @@ impl Store {
     /// Returns the next job that can start. Call it until it returns `None`, after any other call.
     pub fn poll_job(&mut self) -> Option<Job> {
         self.submit_completed_posts();
+        self.advance_bans();
         let verification = self.verification.start_batch().map(|(priority, chunks)| Task::Verify(priority, chunks));
         let task = verification.or_else(|| self.start_disk_task());
         let task = task.or_else(|| {
@@ -118,6 +123,7 @@ impl Store {
     }
 
     pub fn complete_job(&mut self, result: JobResult) {
+        self.bans.is_paused = false;
         match result.0 {
             Outcome::Verified(priority, chunks) => {
                 self.verification.finish_batch(priority);
@@ -234,6 +240,10 @@ impl Store {
 
     fn create_reader(&self, number: TangleNumber) -> Option<TangleReader> {
         let reader = TangleReader::new(self.index.tree.get_reader(), number, self.index.tangles.get(&number)?.clone())?;
-        Some(TangleReader { erased_indexes: self.list_erased_indexes(number), ..reader })
+        Some(TangleReader {
+            erasures: self.list_pending_erasures(number),
+            pending_blobs: self.pending_blobs.get_snapshot(number),
+            ..reader
+        })
     }
 }

@@ -67,6 +67,9 @@ impl Store {
             submitted_bytes: 0,
             submission_count: 0,
             commits: CommitQueue::new(header.last_sequence, sequence_gap),
+            pending_blobs: Default::default(),
+            bans: Default::default(),
+            retention: Default::default(),
             maintenance: Default::default(),
             damaged_tangles: Default::default(),
             lost_posts: Default::default(),
@@ -95,6 +98,14 @@ impl Store {
         store.load_row_spaces()?;
         store.load_lost_posts();
         store.repair_recovered_tangles(suspect_extents)?;
+        if is_rebuilt {
+            store.reapply_all_changes();
+        } else {
+            let with_merges = store.index.tangles.values().filter(|indexed| indexed.merge_end_index > 0);
+            Vec::from_iter(with_merges.filter_map(|indexed| indexed.id))
+                .iter()
+                .for_each(|tangle| store.schedule_changes(tangle));
+        }
         Ok(store)
     }
 

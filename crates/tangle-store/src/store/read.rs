@@ -120,6 +120,7 @@ impl Store {
         build: impl FnOnce(&Graph, Vec<StoredPayload>) -> Option<Vec<T>>,
     ) -> Result<Vec<T>> {
         let indexes: Vec<u32> = indexes.take(max_bytes / POST_STREAM_BYTES + 1).collect();
+        self.apply_changes(tangle)?;
         let Some(reader) = self.get_reader(tangle).filter(|_| !indexes.is_empty()) else { return Ok(Vec::new()) };
         if !self.may_wait() {
             self.read_graph(tangle, |graph| prefetch(graph, &indexes[..indexes.len().min(MAX_PREFETCHED_ENTRIES)]))?;
@@ -140,8 +141,11 @@ fn read_stored_payloads(
     indexes: &[u32],
     max_bytes: usize,
 ) -> io::Result<Option<Vec<StoredPayload>>> {
-    let (mut payloads, mut byte_count) = (Vec::new(), 0);
-    let result = reader.read_entries(indexes.iter().copied(), max_bytes, |index, entry, payload| {
+    let (withheld, mut payloads, mut byte_count) = (reader.list_withheld(indexes)?, Vec::new(), 0);
+    let result = reader.read_entries(indexes.iter().copied(), max_bytes, |index, entry, mut payload| {
+        if let Some((_, body)) = payload.as_mut().filter(|_| withheld.contains(&index)) {
+            *body = body.to_detached();
+        }
         byte_count += match entry {
             Entry::Control(encoded) => encoded.len(),
             Entry::Content(_) => POST_STREAM_BYTES + payload.as_ref()?.1.len(),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tangle_core::Post;
-use tangle_store::{Store, StoreError, StoreEvent, check_store};
+use tangle_core::{COMMON_PART, ClearBody, ExtraParts, Post, PostParts};
+use tangle_store::{Source, Store, StoreError, StoreEvent, check_store};
 
 use crate::support::*;
 
@@ -14,10 +14,20 @@ fn create_text(kind: &str, index: usize) -> Bytes {
     format!("<{kind} of entry {index}>").repeat(10).into()
 }
 
+fn create_parts(index: usize) -> PostParts {
+    PostParts::build(create_text("part", index), ExtraParts::None).unwrap()
+}
+
 fn create_feed(content_count: usize) -> Feed {
+    create_feed_with_parts(content_count, |_| false)
+}
+
+fn create_feed_with_parts(content_count: usize, has_parts: fn(usize) -> bool) -> Feed {
     let mut feed = Feed::new(1, 0, 0);
     for index in SETUP_COUNT..SETUP_COUNT + content_count {
-        feed.posts.push(feed.sign_content(vec![feed.posts[index - 1].id()], create_text("body", index).into()));
+        let clear_body = ClearBody { body_type: 7, target: None, parts: Some(create_parts(index).root), data: &[] };
+        let body = if has_parts(index) { clear_body.encode() } else { create_text("body", index) };
+        feed.posts.push(feed.sign_content(vec![feed.posts[index - 1].id()], body.into()));
     }
     feed
 }
@@ -38,8 +48,11 @@ fn bodies_follow_their_headers_and_a_wrong_one_is_skipped() {
     );
 
     let bodies = [(6, 6), (4, 4), (5, 4), (4, 4), (9, 9)].map(|(index, text)| (index, create_text("body", text)));
-    assert_eq!(store.put_bodies(&feed.id, bodies.to_vec()).unwrap(), [4, 6]);
-    assert_eq!(store.run_until_idle().unwrap(), [StoreEvent::BodiesCommitted { tangle: feed.id, indexes: vec![4, 6] }]);
+    assert!(store.put_bodies(&feed.id, bodies.to_vec()).unwrap());
+    assert_eq!(
+        store.run_until_idle().unwrap(),
+        [StoreEvent::BodiesCommitted { tangle: feed.id, indexes: vec![4, 6], source: Source::NONE }]
+    );
     assert_eq!(
         (list_missing_indexes(&mut store, &feed), store.count_missing_bodies(&feed.id).unwrap()),
         (vec![5, 3], 2)
@@ -75,19 +88,23 @@ fn erasure_also_removes_the_copy_from_when_the_post_was_held() {
 }
 
 #[test]
-fn a_damaged_part_is_absent_until_it_is_stored_again() {
-    let (disk, feed) = (create_disk(), create_feed(1));
-    let (mut store, id, part) = (open_store(&disk), feed.posts[3].id(), create_text("part", 3));
+fn a_damaged_part_is_missing_until_it_is_stored_again() {
+    let (disk, feed) = (create_disk(), create_feed_with_parts(1, |_| true));
+    let (mut store, part) = (open_store(&disk), create_text("part", 3));
     ingest_posts(&mut store, feed.id, feed.get_posts(..));
-    store.put_parts(&feed.id, &id, vec![(7, part.clone()), (2, Bytes::from_static(b"other"))]).unwrap();
-    store.run_until_idle().unwrap();
-    corrupt_bytes(&disk, &part);
-    assert_eq!(store.read_part(&feed.id, &id, 7).unwrap(), None);
-    store.run_until_idle().unwrap();
-    assert_eq!(store.list_parts(&feed.id, &id).unwrap(), [(2, 5)]);
-    store.put_parts(&feed.id, &id, vec![(7, part.clone())]).unwrap();
-    store.run_until_idle().unwrap();
-    assert_eq!(store.read_part(&feed.id, &id, 7).unwrap(), Some(part));
+    for is_damaged in [false, true] {
+        if is_damaged {
+            corrupt_bytes(&disk, &part);
+        }
+        assert_eq!(store.read_part(&feed.id, 3, COMMON_PART).unwrap(), None);
+        store.run_until_idle().unwrap();
+        assert_eq!(list_missing_indexes(&mut store, &feed), [3]);
+        assert!(!store.put_parts(&feed.id, 3, &create_parts(4).slices, SOURCE).unwrap());
+        assert!(store.put_parts(&feed.id, 3, &create_parts(3).slices, SOURCE).unwrap());
+        store.run_until_idle().unwrap();
+        assert_eq!(store.read_part(&feed.id, 3, COMMON_PART).unwrap(), Some(part.clone()));
+        assert!(list_missing_indexes(&mut store, &feed).is_empty());
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -97,45 +114,51 @@ enum BodyState {
     Erased,
 }
 
-/// By log index: the state of the body, and whether the post has a part.
-type Model = Vec<(BodyState, bool)>;
+/// By log index: the state of the body or, for a post with parts, of its part.
+type Model = Vec<BodyState>;
+
+fn has_parts(index: usize) -> bool {
+    index > SETUP_COUNT && index.is_multiple_of(3)
+}
 
 fn check_model(store: &mut Store, feed: &Feed, model: &Model) {
     let posts = read_all_posts(store, feed.id);
     assert_eq!(posts.len(), model.len());
-    for (index, (post, &(state, has_part))) in posts.iter().zip(model).enumerate() {
-        let original = Post::from(feed.posts[index].clone());
-        assert_eq!(*post, if state == BodyState::Present { original } else { original.without_body() });
-        assert_eq!(store.read_part(&feed.id, &post.id(), 0).unwrap(), has_part.then(|| create_text("part", index)));
+    for (index, (post, &state)) in posts.iter().zip(model).enumerate() {
+        let (original, is_present) = (Post::from(feed.posts[index].clone()), state == BodyState::Present);
+        assert_eq!(*post, if is_present { original } else { original.without_body() });
+        let expected_part = (is_present && has_parts(index)).then(|| create_text("part", index));
+        assert_eq!(store.read_part(&feed.id, index as u32, COMMON_PART).unwrap(), expected_part);
     }
-    let missing = (0..model.len() as u32).rev().filter(|index| model[*index as usize].0 == BodyState::Missing);
+    let is_missing =
+        |index: usize| model[index] == BodyState::Missing || (model[index] == BodyState::Erased && has_parts(index));
+    let missing = (0..model.len() as u32).rev().filter(|index| is_missing(*index as usize));
     assert_eq!(list_missing_indexes(store, feed), missing.collect::<Vec<_>>());
     assert_eq!(store.get_statistics().damage_count, 0);
 }
 
 fn change_randomly(store: &mut Store, feed: &Feed, model: &mut Model, rng: &mut ChaCha8Rng) -> Result<(), StoreError> {
     let index = rng.random_range(SETUP_COUNT..model.len());
-    let (id, is_durable) = (feed.posts[index].id(), index < store.get_durable_count(&feed.id) as usize);
-    match rng.random_range(0..6) {
-        0 if is_durable => {
+    let is_durable = index < store.get_durable_count(&feed.id) as usize;
+    match rng.random_range(0..5) {
+        0 | 1 if is_durable => {
             store.put_bodies(&feed.id, vec![(index as u32, create_text("body", index))])?;
-            model[index].0 = BodyState::Present;
+            store.put_parts(&feed.id, index as u32, &create_parts(index).slices, SOURCE)?;
+            model[index] = BodyState::Present;
         }
-        1 if is_durable => {
+        2 if is_durable => {
             store.erase_bodies(&feed.id, &[index as u32])?;
-            store.erase_parts(&feed.id, &id);
-            model[index] = (BodyState::Erased, false);
-        }
-        2 | 3 => {
-            store.put_parts(&feed.id, &id, vec![(0, create_text("part", index))])?;
-            model[index].1 = true;
+            model[index] = BodyState::Erased;
         }
         _ => {
-            let (post, is_present) = (Post::from(feed.posts[model.len()].clone()), rng.random());
+            let (mut post, is_present) = (Post::from(feed.posts[model.len()].clone()), rng.random());
+            if has_parts(model.len()) {
+                post = post.with_slices(create_parts(model.len()).slices);
+            }
             let post =
                 tangle_core::VerifiedPost::from_trusted_storage(if is_present { post } else { post.without_body() });
             store.insert_verified(feed.id, vec![post], SOURCE)?;
-            model.push((if is_present { BodyState::Present } else { BodyState::Missing }, false));
+            model.push(if is_present { BodyState::Present } else { BodyState::Missing });
         }
     }
     Ok(())
@@ -144,11 +167,11 @@ fn change_randomly(store: &mut Store, feed: &Feed, model: &mut Model, rng: &mut 
 /// Changes happen while commits, flushes and compactions are in flight, which run and complete in random order.
 #[test]
 fn random_changes_match_a_model_and_leave_no_erased_bytes() {
-    let feed = create_feed(301);
+    let feed = create_feed_with_parts(301, has_parts);
     for seed in 0..30 {
         let (disk, mut rng) = (create_disk(), ChaCha8Rng::seed_from_u64(seed));
         let (mut store, mut model) =
-            (Store::open(disk.clone(), get_small_options()).unwrap(), vec![(BodyState::Present, false); 4]);
+            (Store::open(disk.clone(), get_small_options()).unwrap(), vec![BodyState::Present; 4]);
         ingest_posts(&mut store, feed.id, feed.get_posts(..4));
         for _ in 0..5 {
             let (mut jobs, mut results, mut change_count) = (Vec::new(), Vec::new(), 0);
@@ -179,11 +202,9 @@ fn random_changes_match_a_model_and_leave_no_erased_bytes() {
                 store.run_until_idle().unwrap();
                 check_model(&mut store, &feed, &model);
                 assert_eq!(check_store(disk.clone()).unwrap().problems, [""; 0]);
-                for (index, &(_, has_part)) in
-                    model.iter().enumerate().filter(|(_, entry)| entry.0 == BodyState::Erased)
-                {
+                for index in (0..model.len()).filter(|index| model[*index] == BodyState::Erased) {
                     assert_eq!(find_bytes(&disk, &create_text("body", index)[..20]), None, "seed {seed}");
-                    assert_eq!(find_bytes(&disk, &create_text("part", index)[..20]).is_some(), has_part, "seed {seed}");
+                    assert_eq!(find_bytes(&disk, &create_text("part", index)[..20]), None, "seed {seed}");
                 }
             }
         }

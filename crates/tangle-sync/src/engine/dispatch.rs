@@ -116,10 +116,19 @@ impl Engine {
                     let key = ChannelKey::from_source(*source);
                     self.run_channel(io, key, |channel, context| channel.handle_ingested(context, report));
                 }
-                StoreEvent::BodiesCommitted { tangle, indexes } => {
-                    for key in self.subscribers.list_all(tangle) {
-                        self.update_channel(io, key, |channel, _| channel.handle_body_commit(indexes));
-                    }
+                StoreEvent::BodiesCommitted { tangle, indexes, source } => {
+                    self.forward_body_commit(io, tangle, indexes, (ChannelKey::from_source(*source), true));
+                }
+                StoreEvent::PartsCommitted { tangle, index, source, concerns_readers } => {
+                    self.forward_body_commit(
+                        io,
+                        tangle,
+                        &[*index],
+                        (ChannelKey::from_source(*source), *concerns_readers),
+                    );
+                }
+                StoreEvent::BodiesNeeded { tangle, indexes } => {
+                    self.forward_demand(io, tangle, indexes[0]..indexes[indexes.len() - 1] + 1);
                 }
                 StoreEvent::Damaged { tangle, .. } => {
                     self.readers.remove_if_rewritten(tangle, 0);
@@ -151,16 +160,39 @@ impl Engine {
                 self.connections.schedule_group(group.connection, *tangle);
             }
         }
-        let lacks_bodies =
-            self.store.find_newest_missing_body(tangle, range.end).is_ok_and(|index| index >= Some(range.start));
         for key in self.subscribers.list_ungrouped(tangle) {
-            self.update_channel(io, key, |channel, _| {
-                channel.handle_commit(range, key == source, has_control_post);
-                // The source has sent what it has, and a channel that has not finished will fetch everything.
-                if lacks_bodies && key != source && (channel.has_finished_receiving() || channel.is_fetching_bodies()) {
-                    channel.fetch_bodies(range.clone());
-                }
-            });
+            self.update_channel(io, key, |channel, _| channel.handle_commit(range, key == source, has_control_post));
+        }
+        if !matches!(self.store.try_read(|store| store.apply_changes(tangle)), std::task::Poll::Ready(Ok(()))) {
+            // A restore among the new entries may make any earlier one missing.
+            self.forward_demand(io, tangle, 0..range.end);
+        } else if !self.store.find_newest_missing_body(tangle, range.end).is_ok_and(|index| index < Some(range.start)) {
+            self.forward_demand(io, tangle, range.clone());
+        }
+    }
+
+    /// Asks the peers for what the entries `range` lack. An idle reader has uploaded nothing, and tells of what it gets.
+    fn forward_demand(&mut self, io: &mut dyn Io, tangle: &TangleId, range: Range<u32>) {
+        for key in self.subscribers.list_all(tangle) {
+            if self.channels.get_active(key).is_some() {
+                self.update_channel(io, key, |channel, context| channel.handle_new_demand(context, range.clone()));
+            }
+        }
+    }
+
+    /// A gateway's readers are told only of a commit that `concerns_readers`, and not of each step of a long upload.
+    fn forward_body_commit(
+        &mut self,
+        io: &mut dyn Io,
+        tangle: &TangleId,
+        indexes: &[u32],
+        (source, concerns_readers): (ChannelKey, bool),
+    ) {
+        self.update_channel(io, source, |channel, _| channel.handle_body_commit(indexes, true));
+        let keys =
+            if concerns_readers { self.subscribers.list_all(tangle) } else { self.subscribers.list_ungrouped(tangle) };
+        for key in keys.into_iter().filter(|key| *key != source) {
+            self.update_channel(io, key, |channel, _| channel.handle_body_commit(indexes, false));
         }
     }
 
@@ -218,7 +250,7 @@ impl Engine {
         let result =
             group.find_denied_member(&mut self.store, tangle, &self.channels).and_then(|denied| match denied {
                 Some(_) => Ok((denied, 0)),
-                None => Ok((None, group.send_chunk(io, &mut self.store, tangle, cache)?)),
+                None => Ok((None, group.send_chunk(io, &mut self.store, tangle, &self.channels, cache)?)),
             });
         self.store.set_parking(was_parking);
         let (denied, post_count) = result?;

@@ -203,6 +203,7 @@ impl Engine {
         loop {
             self.handle_store_events(io);
             self.advance_refills(now, io);
+            self.store.advance_retention(now.monotonic);
             self.send_ready(io);
             for key in std::mem::take(&mut self.flow_control_channels) {
                 self.run_channel(io, key, |channel, context| channel.update_flow_control(context, now.monotonic));
@@ -229,7 +230,12 @@ impl Engine {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.connections.get_next_timeout().into_iter().chain(self.refills.get_next_timeout()).min()
+        self.connections
+            .get_next_timeout()
+            .into_iter()
+            .chain(self.refills.get_next_timeout())
+            .chain(self.store.get_retention_timeout())
+            .min()
     }
 
     /// Raises the readiness of a channel. It never lowers it: a peer that was told `is_current` stays live, and gets

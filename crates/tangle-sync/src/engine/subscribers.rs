@@ -6,19 +6,25 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tangle_core::{ReadAccess, TangleId, encode_posts};
-use tangle_store::Store;
+use tangle_core::{Post, ReadAccess, TangleId, encode_posts};
+use tangle_store::{Audience, Store};
 
 use super::ChannelError;
-use super::channel::{ChannelKey, Result, count_fitting_entries, get_read_access};
+use super::channel::{CarriedParts, ChannelKey, Result, count_fitting_entries, get_read_access};
 use super::table::ChannelTable;
 use crate::KeyedSlab;
 use crate::limits::{MAX_BROADCAST_QUEUE_RANGES, STREAM_CHUNK_BYTES};
-use crate::message::{ChannelId, ChannelMessage, encode_value, send_broadcast};
+use crate::message::{ChannelId, ChannelMessage, Reader, encode_value, send_broadcast, send_channel_message};
 use crate::node::{ConnectionId, Io};
 
-/// The post count and message of the first chunk of each log range, so that all gateways share one encoding.
-pub(super) type BroadcastCache = HashMap<(TangleId, Range<u32>), (u32, Vec<u8>)>;
+/// The first chunk of each log range, so that all gateways share one encoding.
+pub(super) type BroadcastCache = HashMap<(TangleId, Range<u32>), (CarriedParts, Broadcast)>;
+
+pub(super) enum Broadcast {
+    Message(Vec<u8>),
+    /// The stream of posts with addressed parts. Each member gets it followed by its own slices.
+    Posts(Vec<u8>),
+}
 
 #[derive(Default)]
 pub(super) struct Subscribers(KeyedSlab<TangleId, TangleSubscribers>);
@@ -161,25 +167,53 @@ impl BroadcastGroup {
         io: &mut dyn Io,
         store: &mut Store,
         tangle: &TangleId,
+        channels: &ChannelTable,
         cache: &mut BroadcastCache,
     ) -> Result<u32> {
         let Some((range, origin)) = self.queue.front_mut() else { return Ok(0) };
-        let (post_count, body) = match cache.entry((*tangle, range.clone())) {
+        let (carried, broadcast) = match cache.entry((*tangle, range.clone())) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(encode_broadcast(store, tangle, range.clone())?),
         };
-        send_broadcast(io, self.connection, tangle, *origin, body);
-        range.start += *post_count;
+        match broadcast {
+            Broadcast::Message(message) => send_broadcast(io, self.connection, tangle, *origin, message),
+            Broadcast::Posts(posts) => {
+                let mut deliveries = Vec::new();
+                for &key in &self.members {
+                    let (channel, mut slices) = (channels.identify(key).0, Vec::new());
+                    let audience = match channels.get_reader(key) {
+                        _ if *origin == Some(channel.number) => continue,
+                        Reader::Key(principal) => Audience::Reader(principal.identity),
+                        _ => Audience::Everyone,
+                    };
+                    carried.encode_slices(store, tangle, audience, &mut slices)?;
+                    deliveries.push((channel, slices));
+                }
+                for (channel, slices) in deliveries {
+                    send_channel_message(io, channel, &ChannelMessage::BroadcastPosts(&[posts, &slices[..]].concat()));
+                }
+            }
+        }
+        range.start += carried.entry_count as u32;
         self.queue.pop_front_if(|(range, _)| range.start >= range.end);
-        Ok(*post_count)
+        Ok(carried.entry_count as u32)
     }
 }
 
-fn encode_broadcast(store: &mut Store, tangle: &TangleId, range: Range<u32>) -> Result<(u32, Vec<u8>)> {
-    let mut posts = store.read_posts(tangle, range.clone(), STREAM_CHUNK_BYTES)?;
-    posts.truncate(store.read_graph(tangle, |graph| count_fitting_entries(graph, range.take(posts.len())))?);
-    if posts.is_empty() {
-        return Err(ChannelError::LogChanged);
+fn encode_broadcast(store: &mut Store, tangle: &TangleId, range: Range<u32>) -> Result<(CarriedParts, Broadcast)> {
+    let posts = store.read_posts(tangle, range.clone(), STREAM_CHUNK_BYTES)?;
+    let is_addressed = |post: &Post| post.body().get_parts_root().is_some_and(|root| root.is_addressed);
+    // A post with addressed parts goes alone, because its chunk is sent once for each member.
+    let max_count = posts.iter().position(is_addressed).map_or(posts.len(), |position| position.max(1));
+    let carried = store.read_graph(tangle, |graph| {
+        let entries = range.clone().zip(posts.iter().map(Post::body));
+        let entries = entries.take(count_fitting_entries(graph, range.take(max_count)));
+        CarriedParts::select(graph, entries, Audience::Everyone, STREAM_CHUNK_BYTES)
+    })?;
+    let mut stream = encode_posts(posts.get(..carried.entry_count.max(1)).ok_or(ChannelError::LogChanged)?);
+    if carried.posts.iter().any(|post| post.root.is_addressed) {
+        return Ok((carried, Broadcast::Posts(stream)));
     }
-    Ok((posts.len() as u32, encode_value(&ChannelMessage::BroadcastPosts(&encode_posts(&posts)))))
+    carried.encode_slices(store, tangle, Audience::Everyone, &mut stream)?;
+    Ok((carried, Broadcast::Message(encode_value(&ChannelMessage::BroadcastPosts(&stream)))))
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{Graph, IdPrefix, KeyProof, PostId, Principal, PrincipalError, PublicKey, TangleId};
+use tangle_core::{Graph, IdPrefix, KeyProof, PostId, Principal, PrincipalError, PublicKey, SliceId, TangleId};
 
 use super::{Features, FrameError, Refusal, Violation};
 use crate::node::Salt;
@@ -51,10 +51,24 @@ pub enum ChannelMessage<'a> {
     FetchBodies(Vec<IdPrefix>),
     /// The requested bodies in the order of the request. One that the sender lacks or withholds is empty.
     Bodies(#[serde(borrow, serialize_with = "serialize_slices")] Vec<&'a [u8]>),
-    /// The sender has now stored the bodies of these posts, which it had only the headers of.
+    /// The sender has now stored the bodies, or more parts, of these posts.
     BodiesAvailable(Vec<IdPrefix>),
     /// From the acceptor: true before its first answer if it lacks bodies, and false once it has stored the opener's.
     FetchingBodies(bool),
+    /// Like `FetchBodies`, from a device that has lifted these posts' bans. It also asks for the retained copies.
+    FetchRetainedBodies(Vec<IdPrefix>),
+    /// Asks for the ascending `slices` of a post's parts. One `Parts` answers it.
+    FetchParts {
+        post: IdPrefix,
+        slices: Vec<SliceId>,
+        includes_retained: bool,
+    },
+    /// Those of the requested slices that the sender has. It has no later one before `next_available`.
+    Parts {
+        next_available: Option<SliceId>,
+        #[serde(borrow, serialize_with = "serialize_slices")]
+        slices: Vec<&'a [u8]>,
+    },
     /// A message of a later release. A gateway passes it on, and the receiver skips it.
     #[serde(other)]
     Unknown,

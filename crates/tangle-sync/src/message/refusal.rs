@@ -73,7 +73,7 @@ pub enum Violation {
     BadSignature,
     #[error("a reconciliation message is malformed or exceeds a limit")]
     InvalidReconciliation,
-    #[error("the requests for bodies exceed their limits")]
+    #[error("the requests for bodies or parts exceed their limits")]
     TooManyRequests,
     #[error("a rule that this release does not know was broken")]
     #[serde(other)]

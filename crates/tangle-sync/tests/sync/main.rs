@@ -7,6 +7,7 @@ mod compatibility;
 mod faults;
 mod frame_size;
 mod inbox;
+mod parts;
 mod reconciliation;
 mod support;
 mod transfer;

@@ -57,6 +57,15 @@ impl Person {
         self.compose(end, feed, |composer, graph| composer.compose_content(graph, bodies).unwrap())
     }
 
+    /// Publishes a `merge` post that names `parts`, and returns its log index.
+    pub fn publish_parts(&mut self, end: &mut End, feed: TangleId, parts: &tangle_core::PostParts) -> u32 {
+        let body = tangle_core::ClearBody { body_type: 99, target: None, parts: Some(parts.root), data: &[] }.encode();
+        self.compose(end, feed, |composer, graph| {
+            composer.compose_merge(graph, body, &[]).unwrap().with_parts(parts.clone())
+        });
+        get_count(end, feed) - 1
+    }
+
     pub fn grant(&mut self, end: &mut End, feed: TangleId, subject: &Person) {
         let (identities, posts) =
             (vec![subject.get_identity()], subject.identity_log.list_identity_posts(&subject.get_identity()));

@@ -104,6 +104,13 @@ fn list_channel_frames() -> Vec<Value> {
         ChannelMessage::Bodies(vec![DATA, &[]]),
         ChannelMessage::BodiesAvailable(vec![ID.get_prefix()]),
         ChannelMessage::FetchingBodies(true),
+        ChannelMessage::FetchRetainedBodies(vec![ID.get_prefix()]),
+        ChannelMessage::FetchParts {
+            post: ID.get_prefix(),
+            slices: vec![tangle_core::SliceId(2)],
+            includes_retained: false,
+        },
+        ChannelMessage::Parts { next_available: Some(tangle_core::SliceId(4)), slices: vec![DATA] },
         ChannelMessage::Features(FEATURES),
         ChannelMessage::Refuse(create_refusal()),
     ]);

@@ -1,13 +1,12 @@
 //! The rules for edits, deletions and visibility, stated as directly as possible.
 
-use tangle_core::{Kind, Post, PostId, Role, TangleId};
-use tangle_device::body::{Body, ChangeKind};
+use tangle_core::{ChangeBody, ChangeKind, Kind, Post, PostId, Role, TangleId};
 
 use super::{History, ReferenceModel};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ChangeType {
-    Edit(String),
+    Edit(PostId),
     Restore,
     Delete,
     Show,
@@ -28,16 +27,16 @@ pub struct Change {
 }
 
 pub struct Outcome {
-    pub edited_text: Option<String>,
+    pub winning_edit: Option<PostId>,
     pub is_deleted: bool,
     pub visibility: ChangeType,
 }
 
 /// Returns the target and the change in the body of `post`.
 pub fn decode_change(post: &Post) -> Option<(PostId, Change)> {
-    let Body::Change { kind, target, text } = Body::decode(post.body().bytes()?)? else { return None };
+    let ChangeBody { kind, target, legacy_text: None } = ChangeBody::decode(post.body().bytes()?)? else { return None };
     let change_type = match kind {
-        ChangeKind::Edit => ChangeType::Edit(text),
+        ChangeKind::Edit => ChangeType::Edit(post.id()),
         ChangeKind::Restore => ChangeType::Restore,
         ChangeKind::Delete => ChangeType::Delete,
         ChangeKind::Show => ChangeType::Show,
@@ -106,7 +105,7 @@ fn select_winner(model: &ReferenceModel, target: &Post, changes: &[&Change], val
 pub fn compute_outcome(model: &ReferenceModel, target: &Post, changes: &[&Change]) -> Outcome {
     let select = |value| select_winner(model, target, changes, value);
     Outcome {
-        edited_text: if let Some(ChangeType::Edit(text)) = select(Value::Text) { Some(text) } else { None },
+        winning_edit: if let Some(ChangeType::Edit(id)) = select(Value::Text) { Some(id) } else { None },
         is_deleted: select(Value::Deletion) == Some(ChangeType::Delete),
         visibility: select(Value::Visibility).unwrap_or(ChangeType::Show),
     }

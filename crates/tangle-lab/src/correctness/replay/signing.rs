@@ -5,8 +5,9 @@ use std::collections::{HashMap, HashSet};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tangle_core::{Header, Kind, Post, PostId, SecretKey, sign_consent, sign_post};
-use tangle_device::body::Body;
+use tangle_core::{
+    ChangeBody, ChangeKind, Header, Kind, Post, PostId, SecretKey, encode_edit, sign_consent, sign_post,
+};
 
 use super::scenario::SymbolicPost;
 
@@ -79,8 +80,11 @@ impl Names {
         };
         // The body keeps posts distinct whose other fields are equal.
         let body = match &post.change {
+            Some(change) if change.kind == ChangeKind::Edit => {
+                encode_edit(self.get_id(&change.target), post.id.clone().into()).ok()?.0
+            }
             Some(change) => {
-                Body::Change { kind: change.kind, target: self.get_id(&change.target), text: post.id.clone() }.encode()
+                ChangeBody { kind: change.kind, target: self.get_id(&change.target), legacy_text: None }.encode()
             }
             None => Bytes::from(post.id.clone()),
         };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use tangle_core::{Graph, IdentityId, PageFilter, Post, PostId, TangleId, verify_posts};
+use tangle_core::{ChangeBody, Graph, IdentityId, PageFilter, Post, PostId, TangleId, verify_posts};
 use tangle_store::{Store, StoreError};
 use tangle_virtual::HostId;
 
@@ -40,6 +40,8 @@ pub struct DurableLog {
 
 #[derive(Default)]
 pub struct Ledger {
+    /// The deletions and removals, by tangle and target.
+    pub erasure_targets: BTreeMap<TangleId, BTreeMap<PostId, History>>,
     pub model: ReferenceModel,
     logs: BTreeMap<HostId, BTreeMap<TangleId, DurableLog>>,
     /// The relays that ever had each entry on disk, each with whether it had the body too.
@@ -103,6 +105,16 @@ impl Ledger {
                     *self.relay_holders.entry((*tangle, post.id())).or_default().entry(host).or_default() |=
                         !post.body().is_detached();
                 }
+                if let Some(change) =
+                    ChangeBody::decode(post.body().bytes_or_empty()).filter(|change| change.kind.is_erasing())
+                {
+                    self.erasure_targets
+                        .entry(*tangle)
+                        .or_default()
+                        .entry(change.target)
+                        .or_default()
+                        .insert(post.id());
+                }
                 entries.push((*tangle, post));
             }
             if let Retention::UntilLeft { identity } = retention
@@ -122,8 +134,12 @@ impl Ledger {
         Ok(entries)
     }
 
-    /// Reads the entries on `host` again that had no body.
+    /// Reads the entries on `host` again that had no body, or may have lost it to an erasure.
     pub fn observe_bodies(&mut self, host: HostId, store: &mut Store) {
+        for (tangle, targets) in &self.erasure_targets {
+            let Some(log) = self.logs.get_mut(&host).and_then(|logs| logs.get_mut(tangle)) else { continue };
+            log.detached.extend(log.entries.iter().copied().zip(0..).filter(|(id, _)| targets.contains_key(id)));
+        }
         for (tangle, log) in self.logs.get_mut(&host).into_iter().flatten().filter(|(_, log)| !log.detached.is_empty())
         {
             let mut indexes: Vec<_> =
@@ -211,8 +227,16 @@ impl Ledger {
 
     /// Records that the device on `author` reports a post as saved, and checks that it has its three copies.
     pub fn record_saved(&mut self, author: HostId, tangle: TangleId, id: PostId) -> Result<()> {
-        let relay_count =
-            self.relay_holders.get(&(tangle, id)).into_iter().flatten().filter(|(_, has_body)| **has_body).count();
+        // For an erased post, a receipt covers its header and the erasing change.
+        let has_erasing_change = |relay: &HostId| {
+            let mut changes =
+                self.erasure_targets.get(&tangle).and_then(|targets| targets.get(&id)).into_iter().flatten();
+            changes.any(|change| {
+                self.relay_holders.get(&(tangle, *change)).is_some_and(|holders| holders.contains_key(relay))
+            })
+        };
+        let holders = self.relay_holders.get(&(tangle, id)).into_iter().flatten();
+        let relay_count = holders.filter(|(relay, has_body)| **has_body || has_erasing_change(relay)).count();
         let is_on_device = self.get_ids(author, &tangle).contains(&id);
         ensure!(
             relay_count + self.count_unobserved_holders(tangle, id) >= RECEIPT_COUNT && is_on_device,

@@ -1,66 +1,211 @@
-//! Fetching the bodies that this end lacks, newest first, and serving those that the peer lacks.
+//! Fetching the bodies and parts that this end lacks, newest first. On-demand parts come last, and delay no `Synced`.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tangle_core::{Graph, IdPrefix, ReadAccess};
+use tangle_core::{IdPrefix, PartsRoot, SliceId, TangleId};
+use tangle_store::{MissingBody, Store, Supply};
 
+use super::answers::{Answers, find_entries};
 use super::ranges::RangeQueue;
 use super::receiver::ReceiveState;
-use super::sender::{AccessCheck, Announcement};
 use super::{Channel, Context, Result, Scope, check_store_capacity};
 use crate::engine::connections::Connection;
 use crate::engine::{Admission, Upload};
 use crate::limits::{
-    MAX_BODY_ANSWER_BYTES, MAX_BODY_REQUESTS, MAX_FETCH_IDS, MAX_FETCH_QUEUE_RANGES, MAX_UNCOMMITTED_BODY_BYTES,
-    get_chunk_bytes,
+    MAX_BODY_REQUESTS, MAX_FETCH_IDS, MAX_FETCH_QUEUE_RANGES, MAX_UNCOMMITTED_BODY_BYTES, get_chunk_bytes,
 };
 use crate::message::{ChannelMessage, SyncStatus, Violation};
 
-/// A requested post is first looked for this far below the previous one, which needs no index of IDs.
-const NEIGHBOR_DISTANCE: u32 = 16;
+/// Each range costs a request, so more than these are fetched as the one range that covers them.
+const MAX_SEPARATE_RANGES: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Urgency {
+    Required,
+    OnDemand,
+}
+
+enum Requested {
+    Bodies(Vec<u32>),
+    Slices(u32, Vec<SliceId>),
+}
 
 struct Request {
-    indexes: Vec<u32>,
+    content: Requested,
+    urgency: Urgency,
     byte_count: u64,
     send_time: Duration,
     /// Whether it filled the window, so that its round trip includes the window's queue.
     is_timed: bool,
 }
 
-/// It exists while this end has bodies to request, receive or commit.
+/// An answer that awaits its commit.
+struct StoredAnswer {
+    urgency: Urgency,
+    byte_count: u64,
+    is_release: bool,
+}
+
+/// The post whose missing slices are being requested.
+struct SliceCursor {
+    post: MissingBody,
+    root: PartsRoot,
+    next_id: SliceId,
+}
+
+/// What is yet to be requested at one urgency.
+#[derive(Default)]
+struct FetchQueue {
+    cursor: Option<SliceCursor>,
+    /// Log ranges. The last index of the last range goes first.
+    ranges: Vec<Range<u32>>,
+}
+
+impl FetchQueue {
+    fn is_empty(&self) -> bool {
+        self.cursor.is_none() && self.ranges.is_empty()
+    }
+
+    fn push_range(&mut self, range: Range<u32>) {
+        let is_full = self.ranges.len() >= MAX_FETCH_QUEUE_RANGES;
+        match self.ranges.last_mut() {
+            Some(last) if is_full || (last.start <= range.end && range.start <= last.end) => {
+                *last = last.start.min(range.start)..last.end.max(range.end)
+            }
+            _ => self.ranges.push(range),
+        }
+    }
+}
+
+/// It exists while this end has bodies or parts to request, receive or commit.
 #[derive(Default)]
 pub(super) struct BodyFetch {
-    /// The log ranges whose missing bodies are yet to be requested. The last index of the last range goes first.
-    ranges: Vec<Range<u32>>,
+    /// By urgency.
+    queues: [FetchQueue; 2],
     requests: VecDeque<Request>,
     requested_bytes: u64,
-    /// The stored answers that await their commit: the log indexes and the size of each.
-    uncommitted: VecDeque<(Vec<u32>, u64)>,
+    uncommitted: VecDeque<StoredAnswer>,
     /// This fetch's part of the connection's `stream_weight`.
     weight: u64,
-    /// The peer's status, which is reported once the fetch has ended.
+    /// The peer's status, which is reported once only on-demand parts are left.
     pub delayed_status: Option<SyncStatus>,
 }
 
-enum BodyOutput {
-    Answer(Vec<IdPrefix>),
-    Notice(Vec<u32>),
+/// A request that is ready to be sent, and the most bytes that its answer can have.
+type NextRequest = (Requested, ChannelMessage<'static>, u64);
+
+impl BodyFetch {
+    fn has_work(&self, urgency: Urgency) -> bool {
+        !self.queues[urgency as usize].is_empty()
+            || self.requests.iter().any(|request| request.urgency == urgency)
+            || self.uncommitted.iter().any(|answer| answer.urgency == urgency)
+    }
+
+    /// Advances the queue of `urgency` past its newest missing entries. Returns the request for them, if they are bodies.
+    fn advance_ranges(
+        &mut self,
+        (store, tangle): (&mut Store, &TangleId),
+        urgency: Urgency,
+        max_bytes: u64,
+    ) -> Result<Option<NextRequest>> {
+        let queue = &mut self.queues[urgency as usize];
+        let Some(range) = queue.ranges.last_mut() else { return Ok(None) };
+        let Some(newest) =
+            store.list_missing_bodies(tangle, range.end, 1)?.pop().filter(|body| body.index >= range.start)
+        else {
+            queue.ranges.pop();
+            return Ok(None);
+        };
+        if newest.parts.is_some() || urgency == Urgency::OnDemand {
+            range.end = newest.index;
+            queue.cursor = newest.parts.map(|root| SliceCursor { post: newest, root, next_id: SliceId::COMMON });
+            if urgency == Urgency::Required && newest.parts.is_some_and(|root| !root.get_on_demand_indexes().is_empty())
+            {
+                self.queues[Urgency::OnDemand as usize].push_range(newest.index..newest.index + 1);
+            }
+            return Ok(None);
+        }
+        let find_oldest_requested = |request: &Request| match &request.content {
+            Requested::Bodies(indexes) if indexes.binary_search_by(|index| newest.index.cmp(index)).is_ok() => indexes
+                .chunk_by(|newer, older| *newer == older + 1)
+                .filter_map(<[_]>::last)
+                .find(|oldest| **oldest <= newest.index)
+                .copied(),
+            _ => None,
+        };
+        if let Some(index) = self.requests.iter().find_map(find_oldest_requested) {
+            range.end = index;
+            return Ok(None);
+        }
+        // Listing an entry reads it, so this assumes typical bodies rather than the shortest.
+        let max_count = (max_bytes as usize / 192).min(range.len()).clamp(1, MAX_FETCH_IDS);
+        let (mut indexes, mut prefixes, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        for body in store.list_missing_bodies(tangle, newest.index + 1, max_count)? {
+            let is_alike = body.parts.is_none() && body.is_restored_here == newest.is_restored_here;
+            if !is_alike || body.index < range.start || byte_count >= max_bytes {
+                break;
+            }
+            byte_count += u64::from(body.digest.length);
+            indexes.push(body.index);
+            prefixes.push(body.id.get_prefix());
+        }
+        range.end = indexes.last().copied().unwrap_or(newest.index);
+        let create_message =
+            if newest.is_restored_here { ChannelMessage::FetchRetainedBodies } else { ChannelMessage::FetchBodies };
+        Ok(Some((Requested::Bodies(indexes), create_message(prefixes), byte_count)))
+    }
+
+    /// Returns the request for the next slices at the cursor of `urgency`, or removes that cursor.
+    fn advance_cursor(
+        &mut self,
+        (store, tangle): (&mut Store, &TangleId),
+        urgency: Urgency,
+        max_bytes: u64,
+    ) -> Result<Option<NextRequest>> {
+        let cursor = &mut self.queues[urgency as usize].cursor;
+        let Some(SliceCursor { post, root, next_id }) = cursor else { return Ok(None) };
+        let is_requested = |id: &SliceId| {
+            let has_id = |request: &Request| matches!(&request.content, Requested::Slices(index, ids) if *index == post.index && ids.binary_search(id).is_ok());
+            self.requests.iter().any(has_id)
+        };
+        let is_due = |id: &SliceId| {
+            let is_on_demand = root.get_on_demand_indexes().contains(&id.get_first_index());
+            *id >= *next_id && is_on_demand == (urgency == Urgency::OnDemand) && !is_requested(id)
+        };
+        let (mut slices, mut byte_count) = (Vec::new(), 0);
+        for id in store.list_missing_slices(tangle, post.index)?.into_iter().filter(is_due).take(MAX_FETCH_IDS) {
+            if byte_count > 0 && byte_count + root.get_max_slice_bytes(id) > max_bytes {
+                break;
+            }
+            byte_count += root.get_max_slice_bytes(id);
+            slices.push(id);
+        }
+        let Some(last_id) = slices.last() else {
+            *cursor = None;
+            return Ok(None);
+        };
+        *next_id = SliceId(last_id.0 + 1);
+        let content = Requested::Slices(post.index, slices.clone());
+        let message =
+            ChannelMessage::FetchParts { post: post.id.get_prefix(), slices, includes_retained: post.is_restored_here };
+        Ok(Some((content, message, byte_count)))
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Bodies {
     pub fetch: Option<Box<BodyFetch>>,
-    outputs: VecDeque<BodyOutput>,
+    pub answers: Answers,
     /// At both ends: whether the acceptor has announced a fetch, and not yet its end.
     pub is_fetch_announced: bool,
 }
 
 impl Bodies {
     pub fn has_output(&self) -> bool {
-        !self.outputs.is_empty()
+        !self.answers.is_empty()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -70,20 +215,34 @@ impl Bodies {
     pub fn end_fetch(&mut self, connection: &mut Connection) -> Option<Box<BodyFetch>> {
         self.fetch.take().inspect(|fetch| connection.window.stream_weight -= fetch.weight)
     }
+
+    fn get_oldest_request(&self) -> Option<&Requested> {
+        Some(&self.fetch.as_ref()?.requests.front()?.content)
+    }
 }
 
 impl Channel {
-    /// Makes the missing bodies among the entries `range` the next to be requested.
+    /// Makes what the entries `range` lack the next to be requested.
     pub fn fetch_bodies(&mut self, range: Range<u32>) {
         if self.may_fetch_bodies() && self.phase.is_streaming() {
-            let ranges = &mut self.bodies.fetch.get_or_insert_default().ranges;
-            let is_full = ranges.len() >= MAX_FETCH_QUEUE_RANGES;
-            match ranges.last_mut() {
-                Some(last) if is_full || last.end == range.start => {
-                    *last = last.start.min(range.start)..last.end.max(range.end)
-                }
-                _ => ranges.push(range),
+            let queue = &mut self.bodies.fetch.get_or_insert_default().queues[Urgency::Required as usize];
+            // A part of a longer range goes ahead of the rest of it.
+            let is_inside = |last: &Range<u32>| last.start <= range.start && range.end < last.end;
+            match queue.ranges.last().is_some_and(is_inside) && queue.ranges.len() < MAX_FETCH_QUEUE_RANGES {
+                true => queue.ranges.push(range),
+                false => queue.push_range(range),
             }
+        }
+    }
+
+    /// Asks for what the entries `range` have just begun to lack. A channel that has not finished asks for everything later.
+    pub fn handle_new_demand(&mut self, context: &mut Context, range: Range<u32>) {
+        let is_acceptor = !self.id.is_opener && self.phase.is_streaming() && self.may_fetch_bodies();
+        if is_acceptor && !std::mem::replace(&mut self.bodies.is_fetch_announced, true) {
+            self.send_message(context, &ChannelMessage::FetchingBodies(true));
+        }
+        if self.has_finished_receiving() || self.is_fetching_bodies() {
+            self.fetch_bodies(range);
         }
     }
 
@@ -96,41 +255,39 @@ impl Channel {
         !is_revocation_upload && self.receiver.state != ReceiveState::Refusing
     }
 
-    /// Requests as many bodies as the channel's share of the window holds, or ends the fetch.
+    /// Requests as much as the channel's share of the window holds, and reports what has waited for the fetch.
     pub fn request_bodies(&mut self, context: &mut Context, now: Duration) -> Result {
         while let Some(fetch) = &mut self.bodies.fetch {
             let window_bytes = context.connection.update_share(self.key, &mut fetch.weight);
+            let urgency =
+                if fetch.queues[Urgency::Required as usize].is_empty() { Urgency::OnDemand } else { Urgency::Required };
             let in_flight_bytes = fetch.requests.iter().map(|request| request.byte_count).sum::<u64>();
-            let uncommitted_bytes = fetch.uncommitted.iter().map(|(_, byte_count)| byte_count).sum::<u64>();
+            let uncommitted_bytes = fetch.uncommitted.iter().map(|answer| answer.byte_count).sum::<u64>();
             let has_room = in_flight_bytes < window_bytes
                 && in_flight_bytes + uncommitted_bytes < MAX_UNCOMMITTED_BODY_BYTES
                 && fetch.requests.len() < MAX_BODY_REQUESTS;
-            let Some(range) = fetch.ranges.last_mut().filter(|_| has_room) else {
-                if in_flight_bytes + uncommitted_bytes == 0 {
-                    self.finish_fetch(context);
+            if !has_room || fetch.queues[urgency as usize].is_empty() {
+                match (fetch.has_work(Urgency::Required), fetch.has_work(Urgency::OnDemand)) {
+                    (true, _) => {}
+                    (false, false) => self.finish_fetch(context),
+                    (false, true) => {
+                        fetch.delayed_status.take().into_iter().for_each(|status| self.report_synced(context, status))
+                    }
                 }
                 break;
+            }
+            let (source, max_bytes) =
+                ((&mut *context.store, &self.tangle), get_chunk_bytes(fetch.requested_bytes).min(window_bytes / 4));
+            let request = match fetch.queues[urgency as usize].cursor {
+                Some(_) => fetch.advance_cursor(source, urgency, max_bytes)?,
+                None => fetch.advance_ranges(source, urgency, max_bytes)?,
             };
-            let max_bytes = get_chunk_bytes(fetch.requested_bytes).min(window_bytes / 4);
-            // Listing an entry reads it, so this assumes typical bodies rather than the shortest.
-            let max_count = (max_bytes as usize / 192).min(range.len()).clamp(1, MAX_FETCH_IDS);
-            let mut missing = context.store.list_missing_bodies(&self.tangle, range.end, max_count)?;
-            let mut byte_count = 0;
-            missing.retain(|body| {
-                let is_included = body.index >= range.start && byte_count < max_bytes;
-                byte_count += if is_included { body.digest.length.into() } else { 0 };
-                is_included
-            });
-            let Some(oldest) = missing.last() else {
-                fetch.ranges.pop();
-                continue;
-            };
-            range.end = oldest.index;
-            let (indexes, prefixes) = missing.iter().map(|body| (body.index, body.id.get_prefix())).unzip();
-            let is_timed = in_flight_bytes + byte_count >= window_bytes;
-            fetch.requests.push_back(Request { indexes, byte_count, send_time: now, is_timed });
-            fetch.requested_bytes += byte_count;
-            self.send_message(context, &ChannelMessage::FetchBodies(prefixes));
+            if let Some((content, message, byte_count)) = request {
+                let is_timed = in_flight_bytes + byte_count >= window_bytes;
+                fetch.requests.push_back(Request { content, urgency, byte_count, send_time: now, is_timed });
+                fetch.requested_bytes += byte_count;
+                self.send_message(context, &message);
+            }
         }
         Ok(())
     }
@@ -152,35 +309,63 @@ impl Channel {
         bodies: Vec<Bytes>,
         admission: &mut Admission,
     ) -> Result {
-        if self.receiver.state == ReceiveState::Refusing {
-            return Ok(());
-        }
+        let indexes = match self.bodies.get_oldest_request() {
+            _ if self.is_refusing_uploads() => return Ok(()),
+            Some(Requested::Bodies(indexes)) => indexes.iter().copied(),
+            _ => return Err(Violation::UnexpectedMessage.into()),
+        };
         check_store_capacity(context.store)?;
-        let fetch = self.bodies.fetch.as_mut().ok_or(Violation::UnexpectedMessage)?;
-        let request = fetch.requests.pop_front().ok_or(Violation::UnexpectedMessage)?;
-        if request.is_timed {
-            context.connection.answered_request_time = Some(request.send_time);
+        let bodies = indexes.zip(bodies).filter(|(_, body)| !body.is_empty());
+        let supply = context.store.prepare_bodies(&self.tangle, bodies.collect())?;
+        self.store_answer(context, supply, admission)
+    }
+
+    /// Like [`handle_bodies`](Self::handle_bodies), for slices of parts.
+    pub(super) fn handle_slices(
+        &mut self,
+        context: &mut Context,
+        (slices, next_available): (Vec<Bytes>, Option<SliceId>),
+        admission: &mut Admission,
+    ) -> Result {
+        let (index, last_id) = match self.bodies.get_oldest_request() {
+            _ if self.is_refusing_uploads() => return Ok(()),
+            Some(Requested::Slices(index, ids)) if slices.len() <= ids.len() => (*index, ids[ids.len() - 1]),
+            _ => return Err(Violation::UnexpectedMessage.into()),
+        };
+        check_store_capacity(context.store)?;
+        let supply = context.store.prepare_slices(&self.tangle, index, slices)?;
+        let cursors =
+            self.bodies.fetch.iter_mut().flat_map(|fetch| &mut fetch.queues).flat_map(|queue| &mut queue.cursor);
+        for cursor in cursors.filter(|cursor| cursor.post.index == index && cursor.next_id > last_id) {
+            cursor.next_id = cursor.next_id.max(next_available.unwrap_or(SliceId(u32::MAX)));
         }
-        let bodies = Vec::from_iter(request.indexes.into_iter().zip(bodies).filter(|(_, body)| !body.is_empty()));
-        let body_bytes = bodies.iter().map(|(_, body)| body.len() as u64).sum();
-        if body_bytes > 0 {
+        self.store_answer(context, supply, admission)
+    }
+
+    fn store_answer(&mut self, context: &mut Context, supply: Supply, admission: &mut Admission) -> Result {
+        let fetch = self.bodies.fetch.as_mut().ok_or(Violation::UnexpectedMessage)?;
+        let Request { urgency, send_time, is_timed, .. } =
+            fetch.requests.pop_front().ok_or(Violation::UnexpectedMessage)?;
+        if is_timed {
+            context.connection.answered_request_time = Some(send_time);
+        }
+        let answer = StoredAnswer { urgency, byte_count: supply.count_bytes(), is_release: supply.is_release() };
+        if answer.byte_count > 0 {
             let (store, tangle, uploader, posts) = (&mut *context.store, &self.tangle, &self.reader, &mut Vec::new());
             let mut upload = Upload {
                 channel: self.id,
                 tangle,
                 uploader,
                 posts,
-                body_bytes,
+                body_bytes: answer.byte_count,
                 is_last: true,
                 is_revocation_upload: false,
             };
             let was_parking = store.set_parking(false);
-            let result = admission(store, &mut upload).map(|()| store.put_bodies(tangle, bodies));
+            let result = admission(store, &mut upload);
             store.set_parking(was_parking);
             match result {
-                Ok(indexes) => {
-                    fetch.uncommitted.extend(Some((indexes?, body_bytes)).filter(|(indexes, _)| !indexes.is_empty()))
-                }
+                Ok(()) => fetch.uncommitted.extend(store.put_supply(supply, self.key.to_source()).then_some(answer)),
                 Err(refusal) => self.refuse_uploads(context, refusal),
             }
         }
@@ -188,14 +373,11 @@ impl Channel {
         Ok(())
     }
 
-    /// Tells the peer of the committed bodies of the entries `indexes`, unless it has sent them.
-    pub fn handle_body_commit(&mut self, indexes: &[u32]) {
-        let own_answer =
-            self.bodies.fetch.as_mut().and_then(|fetch| fetch.uncommitted.pop_front_if(|(own, _)| own == indexes));
-        if own_answer.is_none() && self.phase.has_snapshot() && self.bodies.outputs.len() < MAX_BODY_REQUESTS {
-            indexes
-                .chunks(MAX_FETCH_IDS)
-                .for_each(|indexes| self.queue_body_output(BodyOutput::Notice(indexes.to_vec())));
+    /// Takes the commit of bodies or parts of the entries `indexes`. The peer is told, unless it has them already.
+    pub fn handle_body_commit(&mut self, indexes: &[u32], is_source: bool) {
+        let answer = self.bodies.fetch.as_mut().and_then(|fetch| fetch.uncommitted.pop_front_if(|_| is_source));
+        if answer.is_none_or(|answer| answer.is_release) && self.phase.has_snapshot() {
+            self.queue_notices(indexes);
         }
     }
 
@@ -204,80 +386,8 @@ impl Channel {
             let indexes = context.store.read_graph(&self.tangle, |graph| find_entries(graph, prefixes))?;
             let ranges =
                 RangeQueue::default().union(indexes.into_iter().flatten().map(|index| index..index + 1).collect());
-            ranges.into_ranges().for_each(|range| self.fetch_bodies(range));
+            ranges.limit_range_count(MAX_SEPARATE_RANGES).into_ranges().for_each(|range| self.fetch_bodies(range));
         }
         Ok(())
     }
-
-    pub(super) fn handle_body_request(&mut self, prefixes: Vec<IdPrefix>) -> Result {
-        let answer_count = self.bodies.outputs.iter().filter(|output| matches!(output, BodyOutput::Answer(_))).count();
-        if prefixes.len() > MAX_FETCH_IDS || answer_count >= MAX_BODY_REQUESTS {
-            return Err(Violation::TooManyRequests.into());
-        }
-        self.queue_body_output(BodyOutput::Answer(prefixes));
-        Ok(())
-    }
-
-    fn queue_body_output(&mut self, output: BodyOutput) {
-        // The members of a broadcast group are not told of commits.
-        self.sender.invalidate_access();
-        self.bodies.outputs.push_back(output);
-    }
-
-    /// Sends the oldest answer or notice. The caller has repeated the read check.
-    pub(super) fn send_body_output(&mut self, context: &mut Context) -> Result {
-        let is_serving = self.scope == Scope::Readable && self.sender.announcement != Announcement::Refused;
-        let may_read = |graph: &Graph, index: u32| match &self.sender.access {
-            AccessCheck::Fresh(ReadAccess::Full) => is_serving,
-            AccessCheck::Fresh(ReadAccess::Past(revocations)) => {
-                is_serving && graph.is_in_past_of_any(index, revocations)
-            }
-            AccessCheck::Fresh(ReadAccess::None) | AccessCheck::Stale(_) => false,
-        };
-        match self.bodies.outputs.front() {
-            None => {}
-            Some(BodyOutput::Notice(indexes)) => {
-                let prefixes = context.store.read_graph(&self.tangle, |graph| {
-                    let readable = indexes.iter().rev().filter(|&&index| index < graph.len() && may_read(graph, index));
-                    Vec::from_iter(readable.map(|&index| graph.get_id(index).get_prefix()))
-                })?;
-                if !prefixes.is_empty() {
-                    self.send_message(context, &ChannelMessage::BodiesAvailable(prefixes));
-                }
-            }
-            Some(BodyOutput::Answer(prefixes)) => {
-                let entries = context.store.read_graph(&self.tangle, |graph| {
-                    Vec::from_iter(
-                        find_entries(graph, prefixes)
-                            .into_iter()
-                            .map(|index| index.filter(|&index| may_read(graph, index))),
-                    )
-                })?;
-                let mut indexes = Vec::from_iter(entries.iter().flatten().copied());
-                indexes.sort_unstable();
-                indexes.dedup();
-                let payloads =
-                    context.store.read_payloads(&self.tangle, indexes.iter().copied(), MAX_BODY_ANSWER_BYTES)?;
-                // A repeated prefix gets its body once.
-                let mut bodies = Vec::from_iter(payloads.iter().map(|(_, body)| &body.bytes_or_empty()[..]));
-                let mut take_body = |index| Some(std::mem::take(bodies.get_mut(indexes.binary_search(&index).ok()?)?));
-                let answer =
-                    entries.into_iter().map(|index| index.and_then(&mut take_body).unwrap_or_default()).collect();
-                self.send_message(context, &ChannelMessage::Bodies(answer));
-            }
-        }
-        self.bodies.outputs.pop_front();
-        Ok(())
-    }
-}
-
-/// Returns the log index of each of `prefixes`, which mostly descend in log order.
-fn find_entries(graph: &Graph, prefixes: &[IdPrefix]) -> Vec<Option<u32>> {
-    let mut previous_index = graph.len();
-    let find_entry = |prefix: &IdPrefix| {
-        let mut neighbors = previous_index.saturating_sub(NEIGHBOR_DISTANCE)..previous_index;
-        let neighbor = neighbors.rfind(|&index| graph.get_id(index).get_prefix() == *prefix);
-        neighbor.or_else(|| graph.find_by_prefix(prefix, |_| true)).inspect(|&index| previous_index = index)
-    };
-    prefixes.iter().take(MAX_FETCH_IDS).map(find_entry).collect()
 }

@@ -1,8 +1,9 @@
 //! Reading and encoding the entries at the front of a channel's queue.
 
-use tangle_core::{Graph, PostBody};
+use tangle_core::{Graph, PartSlice, PostBody, TangleId, encode_slices};
+use tangle_store::{Audience, PostWithParts, Store};
 
-use super::{Channel, Context, Result};
+use super::{Channel, Context, Result, Scope};
 use crate::engine::ChannelError;
 use crate::limits::{MAX_CHUNK_ID_COUNT, MAX_UNDEFERRED_BODY_BYTES};
 use crate::message::{ChannelMessage, Features};
@@ -10,9 +11,59 @@ use crate::message::{ChannelMessage, Features};
 /// The most bytes by which a typical post exceeds its body in a chunk. It only sizes buffers.
 const POST_OVERHEAD_BYTES: usize = 132;
 
+/// The entries of a chunk whose slices travel with them.
+pub(in crate::engine) struct CarriedParts {
+    /// The length of the chunk.
+    pub entry_count: usize,
+    pub posts: Vec<PostWithParts>,
+    /// The position in the chunk of each of `posts`.
+    positions: Vec<usize>,
+}
+
+impl CarriedParts {
+    /// Ends the chunk with the one of `entries`, by log index, whose slices may reach `max_bytes`.
+    pub fn select<'a>(
+        graph: &Graph,
+        entries: impl Iterator<Item = (u32, &'a PostBody)>,
+        audience: Audience,
+        max_bytes: usize,
+    ) -> Self {
+        let (mut carried, mut byte_count) = (Self { entry_count: 0, posts: Vec::new(), positions: Vec::new() }, 0);
+        for (position, (index, body)) in entries.enumerate() {
+            carried.entry_count += 1;
+            let is_linked = || graph.get_control_post(index).is_some_and(|post| post.tangle() != graph.tangle());
+            if let Some(root) = body.get_parts_root().filter(|_| !is_linked()) {
+                carried.posts.push(PostWithParts { index, id: graph.get_id(index), root });
+                carried.positions.push(position);
+                byte_count += audience.estimate_bytes(&root);
+                if byte_count >= max_bytes {
+                    break;
+                }
+            }
+        }
+        carried
+    }
+
+    /// Appends the slices for `audience`, which follow the chunk's posts.
+    pub fn encode_slices(
+        &self,
+        store: &mut Store,
+        tangle: &TangleId,
+        audience: Audience,
+        output: &mut Vec<u8>,
+    ) -> Result {
+        let slices: Vec<Vec<PartSlice>> = store.read_carried_slices(tangle, &self.posts, audience)?;
+        for (slices, position) in slices.iter().zip(&self.positions) {
+            encode_slices(slices, self.entry_count - 1 - position, output);
+        }
+        Ok(())
+    }
+}
+
 impl Channel {
     /// Sends one chunk of at least one and at most `max_entry_count` entries.
     pub(super) fn send_chunk(&mut self, context: &mut Context, max_entry_count: usize) -> Result {
+        let audience = self.get_audience();
         let (store, sender) = (&mut *context.store, &mut self.sender);
         let Some(max_bytes) = sender.credit.get_chunk_bytes() else { return Ok(()) };
         let is_detaching = sender.queue.get_front().is_some_and(|range| range.start < sender.first_full_index);
@@ -33,15 +84,22 @@ impl Channel {
         }
         let has_references = self.features.contains(Features::REFERENCES) && !self.shared.is_empty();
         let is_shared = |index| has_references && self.shared.contains(index);
-        let entry_count = store.read_graph(&self.tangle, |graph| {
-            let entry_count = count_fitting_entries(graph, indexes.iter().copied());
+        let carried = store.read_graph(&self.tangle, |graph| {
+            let entries = indexes.iter().copied().zip(payloads.iter().map(|(_, body)| body));
+            let entries = entries.take(count_fitting_entries(graph, indexes.iter().copied()));
+            let carried @ CarriedParts { entry_count, .. } = CarriedParts::select(graph, entries, audience, max_bytes);
             sender.encoder.as_deref().unwrap_or(&Default::default()).load_entries(
                 graph,
                 &indexes[..entry_count],
                 is_shared,
             );
-            entry_count
+            carried
         })?;
+        let (entry_count, mut encoded_slices) = (carried.entry_count, Vec::new());
+        // The quotas of a revocation's past are for headers.
+        if self.scope == Scope::Readable {
+            carried.encode_slices(store, &self.tangle, audience, &mut encoded_slices)?;
+        }
         indexes.truncate(entry_count);
 
         let estimate_size = |(_, body): &(_, PostBody)| POST_OVERHEAD_BYTES + body.bytes_or_empty().len();
@@ -66,6 +124,7 @@ impl Channel {
             context.connection.statistics.posts_sent += entry_count as u64;
         }
 
+        data.append(&mut encoded_slices);
         sender.queue.advance(entry_count as u32);
         sender.credit.sent_bytes += data.len() as u64;
         let is_last = sender.encoder.take_if(|_| sender.queue.is_empty()).is_some();

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tangle_core::{DecodeError, Dictionary, PostId};
 use tangle_store::{IngestReport, Priority};
 
+use super::answers::PeerRequest;
 use super::opening::Phase;
 use super::receiver::{ReceiveState, SubmittedInput};
 use super::{Channel, Context, Delivery, Result, check_store_capacity, get_read_access};
@@ -154,7 +155,19 @@ impl Channel {
             ChannelMessage::Refuse(refusal) => self.handle_refusal(context, refusal),
             ChannelMessage::Close(reason) => return Err(ChannelError::ClosedByPeer(reason)),
             ChannelMessage::Features(features) => self.features = self.features.intersection(features),
-            ChannelMessage::FetchBodies(prefixes) => self.handle_body_request(prefixes)?,
+            ChannelMessage::FetchBodies(posts) => {
+                self.handle_peer_request(PeerRequest::Bodies { posts, includes_retained: false })?
+            }
+            ChannelMessage::FetchRetainedBodies(posts) => {
+                self.handle_peer_request(PeerRequest::Bodies { posts, includes_retained: true })?
+            }
+            ChannelMessage::FetchParts { post, slices, includes_retained } => {
+                self.handle_peer_request(PeerRequest::Slices { post, slices, includes_retained })?
+            }
+            ChannelMessage::Parts { next_available, slices } => {
+                let slices = slices.into_iter().map(|bytes| body.slice_ref(bytes)).collect();
+                self.handle_slices(context, (slices, next_available), admission)?;
+            }
             ChannelMessage::Bodies(bodies) => {
                 self.handle_bodies(
                     context,
@@ -330,10 +343,9 @@ impl Channel {
 
     /// Reports `status` once the peer has supplied those of the missing bodies that it has.
     fn complete_sync(&mut self, context: &mut Context, status: SyncStatus) -> Result {
-        if status.access != Access::None
-            && let Some(index) = context.store.find_newest_missing_body(&self.tangle, u32::MAX)?
-        {
-            self.fetch_bodies(0..index + 1);
+        let (store, tangle) = (&context.store, &self.tangle);
+        if status.access != Access::None && (store.has_unapplied_changes(tangle) || store.may_lack_bodies(tangle)) {
+            self.fetch_bodies(0..u32::MAX);
         }
         match &mut self.bodies.fetch {
             Some(fetch) => fetch.delayed_status = Some(status),

@@ -1,9 +1,10 @@
 //! One channel: it finds its difference (`opening`), and then runs one stream in each direction (`sender`, `receiver`).
-//! Then it fetches the `bodies` that are still missing.
+//! Then it fetches the `bodies` and parts that are still missing, and `answers` the peer's requests for them.
 //!
 //! Any read of the store may fail with `StoreError::Loading`. Each step therefore reads before it changes anything, and
 //! the engine repeats it after the load.
 
+mod answers;
 mod bodies;
 mod chunk;
 mod credit;
@@ -22,7 +23,7 @@ use tangle_core::TangleId;
 use tangle_store::{Source, Store};
 
 use self::bodies::Bodies;
-pub(super) use self::chunk::count_fitting_entries;
+pub(super) use self::chunk::{CarriedParts, count_fitting_entries};
 pub(super) use self::idle::IdleChannel;
 use self::opening::{Phase, SharedEntries};
 pub(super) use self::output::get_read_access;

@@ -78,6 +78,14 @@ impl RangeQueue {
         }
     }
 
+    /// Replaces more than `max_count` ascending ranges by the one that covers them.
+    pub fn limit_range_count(self, max_count: usize) -> Self {
+        match self.0.front().zip(self.0.back()).filter(|_| self.0.len() > max_count) {
+            Some((first, last)) => std::iter::once(first.start..last.end).collect(),
+            None => self,
+        }
+    }
+
     /// Returns the indexes of both queues in ascending order, each once.
     pub fn union(self, other: Self) -> Self {
         let mut ranges: Vec<_> = self.0.into_iter().chain(other.0).collect();

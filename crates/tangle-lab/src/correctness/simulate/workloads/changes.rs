@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tangle_core::{Kind, Post, PostId, TangleId};
@@ -145,10 +145,14 @@ fn check_rendering(world: &mut World, host: HostId, feed: TangleId, rendered: &R
     );
 
     let outcome = compute_outcome(model, target, &changes);
-    let expected = match outcome.edited_text {
+    let expected = match outcome.winning_edit {
         _ if outcome.is_deleted => (TextState::Deleted, String::new()),
         _ if outcome.visibility != ChangeType::Show => (TextState::Hidden, String::new()),
-        Some(text) => (TextState::Edited, text),
+        Some(edit) => match world.network.get_node::<DeviceNode>(host).get_signed_text(feed, edit) {
+            Ok(text) => (TextState::Edited, text.context("a post is shown without the text of its winning edit")?),
+            // An injected disk fault.
+            Err(_) => return Ok(()),
+        },
         None => (TextState::Original, text),
     };
     ensure!(actual == expected, "promise 2: post {} is shown as {actual:.40?}; expected {expected:.40?}", rendered.id);

@@ -3,33 +3,43 @@
 //! The winners depend only on a message's changes and their causal pasts. Every peer therefore renders a message alike,
 //! and receiving a revocation changes nothing but labels.
 
+mod body;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{Graph, IdentityId, KeyLevel, PostId, PublicKey, Role};
 
-use crate::body::{Body, ChangeKind, ChangedValue};
-use crate::error::ViewError;
+pub use self::body::{ChangeBody, ChangeKind, ChangedValue, encode_edit};
+use crate::{Graph, IdentityId, KeyLevel, PostId, PublicKey, Role};
+
+/// Why a key may not make a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChangeDenial {
+    AppCannotHide,
+    NotAuthor,
+    NotSignedByApp,
+    NeedsRole(Role),
+}
 
 /// The signer of a change, with the rights that it has or proves.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Authority {
+pub struct ChangeSigner {
     pub identity: IdentityId,
     pub key: PublicKey,
     pub is_app: bool,
     pub role: Option<Role>,
 }
 
-impl Authority {
+impl ChangeSigner {
     /// Checks a change to `value` of a message by `author`.
-    pub fn check_change(&self, value: ChangedValue, author: (IdentityId, PublicKey)) -> Result<(), ViewError> {
+    pub fn check_change(&self, value: ChangedValue, author: (IdentityId, PublicKey)) -> Result<(), ChangeDenial> {
         use ChangedValue::*;
         let role = value.get_required_role();
         match value {
-            Visibility if self.is_app => Err(ViewError::AppCannotHide),
-            Text | Deletion if self.identity != author.0 => Err(ViewError::NotAuthor),
-            Text | Deletion if self.is_app && self.key != author.1 => Err(ViewError::NotSignedByApp),
-            _ if self.role < Some(role) => Err(ViewError::ChangeNeedsRole { role }),
+            Visibility if self.is_app => Err(ChangeDenial::AppCannotHide),
+            Text | Deletion if self.identity != author.0 => Err(ChangeDenial::NotAuthor),
+            Text | Deletion if self.is_app && self.key != author.1 => Err(ChangeDenial::NotSignedByApp),
+            _ if self.role < Some(role) => Err(ChangeDenial::NeedsRole(role)),
             _ => Ok(()),
         }
     }
@@ -37,22 +47,19 @@ impl Authority {
 
 /// A change that counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Change {
+pub struct Change {
     /// The log index of its `merge` post.
     pub index: u32,
     pub kind: ChangeKind,
     /// Whether it has a body of version 0.1, and so keeps that version's meaning.
-    is_legacy: bool,
+    pub is_legacy: bool,
 }
 
 impl Change {
     /// Returns the change in the `body` of the `merge` post at `index`, with its target.
     pub fn decode(index: u32, body: &[u8]) -> Option<(Self, PostId)> {
-        match Body::decode(body)? {
-            Body::Change { kind, target, .. } => Some((Self { index, kind, is_legacy: false }, target)),
-            Body::LegacyChange { kind, target, .. } => Some((Self { index, kind, is_legacy: true }, target)),
-            _ => None,
-        }
+        let ChangeBody { kind, target, legacy_text } = ChangeBody::decode(body)?;
+        Some((Self { index, kind, is_legacy: legacy_text.is_some() }, target))
     }
 
     /// Returns whether the change can count. Only that of 0.1 may precede its target, so `has_right` decides later.
@@ -64,8 +71,8 @@ impl Change {
     /// Returns whether the change's own proofs permit it, and no revocation of 0.1 has voided it.
     pub fn has_right(&self, graph: &Graph, target_index: u32) -> bool {
         let ((identity, key), (level, role)) = (graph.get_author(self.index), graph.get_proven_rights(self.index));
-        let authority = Authority { identity, key, is_app: level == KeyLevel::App, role: Some(role) };
-        authority.check_change(self.kind.get_value(), graph.get_author(target_index)).is_ok()
+        let signer = ChangeSigner { identity, key, is_app: level == KeyLevel::App, role: Some(role) };
+        signer.check_change(self.kind.get_value(), graph.get_author(target_index)).is_ok()
             && !(self.is_legacy && graph.is_voided_by_legacy_revocation(self.index, self.kind != ChangeKind::Delete))
     }
 
@@ -92,13 +99,13 @@ impl Change {
 
 /// The combined effect of a message's changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Outcome {
+pub struct ChangeOutcome {
     /// The winner of each of [`ChangedValue::ALL`].
     pub winners: [Option<Change>; 3],
     pub has_labelled_change: bool,
 }
 
-impl Outcome {
+impl ChangeOutcome {
     pub fn compute(graph: &Graph, changes: &[Change]) -> Self {
         Self {
             winners: ChangedValue::ALL.map(|value| select_winner(graph, changes, value)),
@@ -121,7 +128,7 @@ impl Outcome {
 }
 
 /// Returns the most restrictive of the latest changes of `value` that are not overridden.
-pub(super) fn select_winner(graph: &Graph, changes: &[Change], value: ChangedValue) -> Option<Change> {
+pub fn select_winner(graph: &Graph, changes: &[Change], value: ChangedValue) -> Option<Change> {
     let mut changes: Vec<Change> = changes.iter().copied().filter(|change| change.kind.get_value() == value).collect();
     loop {
         let remaining = list_not_overridden(graph, &changes, &list_not_overridden(graph, &changes, &changes));

@@ -1,0 +1,241 @@
+//! Finds the entries that lack bytes, and stores the bodies and parts that peers supply for them.
+
+use std::io;
+
+use bytes::Bytes;
+use tangle_core::{BodyDigest, ChangeBody, PartSlice, PartsRoot, PostBody, PostId, Principal, TangleId};
+
+use super::state::{Demand, EntryState};
+use crate::index::schema::Table;
+use crate::reader::TangleReader;
+use crate::{Result, Source, Store, StoreError, StoreEvent};
+
+/// A log entry that lacks its body or some of its parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MissingBody {
+    pub index: u32,
+    pub id: PostId,
+    pub digest: BodyDigest,
+    /// Present if parts are missing, and not the body.
+    pub parts: Option<PartsRoot>,
+    pub lacks_only_on_demand_parts: bool,
+    /// Whether this device lifted the entry's ban, and so may ask for the copies that others retain.
+    pub is_restored_here: bool,
+}
+
+/// Verified bodies or parts that the store needs. It is valid until the next other call that changes their entries.
+#[must_use]
+pub struct Supply {
+    pub(super) tangle: TangleId,
+    pub(super) content: SuppliedContent,
+}
+
+pub(super) enum SuppliedContent {
+    Bodies(Vec<(EntryState, Bytes)>),
+    Slices(Box<EntryState>, Vec<PartSlice>),
+}
+
+impl Supply {
+    pub fn count_bytes(&self) -> u64 {
+        match &self.content {
+            SuppliedContent::Bodies(bodies) => bodies.iter().map(|(_, body)| body.len() as u64).sum(),
+            SuppliedContent::Slices(_, slices) => slices.iter().map(|slice| slice.encoded().len() as u64).sum(),
+        }
+    }
+
+    /// Tells whether it ends the withholding of an entry. Its source may then still withhold its own copy.
+    pub fn is_release(&self) -> bool {
+        match &self.content {
+            SuppliedContent::Bodies(bodies) => bodies.iter().any(|(state, _)| state.is_withheld),
+            SuppliedContent::Slices(state, _) => state.is_withheld,
+        }
+    }
+}
+
+impl TangleReader {
+    /// Yields the entries below `end_index` that lack bytes and are not banned, newest first.
+    fn scan_missing_indexes(&self, end_index: u32) -> impl Iterator<Item = io::Result<u32>> {
+        let end_index = end_index.min(self.indexed.missing_end_index.get().unwrap_or(u32::MAX));
+        let last_index = end_index.checked_sub(1).filter(|_| self.indexed.has_detached_entries);
+        let rows = last_index.map(|index| Table::Missing.scan_rows(&self.tree.pin_version(), self.number, !index));
+        let get_live_index =
+            |(key, epoch): (u32, u32)| Some(!key).filter(|index| *index < self.indexed.truncations.get_limit(epoch));
+        let mut durable =
+            rows.into_iter().flatten().filter_map(move |row| row.map(get_live_index).transpose()).peekable();
+        let demands = self
+            .pending_blobs
+            .iter()
+            .flat_map(move |blobs| blobs.range((Table::Demands, 0)..(Table::Demands, end_index)).rev());
+        let mut pending = demands.filter(|(_, (blob, _))| blob.is_some()).map(|((_, index), _)| *index).peekable();
+        std::iter::from_fn(move || {
+            let durable_index = durable.peek().and_then(|index| index.as_ref().ok().copied());
+            match pending.next_if(|index| Some(*index) >= durable_index) {
+                Some(index) if Some(index) != durable_index => Some(Ok(index)),
+                _ => durable.next(),
+            }
+        })
+    }
+
+    pub(super) fn is_missing(&self, index: u32) -> io::Result<bool> {
+        if !self.indexed.has_detached_entries || self.indexed.missing_end_index.get().is_some_and(|end| end <= index) {
+            return Ok(false);
+        }
+        let epoch = Table::Missing.get_row(&self.tree.pin_version(), self.number, !index)?;
+        Ok(epoch.is_some_and(|epoch| index < self.indexed.truncations.get_limit(epoch)))
+    }
+}
+
+impl Store {
+    /// Returns false, without any read, if the tangle is known to lack no body and no part.
+    pub fn may_lack_bodies(&self, tangle: &TangleId) -> bool {
+        self.get_indexed(tangle)
+            .is_some_and(|indexed| indexed.has_detached_entries && indexed.missing_end_index.get() != Some(0))
+    }
+
+    /// Lists up to `max_count` durable entries below `end_index` that lack bytes and are not banned, newest first.
+    pub fn list_missing_bodies(
+        &mut self,
+        tangle: &TangleId,
+        mut end_index: u32,
+        max_count: usize,
+    ) -> Result<Vec<MissingBody>> {
+        let (own_identity, mut missing) = (self.own_identity, Vec::new());
+        self.apply_changes(tangle)?;
+        while missing.is_empty() && self.find_newest_missing_body(tangle, u32::MAX)?.is_some() {
+            let scan = move |reader: &TangleReader| reader.scan_missing_indexes(end_index).take(max_count).collect();
+            let indexes: Vec<u32> = self.read_content(tangle, end_index, scan)?;
+            let Some(&oldest_index) = indexes.last() else { break };
+            let mut complete_indexes = Vec::new();
+            for state in self.read_states(tangle, indexes, usize::MAX)?.into_iter().rev() {
+                let first_slice = state.list_missing_slices(own_identity).first().copied();
+                if first_slice.is_none() && !state.needs_body() {
+                    // A repair or a rebuilt index has brought back a fulfilled demand.
+                    complete_indexes.extend(state.demand.map(|_| state.index));
+                    continue;
+                }
+                let is_on_demand = |(root, id): (PartsRoot, tangle_core::SliceId)| {
+                    root.get_on_demand_indexes().contains(&id.get_first_index())
+                };
+                missing.push(MissingBody {
+                    index: state.index,
+                    id: state.id,
+                    digest: state.body.compute_digest(),
+                    parts: state.root,
+                    lacks_only_on_demand_parts: state.root.zip(first_slice).is_some_and(is_on_demand),
+                    is_restored_here: state.is_withheld && state.demand.is_some_and(|demand| demand.is_restored_here),
+                });
+            }
+            self.delete_blobs(tangle, Table::Demands, complete_indexes);
+            end_index = oldest_index;
+        }
+        Ok(missing)
+    }
+
+    /// Returns the newest entry below `end_index` that lacks bytes and is not banned, without reading that entry.
+    pub fn find_newest_missing_body(&self, tangle: &TangleId, end_index: u32) -> Result<Option<u32>> {
+        let Some(indexed) = self.get_indexed(tangle).filter(|_| self.may_lack_bodies(tangle)) else {
+            return Ok(None);
+        };
+        let index =
+            self.get_reader(tangle).and_then(|reader| reader.scan_missing_indexes(end_index).next()).transpose()?;
+        if end_index >= indexed.missing_end_index.get().unwrap_or(indexed.count) {
+            indexed.missing_end_index.set(Some(index.map_or(0, |index| index + 1)));
+        }
+        Ok(index)
+    }
+
+    /// Counts the entries that lack bytes and are not banned. It takes time in proportion to the count.
+    pub fn count_missing_bodies(&self, tangle: &TangleId) -> Result<u32> {
+        let Some(reader) = self.get_reader(tangle) else { return Ok(0) };
+        Ok(reader.scan_missing_indexes(u32::MAX).map(|index| index.map(|_| 1)).sum::<io::Result<u32>>()?)
+    }
+
+    /// Reads the bodies of the entries `indexes`, up to `max_bytes`, including the withheld ones that `reader` may fetch.
+    /// `None` stands for this store's own user.
+    pub fn read_retained_bodies(
+        &mut self,
+        tangle: &TangleId,
+        indexes: &[u32],
+        max_bytes: usize,
+        reader: Option<&Principal>,
+    ) -> Result<Vec<(u32, Bytes)>> {
+        self.apply_changes(tangle)?;
+        let mut bodies = Vec::new();
+        for state in self.read_states(tangle, indexes.iter().copied(), max_bytes)? {
+            if let Some(body) = state.body.bytes()
+                && self.may_fetch(tangle, &state, reader)?
+            {
+                bodies.push((state.index, body.clone()));
+            }
+        }
+        Ok(bodies)
+    }
+
+    /// Selects those of `bodies`, by log index, that are the signed ones of durable entries which lack them.
+    pub fn prepare_bodies(&mut self, tangle: &TangleId, mut bodies: Vec<(u32, Bytes)>) -> Result<Supply> {
+        self.check_supply(tangle)?;
+        let states = self.read_states(tangle, bodies.iter().map(|(index, _)| *index), usize::MAX)?;
+        bodies.sort_by_key(|(index, _)| *index);
+        let find_body = |state: EntryState| {
+            let digest = state.needs_body().then(|| state.body.compute_digest())?;
+            let candidates = &bodies[bodies.partition_point(|(index, _)| *index < state.index)..];
+            let mut candidates = candidates.iter().take_while(|(index, _)| *index == state.index);
+            let body = candidates.find(|(_, body)| BodyDigest::from_bytes(body) == digest)?.1.clone();
+            Some((state, body))
+        };
+        let bodies = Vec::from_iter(states.into_iter().filter_map(find_body));
+        bodies.iter().try_for_each(|(state, _)| self.check_not_erasing(tangle, state))?;
+        Ok(Supply { tangle: *tangle, content: SuppliedContent::Bodies(bodies) })
+    }
+
+    /// Prepares and stores `bodies`, and returns whether any was needed.
+    pub fn put_bodies(&mut self, tangle: &TangleId, bodies: Vec<(u32, Bytes)>) -> Result<bool> {
+        let supply = self.prepare_bodies(tangle, bodies)?;
+        Ok(self.put_supply(supply, Source::NONE))
+    }
+
+    /// Returns false if `supply` is empty. Otherwise one [`StoreEvent::BodiesCommitted`] or
+    /// [`StoreEvent::PartsCommitted`] follows.
+    pub fn put_supply(&mut self, supply: Supply, source: Source) -> bool {
+        let has_bytes = supply.count_bytes() > 0;
+        match supply.content {
+            _ if !has_bytes => {}
+            SuppliedContent::Bodies(bodies) => self.queue_bodies(&supply.tangle, bodies, source),
+            SuppliedContent::Slices(state, slices) => self.queue_slices(&supply.tangle, *state, slices, source),
+        }
+        has_bytes
+    }
+
+    /// Fails if the store accepts no bytes for `tangle` now.
+    pub(super) fn check_supply(&mut self, tangle: &TangleId) -> Result<()> {
+        self.check_capacity(false)?;
+        if self.is_damaged(tangle) { Err(StoreError::Damaged { tangle: *tangle }) } else { self.apply_changes(tangle) }
+    }
+
+    fn queue_bodies(&mut self, tangle: &TangleId, bodies: Vec<(EntryState, Bytes)>, source: Source) {
+        let list_indexes = |is_selected: fn(&EntryState, &Bytes) -> bool| {
+            Vec::from_iter(bodies.iter().filter(|(state, body)| is_selected(state, body)).map(|(state, _)| state.index))
+        };
+        let absent = bodies.iter().filter(|(state, _)| state.body.is_detached());
+        self.put_blobs(tangle, Table::Bodies, absent.map(|(state, body)| (state.index, body.clone())).collect());
+        for table in [Table::Withheld, Table::Demands] {
+            self.delete_blobs(tangle, table, list_indexes(|state, _| state.is_withheld));
+        }
+        // Only a dishonest peer has passed on a clear body's header alone.
+        let with_parts = list_indexes(|_, body| PostBody::from(body.clone()).get_parts_root().is_some());
+        self.put_demands(tangle, with_parts.iter().map(|&index| (index, Demand::default())));
+        if !list_indexes(|state, body| state.is_merge && !state.is_withheld && ChangeBody::decode(body).is_some())
+            .is_empty()
+        {
+            self.restart_changes(tangle);
+        }
+        self.emit_after_commit(StoreEvent::BodiesCommitted {
+            tangle: *tangle,
+            indexes: list_indexes(|_, _| true),
+            source,
+        });
+        if !with_parts.is_empty() {
+            self.events.push_back(StoreEvent::BodiesNeeded { tangle: *tangle, indexes: with_parts });
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Removes bodies and parts from the disk. `bans` and `retention` decide which.
+
+use std::collections::BTreeSet;
+
+use tangle_core::TangleId;
+
+use super::state::EntryState;
+use crate::entry::encode_payload;
+use crate::index::schema::{ERASURE_PREFIX, Table};
+use crate::log::record::TangleNumber;
+use crate::maintenance::erasure::{ErasedBlobs, Erasure, PendingErasures, erase_in_place};
+use crate::reader::TangleReader;
+use crate::serialization::encode_value;
+use crate::store::maintenance::{MaintenanceTask, create_task};
+use crate::store::values::list_with_prefix;
+use crate::{Result, Store, StoreError};
+
+/// Erasures that one maintenance task carries out.
+const MAX_STEP_ERASURES: usize = 1024;
+
+/// Each pending erasure is an empty value, whose key is this prefix and the encoded [`Erasure`].
+fn build_erasure_prefix(tangle: TangleNumber) -> Vec<u8> {
+    [ERASURE_PREFIX, &encode_value(&tangle)].concat()
+}
+
+fn build_erasure_key(tangle: TangleNumber, erasure: Erasure) -> Vec<u8> {
+    [build_erasure_prefix(tangle), encode_value(&erasure)].concat()
+}
+
+fn parse_erasure_key(key: &[u8]) -> Option<(TangleNumber, Erasure)> {
+    postcard::from_bytes(key.strip_prefix(ERASURE_PREFIX)?).ok()
+}
+
+fn get_erasure(state: &EntryState) -> Erasure {
+    if state.root.is_some() { Erasure::Parts { post: state.id } } else { Erasure::Body { index: state.index } }
+}
+
+impl Store {
+    /// Removes the bodies and parts of the durable messages at `indexes`, without a ban. No later read returns them, and
+    /// their bytes leave the disk in the background after the next commit. Their required parts then count as missing.
+    pub fn erase_bodies(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<()> {
+        if self.is_damaged(tangle) {
+            return Err(StoreError::Damaged { tangle: *tangle });
+        }
+        let indexes: Vec<u32> = self.read_graph(tangle, |graph| {
+            indexes.iter().copied().filter(|&index| index < graph.len() && graph.is_content(index)).collect()
+        })?;
+        let states = self.read_states(tangle, indexes, usize::MAX)?;
+        self.erase_entries(tangle, &states);
+        let with_parts = states.into_iter().filter(|state| state.root.is_some() && !state.is_banned());
+        self.put_demands(tangle, with_parts.map(|state| (state.index, state.demand.unwrap_or_default())));
+        Ok(())
+    }
+
+    /// The caller has just read `states`, so the tangle's graph is open.
+    pub(super) fn erase_entries(&mut self, tangle: &TangleId, states: &[EntryState]) {
+        if !states.is_empty() && self.get_indexed(tangle).is_some_and(|indexed| !indexed.held_records.is_empty()) {
+            // They may still have the posts from when those were held.
+            self.rewrite_held(tangle);
+        }
+        let mut blobs = Vec::new();
+        for state in states.iter().filter(|state| state.root.is_some() || state.is_body_detachable()) {
+            let key = build_erasure_key(self.begin_write(tangle), get_erasure(state));
+            self.put_value(&key, Vec::new());
+            if state.root.is_none() {
+                let mut blob = Vec::new();
+                encode_payload(&state.signature, &state.body.to_detached(), &mut blob);
+                blobs.push((state.index, blob.into()));
+            }
+        }
+        self.put_blobs(tangle, Table::Erased, blobs);
+    }
+
+    /// Fails while bytes of the entry are being erased, because that would take new ones with it.
+    pub(super) fn check_not_erasing(&self, tangle: &TangleId, state: &EntryState) -> Result<()> {
+        let key = self.tangles[tangle].number.map(|number| build_erasure_key(number, get_erasure(state)));
+        match key.is_some_and(|key| self.iterate_erasures(&key).next().is_some()) {
+            true => Err(StoreError::TangleInUse { tangle: *tangle }),
+            false => Ok(()),
+        }
+    }
+
+    /// Yields the erasures whose keys start with `prefix`, from their request until their completion is durable.
+    fn iterate_erasures(&self, prefix: &[u8]) -> impl Iterator<Item = Erasure> {
+        let durable = list_with_prefix(&self.index.values, prefix).map(|(key, _)| key);
+        let pending = list_with_prefix(&self.commits.values, prefix).map(|(key, _)| key);
+        durable.chain(pending).filter_map(|key| Some(parse_erasure_key(key)?.1))
+    }
+
+    pub(in crate::store) fn list_pending_erasures(&self, tangle: TangleNumber) -> PendingErasures {
+        let (mut indexes, mut posts) = (BTreeSet::new(), BTreeSet::new());
+        for erasure in self.iterate_erasures(&build_erasure_prefix(tangle)) {
+            match erasure {
+                Erasure::Body { index } => indexes.insert(index),
+                Erasure::Parts { post } => posts.insert(post),
+            };
+        }
+        PendingErasures { indexes, posts }
+    }
+
+    /// Ends the pending erasures of the entries that a truncation removes. Compaction then removes their records.
+    pub(in crate::store) fn forget_truncated_erasures(&mut self, reader: &TangleReader) {
+        for &index in reader.erasures.indexes.range(reader.indexed.count..) {
+            self.delete_value(&build_erasure_key(reader.number, Erasure::Body { index }));
+        }
+    }
+
+    /// Zeroes the bytes of some durable erasures. It comes last, so that no rebuilt index can find another copy.
+    pub(in crate::store) fn start_erasure(&mut self) -> Option<MaintenanceTask> {
+        let keys = list_with_prefix(&self.index.values, ERASURE_PREFIX).map(|(key, _)| key);
+        let mut pending =
+            keys.filter(|key| !self.commits.values.contains_key(*key)).filter_map(parse_erasure_key).peekable();
+        let number = pending.peek().filter(|_| !self.may_have_second_copies())?.0;
+        let erasures: Vec<_> = pending
+            .take_while(|(other, _)| *other == number)
+            .take(MAX_STEP_ERASURES)
+            .map(|(_, erasure)| erasure)
+            .collect();
+        let reader = self.create_reader(number);
+        let work = move || (reader.map_or(Ok(Vec::new()), |reader| erase_in_place(&reader, &erasures)), erasures);
+        Some(create_task(work, move |store, (erased, erasures)| {
+            for ErasedBlobs { table, blobs } in erased? {
+                blobs.iter().for_each(|(_, blob)| store.index.add_garbage(blob.file, blob.slot.length));
+                if let Some(tangle) = store.find_tangle_id(number) {
+                    store.delete_blobs(&tangle, table, blobs.iter().map(|(index, _)| *index).collect());
+                }
+            }
+            erasures.into_iter().for_each(|erasure| store.delete_value(&build_erasure_key(number, erasure)));
+            Ok(())
+        }))
+    }
+}

@@ -1,0 +1,26 @@
+//! What a log entry may lack: its body and its parts.
+//!
+//! Two marker blobs give an entry's state. A *demand* says that bytes are to be fetched, and *withheld* that the stored
+//! ones are not served:
+//!
+//! | | No demand | Demand |
+//! | --- | --- | --- |
+//! | Not withheld | complete, or a header that awaits its body | parts are missing |
+//! | Withheld | banned: deleted or removed | the ban has lifted, and nobody has supplied the bytes since |
+
+mod bans;
+mod blobs;
+mod bodies;
+mod changes;
+mod erasure;
+mod parts;
+mod retention;
+mod state;
+
+pub(super) use self::bans::Bans;
+pub(super) use self::blobs::PendingBlobs;
+pub(crate) use self::blobs::TangleBlobs;
+pub use self::bodies::{MissingBody, Supply};
+pub use self::parts::{Audience, PostWithParts, SliceAnswer};
+pub use self::retention::ClockReading;
+pub(super) use self::retention::Retention;

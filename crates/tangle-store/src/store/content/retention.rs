@@ -1,0 +1,238 @@
+//! Erases the withheld bytes that a store retains, once their period has ended.
+//!
+//! A period is timed from the local commit of its changes, never from their timestamps. It ends when the store has run
+//! for that long, or when two independent clocks both say that the time has passed.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{PrincipalError, TangleId};
+
+use super::bans::MessageState;
+use crate::index::schema::{RETENTION_PREFIX, RUNNING_TIME_KEY};
+use crate::log::record::TangleNumber;
+use crate::serialization::encode_value;
+use crate::{Result, Store};
+
+/// The changes of one part of the retention period share a record, so bytes are kept at most two parts longer.
+const PERIOD_PARTS: u32 = 168;
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// The bounds of the present Unix time, in milliseconds, according to one source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    pub earliest_ms: u64,
+    pub latest_ms: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Instant {
+    /// The time for which the store has been open while it had periods.
+    running_time: Duration,
+    clocks: Option<[ClockReading; 2]>,
+}
+
+impl Instant {
+    /// Returns the least and the most time that may have passed since `start`.
+    fn measure_since(&self, start: &Self) -> Range<Duration> {
+        let running_time = self.running_time.saturating_sub(start.running_time);
+        let (Some(now), Some(start)) = (self.clocks, start.clocks) else {
+            return running_time..if start.clocks.is_some() { Duration::MAX } else { running_time };
+        };
+        let measure =
+            |index: usize| Duration::from_millis(now[index].earliest_ms.saturating_sub(start[index].latest_ms));
+        running_time.max(measure(0).min(measure(1)))..running_time.max(measure(0)).max(measure(1))
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+enum PeriodState {
+    /// The next `advance_retention` starts it.
+    New,
+    Running(Instant),
+    Ended,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct TanglePeriods {
+    /// The tangle's number of truncations, after each of which its changes are applied again.
+    epoch: u32,
+    /// The log entries with the changes of each period, oldest period first.
+    periods: Vec<(Range<u32>, PeriodState)>,
+}
+
+#[derive(Default)]
+pub(in crate::store) struct Retention {
+    now: Instant,
+    /// `None` until the first `advance_retention`.
+    monotonic_time: Option<Duration>,
+    /// `None` while the store has no period.
+    check_time: Option<Duration>,
+    retry_time: Option<Duration>,
+    tangles_with_new_periods: BTreeSet<TangleNumber>,
+}
+
+fn build_periods_key(tangle: TangleNumber) -> Vec<u8> {
+    [RETENTION_PREFIX, &encode_value(&tangle)].concat()
+}
+
+impl Store {
+    /// Changes [`StoreOptions::retention`](crate::StoreOptions::retention), also for the running periods.
+    pub fn set_retention(&mut self, retention: Duration) {
+        if std::mem::replace(&mut self.options.retention, retention) != retention {
+            self.retention.check_time = self.retention.check_time.and(Some(Duration::ZERO));
+        }
+    }
+
+    /// Gives the readings of two clocks that cannot be wrong for one cause, or `None` if there are no such two.
+    pub fn set_clocks(&mut self, clocks: Option<[ClockReading; 2]>) {
+        let retention = &mut self.retention;
+        if std::mem::replace(&mut retention.now.clocks, clocks).is_none() && clocks.is_some() {
+            retention.check_time = retention.check_time.and(Some(Duration::ZERO));
+        }
+    }
+
+    /// Returns the monotonic time at which [`advance_retention`](Self::advance_retention) has work.
+    pub fn get_retention_timeout(&self) -> Option<Duration> {
+        let retention = &self.retention;
+        let has_new_failure = !self.bans.failed_tangles.is_empty() && retention.retry_time.is_none();
+        let now =
+            retention.monotonic_time.filter(|_| has_new_failure || !retention.tangles_with_new_periods.is_empty());
+        [now, retention.check_time, retention.retry_time].into_iter().flatten().min()
+    }
+
+    /// Starts new retention periods and ends those that are over. `now` is a monotonic time.
+    pub fn advance_retention(&mut self, now: Duration) {
+        match self.retention.monotonic_time.replace(now) {
+            Some(previous) => self.retention.now.running_time += now.saturating_sub(previous),
+            None => {
+                let stored_time = self.get_value(RUNNING_TIME_KEY).and_then(|value| postcard::from_bytes(value).ok());
+                (self.retention.now.running_time, self.retention.check_time) =
+                    (stored_time.unwrap_or_default(), Some(now));
+            }
+        }
+        if self.retention.retry_time.take_if(|time| *time <= now).is_some() {
+            self.bans.due_tangles.extend(std::mem::take(&mut self.bans.failed_tangles));
+        } else if !self.bans.failed_tangles.is_empty() {
+            self.retention.retry_time.get_or_insert(now + READ_RETRY_DELAY);
+        }
+        let mut tangles = std::mem::take(&mut self.retention.tangles_with_new_periods);
+        if self.retention.check_time.take_if(|time| *time <= now).is_some() {
+            let keys = self.list_values(RETENTION_PREFIX).into_iter().map(|(key, _)| &key[RETENTION_PREFIX.len()..]);
+            tangles.extend(keys.filter_map(|key| postcard::from_bytes::<TangleNumber>(key).ok()));
+        }
+        if !tangles.is_empty() {
+            let interval = (self.options.retention / PERIOD_PARTS).max(MIN_CHECK_INTERVAL);
+            self.retention.check_time.get_or_insert(now + interval);
+            self.put_value(RUNNING_TIME_KEY, encode_value(&self.retention.now.running_time));
+            tangles.into_iter().for_each(|tangle| self.update_periods(tangle, interval));
+        }
+    }
+
+    /// Makes each of the changes at `indexes` part of a period.
+    pub(super) fn start_retention(&mut self, tangle: &TangleId, indexes: &BTreeSet<u32>) {
+        let Some(number) = self.tangles[tangle].number.filter(|_| !indexes.is_empty()) else { return };
+        let mut record = self.read_periods(number);
+        for &index in indexes {
+            let is_covered = |(range, state): &(Range<u32>, _)| range.contains(&index) && *state != PeriodState::Ended;
+            let is_covered = record.periods.iter().any(is_covered);
+            match record.periods.last_mut() {
+                _ if is_covered => {}
+                Some((range, PeriodState::New)) => *range = range.start.min(index)..range.end.max(index + 1),
+                _ => record.periods.push((index..index + 1, PeriodState::New)),
+            }
+        }
+        self.retention.tangles_with_new_periods.insert(number);
+        self.write_periods(number, &record);
+    }
+
+    /// Takes one step in the tangle's ended periods. Returns true if none was left.
+    pub(super) fn erase_next_expired(&mut self, tangle: &TangleId) -> Result<bool> {
+        let Some(number) = self.tangles.get(tangle).and_then(|state| state.number) else { return Ok(true) };
+        let mut record = self.read_periods(number);
+        let Some(position) = record.periods.iter().position(|(_, state)| *state == PeriodState::Ended) else {
+            return Ok(true);
+        };
+        if self.is_damaged(tangle) {
+            return Err(crate::StoreError::Damaged { tangle: *tangle });
+        } else if self.index_next_changes(tangle)?.is_none() {
+            return Ok(false);
+        }
+        let (changes, next_index) = self.read_changes(tangle, record.periods[position].0.clone())?;
+        let mut indexes = Vec::new();
+        for index in self.find_messages(tangle, &Vec::from_iter(changes.into_iter().map(|(_, target)| target)))? {
+            let message = self.read_message_state(tangle, index)?;
+            if self.has_expired(tangle, &message, &record)? {
+                indexes.extend(message.indexes);
+            }
+        }
+        let mut states = self.read_states(tangle, indexes, usize::MAX)?;
+        states.retain(|state| state.is_withheld && state.has_erasable_bytes());
+        self.erase_entries(tangle, &states);
+        // Erasing an entry ends its listing as missing, which one without a ban keeps.
+        self.put_demands(tangle, states.into_iter().filter_map(|state| Some((state.index, state.demand?))));
+        record.periods[position].0.start = next_index;
+        record.periods.retain(|(range, _)| !range.is_empty());
+        self.write_periods(number, &record);
+        Ok(false)
+    }
+
+    /// Tells whether the changes that decide the state of `message` are past their periods, and their signers live.
+    fn has_expired(&mut self, tangle: &TangleId, message: &MessageState, record: &TanglePeriods) -> Result<bool> {
+        for change in message.winners.iter().filter(|winner| winner.kind.is_erasing() || !message.is_banned()) {
+            let is_running =
+                |(range, state): &(Range<u32>, _)| range.contains(&change.index) && *state != PeriodState::Ended;
+            let ((identity, key), is_revoked) = self
+                .read_graph(tangle, |graph| (graph.get_author(change.index), change.is_signer_revoked(graph, None)))?;
+            // Until a key notice is posted, only the identity log knows of a key's revocation.
+            let is_key_revoked = |log: &tangle_core::Graph| log.get_principal(&key) == Err(PrincipalError::Revoked);
+            if record.periods.iter().any(is_running) || is_revoked || self.read_graph(&identity, is_key_revoked)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn update_periods(&mut self, number: TangleNumber, interval: Duration) {
+        let Some(tangle) = self.find_tangle_id(number) else { return self.delete_value(&build_periods_key(number)) };
+        let (mut record, now) = (self.read_periods(number), self.retention.now);
+        if let Some((new_range, _)) = record.periods.pop_if(|(_, state)| *state == PeriodState::New) {
+            match record.periods.last_mut() {
+                Some((range, PeriodState::Running(start))) if now.measure_since(start).end < interval => {
+                    *range = range.start.min(new_range.start)..range.end.max(new_range.end);
+                }
+                _ => record.periods.push((new_range, PeriodState::Running(now))),
+            }
+        }
+        for (_, state) in &mut record.periods {
+            if let PeriodState::Running(start) = state {
+                start.clocks = start.clocks.or(now.clocks);
+                if now.measure_since(start).start >= self.options.retention.saturating_add(interval) {
+                    *state = PeriodState::Ended;
+                }
+            }
+        }
+        if record.periods.iter().any(|(_, state)| *state == PeriodState::Ended) {
+            self.bans.due_tangles.push_back(tangle);
+        }
+        self.write_periods(number, &record);
+    }
+
+    fn read_periods(&self, tangle: TangleNumber) -> TanglePeriods {
+        let epoch = self.index.get_epoch(tangle);
+        let record = self.get_value(&build_periods_key(tangle)).and_then(|value| postcard::from_bytes(value).ok());
+        record
+            .filter(|record: &TanglePeriods| record.epoch == epoch)
+            .unwrap_or(TanglePeriods { epoch, periods: Vec::new() })
+    }
+
+    fn write_periods(&mut self, tangle: TangleNumber, record: &TanglePeriods) {
+        match record.periods.is_empty() {
+            true => self.delete_value(&build_periods_key(tangle)),
+            false => self.put_value(&build_periods_key(tangle), encode_value(record)),
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Reads what a store has, lacks and withholds of a log entry.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{IdentityId, PartSlice, PartsRoot, PostBody, PostId, Signature, SliceId, TangleId};
+
+use crate::entry::{Entry, decode_control_post};
+use crate::index::schema::Table;
+use crate::reader::TangleReader;
+use crate::serialization::encode_value;
+use crate::store::loading::ReadName;
+use crate::{Result, Store};
+
+/// The blob of [`Table::Demands`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Demand {
+    /// The on-demand parts that the device's user has asked for.
+    pub requested_parts: Vec<Range<u32>>,
+    /// Whether this device lifted the entry's ban, and so asks for the copies that others retain.
+    pub is_restored_here: bool,
+}
+
+pub(super) struct EntryState {
+    pub index: u32,
+    pub id: PostId,
+    pub is_merge: bool,
+    pub signature: Signature,
+    /// As it is stored, even if it is withheld.
+    pub body: PostBody,
+    /// `None` also for a linked identity post, whose parts belong to its own tangle.
+    pub root: Option<PartsRoot>,
+    pub slice_ids: BTreeSet<u32>,
+    pub is_withheld: bool,
+    pub demand: Option<Demand>,
+}
+
+impl EntryState {
+    pub fn is_banned(&self) -> bool {
+        self.is_withheld && self.demand.is_none()
+    }
+
+    pub fn has_erasable_bytes(&self) -> bool {
+        !self.slice_ids.is_empty() || (self.root.is_none() && !self.body.is_detached() && self.is_body_detachable())
+    }
+
+    pub fn is_body_detachable(&self) -> bool {
+        self.body.is_detachable(self.is_merge)
+    }
+
+    pub fn needs_body(&self) -> bool {
+        !self.is_banned() && (self.body.is_detached() || (self.is_withheld && self.is_body_detachable()))
+    }
+
+    /// Returns the slice whose arrival ends the withholding of all parts.
+    pub fn get_releasing_slice(&self) -> Option<SliceId> {
+        let root = self.root.filter(|_| self.is_withheld)?;
+        Some(root.get_group((root.common_bytes == 0).into()))
+    }
+
+    /// Lists, ascending, the slices that a store of `own_identity`, or else a relay's, has yet to get.
+    pub fn list_missing_slices(&self, own_identity: Option<IdentityId>) -> Vec<SliceId> {
+        let Some(root) = self.root.filter(|_| !self.is_banned()) else { return Vec::new() };
+        let mut ids = list_needed_slices(&root, own_identity, self.demand.as_ref());
+        ids.retain(|&id| !contains_slice(&self.slice_ids, &root, id));
+        ids.extend(self.get_releasing_slice());
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+}
+
+pub(super) fn list_needed_slices(
+    root: &PartsRoot,
+    own_identity: Option<IdentityId>,
+    demand: Option<&Demand>,
+) -> Vec<SliceId> {
+    let is_requested =
+        |index: &u32| demand.is_some_and(|demand| demand.requested_parts.iter().any(|range| range.contains(index)));
+    let on_demand = root.get_on_demand_indexes().filter(|index| own_identity.is_none() || is_requested(index));
+    let mut ids = root.list_required_slices(own_identity.as_ref());
+    ids.extend(on_demand.map(|index| root.get_group(index)));
+    ids
+}
+
+pub(super) fn contains_slice(stored_ids: &BTreeSet<u32>, root: &PartsRoot, id: SliceId) -> bool {
+    stored_ids.contains(&id.0) || stored_ids.contains(&root.get_group(id.get_first_index()).0)
+}
+
+impl TangleReader {
+    /// Reads the entries at the ascending `indexes`, up to `max_bytes` of bodies. Returns `None` if one is damaged.
+    fn read_states(&self, indexes: &[u32], max_bytes: usize) -> io::Result<Option<Vec<EntryState>>> {
+        let (withheld, mut states, mut byte_count) = (self.list_withheld(indexes)?, Vec::new(), 0);
+        let result = self.read_entries(indexes.iter().copied(), max_bytes, |index, entry, payload| {
+            let (id, is_merge, is_linked, (signature, body)) = match entry {
+                Entry::Content(entry) => (entry.fields.id, entry.is_merge, false, payload?),
+                Entry::Control(encoded) => {
+                    let post = decode_control_post(encoded)?;
+                    (post.id(), false, post.tangle() != self.id, (post.signature(), post.body().clone()))
+                }
+            };
+            byte_count += body.bytes_or_empty().len();
+            let (root, is_withheld) = (body.get_parts_root().filter(|_| !is_linked), withheld.contains(&index));
+            let (slice_ids, demand) = Default::default();
+            states.push(EntryState { index, id, is_merge, signature, body, root, slice_ids, is_withheld, demand });
+            Some(byte_count < max_bytes)
+        })?;
+        for state in states.iter_mut().filter(|state| state.root.is_some() || state.is_withheld) {
+            // A damaged demand still stands for the bytes that every reader needs.
+            let demand = self.read_latest_blob(Table::Demands, state.index)?;
+            state.demand = demand.map(|blob| postcard::from_bytes(&blob.unwrap_or_default()).unwrap_or_default());
+            if state.root.is_some() {
+                state.slice_ids = self.list_slices(&state.id)?;
+            }
+        }
+        Ok(result.map(|()| states))
+    }
+
+    pub(super) fn list_slices(&self, post: &PostId) -> io::Result<BTreeSet<u32>> {
+        match self.erasures.posts.contains(post) {
+            true => Ok(BTreeSet::new()),
+            false => self.list_latest_blobs(Table::Parts(*post), 0..=u32::MAX),
+        }
+    }
+
+    /// Reads the slice `id` of `post`, alone or from its group. It adds the ID of a damaged blob to `damaged_ids`.
+    pub(super) fn read_slice(
+        &self,
+        (post, root): (&PostId, &PartsRoot),
+        id: SliceId,
+        damaged_ids: &mut Vec<u32>,
+    ) -> io::Result<Option<PartSlice>> {
+        let group = root.get_group(id.get_first_index());
+        let is_valid = id == group || id == root.get_smallest_slice(id.get_first_index());
+        for stored_id in
+            BTreeSet::from([id, group]).into_iter().filter(|_| is_valid && !self.erasures.posts.contains(post))
+        {
+            match self.read_latest_blob(Table::Parts(*post), stored_id.0)? {
+                Some(Some(encoded)) => return Ok(PartSlice::from_trusted_storage(stored_id, encoded).extract_slice(id)),
+                Some(None) => damaged_ids.push(stored_id.0),
+                None => {}
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Store {
+    /// Calls `read` with the tangle's reader, unless nothing of the tangle is durable. The call can be parked.
+    pub(super) fn read_content<T: Default + 'static>(
+        &mut self,
+        tangle: &TangleId,
+        first_index: u32,
+        read: impl Fn(&TangleReader) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let Some(reader) = self.get_reader(tangle) else { return Ok(T::default()) };
+        self.read_or_park(tangle, ReadName::Entries { first_index }, move |may_wait| {
+            if may_wait { read(&reader) } else { read(&reader.clone().without_blocking()) }
+        })
+    }
+
+    /// Reads the durable ones of the entries `indexes`, ascending, until their bodies reach `max_bytes`.
+    pub(super) fn read_states(
+        &mut self,
+        tangle: &TangleId,
+        indexes: impl IntoIterator<Item = u32>,
+        max_bytes: usize,
+    ) -> Result<Vec<EntryState>> {
+        let count = self.get_indexed(tangle).map_or(0, |indexed| indexed.count);
+        let mut indexes = Vec::from_iter(indexes.into_iter().filter(|index| *index < count));
+        indexes.sort_unstable();
+        indexes.dedup();
+        let Some(&first_index) = indexes.first() else { return Ok(Vec::new()) };
+        let states = self.read_content(tangle, first_index, move |reader| reader.read_states(&indexes, max_bytes))?;
+        states.ok_or_else(|| self.report_damage(tangle))
+    }
+
+    /// Reads one durable entry, with all committed changes applied.
+    pub(super) fn read_state(&mut self, tangle: &TangleId, index: u32) -> Result<Option<EntryState>> {
+        self.apply_changes(tangle)?;
+        Ok(self.read_states(tangle, [index], usize::MAX)?.pop())
+    }
+
+    pub(super) fn put_demands(&mut self, tangle: &TangleId, demands: impl IntoIterator<Item = (u32, Demand)>) {
+        let blobs = demands.into_iter().map(|(index, demand)| (index, encode_value(&demand).into()));
+        self.put_blobs(tangle, Table::Demands, blobs.collect());
+    }
+}

@@ -1,0 +1,164 @@
+//! Serving the bodies and parts that the peer lacks, and telling it of new ones.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tangle_core::{Graph, IdPrefix, Principal, ReadAccess, SliceId};
+use tangle_store::{Audience, SliceAnswer};
+
+use super::ranges::RangeQueue;
+use super::sender::{AccessCheck, Announcement};
+use super::{Channel, Context, Delivery, Result, Scope};
+use crate::limits::{MAX_BODY_ANSWER_BYTES, MAX_BODY_REQUESTS, MAX_FETCH_IDS, MAX_FETCH_QUEUE_RANGES};
+use crate::message::{ChannelMessage, Reader, Violation};
+
+/// A requested post is first looked for this far below the previous one, which needs no index of IDs.
+const NEIGHBOR_DISTANCE: u32 = 16;
+
+pub(super) enum PeerRequest {
+    Bodies { posts: Vec<IdPrefix>, includes_retained: bool },
+    Slices { post: IdPrefix, slices: Vec<SliceId>, includes_retained: bool },
+}
+
+#[derive(Default)]
+pub(super) struct Answers {
+    requests: VecDeque<PeerRequest>,
+    /// The entries of which this end has stored more than the peer knows.
+    notices: RangeQueue,
+}
+
+impl Answers {
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty() && self.notices.is_empty()
+    }
+}
+
+impl Channel {
+    pub(super) fn get_audience(&self) -> Audience {
+        let identity = match &self.reader {
+            Reader::Relay => return Audience::Carrier(None),
+            Reader::Key(principal) | Reader::UnconfirmedKey(principal) => principal.identity,
+            Reader::RevokedKey { identity, .. } => *identity,
+        };
+        if self.delivery == Delivery::Direct { Audience::Carrier(Some(identity)) } else { Audience::Reader(identity) }
+    }
+
+    pub(super) fn handle_peer_request(&mut self, request: PeerRequest) -> Result {
+        let is_valid = match &request {
+            PeerRequest::Bodies { posts, .. } => posts.len() <= MAX_FETCH_IDS,
+            PeerRequest::Slices { slices, .. } => {
+                slices.len() <= MAX_FETCH_IDS && slices.is_sorted_by(|left, right| left < right)
+            }
+        };
+        if !is_valid || self.bodies.answers.requests.len() >= MAX_BODY_REQUESTS {
+            return Err(Violation::TooManyRequests.into());
+        }
+        // The members of a broadcast group are not told of commits.
+        self.sender.invalidate_access();
+        self.bodies.answers.requests.push_back(request);
+        Ok(())
+    }
+
+    pub(super) fn queue_notices(&mut self, indexes: &[u32]) {
+        self.sender.invalidate_access();
+        let notices = std::mem::take(&mut self.bodies.answers.notices);
+        let notices = notices.union(indexes.iter().map(|&index| index..index + 1).collect());
+        self.bodies.answers.notices = notices.limit_range_count(MAX_FETCH_QUEUE_RANGES);
+    }
+
+    /// Sends one notice and the oldest answer. The caller has repeated the read check.
+    pub(super) fn send_body_output(&mut self, context: &mut Context) -> Result {
+        self.send_notice(context)?;
+        match self.bodies.answers.requests.front() {
+            None => {}
+            Some(PeerRequest::Bodies { posts, includes_retained }) => {
+                self.send_bodies(context, posts, self.get_principal().filter(|_| *includes_retained))?;
+            }
+            Some(PeerRequest::Slices { post, slices, includes_retained }) => {
+                let reader = (self.get_audience(), self.get_principal().filter(|_| *includes_retained));
+                let SliceAnswer { slices, next_available } = match self.find_readable_entries(context, &[*post])?[0] {
+                    Some(index) => context.store.read_slices(
+                        &self.tangle,
+                        (index, slices.clone()),
+                        MAX_BODY_ANSWER_BYTES,
+                        reader,
+                    )?,
+                    None => SliceAnswer::default(),
+                };
+                let slices = slices.iter().map(|slice| &slice.encoded()[..]).collect();
+                self.send_message(context, &ChannelMessage::Parts { next_available, slices });
+            }
+        }
+        self.bodies.answers.requests.pop_front();
+        Ok(())
+    }
+
+    fn send_notice(&mut self, context: &mut Context) -> Result {
+        let indexes = Vec::from_iter(self.bodies.answers.notices.iterate_ascending().take(MAX_FETCH_IDS));
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        let prefixes = context.store.read_graph(&self.tangle, |graph| {
+            let readable = indexes.iter().rev().filter(|&&index| index < graph.len() && self.may_read(graph, index));
+            Vec::from_iter(readable.map(|&index| graph.get_id(index).get_prefix()))
+        })?;
+        if !prefixes.is_empty() {
+            self.send_message(context, &ChannelMessage::BodiesAvailable(prefixes));
+        }
+        self.bodies.answers.notices.advance(indexes.len() as u32);
+        Ok(())
+    }
+
+    fn send_bodies(&self, context: &mut Context, posts: &[IdPrefix], retained_for: Option<&Principal>) -> Result {
+        let entries = self.find_readable_entries(context, posts)?;
+        let mut indexes = Vec::from_iter(entries.iter().flatten().copied());
+        indexes.sort_unstable();
+        indexes.dedup();
+        let (store, max_bytes) = (&mut *context.store, MAX_BODY_ANSWER_BYTES);
+        let mut bodies: BTreeMap<_, _> = if retained_for.is_some() {
+            store.read_retained_bodies(&self.tangle, &indexes, max_bytes, retained_for)?.into_iter().collect()
+        } else {
+            let payloads = store.read_payloads(&self.tangle, indexes.iter().copied(), max_bytes)?;
+            indexes.into_iter().zip(payloads.iter().map(|(_, body)| body.bytes_or_empty().clone())).collect()
+        };
+        // A repeated prefix gets its body once.
+        let answer =
+            Vec::from_iter(entries.into_iter().map(|index| bodies.remove(&index?)).map(Option::unwrap_or_default));
+        self.send_message(context, &ChannelMessage::Bodies(answer.iter().map(|body| &body[..]).collect()));
+        Ok(())
+    }
+
+    fn get_principal(&self) -> Option<&Principal> {
+        if let Reader::Key(principal) = &self.reader { Some(principal) } else { None }
+    }
+
+    fn find_readable_entries(&self, context: &mut Context, posts: &[IdPrefix]) -> Result<Vec<Option<u32>>> {
+        Ok(context.store.read_graph(&self.tangle, |graph| {
+            find_entries(graph, posts)
+                .into_iter()
+                .map(|index| index.filter(|&index| self.may_read(graph, index)))
+                .collect()
+        })?)
+    }
+
+    fn may_read(&self, graph: &Graph, index: u32) -> bool {
+        let is_serving = self.scope == Scope::Readable && self.sender.announcement != Announcement::Refused;
+        match &self.sender.access {
+            AccessCheck::Fresh(ReadAccess::Full) => is_serving,
+            AccessCheck::Fresh(ReadAccess::Past(revocations)) => {
+                is_serving && graph.is_in_past_of_any(index, revocations)
+            }
+            AccessCheck::Fresh(ReadAccess::None) | AccessCheck::Stale(_) => false,
+        }
+    }
+}
+
+/// Returns the log index of each of `prefixes`, which mostly descend in log order.
+pub(super) fn find_entries(graph: &Graph, prefixes: &[IdPrefix]) -> Vec<Option<u32>> {
+    let mut previous_index = graph.len();
+    let find_entry = |prefix: &IdPrefix| {
+        let mut neighbors = previous_index.saturating_sub(NEIGHBOR_DISTANCE)..previous_index;
+        let neighbor = neighbors.rfind(|&index| graph.get_id(index).get_prefix() == *prefix);
+        neighbor.or_else(|| graph.find_by_prefix(prefix, |_| true)).inspect(|&index| previous_index = index)
+    };
+    prefixes.iter().take(MAX_FETCH_IDS).map(find_entry).collect()
+}
