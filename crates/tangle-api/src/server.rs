@@ -10,16 +10,16 @@ use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::middleware::{Next, from_fn, from_fn_with_state, map_response};
 use axum::response::Response;
 use axum::routing::get;
+#[cfg(unix)]
 use axum::serve::ListenerExt;
 use tangle_device::Device;
-use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{MAX_BODY_BYTES, MAX_BUFFERED_BODY_BYTES, MAX_PUBLIC_BODY_BYTES, SHUTDOWN_TIMEOUT};
 use crate::parameters::create_strict_router;
 use crate::routes::login::LoginCodes;
-use crate::{access, openapi, routes, web};
+use crate::{access, openapi, routes};
 
 #[derive(Clone)]
 pub(crate) struct ApiState {
@@ -44,8 +44,9 @@ pub fn create_router(device: Device, token: &str) -> Router {
 }
 
 /// Serves the API and the web page of `device` on `listener` until `shutdown` completes.
+#[cfg(unix)]
 pub async fn serve(
-    listener: TcpListener,
+    listener: tokio::net::TcpListener,
     device: Device,
     token: &str,
     shutdown: impl Future<Output = ()>,
@@ -92,10 +93,13 @@ fn build_router(state: ApiState) -> Router {
         .merge(create_strict_router(routes::create_app_routes()))
         .route_layer(from_fn_with_state(state.clone(), access::authenticate))
         .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
-    create_strict_router(routes::create_public_routes().route("/v1/openapi.json", get(openapi::get_document)))
-        .route_layer(DefaultBodyLimit::max(MAX_PUBLIC_BODY_BYTES))
-        .merge(authenticated_routes)
-        .merge(web::create_routes())
+    let router =
+        create_strict_router(routes::create_public_routes().route("/v1/openapi.json", get(openapi::get_document)))
+            .route_layer(DefaultBodyLimit::max(MAX_PUBLIC_BODY_BYTES))
+            .merge(authenticated_routes);
+    #[cfg(unix)]
+    let router = router.merge(crate::web::create_routes());
+    let router = router
         .fallback(async |uri: Uri| {
             ApiError::new(StatusCode::NOT_FOUND, "unknown_route", format!("there is no route {}", uri.path()))
                 .with_hint("/v1/openapi.json lists the routes")
@@ -104,7 +108,8 @@ fn build_router(state: ApiState) -> Router {
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "unknown_method", format!("{} has no {method}", uri.path()))
         })
         .layer(from_fn_with_state(state.clone(), access::check_origin))
-        .layer(from_fn(keep_connection_usable))
-        .layer(map_response(web::add_security_headers))
-        .with_state(state)
+        .layer(from_fn(keep_connection_usable));
+    #[cfg(unix)]
+    let router = router.layer(map_response(crate::web::add_security_headers));
+    router.with_state(state)
 }

@@ -10,7 +10,6 @@ pub mod body;
 mod contact;
 pub mod error;
 mod export_file;
-#[cfg(unix)]
 mod handle;
 pub mod limits;
 mod node;
@@ -23,7 +22,10 @@ pub use contact::Contact;
 pub use error::{Error, ErrorKind, InviteError, JoinRefusal, Result};
 pub use export_file::{ExportReader, ExportWriter};
 #[cfg(unix)]
-pub use handle::{Device, create_export_file, parse_contacts};
+pub use handle::create_export_file;
+pub use handle::{Device, parse_contacts, sleep};
+#[cfg(not(unix))]
+pub use handle::{FilePool, mount_file_pool};
 pub use node::{
     AccessChange, AccessChangeId, AccessReport, AccessWarning, DeviceNode, Enrollment, EnrollmentNode, ImportId,
     Membership, NodeOptions, PairingGrant, ParkedRead, RecoveryRequest, Subjects, SyncId, get_invite_network,

@@ -15,6 +15,7 @@ use crate::dial::Dial;
 use crate::limits::{DEFAULT_KEEPALIVE, WRITE_CHUNK_BYTES};
 use crate::network::QuicPath;
 use crate::session::Session;
+use crate::web_socket::WebSocket;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -49,6 +50,8 @@ pub(crate) struct Connection {
     pub dial: Option<Box<Dial>>,
     /// Present during the first seconds of a connection with early data.
     pub quic: Option<Box<QuicPath>>,
+    /// Present if the peer is a browser.
+    pub web_socket: Option<Box<WebSocket>>,
     /// When the first flight was written.
     pub handshake_start_time: Duration,
     /// Encrypted bytes that the socket did not accept.
@@ -82,6 +85,7 @@ impl Connection {
             is_inbound: false,
             dial: None,
             quic: None,
+            web_socket: None,
             handshake_start_time: Duration::ZERO,
             unsent_bytes: Vec::new(),
             write_state: WriteState::Idle,
@@ -121,6 +125,7 @@ impl Connection {
     /// Tells whether there are bytes for the TCP socket.
     pub fn has_output(&self) -> bool {
         (self.writes_to_tcp() && self.session.has_output())
+            || self.web_socket.as_ref().is_some_and(|web_socket| web_socket.has_output())
             || (!self.unsent_bytes.is_empty() && self.quic.as_ref().is_none_or(|path| path.is_tcp_in_use()))
     }
 
@@ -158,6 +163,7 @@ impl Connection {
         scratch.extend(std::mem::take(&mut self.unsent_bytes));
         if scratch.is_empty() {
             self.session.encrypt(WRITE_CHUNK_BYTES, scratch, pool);
+            self.web_socket.iter_mut().try_for_each(|web_socket| web_socket.encode_output(scratch))?;
         }
         let written_bytes = loop {
             match socket.write(scratch) {

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use mdns_sd::{IfKind, Receiver, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
 
-use crate::handle::{LoopSender, NodeStopped, Notification};
+use crate::NodeStopped;
+use crate::handle::{LoopSender, Notification};
 use crate::limits::{DISCOVERY_REPEAT_INTERVAL, MAX_ADDRESSES_PER_SERVICE, MAX_ANNOUNCEMENTS_PER_INTERVAL};
 
 const SERVICE_TYPE: &str = "_tangle._tcp.local.";

@@ -8,7 +8,7 @@ use mio::Waker;
 use tangle_sync::{ConnectionId, Io, Time};
 
 use crate::network::FinishedJob;
-use crate::{NetError, TrafficCounters};
+use crate::{NetError, NodeStopped, TrafficCounters};
 
 pub(crate) type Call<N> = Box<dyn FnOnce(&mut N, Time, &mut dyn Io) + Send>;
 
@@ -50,10 +50,6 @@ impl<T> Clone for LoopSender<T> {
         Self { sender: self.sender.clone(), waker: self.waker.clone() }
     }
 }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the node has stopped")]
-pub struct NodeStopped;
 
 /// Runs closures on a node's thread. [`Node::flush`](tangle_sync::Node::flush) follows each batch of them.
 pub struct NodeHandle<N> {

@@ -144,3 +144,7 @@ pub const MAX_ADDRESSES_PER_SERVICE: usize = 4;
 pub const MAX_DECODING_THREADS: usize = 2 * tangle_sync::limits::MAX_DECODING_JOBS;
 /// Threads that wait for the disk on behalf of parked operations.
 pub const MAX_READ_THREADS: usize = 16;
+
+/// The limits on a browser's upgrade request, and on each of its messages.
+pub const MAX_WEB_SOCKET_REQUEST_BYTES: usize = 16 << 10;
+pub const MAX_WEB_SOCKET_MESSAGE_BYTES: usize = 32 << 10;

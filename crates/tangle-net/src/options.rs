@@ -122,6 +122,10 @@ impl TrafficCounters {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the node has stopped")]
+pub struct NodeStopped;
+
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {
     #[error("cannot listen on {address}: {cause}; choose another HOST:PORT, or port 0 for a free port")]

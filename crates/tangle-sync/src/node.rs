@@ -86,6 +86,19 @@ pub enum Event {
     Discovered { address: String },
 }
 
+impl Event {
+    pub fn get_connection(&self) -> Option<ConnectionId> {
+        match self {
+            Self::Connected { connection, .. }
+            | Self::Frame { connection, .. }
+            | Self::Drained { connection }
+            | Self::Silent { connection }
+            | Self::Closed { connection, .. } => Some(*connection),
+            Self::JobDone(_) | Self::Discovered { .. } => None,
+        }
+    }
+}
+
 /// The effects of a [`Node`]. No call blocks, and calls on a closed connection do nothing.
 pub trait Io {
     /// Starts to connect to `HOST:PORT`. With `expected_key`, the handshake fails if the peer holds another key.

@@ -1,10 +1,13 @@
 //! Server-sent events. A stream reads the store from its position, so it has no queue that could overflow.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use axum::http::HeaderMap;
-use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::response::sse::{Event, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, stream};
+use tangle_device::sleep;
 use tangle_device::view::{EventKind, PostEvent, PostStream};
 
 use crate::caller::Caller;
@@ -51,7 +54,10 @@ pub async fn stream_events(
     }
     let events = stream::iter([Ok(opening)]).chain(events);
     let events = events.take_until(state.shutdown.cancelled_owned());
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
+    let response = Sse::new(events);
+    #[cfg(unix)]
+    let response = response.keep_alive(Default::default());
+    Ok(response.into_response())
 }
 
 async fn resolve_cursor(caller: &Caller, cursor: &str) -> ApiResult<u64> {
@@ -90,11 +96,11 @@ fn create_post_events(posts: PostStream, caller: Caller) -> impl Stream<Item = R
 }
 
 fn create_change_events(caller: &Caller) -> impl Stream<Item = Result<Event, axum::Error>> + use<> {
-    let pacing = (caller.device.watch_changes(), tokio::time::Instant::now());
-    stream::unfold(pacing, |(mut changes, earliest_time)| async move {
-        tokio::time::sleep_until(earliest_time).await;
+    let pacing = (caller.device.watch_changes(), Box::pin(sleep(Duration::ZERO)));
+    stream::unfold(pacing, |(mut changes, delay)| async move {
+        delay.await;
         changes.changed().await.ok()?;
         let event = Event::default().event("change").data("{}");
-        Some((Ok(event), (changes, tokio::time::Instant::now() + CHANGE_EVENT_INTERVAL)))
+        Some((Ok(event), (changes, Box::pin(sleep(CHANGE_EVENT_INTERVAL)))))
     })
 }

@@ -1,5 +1,6 @@
 //! The route tables, by who may call them. The router and the OpenAPI document are both built from these.
 
+#[cfg(unix)]
 mod archives;
 mod changes;
 mod devices;
@@ -40,14 +41,17 @@ pub(crate) fn create_app_routes() -> OpenApiRouter<ApiState> {
 
 /// The routes that only the device's token may call.
 pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
-    OpenApiRouter::new()
-        .routes(routes!(status::set_network))
-        .routes(routes!(status::set_profile))
-        .routes(routes!(status::sync_with_peer))
+    let router = OpenApiRouter::new();
+    #[cfg(unix)]
+    let router = router
         .routes(routes!(status::run_checks))
         .routes(routes!(status::repair_posts))
         .routes(routes!(archives::export_feeds))
-        .routes(routes!(archives::import_feeds))
+        .routes(routes!(archives::import_feeds));
+    router
+        .routes(routes!(status::set_network))
+        .routes(routes!(status::set_profile))
+        .routes(routes!(status::sync_with_peer))
         .routes(routes!(login::create_web_login))
         .routes(routes!(feeds::create_feed))
         .routes(routes!(feeds::follow_feed, feeds::unfollow_feed))

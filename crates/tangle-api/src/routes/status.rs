@@ -68,12 +68,14 @@ pub async fn sync_with_peer(caller: Caller, JsonBody(request): JsonBody<SyncRequ
 }
 
 /// Checks the keys, the disk, the clock, the relays and the outbox.
+#[cfg(unix)]
 #[utoipa::path(get, path = "/v1/doctor", responses((status = 200, body = DoctorReport)))]
 pub async fn run_checks(caller: Caller) -> ApiResult<Json<DoctorReport>> {
     Ok(Json(DoctorReport { checks: convert_all(caller.device.run_checks().await?) }))
 }
 
 /// Signs the unsaved posts again whose ancestor damage has destroyed, and follows the feeds that it took off the list.
+#[cfg(unix)]
 #[utoipa::path(post, path = "/v1/repairs", responses((status = 200, body = RepairResponse)))]
 pub async fn repair_posts(caller: Caller) -> ApiResult<Json<RepairResponse>> {
     let report = caller.device.repair_posts().await?;

@@ -3,12 +3,12 @@
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use tangle_core::SecretKey;
 use tangle_net::{Transport, TransportOptions};
-use tangle_store::{FileDisk, Store, StoreError, StoreOptions, create_private_directory, write_secret_file};
+use tangle_store::{Store, StoreError, StoreOptions};
 
+use super::platform::{self, create_private_directory, list_reachable_addresses, write_secret_file};
 use crate::error::DiskError;
 use crate::{DeviceNode, DeviceOptions, Error, NodeOptions, Result};
 
@@ -20,7 +20,8 @@ const STORE_DIRECTORY_NAME: &str = "store";
 
 /// Opens and locks the store of an initialized data directory, and reads its key.
 pub(super) fn open_initialized_store(data_directory: &Path) -> Result<(Store, SecretKey)> {
-    let store = get_store_directory(data_directory).is_dir().then(|| open_store(data_directory)).transpose()?;
+    let store =
+        platform::is_directory(&get_store_directory(data_directory)).then(|| open_store(data_directory)).transpose()?;
     let directory = data_directory.display().to_string();
     let store = store.filter(DeviceNode::is_initialized).ok_or(DiskError::NotInitialized { directory })?;
     finish_key_replacement(data_directory, &store)?;
@@ -36,12 +37,12 @@ pub(super) fn open_uninitialized_store(data_directory: &Path) -> Result<Store> {
 }
 
 fn open_store(data_directory: &Path) -> Result<Store> {
-    let disk = FileDisk::open(get_store_directory(data_directory)).map_err(|error| match error {
+    let disk = platform::open_disk(&get_store_directory(data_directory)).map_err(|error| match error {
         StoreError::Locked { .. } => Error::from(DiskError::Locked { directory: data_directory.display().to_string() }),
         error => error.into(),
     })?;
     let verification_concurrency = std::thread::available_parallelism().map_or(1, usize::from);
-    Ok(Store::open(Arc::new(disk), StoreOptions { verification_concurrency, ..StoreOptions::for_device() })?)
+    Ok(Store::open(disk, StoreOptions { verification_concurrency, ..StoreOptions::for_device() })?)
 }
 
 fn get_store_directory(data_directory: &Path) -> PathBuf {
@@ -54,7 +55,7 @@ pub(super) fn read_key(data_directory: &Path) -> Result<Option<SecretKey>> {
 }
 
 fn read_key_file(path: &Path) -> Result<Option<SecretKey>> {
-    match std::fs::read_to_string(path) {
+    match platform::read_to_string(path) {
         Ok(text) => text.parse().map(Some).map_err(|error| {
             DiskError::InvalidKeyFile { path: path.display().to_string(), detail: format!("{error}") }.into()
         }),
@@ -79,7 +80,7 @@ pub(super) fn finish_key_replacement(data_directory: &Path, store: &Store) -> Re
     if DeviceNode::get_stored_key(store) == Some(secret_key.public_key()) {
         write_key(data_directory, &secret_key)?;
     }
-    Ok(std::fs::remove_file(&path).map_err(|error| DiskError::from_io("remove", &path, &error))?)
+    Ok(platform::remove_file(&path).map_err(|error| DiskError::from_io("remove", &path, &error))?)
 }
 
 fn write_key_file(path: &Path, secret_key: &SecretKey) -> Result<()> {
@@ -122,21 +123,4 @@ pub(super) fn bind_previous_port(
         tracing::warn!(%error, "cannot record the listen port; this device's tickets will not outlast a restart");
     }
     Ok((transport, node_options))
-}
-
-/// Returns the addresses at which others reach a listener: its own, or for a wildcard those of the interfaces.
-pub(super) fn list_reachable_addresses(listener: SocketAddr) -> Vec<String> {
-    /// Each address lengthens a ticket.
-    const MAX_ADDRESS_COUNT: usize = 4;
-    if !listener.ip().is_unspecified() {
-        return vec![listener.to_string()];
-    }
-    let mut interfaces = if_addrs::get_if_addrs().unwrap_or_default();
-    interfaces.retain(|interface| interface.ip().is_ipv4() || (listener.is_ipv6() && !interface.is_link_local()));
-    if interfaces.iter().any(|interface| !interface.is_loopback()) {
-        interfaces.retain(|interface| !interface.is_loopback());
-    }
-    interfaces.sort_by_key(|interface| (!interface.is_oper_up(), interface.ip().is_ipv6()));
-    let addresses = interfaces.iter().map(|interface| SocketAddr::new(interface.ip(), listener.port()).to_string());
-    addresses.take(MAX_ADDRESS_COUNT).collect()
 }

@@ -3,11 +3,12 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use tangle_net::{NetError, NodeHandle, RunningNode, Transport};
+use tangle_net::{NetError, NodeHandle, Transport};
 use tangle_sync::{Event, Io, Node, Time};
 use tokio::sync::{oneshot, watch};
-use tokio::task::JoinHandle;
 
+pub(super) use super::platform::run_blocking;
+use super::platform::{Runner, sleep};
 use crate::error::NetworkError;
 use crate::{DeviceNode, EnrollmentNode, Error, Result};
 
@@ -72,11 +73,6 @@ impl<N: ObservableNode> Node for Observer<N> {
     }
 }
 
-enum Runner<N> {
-    Thread(RunningNode<N>),
-    Task(JoinHandle<std::io::Result<N>>),
-}
-
 /// A running node. Dropping it stops the node.
 pub(super) struct Driver<N> {
     handle: NodeHandle<Observer<N>>,
@@ -88,11 +84,7 @@ impl<N: ObservableNode> Driver<N> {
     pub fn start(transport: Transport, node: N, shares_runtime: bool) -> Result<Self> {
         let (sender, changes) = watch::channel(node.get_change_count());
         let observer = Observer { node, waiters: Vec::new(), changes: sender };
-        let (handle, runner) = if shares_runtime {
-            transport.start_task(observer).map(|(handle, task)| (handle, Runner::Task(task)))?
-        } else {
-            transport.start(observer).map(|running| (running.get_handle(), Runner::Thread(running)))?
-        };
+        let (handle, runner) = Runner::start(transport, observer, shares_runtime)?;
         Ok(Self { handle, runner: Mutex::new(Some(runner)), changes })
     }
 
@@ -160,24 +152,18 @@ impl<N: ObservableNode> Driver<N> {
     ) -> Result<Option<T>> {
         let condition = std::sync::Arc::new(condition);
         let repeated = condition.clone();
-        match tokio::time::timeout(timeout, self.wait_for(move |node| repeated(node))).await {
-            Ok(result) => result.map(Some),
-            Err(_) => self.call(move |node, _| condition(node)).await,
+        tokio::select! {
+            biased;
+            result = self.wait_for(move |node| repeated(node)) => result.map(Some),
+            () = sleep(timeout) => self.call(move |node, _| condition(node)).await,
         }
     }
 
     /// Stops the node after its jobs, and returns it to the first caller. Must run in [`run_blocking`].
+    #[cfg(unix)]
     pub fn stop(&self) -> Option<Result<N>> {
         let mut runner = self.runner.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
-        let result = match runner.take()? {
-            Runner::Thread(running) => running.shutdown(),
-            Runner::Task(task) => {
-                self.handle.request_shutdown();
-                let result = tokio::runtime::Handle::current().block_on(task);
-                result.map_or(Err(NetError::Panicked), |result| Ok(result?))
-            }
-        };
-        Some(result.map(|observer| observer.node).map_err(Error::from))
+        Some(runner.take()?.stop(&self.handle).map(|observer| observer.node))
     }
 }
 
@@ -191,14 +177,4 @@ impl From<NetError> for Error {
     fn from(error: NetError) -> Self {
         NetworkError::Transport { detail: error.to_string() }.into()
     }
-}
-
-/// Runs `operation`, which blocks, off the asynchronous runtime.
-pub(super) async fn run_blocking<T: Send + 'static>(
-    operation: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    tokio::task::spawn_blocking(operation).await.unwrap_or_else(|error| match error.try_into_panic() {
-        Ok(panic) => std::panic::resume_unwind(panic),
-        Err(_) => Err(Error::ShutDown),
-    })
 }

@@ -1,13 +1,17 @@
 //! The asynchronous handle of a running device.
 
 mod access;
+#[cfg(unix)]
 mod checks;
 mod directory;
 mod driver;
 mod feeds;
 mod keys;
+mod platform;
 mod setup;
+#[cfg(unix)]
 mod transfer;
+#[cfg(unix)]
 mod unfollows;
 
 use std::net::SocketAddr;
@@ -22,6 +26,10 @@ use tokio::sync::watch;
 
 pub use self::access::parse_contacts;
 use self::driver::{Driver, run_blocking};
+pub use self::platform::sleep;
+#[cfg(not(unix))]
+pub use self::platform::{FilePool, mount_file_pool};
+#[cfg(unix)]
 pub use self::transfer::create_export_file;
 use crate::error::{DiskError, log_failure};
 use crate::limits::CATCH_UP_TIMEOUT;
@@ -45,6 +53,7 @@ struct SharedState {
 
 impl Device {
     /// Commits pending writes, stops the device's threads and unlocks the data directory.
+    #[cfg(unix)]
     pub async fn shutdown(&self) {
         let device = self.clone();
         let close = move || device.0.driver.stop().transpose()?.map_or(Ok(()), DeviceNode::close);
@@ -204,6 +213,12 @@ impl Device {
         self.call_and_commit(|node, _| node.set_network(network)).await
     }
 
+    /// Stops following `feed` on all of the person's devices, and keeps the role.
+    #[cfg(not(unix))]
+    pub async fn unfollow_feed(&self, feed: TangleId) -> Result<()> {
+        self.call_and_commit(move |node, now| node.unfollow_feed(now, feed)).await
+    }
+
     pub async fn set_display_name(&self, name: String) -> Result<PostId> {
         self.call_and_commit(move |node, now| node.set_display_name(now, &name)).await
     }
@@ -217,7 +232,7 @@ impl Device {
 
     /// The machine's addresses change as it moves between networks, so each ticket asks anew.
     fn list_listen_addresses(&self) -> Vec<String> {
-        self.0.listen_address.map(directory::list_reachable_addresses).unwrap_or_default()
+        self.0.listen_address.map(platform::list_reachable_addresses).unwrap_or_default()
     }
 }
 

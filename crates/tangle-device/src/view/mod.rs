@@ -12,7 +12,6 @@ mod names;
 mod overview;
 mod page;
 mod reader;
-#[cfg(unix)]
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -22,7 +21,6 @@ mod write;
 
 pub use lookup::{find_key, matches_prefix, select_unique_match};
 pub use overview::FeedOverview;
-#[cfg(unix)]
 pub use stream::PostStream;
 use tangle_core::{Graph, IdentityId, PostId, TangleId};
 pub use types::*;

@@ -242,7 +242,7 @@ impl Io for Network {
     }
 
     fn close(&mut self, id: ConnectionId) {
-        self.events.retain(|event| get_event_connection(event) != Some(id));
+        self.events.retain(|event| event.get_connection() != Some(id));
         match self.connections.get(&id).map(|connection| connection.phase) {
             Some(Phase::Open) => self.start_closing(id),
             Some(Phase::Closing) | None => {}
@@ -251,7 +251,7 @@ impl Io for Network {
     }
 
     fn reset(&mut self, id: ConnectionId) {
-        self.events.retain(|event| get_event_connection(event) != Some(id));
+        self.events.retain(|event| event.get_connection() != Some(id));
         if let Some(socket) = self.connections.get(&id).and_then(|connection| connection.socket.as_ref()) {
             let _ = socket2::SockRef::from(socket).set_linger(Some(Duration::ZERO));
         }
@@ -264,16 +264,5 @@ impl Io for Network {
 
     fn spawn_job(&mut self, job: Job) {
         self.events.extend(self.jobs.spawn_job(job).map(Event::JobDone));
-    }
-}
-
-fn get_event_connection(event: &Event) -> Option<ConnectionId> {
-    match event {
-        Event::Connected { connection, .. }
-        | Event::Frame { connection, .. }
-        | Event::Drained { connection }
-        | Event::Silent { connection }
-        | Event::Closed { connection, .. } => Some(*connection),
-        Event::JobDone(_) | Event::Discovered { .. } => None,
     }
 }

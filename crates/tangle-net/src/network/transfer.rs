@@ -13,6 +13,7 @@ use super::fast_start::InputSource;
 use crate::connection::{Phase, WriteState};
 use crate::limits::MAX_STORED_TICKETS;
 use crate::session::{Received, describe_failure};
+use crate::web_socket::unwrap_input;
 
 /// Handshakes have their own queue, so that thousands of arriving devices do not delay established connections.
 #[derive(Clone, Copy)]
@@ -153,8 +154,12 @@ impl Network {
         if connection.phase == Phase::Closing {
             return;
         }
+        let input = match unwrap_input(connection, &self.read_buffer[..length], &mut self.limiter) {
+            Ok(input) => input,
+            Err(reason) => return self.abort_connection(id, reason),
+        };
         let mut join_token = None;
-        let result = connection.session.receive(&self.read_buffer[..length], |received| {
+        let result = connection.session.receive(&input, |received| {
             self.events.push_back(match received {
                 Received::Join(token) => return join_token = Some(token),
                 Received::Handshake(peer) => {
@@ -179,7 +184,8 @@ impl Network {
                 Received::Frame(frame) => Event::Frame { connection: id, frame },
             });
         });
-        if let Err(reason) = result {
+        let is_closed = connection.web_socket.as_ref().is_some_and(|web_socket| web_socket.is_closed());
+        if let Some(reason) = result.err().or(is_closed.then_some(DisconnectReason::ClosedByPeer)) {
             // The preamble or a handshake record still tells the peer the cause.
             connection.session.discard_queue();
             self.report_closed(id, reason);
@@ -196,6 +202,8 @@ impl Network {
             }
             self.schedule_write(id);
             self.arm_timer(id);
+        } else if connection.web_socket.as_ref().is_some_and(|web_socket| web_socket.has_output()) {
+            self.schedule_write(id);
         }
     }
 

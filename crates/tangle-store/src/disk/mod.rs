@@ -4,6 +4,7 @@ mod access;
 #[cfg(unix)]
 mod file;
 mod memory;
+mod slots;
 
 use std::{fmt, io};
 
@@ -11,6 +12,7 @@ pub(crate) use access::{DiskReader, FileAppender};
 #[cfg(unix)]
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
+pub use slots::{SlotDisk, SlotPool};
 
 /// A file of a store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

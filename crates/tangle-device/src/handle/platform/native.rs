@@ -1,0 +1,75 @@
+//! A process with threads, sockets and a file system.
+
+pub(crate) use std::fs::{read_to_string, remove_file};
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+
+use tangle_net::{NetError, NodeHandle, RunningNode, Transport};
+use tangle_store::{Disk, FileDisk, StoreError};
+pub(crate) use tangle_store::{create_private_directory, write_secret_file};
+use tangle_sync::Node;
+use tokio::task::JoinHandle;
+pub use tokio::time::sleep;
+
+use crate::{Error, Result};
+
+pub(crate) fn is_directory(path: &Path) -> bool {
+    path.is_dir()
+}
+
+pub(crate) fn open_disk(directory: &Path) -> Result<Arc<dyn Disk>, StoreError> {
+    Ok(Arc::new(FileDisk::open(directory)?))
+}
+
+/// Returns the addresses at which others reach a listener: its own, or for a wildcard those of the interfaces.
+pub(crate) fn list_reachable_addresses(listener: SocketAddr) -> Vec<String> {
+    /// Each address lengthens a ticket.
+    const MAX_ADDRESS_COUNT: usize = 4;
+    if !listener.ip().is_unspecified() {
+        return vec![listener.to_string()];
+    }
+    let mut interfaces = if_addrs::get_if_addrs().unwrap_or_default();
+    interfaces.retain(|interface| interface.ip().is_ipv4() || (listener.is_ipv6() && !interface.is_link_local()));
+    if interfaces.iter().any(|interface| !interface.is_loopback()) {
+        interfaces.retain(|interface| !interface.is_loopback());
+    }
+    interfaces.sort_by_key(|interface| (!interface.is_oper_up(), interface.ip().is_ipv6()));
+    let addresses = interfaces.iter().map(|interface| SocketAddr::new(interface.ip(), listener.port()).to_string());
+    addresses.take(MAX_ADDRESS_COUNT).collect()
+}
+
+/// Runs `operation`, which blocks, off the asynchronous runtime.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    tokio::task::spawn_blocking(operation).await.unwrap_or_else(|error| match error.try_into_panic() {
+        Ok(panic) => std::panic::resume_unwind(panic),
+        Err(_) => Err(Error::ShutDown),
+    })
+}
+
+pub(crate) enum Runner<N> {
+    Thread(RunningNode<N>),
+    Task(JoinHandle<std::io::Result<N>>),
+}
+
+impl<N: Node + Send + 'static> Runner<N> {
+    pub fn start(transport: Transport, node: N, shares_runtime: bool) -> Result<(NodeHandle<N>, Self)> {
+        Ok(match shares_runtime {
+            true => transport.start_task(node).map(|(handle, task)| (handle, Self::Task(task)))?,
+            false => transport.start(node).map(|running| (running.get_handle(), Self::Thread(running)))?,
+        })
+    }
+
+    pub fn stop(self, handle: &NodeHandle<N>) -> Result<N> {
+        Ok(match self {
+            Self::Thread(running) => running.shutdown(),
+            Self::Task(task) => {
+                handle.request_shutdown();
+                let result = tokio::runtime::Handle::current().block_on(task);
+                result.map_or(Err(NetError::Panicked), |result| Ok(result?))
+            }
+        }?)
+    }
+}
