@@ -323,6 +323,14 @@ impl Mesh {
         }
     }
 
+    /// Takes the other relays' word that `relay` has long been absent, unless this one reaches it or has yet to try.
+    pub fn adopt_long_absence(&mut self, relay: RelayId) {
+        if self.is_resolved(relay) && !self.is_available(relay) && self.get_absence(relay) != AbsenceStage::Long {
+            self.peers[relay.to_index()].absence.stage = AbsenceStage::Long;
+            self.events.push_back(MeshEvent::Changed(relay));
+        }
+    }
+
     /// Tells whether `second` is still unreachable after it fell silent at about the same time as `first`.
     pub fn are_silent_together(&self, now: Duration, first: RelayId, second: RelayId) -> bool {
         let times = self.get_peer(first).silence_time.zip(self.get_peer(second).silence_time);

@@ -144,6 +144,11 @@ impl Replication {
     /// Runs once a tick. Behind a partition no further absences are reported, since all relays would name half of the
     /// roster to all others.
     pub(super) fn report_absences(&mut self, context: &mut Context) {
+        for (key, absent) in &self.absences.relays {
+            if let Some(relay) = context.mesh.find_listed_relay(key).filter(|_| absent.is_suspended(context.mesh)) {
+                context.mesh.adopt_long_absence(relay);
+            }
+        }
         let (mesh, store, mut sent) = (&*context.mesh, context.engine.get_store(), self.absences.list_own_reports());
         let (absences, mut changes) = (mesh.list_absences(), BTreeMap::new());
         let has_room = absences.len() <= MIN_REPORTED_ABSENCES.max(mesh.get_relay_count() / REPORTED_ABSENCE_DIVISOR);

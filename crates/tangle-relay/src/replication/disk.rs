@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tangle_core::{PublicKey, TangleId};
-use tangle_store::Store;
+use tangle_store::{BarrierId, Store};
 
 use super::absences::Absences;
 use super::coverage::{Coverage, EncodedCoverage};
@@ -48,6 +48,8 @@ pub(super) struct LocalClaim {
     damaged_tangles: BTreeSet<TangleId>,
     /// Whether the claim has grown since it was last announced.
     has_grown: bool,
+    /// Set until the last growth of the complete coverage is durable.
+    pub growth_barrier: Option<BarrierId>,
 }
 
 impl LocalClaim {
@@ -64,7 +66,7 @@ impl LocalClaim {
         };
         let current = Coverage::without_relays(mesh.list_peers());
         let claim = StoreClaim { complete, current, is_founder };
-        let mut local = Self { claim, damaged_tangles: BTreeSet::new(), has_grown: false };
+        let mut local = Self { claim, damaged_tangles: BTreeSet::new(), has_grown: false, growth_barrier: None };
         if store.get_open_report().may_have_lost_data() {
             let mut torn = read_value(store, TORN_COMMIT_KEY)
                 .unwrap_or_else(|| TornCommit { vouchers: BTreeSet::new(), absent_keys: absent_keys.to_vec() });
@@ -154,6 +156,7 @@ impl LocalClaim {
         if has_changed {
             self.has_grown = true;
             self.save_claim(store, mesh);
+            self.growth_barrier = Some(store.request_barrier());
         }
     }
 

@@ -256,6 +256,7 @@ impl Replication {
             }
             StoreEvent::BarrierReached { barrier } => {
                 self.history.rollback_barrier.take_if(|awaited| awaited == barrier);
+                self.local.growth_barrier.take_if(|awaited| awaited == barrier);
             }
             _ => {}
         }

@@ -18,7 +18,8 @@ impl Replication {
 
     /// Counts the tangles that lack copies. It visits all of them at once, so it uses only what is cached with each.
     pub fn count_copies(&mut self, (mesh, engine): (&Mesh, &Engine), now: Duration, status: &mut RelayStatus) {
-        status.is_store_complete = self.local.is_store_complete(mesh);
+        // The operator may restart the relay on this word.
+        status.is_store_complete = self.is_store_complete(mesh) && self.local.growth_barrier.is_none();
         let expected_count = mesh.get_expected_copy_count();
         let is_compared = |(relay, peer): (RelayId, &super::PeerState)| {
             let is_offered = peer.has_inventory() && !self.scan.has_request(relay);

@@ -57,9 +57,9 @@ pub struct FaultInjector {
 }
 
 impl FaultInjector {
-    pub fn new(cluster: Cluster, state: &Arc<SharedState>, rng: ChaCha8Rng) -> Self {
+    pub fn new(cluster: Cluster, roster: RosterChanger, state: &Arc<SharedState>, rng: ChaCha8Rng) -> Self {
         let (faults, guards, bandwidth_limits, wiped_devices, hidden_laptops) = Default::default();
-        let (state, roster) = (state.clone(), RosterChanger::default());
+        let state = state.clone();
         Self {
             cluster,
             state,
@@ -255,12 +255,12 @@ impl FaultInjector {
     /// Destroys two disks: two homes of a feed, or a home and a laptop. That is the loss that promise 1 covers, so the
     /// network must have been fully replicated since the previous call. Returns the name of a wiped device.
     /// With `has_backups`, the homes may be restored from the start of the round.
-    pub fn wipe_disks(&mut self, has_backups: bool) -> Result<Option<String>> {
+    pub fn wipe_disks(&mut self, has_backups: bool, has_absent_relays: bool) -> Result<Option<String>> {
         let feed = self.state.population.feeds.choose(&mut self.rng).context("there are no feeds")?;
         let mut homes = self.cluster.fleet.list_homes(&feed.id)?;
         homes.shuffle(&mut self.rng);
-        let laptop = if self.rng.random_bool(0.4) { self.choose_laptop() } else { None };
-        self.were_two_relays_wiped = laptop.is_none();
+        let laptop = if has_absent_relays || self.rng.random_bool(0.4) { self.choose_laptop() } else { None };
+        self.were_two_relays_wiped = laptop.is_none() && !has_absent_relays;
         homes.truncate(if self.were_two_relays_wiped { 2 } else { 1 });
         let is_restored = has_backups && self.rng.random_bool(0.5);
         self.record_fault(format!("wipe relays {homes:?} and device {laptop:?}; restore a backup: {is_restored}"));

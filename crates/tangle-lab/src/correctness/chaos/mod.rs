@@ -35,6 +35,10 @@ pub struct Args {
     seed: u64,
     #[arg(long, default_value_t = 8)]
     relays: usize,
+    /// Further relays of the roster, which die before the first round. A round then wipes only one other relay.
+    /// By default, odd seeds have 5% of the roster, rounded up.
+    #[arg(long)]
+    absent_relays: Option<usize>,
     /// Two for each person.
     #[arg(long, default_value_t = 200)]
     devices: usize,
@@ -58,6 +62,12 @@ pub struct Args {
     /// Set when the command has restarted itself in a new network namespace: the ID of the one that it left.
     #[arg(long, hide = true)]
     outer_namespace: Option<PathBuf>,
+}
+
+impl Args {
+    fn count_absent_relays(&self) -> usize {
+        self.absent_relays.unwrap_or(if self.seed % 2 == 1 { self.relays.div_ceil(19) } else { 0 })
+    }
 }
 
 pub fn run(args: Args, output: Output) -> Result<()> {

@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tangle_harness::{Fleet, Harness, Invocation, Process, Relay};
+use tangle_relay::RelayOptions;
 
-use super::setup::{Cluster, get_relay_address};
+use super::setup::{Cluster, SETUP_TIMEOUT, SHORT_SUBSTITUTE_DELAY, get_relay_address, set_substitute_delay};
 
 /// Adds and removes relays in turn, during faults.
 #[derive(Default)]
@@ -17,13 +19,30 @@ pub struct RosterChanger {
     is_addition_pending: bool,
     /// The index of a draining relay, and the command that removes it.
     removal: Option<(usize, Process)>,
-    removed_relays: BTreeSet<usize>,
+    /// The relays that are absent or removed.
+    stopped_relays: BTreeSet<usize>,
     backups: BTreeMap<usize, PathBuf>,
 }
 
 impl RosterChanger {
+    /// Kills the relays from `first_index` on for good, each once the others have copied the share of the one before.
+    pub fn abandon_relays(&mut self, cluster: &mut Cluster, first_index: usize) -> Result<()> {
+        let fleet = &mut cluster.fleet;
+        for index in first_index..fleet.network.relays.len() {
+            fleet.network.relays[index].wipe()?;
+            self.stopped_relays.insert(index);
+            std::thread::sleep(SHORT_SUBSTITUTE_DELAY + Duration::from_secs(1));
+            fleet.wait_until_replicated(SETUP_TIMEOUT)?;
+        }
+        for relay in fleet.network.relays[..first_index].iter_mut().filter(|_| !self.stopped_relays.is_empty()) {
+            set_substitute_delay(relay, RelayOptions::default().substitute_delay)?;
+            relay.process.hang_up()?;
+        }
+        Ok(())
+    }
+
     pub fn list_relays(&self, cluster: &Cluster) -> Vec<usize> {
-        (0..cluster.fleet.network.relays.len()).filter(|index| !self.removed_relays.contains(index)).collect()
+        (0..cluster.fleet.network.relays.len()).filter(|index| !self.stopped_relays.contains(index)).collect()
     }
 
     pub fn back_up_relays(&mut self, cluster: &Cluster) -> Result<()> {
@@ -61,7 +80,7 @@ impl RosterChanger {
         if !command.wait_for_exit()?.status.success() {
             start_relay_removal(&cluster.fleet, index)?.wait_for_exit()?.into_stdout()?;
         }
-        self.removed_relays.insert(index);
+        self.stopped_relays.insert(index);
         Ok(cluster.fleet.network.relays[index].wipe()?)
     }
 }

@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use tangle_harness::{Device, Harness};
 
 use super::faults::FaultInjector;
+use super::roster::RosterChanger;
 use super::worker::{Phase, SharedState, WorkerHandle, start_worker};
 use super::{Args, CONVERGENCE_LIMIT, read_load_average, setup};
 use crate::correctness::check::history::History;
@@ -56,15 +57,17 @@ impl Run {
     fn start(harness: &Harness, args: &Args, outer_namespace: &Path, history_path: &Path) -> Result<Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(args.seed);
         let recorder = Arc::new(Recorder::open(history_path)?);
-        let cluster = setup::start_cluster(harness, args, outer_namespace, &mut rng)?;
+        let mut cluster = setup::start_cluster(harness, args, outer_namespace, &mut rng)?;
         let population = setup::create_population(&cluster, &recorder, &mut rng)?;
+        let mut roster = RosterChanger::default();
+        roster.abandon_relays(&mut cluster, args.relays)?;
         let state = Arc::new(SharedState { population, recorder, phase: Mutex::new(Phase::Load) });
         let workers = state.population.devices.iter().enumerate().map(|(index, (name, data_directory))| {
             let client = RecordingClient::new(name, data_directory, &state.recorder);
             start_worker(&state, client, Some(index), ChaCha8Rng::from_rng(&mut rng))
         });
         let workers = workers.collect();
-        let injector = FaultInjector::new(cluster, &state, ChaCha8Rng::from_rng(&mut rng));
+        let injector = FaultInjector::new(cluster, roster, &state, ChaCha8Rng::from_rng(&mut rng));
         let (harness, history_path) = (harness.clone(), history_path.to_owned());
         Ok(Self { harness, history_path, state, injector, workers, followers: Vec::new(), snapshot_count: 0, rng })
     }
@@ -123,7 +126,7 @@ impl Run {
                 Action::StealLaptop => self.injector.steal_laptop()?,
                 Action::ChangeRoster => self.injector.start_roster_change()?,
                 Action::WipeDisks => {
-                    let wiped_device = self.injector.wipe_disks(is_roster_round)?;
+                    let wiped_device = self.injector.wipe_disks(is_roster_round, args.count_absent_relays() > 0)?;
                     self.workers.retain(|worker| Some(&worker.device_name) != wiped_device.as_ref());
                     self.start_follower()?;
                 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tangle_harness::{Device, Fleet, Harness};
+use tangle_harness::{Device, Fleet, Harness, Relay};
 
 use super::Args;
 use super::followers::Followers;
@@ -24,7 +24,9 @@ const MAX_MEMBER_COUNT: usize = 25;
 pub const FOLLOWERS_PER_ROUND: usize = 2;
 /// The owner, two admins, three contested members and one outsider.
 pub const MIN_PERSON_COUNT: usize = 7;
-const SETUP_TIMEOUT: Duration = Duration::from_secs(120);
+/// Makes the absence of the absent relays long before the first round.
+pub const SHORT_SUBSTITUTE_DELAY: Duration = Duration::from_secs(10);
+pub const SETUP_TIMEOUT: Duration = Duration::from_secs(120);
 const RELAY_PORT: u16 = 7400;
 
 /// Person `p` has the `manage` device `2p`, the phone, and the `standard` device `2p + 1`, the laptop.
@@ -109,19 +111,27 @@ pub fn get_relay_address(host: usize) -> String {
     format!("{}:{RELAY_PORT}", get_host_ip(host))
 }
 
+pub fn set_substitute_delay(relay: &Relay, delay: Duration) -> Result<()> {
+    Ok(relay.configure(&format!("substitute_delay_seconds = {}", delay.as_secs()))?)
+}
+
 pub fn start_cluster(
     harness: &Harness,
     args: &Args,
     outer_namespace: &std::path::Path,
     rng: &mut impl Rng,
 ) -> Result<Cluster> {
-    let relay_host_count = args.relays + args.roster_rounds.div_ceil(2);
+    let relay_count = args.relays + args.count_absent_relays();
+    let relay_host_count = relay_count + args.roster_rounds.div_ceil(2);
     let host_count = relay_host_count + args.devices.div_ceil(DEVICES_PER_HOST).max(MIN_DEVICE_HOST_COUNT);
     let router = Router::create(harness, host_count, outer_namespace)?;
-    let addresses: Vec<_> = (0..args.relays).map(get_relay_address).collect();
+    let addresses: Vec<_> = (0..relay_count).map(get_relay_address).collect();
     let mut network = harness.create_network_at(&addresses)?;
     for (host, relay) in network.relays.iter_mut().enumerate() {
         relay.process.invocation.prefix = router.create_prefix(host);
+        if args.count_absent_relays() > 0 {
+            set_substitute_delay(relay, SHORT_SUBSTITUTE_DELAY)?;
+        }
     }
     network.start_relays()?;
 

@@ -55,7 +55,7 @@ fn status_and_metrics_count_the_feeds_that_are_short_of_copies() -> Result<()> {
 fn relays_with_old_or_empty_disks_call_nothing_current_until_they_have_caught_up() -> Result<()> {
     let mut scenario = Scenario::start(3)?;
     let mut feeds = scenario.create_public_feeds(1, 10)?;
-    let (old_feeds, backup) = (feeds.clone(), scenario.fleet.harness.allocate_path("backup"));
+    let backup = scenario.fleet.harness.allocate_path("backup");
     scenario.wait_until("relay 0 has the posts", || {
         let relays = &scenario.fleet.network.relays;
         Ok(relays[0].read_metric("committed_posts_total")? * 3 == scenario.sum_metric("committed_posts_total")?)
@@ -79,10 +79,12 @@ fn relays_with_old_or_empty_disks_call_nothing_current_until_they_have_caught_up
     std::fs::rename(backup, &relays[0].data_directory)?;
     relays[0].start()?;
     relays[1].start()?;
-    // The two pass on what they have. The follower's own posts get saved, so it has had every answer.
-    let follower = scenario.assert_readable(&old_feeds)?;
+    // The two cannot know that the follower's key is not revoked. Its own posts get saved, so it has had every answer.
+    let follower = scenario.fleet.harness.start_person("Li Na", Some(&scenario.fleet.network))?;
+    follower.api.follow_feed(&feeds[0].0)?;
     scenario.fleet.harness.wait_until_saved(&follower, REPAIR_TIMEOUT)?;
-    assert!(!follower.api.get_feed(&feeds[0].0)?.is_current);
+    let feed = follower.api.get_feed(&feeds[0].0)?;
+    assert_eq!((feed.is_current, feed.post_count), (false, 0));
 
     scenario.fleet.network.relays[2].start()?;
     scenario.wait_until("the feed is current", || Ok(follower.api.get_feed(&feeds[0].0)?.is_current))?;

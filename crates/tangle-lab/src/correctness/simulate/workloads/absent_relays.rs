@@ -1,7 +1,12 @@
-//! A larger roster, of which one or two relays of one zone never run again after the network's start.
+//! A larger roster, of which one or two relays never run again after the network's start.
 
-use anyhow::{Context, Result};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
 use rand::Rng;
+use rand::seq::IndexedRandom;
+use tangle_relay::{RelayNode, RelayOptions};
 use tangle_store::MemoryDisk;
 use tangle_virtual::Stop;
 
@@ -9,6 +14,8 @@ use super::Workload;
 use crate::correctness::simulate::convergence::CONVERGENCE_TIMEOUT;
 use crate::correctness::simulate::machine::Machine;
 use crate::correctness::simulate::world::World;
+
+const SUBSTITUTE_DELAY: Duration = Duration::from_secs(10);
 
 pub const WORKLOAD: Workload = Workload {
     name: "absent-relays",
@@ -19,43 +26,68 @@ pub const WORKLOAD: Workload = Workload {
     ..Workload::DEFAULT
 };
 
+/// Waits for what `tangle network status` must show before the operator takes a relay down.
+fn wait_until_replicated(world: &mut World) -> Result<()> {
+    world.run_until(CONVERGENCE_TIMEOUT, |world| {
+        let hosts = world.list_hosts(Machine::is_awake_relay);
+        for &host in &hosts {
+            let status = world.network.get_node::<RelayNode>(host).get_status();
+            let is_ready = status.problem.is_none()
+                && status.is_store_complete
+                && (status.under_replicated_count, status.linked_relay_count) == (0, hosts.len() as u64);
+            ensure!(is_ready, "{} is not ready: {status:?}", world.machines[host.0].address);
+        }
+        Ok(())
+    })?
+}
+
 fn stop_relays_permanently(world: &mut World) -> Result<()> {
-    // The relays of a new network cannot tell it from one that lost its disks until they have heard from each other.
-    world.run_for(CONVERGENCE_TIMEOUT)?;
-    world.check_convergence()?;
-    let relays = world.roster.roster.relays.clone();
-    let has_zone = |zone: &str| relays.iter().any(|relay| relay.zone == zone);
-    // Only with three zones does each tangle have at most one home in a zone.
-    let max_count = if ["zone0", "zone1", "zone2"].into_iter().all(has_zone) { 2 } else { 1 };
-    let is_in_zone =
-        |machine: &Machine| relays.iter().any(|relay| relay.address == machine.address && relay.zone == relays[0].zone);
-    for _ in 0..world.rng.random_range(1..=max_count) {
-        let Some(host) = world.choose_host(|machine, _| is_in_zone(machine) && !machine.is_absent) else { break };
+    world.relay_options.substitute_delay = SUBSTITUTE_DELAY;
+    world.restart_relays()?;
+    for _ in 0..world.rng.random_range(1..=2) {
+        wait_until_replicated(world)?;
+        let host = world.choose_host(Machine::is_awake_relay).context("no relay runs")?;
         let stop = if world.rng.random() { Stop::Kill } else { Stop::PowerLoss };
         world.record_action("absent_relay", host, stop);
         world.stop_machine(host, stop);
         world.machines[host.0].is_absent = true;
+        // The absence must be long, and begins when the connections time out.
+        world.run_for(SUBSTITUTE_DELAY + 2 * world.relay_options.peer_timeout)?;
     }
-    // Until the others have noticed, a torn commit of theirs may hold a post that they saved with an absent relay.
-    world.run_for(CONVERGENCE_TIMEOUT)?;
+    // The absences of the rounds stay as brief as in other seeds.
+    world.relay_options.substitute_delay = RelayOptions::default().substitute_delay;
+    world.restart_relays()?;
     world.check_convergence()
 }
 
-/// Replaces two disks, one at a time, and then restarts all relays.
+/// Replaces two disks, one at a time, and then restarts all relays. By their zones, neither disk is the last home of a
+/// tangle.
 fn replace_disks_and_restart(world: &mut World) -> Result<()> {
     if world.rng.random() {
         return Ok(());
     }
-    // A disk may go only once the remaining home has compared it with its own, also after a recent restart.
-    world.run_for(CONVERGENCE_TIMEOUT)?;
-    for _ in 0..2 {
-        let host = world.choose_host(Machine::is_awake_relay).context("no relay runs")?;
+    let list_zones = |is_selected: &dyn Fn(&Machine) -> bool| -> BTreeSet<_> {
+        world
+            .machines
+            .iter()
+            .filter(|machine| is_selected(machine))
+            .map(|machine| machine.get_relay_info().zone)
+            .collect()
+    };
+    let has_one_absence = world.machines.iter().filter(|machine| machine.is_absent).count() == 1;
+    let zone_count = list_zones(&Machine::is_relay).len();
+    let mut hosts = world.list_hosts(Machine::is_awake_relay);
+    hosts.retain(|&host| {
+        has_one_absence || list_zones(&|machine| machine.is_absent || machine.host == host).len() < zone_count
+    });
+    for &host in hosts.choose_multiple(&mut world.rng, 2).collect::<Vec<_>>() {
+        wait_until_replicated(world)?;
         world.record_action("wipe", host, ());
         world.replace_disk(host, MemoryDisk::new());
         world.start_machine(host)?;
-        world.run_for(CONVERGENCE_TIMEOUT)?;
         world.check_convergence().context("after a disk's replacement")?;
     }
+    wait_until_replicated(world)?;
     world.restart_relays()?;
     world.check_convergence().context("after the replacement of two disks and a restart of all relays")
 }

@@ -84,7 +84,9 @@ fn run_stolen_copy(world: &mut World) -> Result<()> {
     world.run_for(duration)?;
     let store = world.network.get_node::<DeviceNode>(host).get_store_mut();
     for (feed, count) in counts {
-        let new_count = store.get_durable_count(&feed).saturating_sub(count);
+        let posts = store.read_posts(&feed, count..u32::MAX, usize::MAX)?;
+        let new_count =
+            posts.iter().filter(|post| post.tangle() == feed && post.header().key != key.public_key()).count();
         ensure!(new_count == 0, "a key that was revoked before the round got {new_count} posts of feed {feed}");
     }
     world.network.stop_node(host, Stop::Kill);
