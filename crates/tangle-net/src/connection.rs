@@ -15,6 +15,7 @@ use crate::dial::Dial;
 use crate::limits::{DEFAULT_KEEPALIVE, WRITE_CHUNK_BYTES};
 use crate::network::QuicPath;
 use crate::session::Session;
+use crate::stall::StallDetector;
 use crate::web_socket::WebSocket;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +68,7 @@ pub(crate) struct Connection {
     pub is_silent: bool,
     pub last_receive_time: Duration,
     pub last_write_time: Duration,
+    pub stall_detector: StallDetector,
     pub bytes_sent: u64,
     pub bytes_received: u64,
     /// The end of every phase but [`Phase::Open`].
@@ -97,6 +99,7 @@ impl Connection {
             is_silent: false,
             last_receive_time: Duration::ZERO,
             last_write_time: Duration::ZERO,
+            stall_detector: StallDetector::default(),
             bytes_sent: 0,
             bytes_received: 0,
             phase_deadline,

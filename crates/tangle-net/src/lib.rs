@@ -39,6 +39,8 @@ mod resolver;
 mod runtime_waiter;
 mod session;
 #[cfg(unix)]
+mod stall;
+#[cfg(unix)]
 mod transport;
 #[cfg(unix)]
 mod web_socket;

@@ -148,3 +148,9 @@ pub const MAX_READ_THREADS: usize = 16;
 /// The limits on a browser's upgrade request, and on each of its messages.
 pub const MAX_WEB_SOCKET_REQUEST_BYTES: usize = 16 << 10;
 pub const MAX_WEB_SOCKET_MESSAGE_BYTES: usize = 32 << 10;
+
+/// A socket is checked for unsent data this long after it has accepted this many bytes, and again while it has some.
+pub const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+pub const STALL_CHECK_BYTES: u64 = 8 << 10;
+/// Its congestion control restarts after this many such checks in a row.
+pub const STALL_CHECK_COUNT: u8 = 3;

@@ -45,6 +45,7 @@ impl Network {
             path.timer_time = Duration::MAX;
             self.quic.scheduled_writes.insert(id);
         }
+        connection.stall_detector.check_socket(self.now, connection.socket.as_ref(), connection.bytes_sent);
         if get_silence_time(connection) < self.now {
             connection.is_silent = true;
             self.events.push_back(Event::Silent { connection: id });
@@ -67,6 +68,7 @@ fn get_timer_time(connection: &Connection) -> Duration {
         .get_deadline()
         .min(dial_time)
         .min(quic_time)
+        .min(connection.stall_detector.check_time.unwrap_or(Duration::MAX))
         .min(get_heartbeat_time(connection))
         .min(get_silence_time(connection))
 }

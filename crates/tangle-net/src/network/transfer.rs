@@ -263,8 +263,12 @@ impl Network {
                     WriteState::Ended
                 }
             };
+        let has_new_timer = connection.stall_detector.record_write(self.now, connection.bytes_sent);
         if connection.is_drained_event_due {
             self.report_empty_queue(id);
+        }
+        if has_new_timer {
+            self.arm_timer(id);
         }
     }
 
