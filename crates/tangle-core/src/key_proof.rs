@@ -66,10 +66,20 @@ impl KeyProof {
     pub fn get_claimed_principal(&self) -> Principal {
         let (identity, grant) = (self.identity(), &self.0[self.0.len() - 1]);
         match grant.kind() {
-            Kind::AddKey { key, level, scope, .. } => {
-                Principal { identity, key: *key, level: *level, scope: scope.clone() }
-            }
-            _ => Principal { identity, key: grant.header().key, level: KeyLevel::Recovery, scope: Vec::new() },
+            Kind::AddKey { key, level, scope, .. } => Principal {
+                identity,
+                key: *key,
+                level: *level,
+                scope: scope.clone(),
+                is_added_by_recovery_key: self.0.len() == 2,
+            },
+            _ => Principal {
+                identity,
+                key: grant.header().key,
+                level: KeyLevel::Recovery,
+                scope: Vec::new(),
+                is_added_by_recovery_key: false,
+            },
         }
     }
 

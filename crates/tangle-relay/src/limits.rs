@@ -155,11 +155,15 @@ pub const RECEIPTED_POST_TIMEOUT: Duration = Duration::from_secs(60);
 pub const MAX_DEFERRED_UPLOAD_BYTES: usize = 32 << 20;
 /// The most receipts of one session that a gateway passes to homes.
 pub const MAX_SESSION_RECEIPTS: usize = 4096;
+/// A home waits this long for the identity log of a device that offers its posts, for at most this many offers.
+pub const LINK_OFFER_TIMEOUT: Duration = Duration::from_secs(2);
+pub const MAX_WAITING_LINK_OFFERS: usize = 1024;
 /// An identity's storage counter is written to disk each time that it has grown by this much.
 pub const STORAGE_COUNTER_STEP_BYTES: u64 = 1 << 20;
 /// Beyond this many identities, a home forgets unwritten counters below a sixteenth of that step.
 pub const MAX_STORAGE_COUNTERS: usize = 200_000;
-/// Past `identity_storage_bytes`, and up to twice that, a device may upload until it has this fraction of it.
+/// Past `identity_storage_bytes`, a device may upload until it has this fraction of it. The identity then stops at twice
+/// the limit, or at three times for a key that the recovery key added.
 pub const DEVICE_RESERVE_DIVISOR: u64 = 8;
 /// Revocations take at most this many times `identity_storage_bytes` out of one identity's quota.
 pub const MAX_RELEASED_STORAGE_FACTOR: u64 = 4;
@@ -173,10 +177,11 @@ pub const REVOCATION_READER_POST_BYTES_PER_DAY: u64 = 2 << 20;
 pub const REVOCATION_IDENTITY_POST_BYTES_PER_DAY: u64 = 32 << 20;
 pub const REVOCATION_OTHER_POST_BYTES_PER_DAY: u64 = 512 << 20;
 /// All keys of an identity together get this many times one device's daily quota. A stolen `standard` device reaches
-/// three shares: its own, that of app keys and that of revoked keys.
+/// three shares: its own, that of app keys and that of revoked keys. The keys that the recovery key added get as much again.
 pub const IDENTITY_QUOTA_FACTOR: u64 = 4;
 /// The bytes that a session may send when its identity or address has exhausted a limit.
 pub const UPLOAD_RESERVE: Rate = Rate::per_second(256, 32 << 10);
+pub const MAILBOX_RESERVE: Rate = Rate::per_second(256, 64 << 10);
 pub const REQUEST_RESERVE: Rate = Rate::per_second(4 << 10, 256 << 10);
 /// The reserves' bursts and the revocation uploads of one address each get its daily storage limit, and at least this.
 pub const MIN_ADDRESS_RESERVE_BYTES_PER_DAY: u64 = 4 << 30;

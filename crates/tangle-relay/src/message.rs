@@ -107,6 +107,8 @@ pub(crate) enum SessionRequest {
     MailboxPut {
         mailbox: MailboxId,
         message: Bytes,
+        /// The sender's, as limits see it.
+        address: std::net::IpAddr,
     },
     MailboxWatch(MailboxId),
     MailboxUnwatch(MailboxId),
@@ -151,7 +153,7 @@ pub(crate) enum MailboxRepair {
     Unknown,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct MessageName {
     pub mailbox: MailboxId,
     /// The BLAKE3 hash of the message.

@@ -23,9 +23,9 @@ pub use engine::{
 pub use keyed_slab::KeyedSlab;
 pub use message::{
     Access, ChannelId, ChannelMessage, CloseReason, ControlMessage, Features, Frame, FrameError, Hello, HelloError,
-    KeyStatus, MailboxId, MailboxRemoval, Open, Reader, Refusal, RefusalCode, SyncStatus, Violation, blind_tangle_id,
-    decode_key_proof, hash_mailbox_message, send_channel_body, send_channel_message, send_control_message,
-    send_relay_message,
+    KeyStatus, LinkOffer, MailboxId, MailboxRemoval, Open, Reader, Refusal, RefusalCode, SyncStatus, Violation,
+    blind_tangle_id, decode_key_proof, hash_mailbox_message, send_channel_body, send_channel_message,
+    send_control_message, send_relay_message,
 };
 pub use node::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Io, Keepalive, Node, Salt, Time};
 pub use split_mix::mix_bits;

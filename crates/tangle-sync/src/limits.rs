@@ -183,3 +183,10 @@ pub const REFILL_TURN_TIMEOUT: Duration = Duration::from_secs(3);
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(30);
 /// The most mailboxes that one connection watches.
 pub const MAX_WATCHED_MAILBOXES: usize = 1024;
+
+/// A run of linked identity posts is offered before it is sent from this size on.
+pub const MIN_LINK_OFFER_BYTES: u64 = 16 << 10;
+/// Each offer costs a round trip, so a channel makes at most this many.
+pub const MAX_LINK_OFFERS: usize = 8;
+/// The most prefixes from `KnownLinks` that a channel keeps.
+pub const MAX_KNOWN_LINKS: usize = 2048;

@@ -45,7 +45,13 @@ impl Graph {
             return Err(PrincipalError::Revoked);
         }
         let actor = self.authority.get_actor(grant);
-        Ok(Principal { identity: actor.identity, key: actor.key, level: actor.level, scope: actor.scope.to_vec() })
+        Ok(Principal {
+            identity: actor.identity,
+            key: actor.key,
+            level: actor.level,
+            scope: actor.scope.to_vec(),
+            is_added_by_recovery_key: self.authority.iterate_chain(grant).take(3).count() == 2,
+        })
     }
 
     /// Everyone may read an empty graph and an identity log. A feed is closed to the keys whose revocation

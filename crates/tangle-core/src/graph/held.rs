@@ -201,6 +201,15 @@ impl Graph {
         unlinked.chain(self.held.iterate_posts()).cloned().collect()
     }
 
+    /// Returns the sorted heads of the identity posts that wait only for a post that links them.
+    pub fn list_held_link_heads(&self) -> Vec<PostId> {
+        let available = self.held.iterate_posts().filter(|post| self.is_available_identity_post(&post.id()));
+        let posts = Vec::from_iter(available.chain(self.unlinked_controls.values().map(|(_, post)| post)));
+        let mut heads = BTreeSet::from_iter(posts.iter().map(|post| post.id()));
+        posts.iter().flat_map(|post| &post.header().parents).for_each(|parent| _ = heads.remove(parent));
+        heads.into_iter().collect()
+    }
+
     /// Returns the sorted IDs that held posts name as parents or links and that have not arrived.
     pub fn list_missing_ancestors(&self) -> Vec<PostId> {
         let is_needed = |id: &&PostId| self.held.dependents[*id].iter().any(|&slot| self.held.get_slot(slot).is_some());

@@ -63,6 +63,8 @@ pub struct Principal {
     pub level: KeyLevel,
     /// The feeds of an app key; empty for other levels.
     pub scope: Vec<TangleId>,
+    /// A thief can add any number of other keys, but none of these.
+    pub is_added_by_recovery_key: bool,
 }
 
 /// Why a key does not act for an identity.

@@ -6,7 +6,7 @@ use tangle_core::{
     ChangeBody, ChangeKind, ComposeError, Composer, Composition, Graph, Kind, PostId, PublicKey, SecretKey, TangleId,
     encode_edit,
 };
-use tangle_sync::Time;
+use tangle_sync::{KeyStatus, Time};
 
 use super::DeviceNode;
 use super::idempotency::IdempotentRequest;
@@ -83,6 +83,10 @@ impl DeviceNode {
         signer: Option<&SecretKey>,
         build: impl FnOnce(&mut Composer, &Graph) -> Result<Composition, ComposeError>,
     ) -> Result<Vec<PostId>> {
+        // The gateway reports a revocation a round trip before the identity log proves or refutes it.
+        if self.gateway.get_key_status() == Some(KeyStatus::Revoked) && !self.is_tangle_synced(&self.get_identity()) {
+            return Err(FeedError::KeyRevoked { key: self.get_key() }.into());
+        }
         let result = self.context.sign_posts(now, tangle, signer, build);
         self.propagate_changes(now);
         result

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tangle_core::{Role, TangleId};
 use tangle_device::limits::MAX_PEER_IDENTITY_BYTES;
+use tangle_virtual::HostId;
 
+use crate::access::create_contacts;
 use crate::support::*;
 
 #[test]
@@ -71,4 +73,56 @@ fn a_direct_sync_completes_in_both_directions_when_the_identity_log_exceeds_the_
         log_lengths.push(world.get_node(neighbor).get_store().get_durable_count(&identity));
     }
     assert_eq!(log_lengths, [log_lengths[0]; 3]);
+}
+
+/// Adds about a megabyte to the identity log of `phone`, from another device.
+fn flood_identity_log(world: &mut World, phone: HostId) {
+    let stolen = world.link_device(phone);
+    let scope: Vec<_> = (0..=255).map(|byte| TangleId::from([byte; 32])).collect();
+    scope.iter().for_each(|feed| world.call(stolen, |node, now| node.follow_feed(now, *feed)).unwrap());
+    for index in 0..130 {
+        world.call(stolen, |node, now| node.add_app(now, &format!("app {index}"), scope.clone())).unwrap();
+    }
+    world.network.run_for(TIMEOUT);
+}
+
+/// Returns the number of 2 s sessions at `bytes_per_second` after which `host` is current with everything saved.
+fn count_short_sessions(world: &mut World, host: HostId, bytes_per_second: u64) -> Option<usize> {
+    (1..30).find(|_| {
+        world.network.set_bandwidth(host, bytes_per_second);
+        world.set_online(host, true);
+        world.network.run_for(Duration::from_secs(2));
+        let status = world.get_status(host);
+        // What is in flight is lost.
+        world.network.partition_hosts(&[host]);
+        world.set_online(host, false);
+        world.network.run_for(6 * TIMEOUT);
+        world.network.heal_links();
+        status.is_current && status.unsaved_count == 0
+    })
+}
+
+#[test]
+fn an_interrupted_download_of_linked_identity_posts_resumes() {
+    let mut world = World::start();
+    let [phone, member] = [(); 2].map(|()| world.add_person());
+    let feed = world.create_feed(phone);
+    world.add_member(phone, feed, member, Role::Reader);
+    world.network.run_for(TIMEOUT);
+    world.set_online(member, false);
+    flood_identity_log(&mut world, phone);
+    world.publish(phone, feed, 1).unwrap();
+    world.wait_until_settled(phone);
+    assert!(matches!(count_short_sessions(&mut world, member, 100_000), Some(5..=9)));
+}
+
+#[test]
+fn an_interrupted_upload_of_many_identity_logs_resumes() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feed = world.call(phone, |node, now| node.create_feed(now, "feed", true)).unwrap();
+    world.wait_until_settled(phone);
+    world.set_online(phone, false);
+    world.call(phone, |node, now| node.grant_role(now, feed, create_contacts(1, 1000), Role::Reader)).unwrap();
+    assert!(matches!(count_short_sessions(&mut world, phone, 50_000), Some(2..=4)));
 }

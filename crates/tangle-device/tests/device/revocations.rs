@@ -284,3 +284,36 @@ fn a_former_writer_who_is_removed_again_as_a_reader_gets_a_new_grace_period() {
         world.network.run_for(TIMEOUT);
     }
 }
+
+#[test]
+fn a_thief_who_adds_keys_cannot_use_up_the_quota_of_a_recovery() {
+    let mut world = World::start();
+    let (owner, (stolen, phrase)) = (world.add_person(), world.add_person_with(Some(world.ticket.clone())));
+    let feed = world.create_feed(owner);
+    world.add_member(owner, feed, stolen, Role::Reader);
+    world.network.run_for(TIMEOUT);
+    // Each home has its own quotas, and a device uploads to its gateway if that is a home.
+    let mut key_counts = [0; 3];
+    while key_counts.iter().any(|&key_count| key_count <= tangle_relay::limits::IDENTITY_QUOTA_FACTOR) {
+        let thief = world.link_device(stolen);
+        world.wait_until_settled(thief);
+        key_counts[world.find_gateway(thief).0] += 1;
+        let secret_key = world.get_secret_key(thief);
+        let body_sizes = match key_counts[world.find_gateway(thief).0] {
+            ..=4 => vec![130_000; 19],
+            5 => [vec![130_000; 4], vec![8000; 60], vec![0; 1000]].concat(),
+            _ => Vec::new(),
+        };
+        for byte_count in body_sizes {
+            world.publish_bytes(thief, feed, byte_count, true);
+            sign_directly(&mut world, thief, &secret_key, feed, |composer, graph| {
+                composer.compose_feed_post(graph, Kind::KeyNotice, Bytes::new()).unwrap()
+            });
+            world.network.run_for(Duration::from_millis(500));
+        }
+        assert_eq!(world.get_node(thief).is_delivering_revocations(), key_counts[world.find_gateway(thief).0] == 5);
+        world.network.stop_node(thief, Stop::Kill);
+    }
+    let recovered = world.recover_identity(&phrase, Some(world.ticket.clone()), &[]);
+    world.wait_until(recovered, |node| node.is_current() && node.get_status().access_warnings.is_empty());
+}

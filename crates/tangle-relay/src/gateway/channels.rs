@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tangle_sync::limits::MIN_LINK_OFFER_BYTES;
 use tangle_sync::{
-    ChannelId, ChannelMessage, CloseReason, ConnectionId, Features, Open, Reader, Refusal, RefusalCode,
+    ChannelId, ChannelMessage, CloseReason, ConnectionId, Features, LinkOffer, Open, Reader, Refusal, RefusalCode,
     send_channel_body, send_channel_message,
 };
 
@@ -12,7 +13,10 @@ use super::Gateway;
 use super::rate_limit::Traffic;
 use super::routes::{Delivery, Route, RouteId};
 use crate::context::Context;
-use crate::limits::{MAX_PEER_QUEUE_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, REQUEST_COST_BYTES};
+use crate::limits::{
+    MAX_PEER_QUEUE_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, REQUEST_COST_BYTES,
+    REVOCATION_OTHER_POST_BYTES_PER_DAY,
+};
 
 /// The retry time for a key whose `add_key` may be on its way.
 const UNKNOWN_KEY_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -54,6 +58,7 @@ impl Gateway {
             (Ok(ChannelMessage::Bodies(_) | ChannelMessage::Parts { .. }), Some(route)) => {
                 self.forward_upload(context, route, body, 0)
             }
+            (Ok(ChannelMessage::OfferLinks(offer)), Some(route)) => self.forward_link_offer(context, route, offer),
             (Ok(message), Some(route)) => {
                 // The device has sent `Synced` behind posts that the gateway discarded, so it would be untrue.
                 let is_refusing = self.routes.get_route(route).is_some_and(|route| route.is_refusing);
@@ -129,6 +134,21 @@ impl Gateway {
             }
             (_, None) => {}
         }
+    }
+
+    /// The home may store the offered posts without their passing here, so they count as uploaded.
+    fn forward_link_offer(&mut self, context: &mut Context, id: RouteId, mut offer: LinkOffer) {
+        let Some(&mut Route { device, traffic, .. }) = self.routes.get_route(id) else { return };
+        let reader = self.sessions.get(&device.connection).and_then(|session| session.reader.as_ref());
+        offer.is_own_log = matches!(reader, Some(Reader::Key(principal)) if principal.identity == offer.identity);
+        offer.byte_count = offer.byte_count.min(REVOCATION_OTHER_POST_BYTES_PER_DAY);
+        let cost_bytes = offer.byte_count.max(MIN_LINK_OFFER_BYTES) + size_of_val(&offer.ids[..]) as u64;
+        let message = match self.charge_session(context, device.connection, cost_bytes, traffic) {
+            Ok(()) => return send_channel_message(context.io, id.to_channel(), &ChannelMessage::OfferLinks(offer)),
+            // The device then sends as much as its limits admit.
+            Err(_) => ChannelMessage::KnownLinks { prefixes: Vec::new(), is_answer: true },
+        };
+        send_channel_message(context.io, device, &message);
     }
 
     /// Stops a route's uploads after its home's refusal. What the home discards no longer counts as stored.

@@ -11,7 +11,8 @@ use foldhash::HashMap;
 use tangle_sync::{Rate, Refusal, RefusalCode, TokenBucket};
 
 use crate::limits::{
-    DAY, MIN_ADDRESS_RESERVE_BYTES_PER_DAY, OVERLOAD_RETRY_DELAY, REQUEST_RESERVE, RelayLimits, UPLOAD_RESERVE,
+    DAY, MAILBOX_COST_FACTOR, MAILBOX_RESERVE, MIN_ADDRESS_RESERVE_BYTES_PER_DAY, OVERLOAD_RETRY_DELAY,
+    REQUEST_RESERVE, RelayLimits, UPLOAD_RESERVE,
 };
 
 /// What a device's bytes are for. Each kind has its own buckets, so that a device past its upload rate still reads.
@@ -21,19 +22,20 @@ pub(super) enum Traffic {
     Upload,
     /// Only the reserves apply to it here. The home limits it for each key.
     RevocationUpload,
+    Mailbox,
 }
 
 /// One session's use of its reserves.
 pub(super) struct SessionReserve {
-    address: IpAddr,
+    pub address: IpAddr,
     start_time: Duration,
     /// By [`Traffic`].
-    used_bytes: [u64; 3],
+    used_bytes: [u64; 4],
 }
 
 impl SessionReserve {
     pub fn new(address: IpAddr, now: Duration) -> Self {
-        Self { address: get_limited_address(address), start_time: now, used_bytes: [0; 3] }
+        Self { address: get_limited_address(address), start_time: now, used_bytes: [0; 4] }
     }
 }
 
@@ -117,6 +119,7 @@ impl RateLimiter {
         traffic: Traffic,
         byte_count: u64,
     ) -> Result<(), Refusal> {
+        let byte_count = if traffic == Traffic::Mailbox { byte_count * MAILBOX_COST_FACTOR } else { byte_count };
         let mut charges = [
             Some((
                 self.identity_rates.get_bucket((account, traffic)),
@@ -128,7 +131,7 @@ impl RateLimiter {
                 Rate::per_second(limits.address_upload_bytes_per_second, limits.address_upload_burst_bytes),
                 (RefusalCode::UploadRate, "the address exceeds the upload rate", "second"),
             )),
-            (traffic == Traffic::Upload).then(|| {
+            matches!(traffic, Traffic::Upload | Traffic::Mailbox).then(|| {
                 (
                     self.address_storage.get_bucket(address),
                     get_daily_rate(limits.address_storage_bytes_per_day),
@@ -155,12 +158,18 @@ impl RateLimiter {
         traffic: Traffic,
         byte_count: u64,
     ) -> Result<(), Duration> {
-        let rate = if traffic == Traffic::Request { REQUEST_RESERVE } else { UPLOAD_RESERVE };
+        let rate = match traffic {
+            Traffic::Request => REQUEST_RESERVE,
+            Traffic::Upload | Traffic::RevocationUpload => UPLOAD_RESERVE,
+            Traffic::Mailbox => MAILBOX_RESERVE,
+        };
         let pool = self.address_reserves.get_bucket((reserve.address, traffic));
         // A new session costs nothing, so only the pool bounds the bursts. The number of connections bounds the rates.
         let mut charged_pool = *pool;
         let has_burst = charged_pool.take_tokens(byte_count, get_reserve_pool_rate(limits), now).is_ok();
         let burst_bytes = match traffic {
+            // The homes bound their mailbox storage by eviction.
+            Traffic::Mailbox => rate.burst_count,
             _ if !has_burst => 0,
             Traffic::RevocationUpload => u64::MAX,
             Traffic::Request | Traffic::Upload => rate.burst_count,

@@ -1,6 +1,7 @@
 //! A device's receipt and mailbox messages, which go to all active relays of their tangle or mailbox.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use bytes::Bytes;
 use tangle_core::{PostId, Receipt, TangleId};
@@ -13,9 +14,7 @@ use super::Gateway;
 use super::rate_limit::Traffic;
 use super::session::{Session, send_request};
 use crate::context::Context;
-use crate::limits::{
-    MAILBOX_COST_FACTOR, MAX_MAILBOX_MESSAGE_BYTES, MAX_SESSION_RECEIPTS, POLICY_RETRY_DELAY, REQUEST_COST_BYTES,
-};
+use crate::limits::{MAX_MAILBOX_MESSAGE_BYTES, MAX_SESSION_RECEIPTS, POLICY_RETRY_DELAY, REQUEST_COST_BYTES};
 use crate::mesh::CachedHomes;
 use crate::message::{RelayMessage, SessionRequest};
 
@@ -31,7 +30,7 @@ impl Gateway {
         length: usize,
     ) {
         let (cost, traffic) = match &message {
-            ControlMessage::MailboxPut { .. } => (length as u64 * MAILBOX_COST_FACTOR, Traffic::Upload),
+            ControlMessage::MailboxPut { .. } => (length as u64, Traffic::Mailbox),
             ControlMessage::Receipt(_) | ControlMessage::MailboxRemove(_) => {
                 (length as u64 + SIGNATURE_COST_BYTES, Traffic::Request)
             }
@@ -52,7 +51,9 @@ impl Gateway {
                 session.add_receipt(context, receipt);
                 Ok(())
             }
-            ControlMessage::MailboxPut { mailbox, message } => put_message(context, connection, mailbox, message),
+            ControlMessage::MailboxPut { mailbox, message } => {
+                put_message(context, (connection, session.reserve.address), mailbox, message)
+            }
             ControlMessage::MailboxWatch { mailbox } => session.add_watch(context, connection, mailbox),
             ControlMessage::MailboxUnwatch { mailbox } => {
                 for relay in session.mailboxes.remove(&mailbox).unwrap_or_default() {
@@ -168,7 +169,7 @@ fn send_homes(context: &mut Context, connection: ConnectionId, tangles: &[Tangle
 
 fn put_message(
     context: &mut Context,
-    connection: ConnectionId,
+    (connection, address): (ConnectionId, IpAddr),
     mailbox: MailboxId,
     message: Bytes,
 ) -> Result<(), Refusal> {
@@ -178,7 +179,12 @@ fn put_message(
         return Err(context.create_refusal(RefusalCode::SizeLimit, reason, POLICY_RETRY_DELAY));
     }
     for relay in context.mesh.list_available(&mailbox, &mut CachedHomes::default()) {
-        send_request(context, relay, connection, SessionRequest::MailboxPut { mailbox, message: message.clone() });
+        send_request(
+            context,
+            relay,
+            connection,
+            SessionRequest::MailboxPut { mailbox, message: message.clone(), address },
+        );
     }
     Ok(())
 }

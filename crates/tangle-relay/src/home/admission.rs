@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tangle_core::limits::MAX_CLEAR_BODY_BYTES;
-use tangle_core::{IdentityId, KeyLevel, Kind, Post, PublicKey, ReadAccess, TangleId};
+use tangle_core::{Graph, IdentityId, KeyLevel, Kind, Post, PublicKey, ReadAccess, TangleId};
 use tangle_store::{Store, StoreError};
 use tangle_sync::{Reader, Refusal, RefusalCode, Time, Upload};
 
@@ -28,6 +28,8 @@ pub(super) type Policy<'a> = (Time, &'a RelayLimits);
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Account {
     Device(PublicKey),
+    /// A device that the recovery key added. The other accounts cannot use up its share.
+    RootDevice(PublicKey),
     AppKeys,
     RevokedKeys,
 }
@@ -45,6 +47,9 @@ impl Uploader {
             Reader::Relay => return None,
             Reader::Key(app) | Reader::UnconfirmedKey(app) if app.level == KeyLevel::App => {
                 (app.identity, app.key, Account::AppKeys)
+            }
+            Reader::Key(device) | Reader::UnconfirmedKey(device) if device.is_added_by_recovery_key => {
+                (device.identity, device.key, Account::RootDevice(device.key))
             }
             Reader::Key(device) | Reader::UnconfirmedKey(device) => {
                 (device.identity, device.key, Account::Device(device.key))
@@ -178,13 +183,11 @@ impl Admission {
         uploader: &Uploader,
         upload: &Upload,
     ) -> Result<(), Refusal> {
-        let size = store.read_uncommitted_graph(upload.tangle, |graph| {
-            UploadSize::measure(graph, &uploader.identity, upload.posts)
-        });
-        let size = size.map_err(convert_store_error)?;
         let is_bare_revocation = |post: &Post| post.kind().is_revocation() && post.body().len() <= MAX_CLEAR_BODY_BYTES;
         let is_revocation_upload = (upload.is_revocation_upload || upload.posts.iter().all(is_bare_revocation))
             && upload.uploader.may_revoke();
+        let size =
+            measure_upload(store, &uploader.identity, upload, is_revocation_upload).map_err(convert_store_error)?;
         let charge =
             self.daily_quotas.prepare_charge(now.monotonic, (upload.tangle, uploader), &size, is_revocation_upload)?;
         if !is_revocation_upload {
@@ -193,6 +196,22 @@ impl Admission {
         self.daily_quotas.apply_charge(charge);
         Ok(())
     }
+}
+
+fn measure_upload(
+    store: &mut Store,
+    uploader: &IdentityId,
+    upload: &Upload,
+    is_revocation_upload: bool,
+) -> Result<UploadSize, StoreError> {
+    // A key notice links all that a thief has added to the identity log, over any number of days.
+    let mut logged_ids = BTreeSet::new();
+    if is_revocation_upload && upload.posts.iter().any(|post| post.tangle() == *uploader) {
+        let list_logged =
+            |log: &Graph| upload.posts.iter().map(Post::id).filter(|id| log.get_index(id).is_some()).collect();
+        logged_ids = store.read_graph(uploader, list_logged)?;
+    }
+    store.read_uncommitted_graph(upload.tangle, |graph| UploadSize::measure(graph, uploader, upload.posts, &logged_ids))
 }
 
 fn convert_store_error(error: StoreError) -> Refusal {

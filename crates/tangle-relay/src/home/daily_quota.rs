@@ -3,11 +3,12 @@
 //! Every member stores a reader's posts and the identity logs that a feed links, so these get far less than the
 //! storage quota. Revocation uploads have buckets of their own, which ordinary uploads cannot empty.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tangle_core::{Graph, IdentityId, Kind, Post, Role, TangleId};
+use tangle_core::{Graph, IdentityId, Kind, Post, PostId, Role, TangleId};
 use tangle_sync::{Rate, Refusal, RefusalCode, TokenBucket};
 
 use super::admission::{Account, Uploader, estimate_stored_bytes};
@@ -56,7 +57,8 @@ pub(super) struct UploadSize {
 }
 
 impl UploadSize {
-    pub fn measure(graph: &Graph, uploader: &IdentityId, posts: &[Post]) -> Self {
+    /// The posts `logged_ids` have passed the quota of the uploader's identity log, and count like content.
+    pub fn measure(graph: &Graph, uploader: &IdentityId, posts: &[Post], logged_ids: &BTreeSet<PostId>) -> Self {
         let (tangle, role) = (graph.tangle(), graph.get_role(uploader));
         let mut size = Self::default();
         if role.is_none() && tangle != *uploader {
@@ -75,6 +77,8 @@ impl UploadSize {
             } else if post.tangle() == tangle {
                 let is_by_recovery_key = post.header().key_proof.is_none_or(|proof| proof == tangle);
                 if is_by_recovery_key { PostClass::Other } else { PostClass::Identity }
+            } else if logged_ids.contains(&post.id()) && role.is_some() {
+                PostClass::Other
             } else if is_restricted {
                 let body_bytes = post.body().bytes_or_empty().len() as u64;
                 size.bytes_by_class[PostClass::Reader as usize] += body_bytes;
@@ -102,13 +106,19 @@ impl UploadSize {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Share {
+    Account(Account),
+    SumOfRootDevices,
+    SumOfOtherAccounts,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct BucketKey {
     /// `None` for a quota that covers all tangles.
     tangle: Option<TangleId>,
     /// `None` for the quota that non-members share.
     identity: Option<IdentityId>,
-    /// `None` for the sum of the accounts.
-    account: Option<Account>,
+    share: Share,
     class: PostClass,
     is_revocation_upload: bool,
 }
@@ -137,8 +147,12 @@ impl DailyQuotas {
             let Some(limit) = class.get_daily_bytes(is_revocation_upload).filter(|_| byte_count > 0) else { continue };
             let identity = (size.shared_class != Some(class)).then_some(uploader.identity);
             let tangle = (class != PostClass::Other).then_some(*tangle);
-            for (account, limit) in [(Some(uploader.account), limit), (None, limit * IDENTITY_QUOTA_FACTOR)] {
-                let key = BucketKey { tangle, identity, account, class, is_revocation_upload };
+            let sum = match uploader.account {
+                Account::RootDevice(_) if identity.is_some() => Share::SumOfRootDevices,
+                _ => Share::SumOfOtherAccounts,
+            };
+            for (share, limit) in [(Share::Account(uploader.account), limit), (sum, limit * IDENTITY_QUOTA_FACTOR)] {
+                let key = BucketKey { tangle, identity, share, class, is_revocation_upload };
                 let mut bucket = self.buckets.get(&key).copied().unwrap_or_default();
                 // The smaller burst keeps the bucket out of debt, which other accounts would have to wait for.
                 let rate = limit.checked_sub(byte_count).map(|burst_count| Rate {

@@ -1,6 +1,7 @@
 //! Mailboxes: small, durable, expiring sets of opaque messages, through which a newcomer reaches an inviter.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,6 +9,7 @@ use tangle_store::Store;
 use tangle_sync::{ConnectionId, MailboxId, MailboxRemoval, RefusalCode, hash_mailbox_message};
 
 use super::mailbox_repair::MailboxScan;
+use super::mailbox_usage::{MESSAGE_OVERHEAD_BYTES, MailboxUsage, Origin};
 use super::{Client, decode_number, list_clients_on};
 use crate::context::Context;
 use crate::limits::{
@@ -19,68 +21,68 @@ use crate::message::{MessageName, SessionResponse};
 /// Followed by a mailbox and the hash of a message. The value is the expiry in Unix ms, then the message.
 const MAILBOX_PREFIX: &[u8] = b"relay/mailbox/";
 const EXPIRY_BYTES: usize = size_of::<u64>();
-/// What a message counts against the limits beyond its value.
-const MESSAGE_OVERHEAD_BYTES: usize = 200;
 
 #[derive(Default)]
 pub(super) struct Mailboxes {
     watchers: BTreeMap<MailboxId, BTreeSet<Client>>,
     watched: BTreeMap<Client, BTreeSet<MailboxId>>,
-    /// The size of all stored messages, which `remove_expired_messages` first computes at the start.
-    pub stored_bytes: usize,
-    sizes: BTreeMap<MailboxId, MailboxSize>,
+    /// `remove_expired_messages` first fills it at the start.
+    pub usage: MailboxUsage,
     pub scan: MailboxScan,
 }
 
-#[derive(Clone, Copy, Default)]
-struct MailboxSize {
-    message_count: usize,
-    byte_count: usize,
-}
-
 impl Mailboxes {
-    pub fn put_message(&mut self, context: &mut Context, client: Client, mailbox: MailboxId, message: Bytes) {
-        if let Err(reason) = self.store_message(context, mailbox, message, MAILBOX_RETENTION) {
+    pub fn put_message(
+        &mut self,
+        context: &mut Context,
+        (client, address): (Client, IpAddr),
+        mailbox: MailboxId,
+        message: Bytes,
+    ) {
+        if let Err(reason) = self.store_message(context, mailbox, message, (Some(address), MAILBOX_RETENTION)) {
             let refusal = context.create_refusal(RefusalCode::MailboxLimit, reason, POLICY_RETRY_DELAY);
             client.send_response(context, SessionResponse::Refused(refusal));
         }
     }
 
-    /// Keeps `message` for at least `retention`, and sends it to the watchers. The error names the limit that it
-    /// exceeds.
+    /// Sends `message` to the watchers, and keeps it for `retention`. The error names the limit that prevents the latter.
+    ///
+    /// If the storage is full, a device's message evicts those of the address with the most. Their senders repeat them.
     pub fn store_message(
         &mut self,
         context: &mut Context,
         mailbox: MailboxId,
         message: Bytes,
-        retention: Duration,
+        (origin, retention): (Origin, Duration),
     ) -> Result<(), &'static str> {
-        let key = get_message_key(&MessageName { mailbox, hash: hash_mailbox_message(&message) });
-        let store = context.engine.get_store();
-        let previous_expiry_ms = store.get_value(&key).and_then(decode_number);
-        if previous_expiry_ms.is_none() {
-            let size = self.sizes.get(&mailbox).copied().unwrap_or_default();
-            if size.message_count >= MAX_MAILBOX_MESSAGES
-                || size.byte_count + message.len() > MAX_MAILBOX_BYTES
-                || message.len() > MAX_MAILBOX_MESSAGE_BYTES
-            {
-                return Err("the mailbox is full");
-            }
-            if !self.has_room(context, message.len()) {
-                return Err("the relay's mailbox storage is full");
-            }
-            self.count_message(mailbox, message.len());
+        if message.len() > MAX_MAILBOX_MESSAGE_BYTES {
+            return Err("the mailbox message is too long");
         }
-        let expiry_ms = (context.now.unix_ms + retention.as_millis() as u64).max(previous_expiry_ms.unwrap_or(0));
-        context.engine.get_store_mut().put_value(&key, [&expiry_ms.to_le_bytes()[..], &message].concat());
         for watcher in self.watchers.get(&mailbox).into_iter().flatten() {
             watcher.send_response(context, SessionResponse::MailboxMessage { mailbox, message: message.clone() });
         }
+        let name = MessageName { mailbox, hash: hash_mailbox_message(&message) };
+        let key = get_message_key(&name);
+        let previous_expiry_ms = context.engine.get_store().get_value(&key).and_then(decode_number);
+        if previous_expiry_ms.is_none() {
+            let size = self.usage.get_mailbox_size(&mailbox);
+            if size.message_count >= MAX_MAILBOX_MESSAGES || size.byte_count + message.len() > MAX_MAILBOX_BYTES {
+                return Err("the mailbox is full");
+            }
+            while !self.has_room(context, message.len()) {
+                let victim = origin.and(self.usage.select_victim()).ok_or("the relay's mailbox storage is full")?;
+                self.delete_message(context.engine.get_store_mut(), &victim);
+            }
+            self.usage.add_message(name, origin, message.len());
+        }
+        let expiry_ms = (context.now.unix_ms + retention.as_millis() as u64).max(previous_expiry_ms.unwrap_or(0));
+        context.engine.get_store_mut().put_value(&key, [&expiry_ms.to_le_bytes()[..], &message].concat());
         Ok(())
     }
 
     pub fn has_room(&self, context: &Context, message_bytes: usize) -> bool {
-        self.stored_bytes + message_bytes + MESSAGE_OVERHEAD_BYTES <= context.options.limits.max_mailbox_storage_bytes
+        self.usage.get_total_bytes() + message_bytes + MESSAGE_OVERHEAD_BYTES
+            <= context.options.limits.max_mailbox_storage_bytes
     }
 
     pub fn add_watcher(&mut self, context: &mut Context, client: Client, mailbox: MailboxId) {
@@ -121,40 +123,35 @@ impl Mailboxes {
     }
 
     pub fn remove_messages(&mut self, context: &mut Context, removal: &MailboxRemoval) {
-        let (store, mailbox) = (context.engine.get_store_mut(), removal.mailbox);
-        let Some(size) = self.sizes.get_mut(&mailbox).filter(|_| removal.verify()) else { return };
-        for key in removal.hashes.iter().map(|&hash| get_message_key(&MessageName { mailbox, hash })) {
-            if let Some((_, message)) = store.get_value(&key).and_then(split_value) {
-                size.message_count = size.message_count.saturating_sub(1);
-                size.byte_count = size.byte_count.saturating_sub(message.len());
-                self.stored_bytes = self.stored_bytes.saturating_sub(message.len() + MESSAGE_OVERHEAD_BYTES);
-                store.delete_value(&key);
+        let mailbox = removal.mailbox;
+        if self.usage.get_mailbox_size(&mailbox).message_count > 0 && removal.verify() {
+            for &hash in &removal.hashes {
+                self.delete_message(context.engine.get_store_mut(), &MessageName { mailbox, hash });
             }
         }
     }
 
-    /// Also counts the remaining messages. A clock that no other relay confirms deletes nothing.
+    /// Also counts the messages of earlier runs. A clock that no other relay confirms deletes nothing.
     pub fn remove_expired_messages(&mut self, context: &mut Context) {
         let now_ms = context.network_time.map_or(0, |time| time.get_bounds(context.now).earliest_ms);
         let store = context.engine.get_store_mut();
-        let mut expired_keys = Vec::new();
-        (self.stored_bytes, self.sizes) = (0, BTreeMap::new());
+        let mut expired_names = Vec::new();
         for (key, value) in store.list_values(MAILBOX_PREFIX) {
-            match split_value(value).zip(key[MAILBOX_PREFIX.len()..].first_chunk()) {
-                Some(((expiry_ms, message), mailbox)) if expiry_ms > now_ms => {
-                    self.count_message(*mailbox, message.len())
-                }
-                _ => expired_keys.push(key.to_vec()),
+            let Some(name) = parse_message_key(key) else { continue };
+            match split_value(value) {
+                Some((expiry_ms, message)) if expiry_ms > now_ms => self.usage.add_message(name, None, message.len()),
+                _ => expired_names.push(name),
             }
         }
-        expired_keys.iter().for_each(|key| store.delete_value(key));
+        expired_names.iter().for_each(|name| self.delete_message(store, name));
     }
 
-    fn count_message(&mut self, mailbox: MailboxId, message_bytes: usize) {
-        let size = self.sizes.entry(mailbox).or_default();
-        size.message_count += 1;
-        size.byte_count += message_bytes;
-        self.stored_bytes += message_bytes + MESSAGE_OVERHEAD_BYTES;
+    fn delete_message(&mut self, store: &mut Store, name: &MessageName) {
+        self.usage.remove_message(name);
+        let key = get_message_key(name);
+        if store.get_value(&key).is_some() {
+            store.delete_value(&key);
+        }
     }
 }
 
@@ -181,8 +178,13 @@ pub(super) fn split_value(value: &[u8]) -> Option<(u64, &[u8])> {
 
 /// Lists the messages of the mailboxes whose IDs start with `first_byte`, by mailbox.
 pub(super) fn list_message_names(store: &Store, first_byte: u8) -> impl Iterator<Item = MessageName> {
-    store.list_values(&[MAILBOX_PREFIX, &[first_byte]].concat()).into_iter().filter_map(|(key, _)| {
-        let (mailbox, hash) = key[MAILBOX_PREFIX.len()..].split_first_chunk()?;
-        Some(MessageName { mailbox: *mailbox, hash: hash.try_into().ok()? })
-    })
+    store
+        .list_values(&[MAILBOX_PREFIX, &[first_byte]].concat())
+        .into_iter()
+        .filter_map(|(key, _)| parse_message_key(key))
+}
+
+fn parse_message_key(key: &[u8]) -> Option<MessageName> {
+    let (mailbox, hash) = key[MAILBOX_PREFIX.len()..].split_first_chunk()?;
+    Some(MessageName { mailbox: *mailbox, hash: hash.try_into().ok()? })
 }

@@ -60,7 +60,9 @@ impl Mailboxes {
             }
             MailboxRepair::Request(names) => self.send_copies(context, relay, &names),
             MailboxRepair::Copy { mailbox, message, retention } => {
-                if let Err(reason) = self.store_message(context, mailbox, message, retention.min(MAILBOX_RETENTION)) {
+                if let Err(reason) =
+                    self.store_message(context, mailbox, message, (None, retention.min(MAILBOX_RETENTION)))
+                {
                     tracing::debug!(reason, "cannot store the copy of a mailbox message");
                 }
             }

@@ -7,8 +7,10 @@ mod authentication;
 mod daily_quota;
 mod evidence;
 mod grace_period;
+mod link_offers;
 mod mailbox;
 mod mailbox_repair;
+mod mailbox_usage;
 mod receipts;
 mod storage_quota;
 
@@ -60,6 +62,7 @@ fn list_clients_on<T>(clients: &BTreeMap<Client, T>, peer_connection: Connection
 #[derive(Default)]
 pub(crate) struct Home {
     pub admission: Admission,
+    pub link_offers: link_offers::LinkOffers,
     authenticator: Authenticator,
     receipts: ReceiptIssuer,
     mailboxes: Mailboxes,
@@ -84,8 +87,8 @@ impl Home {
             SessionRequest::AdmitPosts { key, posts } => {
                 self.admission.evidence.add_receipted_posts(context.now.monotonic, key, posts)
             }
-            SessionRequest::MailboxPut { mailbox, message } => {
-                self.mailboxes.put_message(context, client, mailbox, message)
+            SessionRequest::MailboxPut { mailbox, message, address } => {
+                self.mailboxes.put_message(context, (client, address), mailbox, message)
             }
             SessionRequest::MailboxWatch(mailbox) => self.mailboxes.add_watcher(context, client, mailbox),
             SessionRequest::Unknown => {}
@@ -103,7 +106,7 @@ impl Home {
     }
 
     pub fn get_mailbox_bytes(&self) -> usize {
-        self.mailboxes.stored_bytes
+        self.mailboxes.usage.get_total_bytes()
     }
 
     pub fn handle_view_change(&mut self) {

@@ -65,9 +65,10 @@ impl StorageQuota {
             let has_reserve = || {
                 let key_bytes = read_counter(store, &[KEY_PREFIX, &identity.0, &key.0])
                     + key_position.map_or(0, |position| unwritten.by_live_key[position].1);
+                let max_factor = if matches!(account, Account::RootDevice(_)) { 3 } else { 2 };
                 account != Account::AppKeys
                     && key_bytes + byte_count <= limit / DEVICE_RESERVE_DIVISOR
-                    && total_bytes + byte_count <= limit.saturating_mul(2)
+                    && total_bytes + byte_count <= limit.saturating_mul(max_factor)
             };
             total_bytes + byte_count <= limit || has_reserve()
         };

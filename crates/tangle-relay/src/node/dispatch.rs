@@ -217,10 +217,22 @@ impl Roles {
                         (reader, salt, gateway_features),
                     );
                 }
+                Ok(ChannelMessage::OfferLinks(offer))
+                    if offer.is_own_log && self.home.link_offers.has_room(&offer.identity) =>
+                {
+                    let (identity, message) = (offer.identity, (channel, body.clone()));
+                    return self.home.link_offers.add_offer(context, &mut self.replication, identity, message);
+                }
                 _ => {}
             }
         }
         self.admit_uploads(context, |engine, io, admission| engine.handle_message(io, channel, body, admission));
+    }
+
+    pub(super) fn answer_link_offers(&mut self, context: &mut Context) {
+        for (channel, body) in self.home.link_offers.take_due_offers(context.now.monotonic, &mut self.replication) {
+            self.admit_uploads(context, |engine, io, admission| engine.handle_message(io, channel, &body, admission));
+        }
     }
 
     /// Runs `action`, a call of the engine that may pass uploads to the home's admission.

@@ -320,6 +320,7 @@ impl Roles {
     fn flush(&mut self, context: &mut Context) -> bool {
         self.gateway.flush(context);
         self.replication.flush(context);
+        self.answer_link_offers(context);
         self.home.flush(context, &mut self.replication, &self.key);
         for connection in self.gateway.take_closed_connections() {
             self.connections.remove_connection(connection);

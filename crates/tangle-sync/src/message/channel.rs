@@ -69,9 +69,28 @@ pub enum ChannelMessage<'a> {
         #[serde(borrow, serialize_with = "serialize_slices")]
         slices: Vec<&'a [u8]>,
     },
+    /// The sender has a long run of identity posts to send, and waits for `KnownLinks`.
+    OfferLinks(LinkOffer),
+    /// The sender has these identity posts and their pasts for the feed, though its log may lack them.
+    KnownLinks {
+        prefixes: Vec<IdPrefix>,
+        is_answer: bool,
+    },
     /// A message of a later release. A gateway passes it on, and the receiver skips it.
     #[serde(other)]
     Unknown,
+}
+
+/// The posts of one identity that a channel has yet to carry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkOffer {
+    pub identity: TangleId,
+    /// Their heads, and a sample of the others.
+    pub ids: Vec<PostId>,
+    /// Their size. The receiver copies at most this much from its identity log, and a gateway counts it as an upload.
+    pub byte_count: u64,
+    /// Set by a gateway if `identity` is the device's. The home then fetches that log before it answers.
+    pub is_own_log: bool,
 }
 
 /// The first message of a channel.

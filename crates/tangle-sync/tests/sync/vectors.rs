@@ -74,7 +74,13 @@ fn list_channel_frames() -> Vec<Value> {
         hint: DATA,
     };
     let key = PublicKey([0x55; 32]);
-    let principal = Principal { identity: ID, key, level: KeyLevel::App, scope: vec![PostId([0x66; 32])] };
+    let principal = Principal {
+        identity: ID,
+        key,
+        level: KeyLevel::App,
+        scope: vec![PostId([0x66; 32])],
+        is_added_by_recovery_key: false,
+    };
     let readers = [Reader::Relay, Reader::Key(Arc::new(principal)), Reader::RevokedKey { identity: ID, key }];
     let reasons = [
         CloseReason::Finished,
@@ -104,6 +110,13 @@ fn list_channel_frames() -> Vec<Value> {
         ChannelMessage::Bodies(vec![DATA, &[]]),
         ChannelMessage::BodiesAvailable(vec![ID.get_prefix()]),
         ChannelMessage::FetchingBodies(true),
+        ChannelMessage::OfferLinks(tangle_sync::LinkOffer {
+            identity: ID,
+            ids: vec![ID],
+            byte_count: 300,
+            is_own_log: true,
+        }),
+        ChannelMessage::KnownLinks { prefixes: vec![ID.get_prefix()], is_answer: true },
         ChannelMessage::FetchRetainedBodies(vec![ID.get_prefix()]),
         ChannelMessage::FetchParts {
             post: ID.get_prefix(),

@@ -2,7 +2,8 @@
 
 use tangle_device::InviteError;
 use tangle_device::limits::{MAX_INVITE_USES, MAX_OPEN_INVITES};
-use tangle_relay::RelayNode;
+use tangle_relay::limits::RelayLimits;
+use tangle_relay::{RelayNode, RelayOptions};
 
 use super::*;
 
@@ -57,4 +58,40 @@ fn a_person_with_a_long_identity_log_pairs_a_device_and_joins_with_it() {
     let identity = world.get_node(phone).get_identity();
     let count_keys = |graph: &tangle_core::Graph| graph.list_keys(&identity).len();
     assert_eq!(world.get_node(owner).get_store_mut().read_graph(&feed, count_keys).unwrap(), 133);
+}
+
+fn set_relay_limits(world: &mut World, limits: RelayLimits) {
+    for relay in world.relays.clone() {
+        let options = RelayOptions { limits: limits.clone(), ..Default::default() };
+        world.network.call_node(relay, |node: &mut RelayNode, now, io| node.set_options(now, io, options));
+    }
+}
+
+#[test]
+fn joining_and_pairing_work_when_the_address_has_used_up_its_storage() {
+    let (mut world, owner, feed) = start_feed();
+    let (ticket, newcomer) = (issue_invite(&mut world, owner, feed, 1), world.add_person());
+    set_relay_limits(&mut world, RelayLimits { address_storage_bytes_per_day: 1000, ..Default::default() });
+    let own_feed = world.create_feed(newcomer);
+    world.publish(newcomer, own_feed, 1000).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert!(world.get_status(newcomer).unsaved_count > 0);
+    assert_eq!(use_invite(&mut world, newcomer, &ticket), Ok(JOINED));
+    world.get_node(newcomer).set_listen_addresses(Vec::new());
+    pair_device(&mut world, newcomer, 0);
+}
+
+#[test]
+fn a_stranger_who_fills_the_mailbox_storage_displaces_only_its_own_messages() {
+    let (mut world, owner, feed) = start_feed();
+    let [ticket, other_ticket] = [2, 1].map(|use_count| issue_invite(&mut world, owner, feed, use_count));
+    world.set_online(owner, false);
+    set_relay_limits(&mut world, RelayLimits { max_mailbox_storage_bytes: 20_000, ..Default::default() });
+    let [early, stranger, late] = [(); 3].map(|()| world.add_person());
+    for (host, ticket, request_count) in [(early, &ticket, 1), (stranger, &other_ticket, 40), (late, &ticket, 1)] {
+        (0..request_count).for_each(|_| assert_eq!(use_invite(&mut world, host, ticket), Ok(JoinState::Pending)));
+        world.set_online(host, false);
+    }
+    reconnect_device(&mut world, owner);
+    assert_eq!(world.get_node(owner).list_members(feed).unwrap().len(), 4);
 }

@@ -52,6 +52,8 @@ impl IdleChannel {
             && sender.access == AccessCheck::Fresh(ReadAccess::Full);
         let is_receiver_idle = receiver.state == ReceiveState::Synced
             && receiver.credit.received_bytes == 0
+            && receiver.decoded.is_empty()
+            && receiver.submitted.is_empty()
             && !receiver.is_revocation_upload;
         if !(is_sender_idle && is_receiver_idle && bodies.is_idle() && parked_messages.is_empty()) {
             return None;

@@ -152,6 +152,8 @@ impl Channel {
                 }
             }
             ChannelMessage::Fetch(ids) => self.handle_fetch(context, &ids)?,
+            ChannelMessage::OfferLinks(offer) => self.handle_link_offer(context, &offer)?,
+            ChannelMessage::KnownLinks { prefixes, is_answer } => self.handle_known_links(prefixes, is_answer),
             ChannelMessage::Refuse(refusal) => self.handle_refusal(context, refusal),
             ChannelMessage::Close(reason) => return Err(ChannelError::ClosedByPeer(reason)),
             ChannelMessage::Features(features) => self.features = self.features.intersection(features),

@@ -10,6 +10,7 @@ mod chunk;
 mod credit;
 mod idle;
 mod input;
+mod links;
 mod opening;
 mod output;
 mod ranges;

@@ -153,6 +153,7 @@ impl Channel {
         };
         let has_many_authors = (1..log_length).contains(&count)
             && store.read_graph(tangle, |graph| has_many_authors(graph, count..log_length))?;
+        let held_links = self.list_held_links(store)?;
         let window_bytes = OPEN_WINDOW_BUDGET_BYTES / options.batch_size.max(1) as u64;
         let window_log2 = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_FIRST_WINDOW_BYTES).ilog2() as u8;
         let will_send_synced = options.always_sends_synced || count < log_length;
@@ -163,6 +164,9 @@ impl Channel {
         };
         let open = Open { tangle, count, digest, window_log2, will_send_synced, features, hint: &hint };
         self.send_message(context, &ChannelMessage::Open(open));
+        if !held_links.is_empty() {
+            self.send_message(context, &ChannelMessage::KnownLinks { prefixes: held_links, is_answer: false });
+        }
 
         self.phase = Phase::Opening { snapshot: Box::new(snapshot), sends_early: !has_many_authors };
         self.receiver.credit.limit_bytes = 1 << window_log2;
@@ -257,6 +261,7 @@ impl Channel {
     fn start_streaming(&mut self, context: &mut Context, count: u32, difference: &[Range<u32>]) {
         (self.phase, self.shared) = (Phase::Streaming, SharedEntries { count, excluded: difference.into() });
         self.sender.postpone_announcement();
+        self.sender.links.iter_mut().for_each(|links| links.handle_new_difference());
         let backlog_count = self.sender.queue.count_indexes() + difference.iter().map(Range::len).sum::<usize>();
         let min_count = if count == 0 { MIN_FIRST_SYNC_HEADERS_FIRST_POSTS } else { MIN_HEADERS_FIRST_POSTS };
         if self.delivery == Delivery::Proxied

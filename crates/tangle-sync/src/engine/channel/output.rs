@@ -67,9 +67,11 @@ impl Channel {
             return Ok(());
         }
         self.check_access(context)?;
+        self.skip_known_links(context)?;
         if self.can_send_posts() {
             match self.count_readable_entries(context)? {
                 0 => {}
+                _ if self.offer_links(context)? => {}
                 entry_count => self.send_chunk(context, entry_count)?,
             }
         }
@@ -117,6 +119,7 @@ impl Channel {
     fn can_send_posts(&self) -> bool {
         self.has_queued_entries()
             && self.phase.permits_sending()
+            && !self.sender.links.as_ref().is_some_and(|links| links.awaits_answer())
             && self.sender.announcement != Announcement::Refused
             && self.sender.credit.get_chunk_bytes().is_some()
     }

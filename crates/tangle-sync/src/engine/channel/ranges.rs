@@ -23,6 +23,10 @@ impl RangeQueue {
         self.0.into_iter()
     }
 
+    pub fn to_sorted_ranges(&self) -> Vec<Range<u32>> {
+        Self(self.0.clone()).union(Self::default()).0.into()
+    }
+
     pub fn count_indexes(&self) -> usize {
         self.0.iter().map(Range::len).sum()
     }

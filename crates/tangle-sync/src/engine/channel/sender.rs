@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use tangle_core::{PostEncoder, ReadAccess};
 
+use super::links::Links;
 use super::ranges::RangeQueue;
 use crate::limits::get_chunk_bytes;
 use crate::message::SyncStatus;
@@ -80,6 +81,7 @@ pub(super) struct Sender {
     /// `None` between streams.
     pub encoder: Option<Box<PostEncoder>>,
     pub credit: SendCredit,
+    pub links: Option<Box<Links>>,
 }
 
 impl Sender {
