@@ -24,6 +24,8 @@ enum Command {
     /// The baseline process of `bench fanout`.
     #[command(hide = true)]
     BareServer(tangle_lab::load::bare_server::Args),
+    /// Run real devices on a local network without an uplink, under churn and partitions, and check the clients' history.
+    Building(tangle_lab::correctness::building::Args),
     /// Run real relays and devices in network namespaces under load and faults, and check the clients' history.
     Chaos(tangle_lab::correctness::chaos::Args),
     /// Check recorded client histories against the promises.
@@ -52,6 +54,7 @@ fn main() -> anyhow::Result<()> {
     match arguments.command {
         Command::Bench(benchmark) => tangle_lab::bench::run(benchmark, output),
         Command::BareServer(args) => tangle_lab::load::bare_server::run(args, output),
+        Command::Building(args) => tangle_lab::correctness::building::run(args, output),
         Command::Chaos(args) => tangle_lab::correctness::chaos::run(args, output),
         Command::Check(args) => tangle_lab::correctness::check::run(args, output),
         Command::PowerLoss(command) => tangle_lab::correctness::power_loss::run(command, output),

@@ -1,5 +1,6 @@
 //! The tools that check the promises. They measure no speed, and use nothing of `bench`.
 
+pub mod building;
 pub mod chaos;
 pub mod check;
 pub mod power_loss;

@@ -11,6 +11,7 @@ use tangle_harness::{Device, Harness, Network};
 use crate::correctness::chaos::namespaces::{Router, get_host_ip};
 use crate::processes::run_program;
 
+pub const SEGMENT_COUNT: usize = 3;
 /// In `/proc/net/dev`, eight receive counters come first.
 const SEND_COLUMN: usize = 8;
 
@@ -29,14 +30,16 @@ fn get_lan_ip(host: usize) -> String {
     format!("10.98.{host}.2")
 }
 
-pub fn run_batch(program: &str, commands: &str) -> Result<()> {
+fn run_batch(program: &str, commands: &str) -> Result<()> {
     run_program(Command::new(program).args(["-batch", "-"]), commands)
 }
 
 impl Bridge {
     pub fn create(harness: &Harness, host_count: usize, outer_namespace: &Path) -> Result<Self> {
         let router = Router::create(harness, host_count + 1, outer_namespace)?;
-        run_batch("ip", "link add name bridge0 up type bridge mcast_snooping 0\n")?;
+        for segment in 0..SEGMENT_COUNT {
+            run_batch("ip", &format!("link add name bridge{segment} up type bridge mcast_snooping 0\n"))?;
+        }
         for host in 0..host_count {
             let (pid, prefix) = (router.get_host_process_id(host), router.create_prefix(host));
             run_batch(
@@ -50,12 +53,12 @@ impl Bridge {
     }
 
     /// Starts a new person's daemon, without discovery.
-    pub fn create_device(&self, harness: &Harness, host: usize) -> Result<Device> {
+    pub fn create_device(&self, harness: &Harness, host: usize, network: Option<&Network>) -> Result<Device> {
         let mut device = harness.create_device(&format!("device-{host}"));
         device.process.invocation.prefix = self.router.create_prefix(host);
         device.api_address = format!("{}:0", get_host_ip(host));
         device.listen_address = format!("{}:0", get_lan_ip(host));
-        device.init_identity(&format!("Person {host}"), None)?;
+        device.init_identity(&format!("Person {host}"), network)?;
         device.start()?;
         Ok(device)
     }
@@ -63,6 +66,13 @@ impl Bridge {
     /// Connects `host` to the other hosts or separates it. Its interface stays up.
     pub fn set_attached(&self, host: usize, is_attached: bool) -> Result<()> {
         run_batch("ip", &format!("link set port{host} {}\n", if is_attached { "master bridge0" } else { "nomaster" }))
+    }
+
+    /// Moves each host to the segment with the number that `select_segment` gives for it. All start in segment 0.
+    pub fn set_segments(&self, mut select_segment: impl FnMut(usize) -> usize) -> Result<()> {
+        let commands =
+            (0..self.host_count).map(|host| format!("link set port{host} master bridge{}\n", select_segment(host)));
+        run_batch("ip", &String::from_iter(commands))
     }
 
     /// Passes what all hosts send through one queue.

@@ -108,7 +108,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
 fn measure_lan(args: &Args, outer_namespace: &Path) -> Result<Report> {
     let (harness, mut rng) = (create_harness()?, ChaCha8Rng::seed_from_u64(args.seed));
     let bridge = Bridge::create(&harness, 1 + args.member_count + args.stranger_count, outer_namespace)?;
-    let mut devices = map_in_parallel(0..bridge.host_count, |host| bridge.create_device(&harness, host))?;
+    let mut devices = map_in_parallel(0..bridge.host_count, |host| bridge.create_device(&harness, host, None))?;
     let members = Vec::from_iter(&devices[1..=args.member_count]);
     let feed = create_feed(&[&members[..], &[&devices[0]]].concat())?;
     let mut small_feeds = Vec::new();

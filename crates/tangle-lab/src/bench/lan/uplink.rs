@@ -8,7 +8,6 @@ use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use serde_json::{Value, json};
 use tangle_harness::{Device, Harness};
 
 use super::bridge::Bridge;
@@ -34,11 +33,9 @@ pub fn measure_returning_uplink(args: &Args, kbit_s: u32, outer_namespace: &Path
     let (harness, mut rng) = (create_harness()?, ChaCha8Rng::seed_from_u64(args.seed));
     let bridge = Bridge::create(&harness, 1 + args.member_count, outer_namespace)?;
     let network = bridge.start_relays(&harness)?;
-    let mut devices = map_in_parallel(0..bridge.host_count, |host| bridge.create_device(&harness, host))?;
+    let mut devices =
+        map_in_parallel(0..bridge.host_count, |host| bridge.create_device(&harness, host, Some(&network)))?;
     let feed = create_feed(&Vec::from_iter(&devices))?;
-    for device in &devices {
-        device.api.call::<Value>("PUT", "/v1/network", json!({ "is_online": true, "ticket": network.ticket }))?;
-    }
     wait_until_settled(&harness, &feed, &devices, 0)?;
     // The first device is outside the building.
     for device in &mut devices[1..] {

@@ -40,7 +40,8 @@ pub fn check_convergence(history: &History, report: &mut Report) {
             let polls = summaries.iter().filter(|(record, _)| matches!(record.operation, Operation::Summary(_)));
             last_change_us = polls.map(|(record, _)| record.end_us).chain(last_change_us).max();
         }
-        for record in history.records.iter().filter(|record| interval.is_after_limit(record) && !interval.has_writes) {
+        let must_be_saved = !interval.has_writes && has_uplink(history, &interval);
+        for record in history.records.iter().filter(|record| interval.is_after_limit(record) && must_be_saved) {
             if let Operation::Outbox { unsaved_count } = record.operation
                 && live_devices.contains_key(&*record.device)
             {
@@ -57,6 +58,11 @@ pub fn check_convergence(history: &History, report: &mut Report) {
             report.load_averages.push(interval.load_average);
         }
     }
+}
+
+fn has_uplink(history: &History, interval: &HealedInterval) -> bool {
+    let mut cuts = history.records.iter().filter(|record| matches!(record.operation, Operation::UplinkCut));
+    !cuts.any(|cut| cut.start_us <= interval.record.start_us && interval.record.end_us <= cut.end_us)
 }
 
 fn get_summary(record: &Record) -> Option<&Summary> {
@@ -92,7 +98,7 @@ fn check_feed(
     late_summaries.clone().for_each(|(_, summary)| *digest_counts.entry(&summary.digest).or_insert(0) += 1);
     let common_digest = digest_counts.into_iter().max_by_key(|(_, count)| *count).map(|(digest, _)| digest);
 
-    let mut unread_devices = readers.clone();
+    let (mut unread_devices, has_uplink) = (readers.clone(), has_uplink(history, interval));
     for (record, summary) in late_summaries {
         let context =
             format!("{} ms after healing, at load {}", (record.start_us - start_us) / 1000, interval.load_average);
@@ -100,7 +106,7 @@ fn check_feed(
         report.assert(
             Promise::Convergence,
             record,
-            (has_common_digest || interval.has_writes) && summary.is_current,
+            (has_common_digest || interval.has_writes) && summary.is_current == has_uplink,
             || format!("{context}: has the most common digest: {has_common_digest}; {summary:?}"),
         );
         if let Operation::Timeline(timeline) = &record.operation {

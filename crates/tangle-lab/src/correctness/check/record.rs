@@ -202,6 +202,8 @@ pub enum Operation {
     },
     /// From `start_us` to `end_us` at most one relay can store new posts, or this device cannot.
     StorageUnavailable,
+    /// From `start_us` to `end_us` no device reaches a relay. A healed interval within it is one of the local network.
+    UplinkCut,
     /// From here on, the network has three relays, so all receipts are from homes, and no relay loses its disk.
     AllRelaysAreHomes,
     /// From `start_us` to `end_us` all devices are online, and the only fault is an exhausted storage quota.

@@ -55,20 +55,24 @@ impl World {
 
     /// Creates people with devices, and a feed that most of them may write.
     pub fn create_population(&mut self) -> Result<()> {
-        for person in 0..self.rng.random_range(2..=3) {
-            let (host, seed) = (self.add_device_machine(person), self.rng.random());
-            let (now, options, store) =
-                (self.network.get_time(host), self.draw_node_options(host), self.machines[host.0].open_store()?);
-            let (node, phrase) =
-                DeviceNode::create(now, store, seed, INITIAL_NAME, Some(self.ticket.clone()), options)?;
-            let key = DeviceNode::derive_device_key(&seed);
-            self.people.push(Person { identity: node.get_identity(), phrase, keys: vec![key.clone()] });
-            self.start_device(host, key, node)?;
+        for _ in 0..self.rng.random_range(2..=3) {
+            self.add_person()?;
         }
         self.create_feed()?;
         self.link_device()?;
         let delay = Duration::from_millis(self.rng.random_range(0..1500));
         self.run_for(delay)
+    }
+
+    pub fn add_person(&mut self) -> Result<HostId> {
+        let (host, seed) = (self.add_device_machine(self.people.len()), self.rng.random());
+        let (now, options, store) =
+            (self.network.get_time(host), self.draw_node_options(host), self.machines[host.0].open_store()?);
+        let (node, phrase) = DeviceNode::create(now, store, seed, INITIAL_NAME, Some(self.ticket.clone()), options)?;
+        let key = DeviceNode::derive_device_key(&seed);
+        self.people.push(Person { identity: node.get_identity(), phrase, keys: vec![key.clone()] });
+        self.start_device(host, key, node)?;
+        Ok(host)
     }
 
     pub fn add_device_machine(&mut self, person: usize) -> HostId {
@@ -259,6 +263,11 @@ impl World {
         let Some(host) = self.find_blank_device(person) else { return Ok(()) };
         let key = SecretKey::generate(&mut self.rng);
         let level = if self.rng.random() { KeyLevel::Manage } else { KeyLevel::Standard };
+        self.provision_device(inviter, host, key, level)
+    }
+
+    pub fn provision_device(&mut self, inviter: HostId, host: HostId, key: SecretKey, level: KeyLevel) -> Result<()> {
+        let person = self.machines[host.0].person.expect("the host is a device");
         let result =
             self.network.call_node(inviter, |node: &mut DeviceNode, now, _| node.provision_device(now, &key, level));
         let Ok(grant) = result else { return Ok(()) };

@@ -193,8 +193,10 @@ impl World {
     /// Advances the virtual time, and checks each machine after each of its steps.
     pub fn run_for(&mut self, duration: Duration) -> Result<()> {
         let deadline = self.network.get_elapsed() + duration;
+        let max_step_count =
+            MAX_STEP_COUNT + self.workloads.iter().map(|workload| workload.extra_step_count).sum::<u64>();
         while let Some(host) = self.network.run_step(deadline) {
-            ensure!(self.network.get_step_count() < MAX_STEP_COUNT, "livelock: {MAX_STEP_COUNT} steps have run");
+            ensure!(self.network.get_step_count() < max_step_count, "livelock: {max_step_count} steps have run");
             self.observe_machine(host, false)?;
             if self.machines[host.0].store_options.max_inline_page_reads == 0 {
                 self.machines[host.0].disk.drop_cache();

@@ -231,3 +231,20 @@ fn detects_text_that_nobody_deleted_or_that_a_revocation_brings_back() {
     revoked.assert_violations(&[]);
     revoked.add_timeline("b", &["1", "2"]).assert_violations(&[Promise::DeletedText]);
 }
+
+#[test]
+fn without_an_uplink_readers_converge_and_none_is_current() {
+    let violation = &[Promise::Convergence][..];
+    for (ids, is_current, expected) in
+        [(&["1"][..], false, &[][..]), (&["1"], true, violation), (&[], false, violation)]
+    {
+        let observe = |healed: &Builder| {
+            let late = healed.skip_seconds(10).add("b", Operation::Outbox { unsaved_count: 1 });
+            late.add_edited_timeline("b", ids, |timeline| timeline.summary.is_current = is_current)
+        };
+        let builder = Builder::new().add_publish("a", "1", true);
+        builder
+            .add_interval("", Operation::UplinkCut, |cut| cut.add_healed_interval(&["b"], observe))
+            .assert_violations(expected);
+    }
+}

@@ -10,6 +10,7 @@ mod device_damage;
 mod events;
 mod identity_flood;
 mod invites;
+mod local_network;
 mod long_history;
 mod names;
 mod quotas;
@@ -40,6 +41,8 @@ const WORKLOADS: &[&Workload] = &[
     &events::WORKLOAD,
     &identity_flood::WORKLOAD,
     &invites::WORKLOAD,
+    &local_network::BUILDING,
+    &local_network::WORKLOAD,
     &long_history::WORKLOAD,
     &names::WORKLOAD,
     &quotas::WORKLOAD,
@@ -58,6 +61,8 @@ pub struct Workload {
     /// The fraction of the seeds that draw it.
     probability: f64,
     pub extra_relay_count: usize,
+    /// What its further machines add to the steps at which a simulation counts as a livelock.
+    pub extra_step_count: u64,
     pub actions: &'static [Weighted],
     pub faults: &'static [Weighted],
     /// Runs once, before the first round.
@@ -77,6 +82,7 @@ impl Workload {
         name: "",
         probability: 0.15,
         extra_relay_count: 0,
+        extra_step_count: 0,
         actions: &[],
         faults: &[],
         set_up: |_| Ok(()),
