@@ -22,7 +22,11 @@ pub(crate) struct HostIo<'a> {
 
 impl Io for HostIo<'_> {
     fn connect(&mut self, address: &str, expected_key: Option<PublicKey>) -> ConnectionId {
-        self.transport.open_connection(self.host, address, expected_key)
+        self.transport.open_connection(self.host, address, expected_key, false)
+    }
+
+    fn connect_early(&mut self, address: &str, server_key: PublicKey) -> ConnectionId {
+        self.transport.open_connection(self.host, address, Some(server_key), true)
     }
 
     fn send(&mut self, connection: ConnectionId, parts: &[&[u8]]) {

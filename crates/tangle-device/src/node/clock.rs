@@ -46,7 +46,14 @@ impl Clock {
     }
 
     /// The relay sent `bounds` at some point after the monotonic `hello_time`: the device may have been suspended since.
-    pub fn record_relay_time(&mut self, store: &mut Store, now: Time, hello_time: Duration, bounds: ClockBounds) {
+    /// Returns false, and records nothing, if that leaves the time unknown.
+    pub fn record_relay_time(
+        &mut self,
+        store: &mut Store,
+        now: Time,
+        hello_time: Duration,
+        bounds: ClockBounds,
+    ) -> bool {
         let latest_ms = NetworkTime { bounds, measurement_time: hello_time }.get_bounds(now).latest_ms;
         let reported = ClockBounds { latest_ms, ..bounds };
         // A report of uncertain age does not replace earlier bounds that it agrees with.
@@ -54,9 +61,13 @@ impl Clock {
         let previous = self.network_time.map(|time| time.get_bounds(now)).filter(|previous| {
             is_uncertain && reported.earliest_ms <= previous.latest_ms && previous.earliest_ms <= reported.latest_ms
         });
-        self.network_time = Some(NetworkTime { bounds: previous.unwrap_or(reported), measurement_time: now.monotonic });
-        self.offset_ms = None;
+        let network_time = NetworkTime { bounds: previous.unwrap_or(reported), measurement_time: now.monotonic };
+        if is_uncertain && previous.is_none() && is_clock_wrong(network_time.get_offset_ms(now)) {
+            return false;
+        }
+        (self.network_time, self.offset_ms) = (Some(network_time), None);
         self.update_offset(store, now);
+        true
     }
 
     /// Stores the correction after a new measurement or a step of the wall clock.

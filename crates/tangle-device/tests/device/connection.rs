@@ -110,7 +110,8 @@ fn a_gateway_that_never_answers_costs_a_reconnect_about_1_s() {
     let gateway = world.find_gateway(phone);
     world.set_online(phone, false);
     drop(world.network.stop_node(gateway, Stop::Kill));
-    world.network.start_node(gateway, SecretKey::from_bytes([99; 32]).public_key(), MuteRelay);
+    let seed = 200 + world.relays.iter().position(|relay| *relay == gateway).unwrap() as u8;
+    world.network.start_node(gateway, SecretKey::from_bytes([seed; 32]).public_key(), MuteRelay);
     world.network.run_for(Duration::from_secs(10));
     let reconnect = |_| {
         world.set_online(phone, false);

@@ -19,6 +19,6 @@ fn every_follower_gets_every_post_despite_races_a_theft_and_a_killed_relay() {
     for count in ["delivery_count", "race_count", "reconnect_count"] {
         assert!(report["plan"][count].as_u64().unwrap() > 0, "{count}");
     }
-    // A TCP handshake, a TLS handshake and the sync take a round trip each.
-    assert!(report["reconnect_to_current"]["p50_ms"].as_f64().unwrap() >= 30.0, "{report}");
+    // The proxy passes only TCP, so its handshake and the sync take a round trip each.
+    assert!(report["reconnect_to_current"]["p50_ms"].as_f64().unwrap() >= 20.0, "{report}");
 }

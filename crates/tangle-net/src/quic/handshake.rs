@@ -16,8 +16,12 @@ use quinn_proto::{ConnectError, ConnectionId, Side, TransportError, TransportErr
 const CHECKSUM_BYTES: usize = 4;
 const MAX_HANDSHAKE_BYTES: usize = 1024;
 
-/// What a client assumes until the server answers: one stream, with a window of 32 KiB for it and the connection.
-const ASSUMED_SERVER_PARAMETERS: [u8; 15] = [0x08, 1, 1, 0x06, 4, 0x80, 0, 0x80, 0, 0x04, 4, 0x80, 0, 0x80, 0];
+/// What a client assumes until the server answers: one stream, and the window of that stream and of the connection.
+/// Quinn does not raise an open stream's window to the server's actual one, so the two must be equal.
+const ASSUMED_SERVER_PARAMETERS: [u8; 15] = {
+    let [a, b, c, d] = (0b10 << 30 | crate::limits::QUIC_SERVER_WINDOW_BYTES).to_be_bytes();
+    [0x08, 1, 1, 0x06, 4, a, b, c, d, 0x04, 4, a, b, c, d]
+};
 
 pub(super) struct ParameterExchangeConfig;
 

@@ -115,6 +115,16 @@ fn frames_stay_in_order_through_loss_and_the_move_to_tcp() {
 }
 
 #[test]
+fn upload_that_starts_as_early_data_continues_past_the_first_windows() {
+    let pair = Pair::start();
+    pair.proxy.set_round_trip(Duration::from_millis(100));
+    let connection = pair.send_request();
+    pair.client.send_frame(connection, &[7; 900_000]);
+    answer_request(&pair.client, &pair.server);
+    assert_eq!(pair.server.expect_frame().len(), 900_000);
+}
+
+#[test]
 fn idle_connection_moves_to_tcp() {
     let pair = Pair::start();
     pair.proxy.set_round_trip(Duration::from_millis(100));

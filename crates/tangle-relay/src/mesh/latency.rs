@@ -9,7 +9,7 @@ use std::time::Duration;
 use tangle_sync::{Io, send_relay_message};
 
 use super::{Mesh, MeshEvent};
-use crate::limits::{MAX_DELAY_GAP, MAX_UNANSWERED_PROBES, PROBES_PER_TICK};
+use crate::limits::{MAX_DELAY_GAP, MAX_UNANSWERED_PROBES, PROBES_PER_TICK, TICK_INTERVAL};
 use crate::message::RelayMessage;
 use crate::placement::RelayId;
 use crate::slowness::{SlownessDetector, is_late};
@@ -66,13 +66,16 @@ impl Mesh {
         }
     }
 
-    /// A relay that may be slow itself sets no standard.
+    /// A relay that may be slow itself sets no standard, nor does an idle one, whose round trips are outdated.
     pub fn create_probe_answer(&self, now: Duration) -> RelayMessage {
+        // Its last answer may be two ticks old, which is less than the detection time.
+        let min_expiry_time = now + MAX_DELAY_GAP - 2 * TICK_INTERVAL;
         RelayMessage::ProbeAnswer {
             typical_round_trip: self
                 .latency
                 .typical_round_trip
-                .filter(|_| !self.latency.detector.has_recent_delay(now)),
+                .filter(|_| !self.latency.detector.has_recent_delay(now))
+                .filter(|_| self.peers.iter().any(|peer| min_expiry_time < peer.latency.answer_expiry_time)),
         }
     }
 

@@ -33,6 +33,8 @@ enum Packet {
 
 struct Dial {
     expected_key: Option<PublicKey>,
+    /// Whether the first frames travel with the first handshake message.
+    is_early: bool,
     deadline: Duration,
     unsent_frames: Vec<Bytes>,
 }
@@ -66,15 +68,22 @@ fn get_peer_id(id: ConnectionId) -> ConnectionId {
 }
 
 impl Transport {
-    pub fn open_connection(&mut self, host: HostId, address: &str, expected_key: Option<PublicKey>) -> ConnectionId {
+    pub fn open_connection(
+        &mut self,
+        host: HostId,
+        address: &str,
+        expected_key: Option<PublicKey>,
+        is_early: bool,
+    ) -> ConnectionId {
         self.connection_count += 1;
         self.traffic.dial_count += 1;
         let id = ConnectionId(self.connection_count * 2);
         let peer_host = self.machines.iter().position(|machine| machine.address == address).map(HostId);
         let now = self.schedule.get_now();
-        let dial = Dial { expected_key, deadline: now + self.options.connect_timeout, unsent_frames: Vec::new() };
+        let dial =
+            Dial { expected_key, is_early, deadline: now + self.options.connect_timeout, unsent_frames: Vec::new() };
         self.insert_endpoint(id, host, peer_host, Some(dial));
-        let time = now + self.draw_latency(host) * HANDSHAKE_TRIP_COUNT;
+        let time = now + self.draw_latency(host) * if is_early { 0 } else { HANDSHAKE_TRIP_COUNT };
         self.schedule_action(time, id, ConnectionAction::TryHandshake);
         id
     }
@@ -260,16 +269,16 @@ impl Transport {
     fn try_handshake(&mut self, id: ConnectionId) -> Option<Event> {
         let now = self.schedule.get_now();
         let Endpoint { host, peer_host, dial, .. } = self.endpoints.get(&id)?;
-        let (host, Dial { expected_key, deadline, .. }) = (*host, dial.as_ref()?);
+        let (host, &Dial { expected_key, is_early, deadline, .. }) = (*host, dial.as_ref()?);
         let Some(peer_host) = *peer_host else {
             return self.end_connection(id, DisconnectReason::Failed("no host has this address".to_owned()));
         };
         let is_reachable = self.is_link_up(host, peer_host) && self.is_link_up(peer_host, host);
         if !is_reachable || self.is_paused(host) || self.is_paused(peer_host) {
-            if now >= *deadline {
+            if now >= deadline {
                 return self.end_connection(id, DisconnectReason::TimedOut);
             }
-            self.schedule_action((now + SYN_RETRY_DELAY).min(*deadline), id, ConnectionAction::TryHandshake);
+            self.schedule_action((now + SYN_RETRY_DELAY).min(deadline), id, ConnectionAction::TryHandshake);
             return None;
         }
         let (key, peer_key) = match (self.machines[host.0].key?, self.machines[peer_host.0].key) {
@@ -277,7 +286,11 @@ impl Transport {
             (_, Some(_)) => return self.end_connection(id, DisconnectReason::Failed("unexpected peer key".to_owned())),
             (_, None) => return self.end_connection(id, DisconnectReason::Failed("connection refused".to_owned())),
         };
-        let (salt, handshake_time) = (self.rng.random(), (now - self.endpoints.get(&id)?.dial_time?) / 2);
+        let handshake_time = match is_early {
+            true => self.draw_latency(host) + self.draw_latency(peer_host),
+            false => (now - self.endpoints.get(&id)?.dial_time?) / 2,
+        };
+        let salt = self.rng.random();
         let build_info = |peer_key, peer_host: HostId, is_outbound| {
             let remote_ip = Ipv4Addr::from_bits(0x0a00_0001 + peer_host.0 as u32).into();
             ConnectionInfo { peer_key, is_outbound, remote_ip, salt, handshake_time }
@@ -289,8 +302,12 @@ impl Transport {
         for frame in endpoint.dial.take()?.unsent_frames {
             self.send_frame(id, frame);
         }
+        let info = build_info(peer_key, peer_host, true);
+        if is_early {
+            self.endpoints.get_mut(&id)?.inbox.push_back((now + handshake_time, Packet::Handshake(info.clone())));
+        }
         self.refresh_endpoint(id);
-        Some(Event::Connected { connection: id, info: build_info(peer_key, peer_host, true) })
+        (!is_early).then_some(Event::Connected { connection: id, info })
     }
 
     fn send_packet(&mut self, receiver: ConnectionId, packet: Packet) {

@@ -38,8 +38,8 @@ pub(in crate::node) struct Dialer {
     /// In random order, which spreads the devices of a failed relay over all others.
     candidates: Vec<Candidate>,
     next_index: usize,
-    /// The address and the start time of each attempt.
-    attempts: BTreeMap<ConnectionId, (String, Duration)>,
+    /// The address of each attempt.
+    attempts: BTreeMap<ConnectionId, String>,
     attempt_count: u32,
     failure_count: u32,
     has_backoff: bool,
@@ -57,6 +57,8 @@ pub(in crate::node) struct Dialer {
 impl Dialer {
     /// Replaces the addresses. Those in `fallbacks` are tried only after others have failed.
     pub fn set_addresses(&mut self, addresses: Vec<String>, fallbacks: &[String], rng: &mut impl Rng) {
+        let next_candidate = self.candidates.get(self.next_index).filter(|candidate| !candidate.is_fallback);
+        let next_address = next_candidate.map(|candidate| candidate.address.clone());
         let fallbacks: Vec<_> = fallbacks.iter().filter(|address| !addresses.contains(address)).cloned().collect();
         let candidates = addresses
             .into_iter()
@@ -71,6 +73,9 @@ impl Dialer {
             })
             .collect();
         self.candidates.shuffle(rng);
+        // A new roster does not move the device to another relay.
+        let index = self.candidates.iter().position(|candidate| Some(&candidate.address) == next_address.as_ref());
+        self.next_index = index.unwrap_or(0);
     }
 
     /// Tells whether every address, or several of many, has failed since the dialer started.
@@ -123,6 +128,11 @@ impl Dialer {
 
     /// Starts the attempt that is due, if any, to an address other than `excluded_address`.
     pub fn dial(&mut self, now: Time, io: &mut dyn Io, excluded_address: Option<&str>) {
+        self.dial_with(now, excluded_address, |address| io.connect(address, None));
+    }
+
+    /// Like [`dial`](Self::dial), but starts the attempt with `connect`.
+    pub fn dial_with(&mut self, now: Time, excluded_address: Option<&str>, connect: impl FnOnce(&str) -> ConnectionId) {
         if self.next_attempt_time.is_some_and(|time| time > now.monotonic) {
             return;
         }
@@ -146,8 +156,7 @@ impl Dialer {
             return;
         }
         candidate.ready_time = now.monotonic + PARALLEL_ATTEMPT_INTERVAL;
-        // The caller checks the peer's key against the roster, which a relay with a new key can then still supply.
-        self.attempts.insert(io.connect(&candidate.address, None), (candidate.address.clone(), now.monotonic));
+        self.attempts.insert(connect(&candidate.address), candidate.address.clone());
         self.next_index = index + 1;
         self.attempt_count += 1;
         self.next_attempt_time = Some(now.monotonic + STAGGER * self.attempt_count.min(MAX_STAGGER_STEPS));
@@ -161,13 +170,9 @@ impl Dialer {
         (self.attempt_count, self.failure_count, self.next_attempt_time) = (0, 0, None);
     }
 
-    pub fn get_start_time(&self, connection: ConnectionId) -> Option<Duration> {
-        self.attempts.get(&connection).map(|(_, start_time)| *start_time)
-    }
-
     /// If `connection` is an attempt, abandons the others and returns its address.
     pub fn handle_connected(&mut self, io: &mut dyn Io, connection: ConnectionId) -> Option<String> {
-        let (address, _) = self.attempts.remove(&connection)?;
+        let address = self.attempts.remove(&connection)?;
         self.stop(io);
         Some(address)
     }
@@ -180,7 +185,7 @@ impl Dialer {
         reason: &DisconnectReason,
         rng: &mut impl Rng,
     ) -> bool {
-        let Some((address, _)) = self.attempts.remove(&connection) else { return false };
+        let Some(address) = self.attempts.remove(&connection) else { return false };
         let mut backoff = Duration::ZERO;
         if let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.address == address) {
             if matches!(reason, DisconnectReason::VersionMismatch { .. }) {

@@ -1,6 +1,7 @@
 //! The device's one relay connection: choosing it, authenticating it against the roster, and replacing it.
 
 mod dialer;
+mod establish;
 mod network;
 mod timeouts;
 
@@ -10,7 +11,7 @@ use std::time::Duration;
 use rand::Rng;
 use tangle_core::{NetworkTicket, PublicKey, SignedRoster};
 use tangle_sync::{
-    ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason, Io, KeyStatus, Refusal, RefusalCode, Salt, Time,
+    ConnectionId, ControlMessage, DisconnectReason, Io, KeyStatus, Refusal, RefusalCode, Salt, Time,
     send_control_message,
 };
 
@@ -35,7 +36,7 @@ const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What the other components must know of the connection.
 pub(super) enum GatewayEvent {
-    /// There is a new connection to a relay of the roster.
+    /// There is a new connection to a relay of the roster, or an attempt that only such a relay can decrypt.
     Connected,
     /// The connection has ended, and carried nothing since `last_input_time`.
     Disconnected {
@@ -60,6 +61,8 @@ pub(super) struct Gateway {
     replacement_count: u32,
     unanswered_count: u32,
     next_move_time: Duration,
+    /// When the last established session stopped carrying posts.
+    last_input_time: Duration,
     events: VecDeque<GatewayEvent>,
 }
 
@@ -70,6 +73,10 @@ struct Session {
     salt: Salt,
     /// Whether the roster lists `key`. Until then, the peer learns no feed IDs and no posts.
     is_trusted: bool,
+    /// False while the session's frames are the early data of an attempt, which the dialer still lists.
+    is_established: bool,
+    /// When `Hello` was queued, and when it left.
+    start_time: Duration,
     hello_time: Duration,
     /// From the latest `Welcome`.
     key_status: Option<KeyStatus>,
@@ -140,7 +147,7 @@ impl Gateway {
     pub fn is_relay_expected(&self) -> bool {
         self.uses_relays()
             && (self.is_connected()
-                || !self.dialer.is_refused() && (self.session.is_some() || !self.dialer.has_failed()))
+                || !self.dialer.is_refused() && (self.is_established() || !self.dialer.has_failed()))
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -178,9 +185,9 @@ impl Gateway {
     pub fn flush(&mut self, context: &mut Context, now: Time, io: &mut dyn Io, is_waiting: bool) {
         self.obsolete_connections.drain(..).for_each(|connection| io.close(connection));
         let is_waiting = is_waiting || !self.is_connected();
-        let Some(session) = &mut self.session else {
+        let Some(session) = self.session.as_mut().filter(|session| session.is_established) else {
             if self.uses_relays() {
-                return self.dialer.dial(now, io, None);
+                return self.dial_relay(context, now, io);
             }
             self.replacement_count = 0;
             return self.dialer.stop(io);
@@ -224,48 +231,6 @@ impl Gateway {
         self.dialer.stop(io);
     }
 
-    /// Returns whether `connection` was an attempt at a session. If so, sends `Hello`. The channels follow in the same
-    /// flight, from the flush after this event.
-    pub fn handle_connected(
-        &mut self,
-        context: &mut Context,
-        now: Time,
-        io: &mut dyn Io,
-        connection: ConnectionId,
-        info: &ConnectionInfo,
-    ) -> bool {
-        let Some(start_time) = self.dialer.get_start_time(connection) else { return false };
-        let timeouts = Timeouts::from_connect_time(now.monotonic.saturating_sub(start_time));
-        let Some(address) = self.dialer.handle_connected(io, connection) else { return false };
-        if !self.is_online || !self.end_replaced_session(context, now, io, timeouts) {
-            io.close(connection);
-            return true;
-        }
-        timeouts.apply_to_transport(io, connection, false);
-        let (salt, roster_version) =
-            (context.rng.random(), self.roster.as_ref().map_or(0, |signed| signed.roster.version));
-        send_control_message(io, connection, &context.identity.create_hello(roster_version, salt));
-        // Devices that connected together do not move together.
-        let jitter = SESSION_LIFETIME.mul_f64(context.rng.random());
-        self.session = Some(Session {
-            connection,
-            address,
-            key: info.peer_key,
-            salt,
-            is_trusted: false,
-            hello_time: now.monotonic,
-            key_status: None,
-            refusal: None,
-            wait: Wait::None,
-            is_background: false,
-            timeouts,
-            expiry_time: Some(now.monotonic + SESSION_LIFETIME + jitter),
-        });
-        self.trust_session_if_listed();
-        context.record_change();
-        true
-    }
-
     /// Returns whether `connection` was the session or an attempt at one.
     pub fn handle_closed(
         &mut self,
@@ -274,6 +239,9 @@ impl Gateway {
         connection: ConnectionId,
         reason: &DisconnectReason,
     ) -> bool {
+        if self.is_session(connection) && !self.is_established() {
+            self.take_session(context, now.monotonic);
+        }
         if !self.is_session(connection) {
             return self.dialer.handle_closed(now, connection, reason, &mut context.rng);
         }
@@ -308,7 +276,9 @@ impl Gateway {
                 context.record_change();
             }
             ControlMessage::Clock(bounds) if session.is_trusted => {
-                context.clock.record_relay_time(context.engine.get_store_mut(), now, session.hello_time, bounds);
+                if !context.clock.record_relay_time(context.engine.get_store_mut(), now, session.start_time, bounds) {
+                    self.close_session(context, now, "the relays' time must be measured on a new connection");
+                }
             }
             ControlMessage::Clock(_) => {}
             ControlMessage::Roster(roster) => match self.adopt_roster(context, roster) {
@@ -336,6 +306,10 @@ impl Gateway {
         self.end_session(context, now, cause, Duration::ZERO);
     }
 
+    fn is_established(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.is_established)
+    }
+
     fn get_trusted_session(&self) -> Option<&Session> {
         self.session.as_ref().filter(|session| session.is_trusted)
     }
@@ -348,30 +322,6 @@ impl Gateway {
             self.events.push_back(GatewayEvent::Connected);
         }
         is_listed
-    }
-
-    /// Makes room for a new session. Returns false if the present gateway has recovered since the attempt began.
-    fn end_replaced_session(&mut self, context: &mut Context, now: Time, io: &dyn Io, timeouts: Timeouts) -> bool {
-        let Some(session) = &mut self.session else { return true };
-        if io.is_silent(session.connection) {
-            let silence = session.timeouts.get_silence_timeout();
-            self.end_session(context, now, "the relay is silent", silence);
-        } else if let Wait::Stalled(time, traffic) = session.wait {
-            // A slow handshake with another relay shows that the device's own link has become slower.
-            if time + timeouts.get_stall_extension() > now.monotonic {
-                (session.wait, session.timeouts) = (Wait::Until(time, traffic), timeouts);
-                return false;
-            }
-            // A missing `Welcome` says nothing about the homes of the feeds.
-            match session.key_status {
-                Some(_) => self.replacement_count += 1,
-                None => self.unanswered_count += 1,
-            }
-            self.close_session(context, now, "the relay made no progress");
-        } else if session.expiry_time.is_none() {
-            self.close_session(context, now, "the session has expired");
-        }
-        self.session.is_none()
     }
 
     fn end_session(&mut self, context: &mut Context, now: Time, cause: &str, silence: Duration) {
@@ -391,7 +341,10 @@ impl Gateway {
         let session = self.session.take()?;
         self.obsolete_connections.push(session.connection);
         context.engine.remove_connection(session.connection);
-        self.events.push_back(GatewayEvent::Disconnected { last_input_time });
+        if session.is_established {
+            self.last_input_time = last_input_time;
+        }
+        self.events.push_back(GatewayEvent::Disconnected { last_input_time: self.last_input_time });
         context.record_change();
         Some(session)
     }

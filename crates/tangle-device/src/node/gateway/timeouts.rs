@@ -21,9 +21,8 @@ pub(super) struct Timeouts {
 }
 
 impl Timeouts {
-    /// A connection attempt takes up to two round trips.
-    pub fn from_connect_time(connect_time: Duration) -> Self {
-        Self { extra_round_trip: (connect_time / 2).min(MAX_ROUND_TRIP).saturating_sub(BASE_ROUND_TRIP) }
+    pub fn from_round_trip(round_trip: Duration) -> Self {
+        Self { extra_round_trip: round_trip.min(MAX_ROUND_TRIP).saturating_sub(BASE_ROUND_TRIP) }
     }
 
     pub fn apply_to_transport(self, io: &mut dyn Io, connection: ConnectionId, is_background: bool) {

@@ -14,6 +14,8 @@ use super::{Mode, PeerEvent, Peers, Scope, SyncId};
 const COUNT_UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 /// A newly paired device leaves its feeds to the inviter for this long, plus [`MAX_WAIT_PER_ENTRY`] for each post.
 const HISTORY_WAIT_BASE: Duration = Duration::from_secs(5);
+/// It waits this long for the connection to the inviter, because a relay may answer sooner.
+const HISTORY_CONNECT_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct UplinkSharing {
@@ -29,6 +31,7 @@ pub(super) struct UplinkSharing {
 struct HistorySync {
     id: SyncId,
     start_time: Duration,
+    has_connected: bool,
     /// Set while the feeds are deferred.
     deadline: Option<Duration>,
 }
@@ -49,7 +52,7 @@ impl UplinkSharing {
 impl Peers {
     /// Makes the feeds wait for the direct sync `id` while that is connected and fast.
     pub fn take_history_from_sync(&mut self, now: Duration, id: SyncId) {
-        self.uplink.history_sync = Some(HistorySync { id, start_time: now, deadline: None });
+        self.uplink.history_sync = Some(HistorySync { id, start_time: now, has_connected: false, deadline: None });
     }
 
     pub fn handle_gateway_channel_change(&mut self, tangle: TangleId) {
@@ -100,6 +103,8 @@ impl Peers {
             let post_count = scope.context.engine.get_statistics(*connection).posts_received;
             sync.start_time + HISTORY_WAIT_BASE + MAX_WAIT_PER_ENTRY.mul_f64(post_count as f64)
         });
+        sync.has_connected |= deadline.is_some();
+        let deadline = deadline.or((!sync.has_connected).then_some(sync.start_time + HISTORY_CONNECT_WAIT));
         let deadline = deadline.filter(|time| *time > scope.now.monotonic);
         if std::mem::replace(&mut sync.deadline, deadline).is_some() != deadline.is_some() {
             self.events.push_back(PeerEvent::Deferral { tangle: None, is_deferred: deadline.is_some() });
