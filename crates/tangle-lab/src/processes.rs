@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tangle_harness::{Harness, Process};
+use tangle_harness::{Harness, Network, Process};
 
 use crate::process_usage::{ProcessUsage, read_process_usage, read_thread_cpu_time};
 
@@ -47,8 +47,27 @@ pub fn set_thread_affinity(cores: &[usize]) -> Result<()> {
 
 /// Returns the command prefix that confines a process to the last `core_count` cores of this one.
 pub fn create_affinity_prefix(core_count: usize) -> Result<Vec<String>> {
-    let cores = list_last_cores(core_count)?.into_iter();
-    Ok(vec!["taskset".into(), "--cpu-list".into(), cores.map(|core| core.to_string()).collect::<Vec<_>>().join(",")])
+    Ok(format_affinity_prefix(&list_last_cores(core_count)?))
+}
+
+fn format_affinity_prefix(cores: &[usize]) -> Vec<String> {
+    vec!["taskset".into(), "--cpu-list".into(), Vec::from_iter(cores.iter().map(usize::to_string)).join(",")]
+}
+
+/// Divides the last `core_count` cores among the relays of `network`. Returns the cores for the load generator: the
+/// others, or all if there are no others.
+pub fn assign_cores(network: &mut Network, core_count: usize) -> Result<Vec<usize>> {
+    let (cores, relay_count) = (list_last_cores(usize::MAX)?, network.relays.len());
+    let (relay_cores, other_cores) = cores.split_at(core_count.min(cores.len()));
+    ensure!(relay_cores.len() >= relay_count, "{relay_count} relays cannot share {} cores", relay_cores.len());
+    for (relay, cores) in network.relays.iter_mut().zip(relay_cores.chunks(relay_cores.len() / relay_count)) {
+        relay.process.invocation.prefix = format_affinity_prefix(cores);
+    }
+    Ok(if other_cores.is_empty() { relay_cores } else { other_cores }.to_vec())
+}
+
+pub fn sum_cpu_time(network: &Network) -> Result<Duration> {
+    network.relays.iter().map(|relay| Ok(read_usage(&relay.process)?.cpu_time)).sum()
 }
 
 pub fn read_usage(process: &Process) -> Result<ProcessUsage> {

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use foldhash::HashMap;
 use mio::net::TcpListener;
@@ -28,38 +29,43 @@ fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(TcpListener::from_std(socket.into()))
 }
 
-/// Counts inbound connections in total and by source.
+/// Counts inbound connections in total and by source. Clones share their counts.
+#[derive(Clone)]
 pub(crate) struct InboundLimiter {
     max_total: usize,
     max_per_address: usize,
-    total_count: usize,
-    counts: HashMap<IpAddr, usize>,
+    counts: Arc<Mutex<InboundCounts>>,
+}
+
+#[derive(Default)]
+struct InboundCounts {
+    total: usize,
+    by_source: HashMap<IpAddr, usize>,
 }
 
 impl InboundLimiter {
     pub fn new(max_total: usize, max_per_address: usize) -> Self {
-        Self { max_total, max_per_address, total_count: 0, counts: HashMap::default() }
+        Self { max_total, max_per_address, counts: Arc::default() }
     }
 
     /// Counts a connection from `ip` unless that would exceed a limit.
-    pub fn try_acquire(&mut self, ip: IpAddr) -> bool {
-        let source = get_source(ip);
-        let source_count = self.counts.get(&source).copied().unwrap_or(0);
-        if self.total_count >= self.max_total || (source_count >= self.max_per_address && !ip.is_loopback()) {
+    pub fn try_acquire(&self, ip: IpAddr) -> bool {
+        let (source, mut counts) = (get_source(ip), self.counts.lock().unwrap_or_else(PoisonError::into_inner));
+        let source_count = counts.by_source.get(&source).copied().unwrap_or(0);
+        if counts.total >= self.max_total || (source_count >= self.max_per_address && !ip.is_loopback()) {
             return false;
         }
-        self.total_count += 1;
-        self.counts.insert(source, source_count + 1);
+        counts.total += 1;
+        counts.by_source.insert(source, source_count + 1);
         true
     }
 
-    pub fn release(&mut self, ip: IpAddr) {
-        let source = get_source(ip);
-        let Some(source_count) = self.counts.get_mut(&source) else { return };
-        self.total_count -= 1;
-        *source_count -= 1;
-        if *source_count == 0 {
-            self.counts.remove(&source);
+    pub fn release(&self, ip: IpAddr) {
+        let (source, mut counts) = (get_source(ip), self.counts.lock().unwrap_or_else(PoisonError::into_inner));
+        let Some(source_count) = counts.by_source.remove(&source) else { return };
+        counts.total -= 1;
+        if source_count > 1 {
+            counts.by_source.insert(source, source_count - 1);
         }
     }
 }
@@ -78,7 +84,7 @@ mod tests {
 
     #[test]
     fn limits_apply_by_address_by_prefix_and_in_total() {
-        let mut limiter = InboundLimiter::new(5, 1);
+        let limiter = InboundLimiter::new(5, 1);
         let cases = [
             ("192.0.2.1", true),
             ("192.0.2.1", false),

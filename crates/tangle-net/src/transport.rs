@@ -23,6 +23,7 @@ pub struct Transport {
     listener: Option<mio::net::TcpListener>,
     listen_address: Option<SocketAddr>,
     counters: Arc<TrafficCounters>,
+    limiter: InboundLimiter,
 }
 
 impl Transport {
@@ -31,7 +32,9 @@ impl Transport {
             bind_listener(address).map_err(|cause| NetError::Listen { address: address.clone(), cause })
         };
         let listener = options.listen_address.as_ref().map(bind).transpose()?;
+        let max_connections = options.max_connections.min(get_inbound_capacity());
         Ok(Self {
+            limiter: InboundLimiter::new(max_connections, options.max_connections_per_address),
             session_config: SessionConfig::new(&options.secret_key, options.protocol_version),
             listen_address: listener.as_ref().map(mio::net::TcpListener::local_addr).transpose()?,
             listener,
@@ -48,10 +51,38 @@ impl Transport {
         self.counters.clone()
     }
 
+    /// Returns a transport without a listener, for the connections that this one's node detaches. The two share their
+    /// limits and counters.
+    pub fn create_shard(&self) -> Self {
+        Self {
+            options: TransportOptions::new(self.options.secret_key.clone()),
+            session_config: self.session_config.clone(),
+            listener: None,
+            listen_address: None,
+            counters: self.counters.clone(),
+            limiter: self.limiter.clone(),
+        }
+    }
+
     /// Runs `node` on a new thread.
     pub fn start<N: Node + Send + 'static>(self, node: N) -> Result<RunningNode<N>, NetError> {
+        self.start_thread("tangle-loop", node)
+    }
+
+    /// Like [`start`](Self::start), for the result of [`create_shard`](Self::create_shard). See
+    /// [`TransportOptions::on_exit`].
+    pub fn start_shard<N: Node + Send + 'static>(
+        mut self,
+        node: N,
+        on_exit: impl FnOnce() + Send + 'static,
+    ) -> Result<RunningNode<N>, NetError> {
+        self.options.on_exit = Some(Box::new(on_exit));
+        self.start_thread("tangle-shard", node)
+    }
+
+    fn start_thread<N: Node + Send + 'static>(self, name: &str, node: N) -> Result<RunningNode<N>, NetError> {
         let (handle, event_loop, guard) = self.create_loop(node)?;
-        let thread = std::thread::Builder::new().name("tangle-loop".into()).spawn(move || {
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
             let _guard = guard;
             event_loop.run()
         })?;
@@ -73,7 +104,7 @@ impl Transport {
     }
 
     fn create_loop<N: Node>(self, node: N) -> Result<(NodeHandle<N>, EventLoop<N>, ExitGuard), NetError> {
-        let Self { options, session_config, mut listener, listen_address, counters } = self;
+        let Self { options, session_config, mut listener, listen_address, counters, limiter } = self;
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
         if let Some(listener) = &mut listener {
@@ -85,8 +116,6 @@ impl Transport {
             .filter(|_| options.is_discovery_enabled)
             .and_then(|address| Discovery::start(address, notifier.clone()));
 
-        let max_connections = options.max_connections.min(get_inbound_capacity());
-        tracing::debug!(max_connections, "starting the transport");
         let settings = NetworkSettings {
             session_config,
             quic: QuicSettings::new(),
@@ -95,7 +124,6 @@ impl Transport {
             handshake_timeout: options.handshake_timeout,
             commits_inline: options.commits_inline,
         };
-        let limiter = InboundLimiter::new(max_connections, options.max_connections_per_address);
         let mut network = Network::new(settings, poll.registry().try_clone()?, limiter, notifier, counters.clone());
         network.discovery = discovery;
         if let Some(address) = listen_address.filter(|_| options.accepts_quic) {

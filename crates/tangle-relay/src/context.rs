@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tangle_sync::{Engine, Io, NetworkTime, Refusal, RefusalCode, Time, send_relay_message};
+use tangle_sync::{Engine, NetworkTime, Refusal, RefusalCode, Time, send_relay_message};
 
+use crate::io::RelayIo;
 use crate::mesh::Mesh;
 use crate::message::RelayMessage;
 use crate::options::RelayOptions;
@@ -18,7 +19,7 @@ pub(crate) struct Context<'a> {
     pub wall_clock_ms: u64,
     /// The median of the relays' clocks, once it is known.
     pub network_time: Option<NetworkTime>,
-    pub io: &'a mut dyn Io,
+    pub io: &'a mut dyn RelayIo,
     pub mesh: &'a mut Mesh,
     pub engine: &'a mut Engine,
     pub options: &'a RelayOptions,

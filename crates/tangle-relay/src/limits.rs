@@ -123,6 +123,20 @@ pub const MAX_TURN_WRITES: usize = 512;
 pub const TURN_TIME_PER_WRITE: Duration = Duration::from_micros(40);
 /// The bytes that cost as much to encrypt and copy as one further write.
 pub const WRITE_COST_BYTES: usize = 16 << 10;
+/// A relay with several cores has one shard for each, up to this many.
+pub const MAX_SHARDS: usize = 32;
+/// A busy relay moves this many connections to its shards in each interval, except those that await more bytes.
+pub const MAX_MOVED_CONNECTIONS: usize = 256;
+pub const SHARD_MOVE_INTERVAL: Duration = Duration::from_millis(5);
+pub const MAX_MOVED_OUTBOX_BYTES: usize = 256 << 10;
+/// A shard reports its memory at once when that has changed by this much.
+pub const SHARD_USAGE_STEP_BYTES: usize = 2 << 20;
+/// The relay's thread waits while its shards have yet to run batches of this size.
+pub const MAX_SHARD_BATCH_BYTES: usize = 32 << 20;
+/// A shard waits while the relay's thread has yet to take reports of this size or age. It then reads nothing and
+/// sends no heartbeats, so devices leave a relay whose thread hangs.
+pub const MAX_SHARD_REPORT_BYTES: usize = 1 << 20;
+pub const MAX_SHARD_REPORT_AGE: Duration = Duration::from_millis(200);
 /// A device is disconnected when its send queue exceeds this size, which no honest window permits.
 pub const MAX_DEVICE_QUEUE_BYTES: usize = 32 << 20;
 /// What an `Open` or a request costs against the upload rates, beyond its bytes.

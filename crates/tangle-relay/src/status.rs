@@ -49,6 +49,7 @@ pub struct RelayStatus {
     pub loaded_graph_count: u64,
     pub graph_memory_bytes: u64,
     pub send_queue_bytes: u64,
+    pub sharded_connection_count: u64,
     pub held_bytes: u64,
     pub mailbox_bytes: u64,
     pub disk_bytes: u64,

@@ -27,6 +27,8 @@ pub use message::{
     blind_tangle_id, decode_key_proof, hash_mailbox_message, send_channel_body, send_channel_message,
     send_control_message, send_relay_message,
 };
-pub use node::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Io, Keepalive, Node, Salt, Time};
+pub use node::{
+    ConnectionId, ConnectionInfo, DetachedConnection, DisconnectReason, Event, Io, Keepalive, Node, Salt, Time,
+};
 pub use split_mix::mix_bits;
 pub use token_bucket::{Rate, TokenBucket};

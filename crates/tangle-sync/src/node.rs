@@ -99,6 +99,9 @@ impl Event {
     }
 }
 
+/// A driver's state of a connection that is on its way to another driver of the same process.
+pub type DetachedConnection = Box<dyn std::any::Any + Send>;
+
 /// The effects of a [`Node`]. No call blocks, and calls on a closed connection do nothing.
 pub trait Io {
     /// Starts to connect to `HOST:PORT`. With `expected_key`, the handshake fails if the peer holds another key.
@@ -142,6 +145,19 @@ pub trait Io {
 
     /// Stops or resumes the announcements and queries that cause [`Event::Discovered`].
     fn set_discovery_paused(&mut self, _is_paused: bool) {}
+
+    /// Tells whether the driver's thread has recently worked for most of the time.
+    fn is_busy(&self) -> bool {
+        false
+    }
+
+    /// Gives up an open connection with its queues, unless it cannot move now. No further input of it is read.
+    fn detach_connection(&mut self, _connection: ConnectionId) -> Option<DetachedConnection> {
+        None
+    }
+
+    /// Continues a connection from another driver's [`Io::detach_connection`], under the same ID.
+    fn attach_connection(&mut self, _connection: ConnectionId, _state: DetachedConnection) {}
 
     /// Runs `job` off the node's thread and reports it with [`Event::JobDone`]. Jobs may finish in any order.
     fn spawn_job(&mut self, job: Job);

@@ -1,4 +1,4 @@
-//! One relay core that delivers to thousands of connections, against a bare server with one TLS write per delivery.
+//! One relay that delivers to thousands of connections, against a bare server with one TLS write per delivery.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,12 +7,12 @@ use anyhow::{Context, Result};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use tangle_harness::{Harness, Invocation, Relay};
+use tangle_harness::{Harness, Invocation, Network};
 
 use crate::load::bare_server::start_sink;
 use crate::load::{FeedSpec, Load, LoadOptions, Population, Progress, SessionSpec, create_schedule};
 use crate::output::Output;
-use crate::processes::{create_affinity_prefix, create_harness, get_core_count, measure_cpu_time};
+use crate::processes::{assign_cores, create_affinity_prefix, create_harness, get_core_count, sum_cpu_time};
 use crate::statistics::LatencySummary;
 
 const FEED_COUNT: usize = 10;
@@ -24,6 +24,12 @@ const BASELINE_DELIVERY_COUNT: usize = 500_000;
 pub struct Args {
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// The relay's cores. The baseline always has one.
+    #[arg(long, default_value_t = 1)]
+    core_count: usize,
+    /// Relays that share those cores equally, and the connections.
+    #[arg(long, default_value_t = 1)]
+    process_count: usize,
     /// Each connection follows one of 10 feeds.
     #[arg(long, default_value_t = 10_000)]
     connection_count: usize,
@@ -53,7 +59,8 @@ struct Report {
 #[derive(Serialize)]
 struct RunReport {
     deliveries_per_cpu_s: f64,
-    /// The share of its core that the relay used. It includes verifying, storing and receipts.
+    deliveries_per_s: f64,
+    /// The number of cores that the relay used. It includes verifying, storing and receipts.
     cpu_share: f64,
     delivery_bytes: usize,
     latency: LatencySummary,
@@ -100,14 +107,15 @@ fn measure_relay(args: &Args, connection_count: usize, deliveries_per_s: usize) 
     let population = Arc::new(Population::create(args.seed, first_reader + connection_count, &specs, &schedule)?);
 
     let harness = create_harness()?;
-    let mut network = harness.create_fleet(1)?.network;
-    network.relays[0].process.invocation.prefix = create_affinity_prefix(1)?;
+    let mut network = harness.create_fleet(args.process_count)?.network;
+    let load_cores = assign_cores(&mut network, args.core_count)?;
     network.start_relays()?;
-    let options = LoadOptions::new(&network, get_thread_count());
+    let thread_count = if args.core_count == 1 { get_thread_count() } else { load_cores.len() };
+    let options = LoadOptions { cores: load_cores, ..LoadOptions::new(&network, thread_count) };
     Load::create_feeds(&population, &options)?;
     let create_reader = |index| SessionSpec {
         person: first_reader + index,
-        relay_index: 0,
+        relay_index: index % args.process_count,
         feeds: vec![index * FEED_COUNT / connection_count],
         is_uploader: false,
     };
@@ -115,14 +123,13 @@ fn measure_relay(args: &Args, connection_count: usize, deliveries_per_s: usize) 
     let load =
         Load::connect(&population, &options, (0..connection_count).map(create_reader).chain(uploaders).collect())?;
 
-    let (start_counts, start) = (read_write_counts(&network.relays[0])?, std::time::Instant::now());
-    let (progress, cpu_time) = measure_cpu_time(&network.relays[0].process, || {
-        load.start_schedule()?;
-        std::thread::sleep(duration);
-        load.wait_until("every follower has every post", Progress::is_complete)
-    })?;
-    let cpu_share = cpu_time.div_duration_f64(start.elapsed());
-    let end_counts = read_write_counts(&network.relays[0])?;
+    let (start_counts, start) = (read_write_counts(&network)?, std::time::Instant::now());
+    let start_cpu_time = sum_cpu_time(&network)?;
+    load.start_schedule()?;
+    std::thread::sleep(duration);
+    let progress = load.wait_until("every follower has every post", Progress::is_complete)?;
+    let (cpu_time, elapsed_time) = (sum_cpu_time(&network)? - start_cpu_time, start.elapsed());
+    let end_counts = read_write_counts(&network)?;
     let [write_count, held_write_count, late_count, hold_us] =
         std::array::from_fn(|index| end_counts[index] - start_counts[index]);
     let get_mean = |total: u64| total as f64 / held_write_count.max(1) as f64;
@@ -130,7 +137,8 @@ fn measure_relay(args: &Args, connection_count: usize, deliveries_per_s: usize) 
         population.feeds.iter().flat_map(|feed| &feed.uploads).map(|upload| upload.chunk.len()).sum();
     Ok(RunReport {
         deliveries_per_cpu_s: progress.delivered.get_count() as f64 / cpu_time.as_secs_f64(),
-        cpu_share,
+        deliveries_per_s: progress.delivered.get_count() as f64 / elapsed_time.as_secs_f64(),
+        cpu_share: cpu_time.div_duration_f64(elapsed_time),
         delivery_bytes: chunk_bytes / post_count.max(1),
         latency: progress.delivered.summarize(),
         resync_count: progress.resync_count,
@@ -143,9 +151,9 @@ fn measure_relay(args: &Args, connection_count: usize, deliveries_per_s: usize) 
     })
 }
 
-fn read_write_counts(relay: &Relay) -> tangle_harness::Result<Vec<u64>> {
+fn read_write_counts(network: &Network) -> tangle_harness::Result<Vec<u64>> {
     let names = ["writes_total", "held_writes_total", "late_writes_total", "write_hold_microseconds_total"];
-    names.iter().map(|name| relay.read_metric(name)).collect()
+    names.iter().map(|name| network.relays.iter().map(|relay| relay.read_metric(name)).sum()).collect()
 }
 
 fn measure_baseline(connection_count: usize, delivery_bytes: usize) -> Result<f64> {

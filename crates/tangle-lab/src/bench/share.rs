@@ -11,7 +11,9 @@ use tangle_harness::Network;
 
 use crate::load::{FeedSpec, Load, LoadOptions, Population, Progress, ScheduledPost, SessionSpec, create_schedule};
 use crate::output::Output;
-use crate::processes::{create_affinity_prefix, create_harness, get_core_count, read_event_loop_cpu_time, read_usage};
+use crate::processes::{
+    assign_cores, create_harness, get_core_count, read_event_loop_cpu_time, read_usage, sum_cpu_time,
+};
 use crate::statistics::LatencySummary;
 
 const OWNER_COUNT: usize = 64;
@@ -26,12 +28,15 @@ pub struct Args {
     seed: u64,
     #[arg(long, default_value_t = 1)]
     relay_count: usize,
-    /// The cores of each relay, if there is only one.
+    /// The cores that the relays share equally. More relays than this use all cores.
     #[arg(long, default_value_t = 1)]
     core_count: usize,
-    /// Devices, which all connect to the first relay. Each adds an identity log to the tangles.
+    /// Devices, which connect to the first relay. Each adds an identity log to the tangles.
     #[arg(long, default_value_t = 10_000)]
     connection_count: usize,
+    /// Spreads the devices over all relays.
+    #[arg(long, conflicts_with = "fault")]
+    spread_connections: bool,
     /// The fraction of the devices that are in the background. At the city's peak it is 0.9.
     #[arg(long, default_value_t = 0.0, conflicts_with = "fault")]
     background_share: f64,
@@ -106,11 +111,12 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     let (population, readers) = create_population(&args)?;
     let harness = create_harness()?;
     let mut network = harness.create_fleet(args.relay_count)?.network;
-    if let [relay] = &mut network.relays[..] {
-        relay.process.invocation.prefix = create_affinity_prefix(args.core_count)?;
-    }
+    let cores =
+        if args.relay_count <= args.core_count { assign_cores(&mut network, args.core_count)? } else { Vec::new() };
     network.start_relays()?;
-    let (options, last) = (LoadOptions::new(&network, (get_core_count() / 2).clamp(1, 8)), args.relay_count - 1);
+    let options =
+        LoadOptions { cores, ..LoadOptions::new(&network, (get_core_count() / 2).clamp(1, 8 * args.core_count)) };
+    let last = args.relay_count - 1;
     Load::create_feeds(&population, &options)?;
 
     let (background_readers, foreground_readers) =
@@ -191,18 +197,18 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     })
 }
 
-fn sum_cpu_time(network: &Network) -> Result<Duration> {
-    network.relays.iter().map(|relay| Ok(read_usage(&relay.process)?.cpu_time)).sum()
-}
-
 /// People are the owners, then the flood's owner, then the devices. The flood's feed is the last one.
 fn create_population(args: &Args) -> Result<(Arc<Population>, Vec<SessionSpec>)> {
     let (mut rng, duration) = (ChaCha8Rng::seed_from_u64(args.seed), Duration::from_secs(args.duration_s));
     let first_device = OWNER_COUNT + 1;
     let mut specs: Vec<_> =
         (0..args.feed_count).map(|index| FeedSpec { owner: index % OWNER_COUNT, ..FeedSpec::default() }).collect();
-    let create_reader =
-        |index| SessionSpec { person: first_device + index, relay_index: 0, feeds: Vec::new(), is_uploader: false };
+    let create_reader = |index| SessionSpec {
+        person: first_device + index,
+        relay_index: if args.spread_connections { index % args.relay_count } else { 0 },
+        feeds: Vec::new(),
+        is_uploader: false,
+    };
     let mut readers: Vec<_> = (0..args.connection_count).map(create_reader).collect();
     for (feed, spec) in specs.iter_mut().enumerate().take(ACTIVE_FEED_COUNT) {
         for index in rand::seq::index::sample(&mut rng, readers.len(), ACTIVE_FOLLOWER_COUNT.min(readers.len())) {

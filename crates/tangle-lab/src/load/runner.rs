@@ -14,6 +14,7 @@ use super::client::Client;
 use super::population::{Population, Upload};
 use super::session::Session;
 use crate::histogram::Histogram;
+use crate::processes::set_thread_affinity;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -22,6 +23,8 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
 pub struct LoadOptions {
     pub addresses: Vec<String>,
     pub thread_count: usize,
+    /// The cores of the threads; empty for all. A thread that wakes on a relay's core preempts it at every write.
+    pub cores: Vec<usize>,
     /// The most uploads of one session that await receipts. With `usize::MAX` the load is open-loop.
     pub max_unsaved_count: usize,
     /// Whether the sessions upload the feeds' roots and grants instead of their scheduled posts.
@@ -42,6 +45,7 @@ impl LoadOptions {
         Self {
             addresses,
             thread_count,
+            cores: Vec::new(),
             max_unsaved_count: usize::MAX,
             is_setup: false,
             reconnect_interval: None,
@@ -230,5 +234,9 @@ fn start_client<'a>(
         select_outbound_key: Some(Box::new(select_key)),
         ..TransportOptions::new(SecretKey::from_bytes([0; 32]))
     };
-    Ok(Transport::bind(transport_options)?.start(client)?)
+    let (node, cores) = (Transport::bind(transport_options)?.start(client)?, options.cores.clone());
+    if !cores.is_empty() {
+        node.get_handle().call(move |_, _, _| set_thread_affinity(&cores))??;
+    }
+    Ok(node)
 }

@@ -4,6 +4,7 @@ mod datagrams;
 mod establish;
 mod fast_start;
 mod jobs;
+mod migration;
 mod timers;
 mod transfer;
 
@@ -18,7 +19,7 @@ use mio::Registry;
 use tangle_core::PublicKey;
 use tangle_store::Job;
 use tangle_sync::limits::SEND_QUEUE_BYTES;
-use tangle_sync::{ConnectionId, DisconnectReason, Event, Io, Keepalive};
+use tangle_sync::{ConnectionId, DetachedConnection, DisconnectReason, Event, Io, Keepalive};
 
 pub(crate) use self::datagrams::QuicSettings;
 use self::datagrams::QuicSockets;
@@ -47,8 +48,10 @@ pub(crate) struct NetworkSettings {
 pub(crate) struct Network {
     /// The monotonic time of the present step of the event loop.
     pub now: Duration,
-    /// Whether small writes are coalesced.
+    /// Whether the loop has recently worked for most of the time.
     pub is_busy: bool,
+    /// Whether small writes are coalesced.
+    pub is_coalescing: bool,
     /// The events that the node has not yet handled.
     pub events: VecDeque<Event>,
     pub jobs: JobRunner,
@@ -87,6 +90,7 @@ impl Network {
         Self {
             now: Duration::ZERO,
             is_busy: false,
+            is_coalescing: false,
             events: VecDeque::new(),
             jobs: JobRunner::new(notifier.clone(), settings.commits_inline),
             discovery: None,
@@ -202,7 +206,7 @@ impl Io for Network {
         if connection.socket.is_none() || connection.quic.is_some() {
             return self.schedule_write(id);
         }
-        let may_delay = self.is_busy && queued_bytes < COALESCING_BYTES;
+        let may_delay = self.is_coalescing && queued_bytes < COALESCING_BYTES;
         match connection.write_state {
             WriteState::Idle if may_delay && self.now < connection.last_write_time + COALESCING_DELAY => {
                 connection.write_state = WriteState::Delayed(self.now);
@@ -260,6 +264,18 @@ impl Io for Network {
 
     fn set_discovery_paused(&mut self, is_paused: bool) {
         self.discovery.iter_mut().for_each(|discovery| discovery.set_paused(is_paused));
+    }
+
+    fn is_busy(&self) -> bool {
+        self.is_busy
+    }
+
+    fn detach_connection(&mut self, id: ConnectionId) -> Option<DetachedConnection> {
+        Some(self.export_connection(id)?)
+    }
+
+    fn attach_connection(&mut self, id: ConnectionId, state: DetachedConnection) {
+        self.import_connection(id, state.downcast().expect("the connection is from another event loop"));
     }
 
     fn spawn_job(&mut self, job: Job) {

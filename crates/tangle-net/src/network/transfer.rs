@@ -209,7 +209,7 @@ impl Network {
 
     /// Makes one write on each connection that has output and is not blocked or within its coalescing delay.
     pub fn write_scheduled(&mut self) {
-        let write_time = if self.is_busy { self.now } else { std::time::Duration::MAX };
+        let write_time = if self.is_coalescing { self.now } else { std::time::Duration::MAX };
         while let Some((_, id)) = self.delayed_writes.pop_front_if(|(time, _)| *time <= write_time) {
             if self
                 .connections
@@ -231,7 +231,7 @@ impl Network {
 
     /// Writes until every connection is empty or blocked.
     pub fn write_all(&mut self) {
-        self.is_busy = false;
+        self.is_coalescing = false;
         while !self.scheduled_writes.is_empty()
             || !self.delayed_writes.is_empty()
             || !self.quic.scheduled_writes.is_empty()

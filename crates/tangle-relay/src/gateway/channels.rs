@@ -10,6 +10,7 @@ use tangle_sync::{
 };
 
 use super::Gateway;
+use super::delivery::is_over_budget;
 use super::rate_limit::Traffic;
 use super::routes::{Delivery, Route, RouteId};
 use crate::context::Context;
@@ -174,15 +175,18 @@ impl Gateway {
             self.hold_message(context, id, body);
             return true;
         }
-        self.unchecked_connections.insert(device.connection);
+        context.io.get_shards().watch_send_queue(device.connection);
         match ChannelMessage::decode(body) {
             Ok(ChannelMessage::Live) => self.routes.set_delivery(id, Delivery::Live),
             Ok(ChannelMessage::Close(reason)) => self.close_route(context, id, Some(reason), false),
             Ok(ChannelMessage::Admitted(byte_count)) => self.refund_upload(context, id, byte_count),
             // A post with this device's own parts must not overtake the queued broadcasts of its ancestors.
-            Ok(ChannelMessage::BroadcastPosts(_)) => self.fan_out.push_broadcast([device].into_iter(), body, false),
+            Ok(ChannelMessage::BroadcastPosts(_)) => {
+                let max_bytes = context.options.limits.max_send_queue_bytes;
+                context.io.get_shards().push_broadcast([device].into_iter(), (body, false), max_bytes);
+            }
             Ok(ChannelMessage::Posts { .. } | ChannelMessage::Bodies(_) | ChannelMessage::Parts { .. })
-                if self.is_over_budget(context, device.connection) =>
+                if is_over_budget(context, device.connection) =>
             {
                 context.counters.slow_consumer_count += 1;
                 let refusal = context.create_refusal(
@@ -193,7 +197,7 @@ impl Gateway {
                 self.close_route(context, id, Some(CloseReason::Refused(refusal)), true);
             }
             _ => {
-                self.fan_out.release_deferred(device.connection);
+                context.io.get_shards().release_deferred(device.connection);
                 send_channel_body(context.io, device, body);
             }
         }

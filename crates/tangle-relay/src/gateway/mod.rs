@@ -2,11 +2,10 @@
 //!
 //! A gateway stores and verifies nothing. It has the identity's home authenticate a device (`session`,
 //! `speculation`), maps the device's channels to channels on peer connections (`channels`, `routes`), copies broadcasts
-//! (`delivery`, `fan_out`) and passes on receipt and mailbox requests (`requests`).
+//! to the shards (`delivery`) and passes on receipt and mailbox requests (`requests`).
 
 mod channels;
 mod delivery;
-mod fan_out;
 mod rate_limit;
 mod requests;
 mod rerouting;
@@ -19,10 +18,9 @@ mod votes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use tangle_sync::{ConnectionId, ControlMessage, Frame, RefusalCode};
 
-use self::fan_out::FanOut;
 use self::rate_limit::RateLimiter;
 pub(crate) use self::rate_limit::get_limited_address;
 use self::rerouting::FleetChanges;
@@ -41,7 +39,6 @@ pub(crate) struct Gateway {
     /// The connections of closed sessions, until the node takes them.
     closed_connections: Vec<ConnectionId>,
     routes: RouteTable,
-    fan_out: FanOut,
     vote_requests: VoteRequests,
     /// While set, sessions wait for the first peer connections, so that they are not routed to substitutes.
     start_timeout: Option<Duration>,
@@ -49,11 +46,6 @@ pub(crate) struct Gateway {
     is_shedding: bool,
     /// The sessions that may lack the newest roster.
     roster_recipients: Vec<ConnectionId>,
-    /// The size of all devices' send queues at the last check, and the bytes fanned out since.
-    send_queue_bytes: usize,
-    unchecked_bytes: usize,
-    /// The devices whose send queues may be long, so that a check need not visit the idle ones.
-    unchecked_connections: HashSet<ConnectionId>,
     rate_limiter: RateLimiter,
 }
 
@@ -66,10 +58,6 @@ impl Gateway {
         self.routes.get_route_count()
     }
 
-    pub fn get_send_queue_bytes(&self) -> usize {
-        self.send_queue_bytes + self.fan_out.get_memory_bytes()
-    }
-
     pub fn has_session(&self, connection: ConnectionId) -> bool {
         self.sessions.contains_key(&connection)
     }
@@ -79,7 +67,7 @@ impl Gateway {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.start_timeout.into_iter().chain(self.fan_out.get_next_timeout()).min()
+        self.start_timeout
     }
 
     /// Makes sessions wait until the peer connections are up, as after a start.
@@ -99,7 +87,7 @@ impl Gateway {
             let reason = format!("a frame of {length} bytes exceeds the limit of {MAX_DEVICE_FRAME_BYTES}");
             return self.refuse_session(context, connection, RefusalCode::SizeLimit, reason, POLICY_RETRY_DELAY);
         }
-        self.unchecked_connections.insert(connection);
+        context.io.get_shards().watch_send_queue(connection);
         let Some(frame) = self.defer_frame(context, connection, frame, length) else { return };
         match frame {
             Frame::Channel { channel, body } if !channel.is_opener => self.forward_to_home(context, channel, &body),
@@ -144,7 +132,8 @@ impl Gateway {
         self.expire_pending_sessions(context);
         self.update_shedding(context);
         self.send_paced_rosters(context);
-        self.check_send_queues(context, 1);
+        let (shards, io) = context.io.split_shards();
+        shards.check_send_queues(io, context.options.limits.max_send_queue_bytes);
     }
 
     /// Refills all buckets. Their debts are times, which mean nothing under other rates.

@@ -98,6 +98,7 @@ impl Gateway {
         self.sessions.insert(connection, Box::new(session));
         self.pending_bytes += proof_bytes;
         context.counters.session_count += 1;
+        context.io.get_shards().add_connection(connection);
         context.io.set_keepalive(connection, GATEWAY_KEEPALIVE);
         self.send_roster(context, connection);
         if let Err(refusal) = self.admit_session(context, connection, identity, proof_bytes) {
@@ -230,7 +231,7 @@ impl Gateway {
         };
         self.send_roster(context, connection);
         send_control_message(context.io, connection, &message);
-        self.unchecked_connections.insert(connection);
+        context.io.get_shards().watch_send_queue(connection);
     }
 
     fn apply_authentication(&mut self, context: &mut Context, connection: ConnectionId, reader: Option<Reader>) {
@@ -298,7 +299,7 @@ impl Gateway {
         context
             .io
             .set_keepalive(connection, if is_background { BACKGROUND_GATEWAY_KEEPALIVE } else { GATEWAY_KEEPALIVE });
-        self.fan_out.set_background(connection, is_background);
+        context.io.get_shards().set_background(connection, is_background);
     }
 
     pub(super) fn expire_pending_sessions(&mut self, context: &mut Context) {
@@ -337,8 +338,6 @@ impl Gateway {
         let Some(session) = self.sessions.remove(&connection) else { return };
         context.io.close(connection);
         self.closed_connections.push(connection);
-        self.fan_out.drop_outboxes(connection);
-        self.fan_out.set_background(connection, false);
         self.pending_sessions.remove(&connection);
         self.pending_bytes -= session.deferred_bytes;
         for route in self.routes.list_device_routes(connection).into_iter().rev() {

@@ -119,8 +119,11 @@ impl Roles {
                 self.connections.remove_connection(connection);
             }
             RelayMessage::StatusRequest if is_operator => {
-                let status =
-                    self.get_status((context.mesh, context.engine), &context.options.limits, *context.counters);
+                let status = self.get_status(
+                    (context.mesh, context.engine, context.io.get_shards()),
+                    &context.options.limits,
+                    *context.counters,
+                );
                 send_relay_message(context.io, connection, &RelayMessage::Status(Box::new(status)));
             }
             RelayMessage::ReserveRoster { version, reservation_id } if is_operator => {

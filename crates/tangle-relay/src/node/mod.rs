@@ -20,12 +20,14 @@ use crate::clock::FleetClock;
 use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::home::Home;
+use crate::io::RoutingIo;
 use crate::limits::{EXPIRY_INTERVAL, SCRUB_INTERVAL, TICK_INTERVAL};
-use crate::loopback::{LoopbackIo, LoopbackQueue};
+use crate::loopback::LoopbackQueue;
 use crate::mesh::Mesh;
 use crate::options::RelayOptions;
 use crate::replication::{Replication, record_removed_relays};
 use crate::revoked_keys::{RevokedKeys, set_filter_complete};
+use crate::shard::{ShardDriver, ShardRouter};
 use crate::status::{Counters, RelayStatus};
 use crate::values::{read_value, write_value};
 
@@ -42,6 +44,7 @@ pub struct RelayNode {
     options: RelayOptions,
     counters: Counters,
     loopback: LoopbackQueue,
+    shards: ShardRouter,
 }
 
 /// The parts that act through a [`Context`].
@@ -116,8 +119,13 @@ impl RelayNode {
             write_retry_time: Duration::ZERO,
             scrub_time: Duration::ZERO,
         };
-        let (counters, loopback) = Default::default();
-        Ok(Self { roles, mesh, engine: Engine::new(store), options, counters, loopback })
+        let (counters, loopback, shards) = Default::default();
+        Ok(Self { roles, mesh, engine: Engine::new(store), options, counters, loopback, shards })
+    }
+
+    /// Lets the devices' connections move to the shards of `driver`. Call it at most once.
+    pub fn set_shard_driver(&mut self, driver: impl ShardDriver + 'static) {
+        self.shards.set_driver(Box::new(driver));
     }
 
     pub fn get_roster(&self) -> &SignedRoster {
@@ -155,7 +163,7 @@ impl RelayNode {
 
     /// Returns the relay's gauges and counters. It visits every stored tangle.
     pub fn get_status(&mut self) -> RelayStatus {
-        self.roles.get_status((&self.mesh, &self.engine), &self.options.limits, self.counters)
+        self.roles.get_status((&self.mesh, &self.engine, &self.shards), &self.options.limits, self.counters)
     }
 
     pub fn get_store(&self) -> &Store {
@@ -192,7 +200,7 @@ impl RelayNode {
             now: Time { unix_ms: network_time.map_or(now.unix_ms, |time| time.get_time_ms(now)), ..now },
             wall_clock_ms: now.unix_ms,
             network_time,
-            io: &mut LoopbackIo { driver, queue: &mut self.loopback },
+            io: &mut RoutingIo { driver, loopback: &mut self.loopback, shards: &mut self.shards },
             mesh: &mut self.mesh,
             engine: &mut self.engine,
             options: &self.options,
@@ -221,6 +229,9 @@ impl Node for RelayNode {
     }
 
     fn flush(&mut self, now: Time, io: &mut dyn Io) {
+        for event in self.shards.receive_events(now, io) {
+            self.handle_event(now, event, io);
+        }
         self.run_roles(now, io, Roles::run_timers);
         let mut has_run_background_work = false;
         loop {
@@ -238,6 +249,7 @@ impl Node for RelayNode {
                 roles.replication.run_background_work(context);
             });
         }
+        self.shards.send_batches(now, io, self.options.limits.max_send_queue_bytes);
     }
 
     fn get_next_timeout(&self) -> Option<Duration> {
@@ -246,6 +258,7 @@ impl Node for RelayNode {
             Some(roles.tick_time),
             self.mesh.get_next_timeout(),
             self.engine.get_next_timeout(),
+            self.shards.get_next_timeout(),
             roles.gateway.get_next_timeout(),
             roles.replication.get_next_timeout(),
         ];

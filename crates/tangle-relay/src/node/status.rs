@@ -12,6 +12,7 @@ use crate::limits::{RelayLimits, STALLED_COMMIT_TIMEOUT};
 use crate::mesh::Mesh;
 use crate::message::Health;
 use crate::placement::{RelayId, can_hold_all_copies};
+use crate::shard::ShardRouter;
 use crate::status::{Counters, RelayStatus};
 
 impl Roles {
@@ -62,11 +63,11 @@ impl Roles {
         mesh.update_avoided_relays(now);
     }
 
-    fn list_reached_limits(&self, limits: &RelayLimits) -> Vec<String> {
+    fn list_reached_limits(&self, limits: &RelayLimits, send_queue_bytes: usize) -> Vec<String> {
         let usages = [
             ("max_connections", self.gateway.get_session_count(), limits.max_connections),
             ("max_subscriptions", self.gateway.get_subscription_count(), limits.max_subscriptions),
-            ("max_send_queue_bytes", self.gateway.get_send_queue_bytes(), limits.max_send_queue_bytes),
+            ("max_send_queue_bytes", send_queue_bytes, limits.max_send_queue_bytes),
             ("max_mailbox_storage_bytes", self.home.get_mailbox_bytes(), limits.max_mailbox_storage_bytes),
         ];
         // A refused request would have exceeded the limit, so the usage stays just below it.
@@ -89,17 +90,18 @@ impl Roles {
 
     pub(super) fn get_status(
         &mut self,
-        (mesh, engine): (&Mesh, &Engine),
+        (mesh, engine, shards): (&Mesh, &Engine, &ShardRouter),
         limits: &RelayLimits,
         counters: Counters,
     ) -> RelayStatus {
         let (statistics, now) = (engine.get_store().get_statistics(), self.call_time.unwrap_or_default());
+        let send_queue_bytes = shards.sum_usage().sum_bytes();
         let mut status = RelayStatus {
             roster_version: mesh.get_roster_version(),
             problem: self.find_problem(mesh, engine.get_store()),
             is_writable: mesh.is_available(RelayId::LOCAL),
             slow_resource: mesh.get_health(RelayId::LOCAL).slow_resource,
-            reached_limits: self.list_reached_limits(limits),
+            reached_limits: self.list_reached_limits(limits, send_queue_bytes),
             duplicates: mesh.list_duplicates(now),
             roster_reservation_id: self.roster_reservation.map(|(id, _)| id),
             commit_delay_ms: self.monitor.get_commit_delay(now).as_millis() as u64,
@@ -114,7 +116,8 @@ impl Roles {
             tangle_count: statistics.tangle_count as u64,
             loaded_graph_count: statistics.loaded_graph_count as u64,
             graph_memory_bytes: statistics.graph_memory_bytes as u64,
-            send_queue_bytes: self.gateway.get_send_queue_bytes() as u64,
+            send_queue_bytes: send_queue_bytes as u64,
+            sharded_connection_count: shards.get_moved_connection_count() as u64,
             held_bytes: statistics.held_bytes as u64,
             clock_offset_ms: self.clock.get_offset_ms(),
             mailbox_bytes: self.home.get_mailbox_bytes() as u64,

@@ -74,6 +74,7 @@ fn format_metrics(status: &RelayStatus, traffic: &TrafficCounters) -> String {
         ("roster_relays", "Relays in the roster", status.roster_relay_count),
         ("linked_relays", "Reachable relays, including this one", status.linked_relay_count),
         ("connections", "Connected devices", status.connection_count),
+        ("sharded_connections", "Connected devices that other threads than the main one serve", status.sharded_connection_count),
         ("subscriptions", "Device channels that the gateway proxies", status.subscription_count),
         ("channels", "Device and replica channels that the home runs", status.channel_count),
         ("tangles", "Stored feeds and identity logs", status.tangle_count),

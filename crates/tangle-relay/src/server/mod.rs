@@ -2,6 +2,7 @@
 
 mod directory;
 mod metrics;
+mod shards;
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -14,6 +15,8 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 pub use self::directory::record_run;
+use self::shards::ShardThreads;
+use crate::limits::MAX_SHARDS;
 use crate::replication::mark_disk_as_replaced;
 use crate::{RelayConfig, RelayLimits, RelayNode, RelayOptions};
 
@@ -45,8 +48,8 @@ pub struct RelayServer {
 impl RelayServer {
     /// `run_path` names a file outside `data_directory`, in which the relay records which store it last ran on.
     pub async fn start(config: &RelayConfig, data_directory: &Path, run_path: &Path) -> Result<Self, ServerError> {
-        let verification_concurrency = std::thread::available_parallelism().map_or(1, usize::from);
-        let store_options = StoreOptions { verification_concurrency, ..StoreOptions::for_relay() };
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let store_options = StoreOptions { verification_concurrency: core_count, ..StoreOptions::for_relay() };
         let mut store = Store::open(Arc::new(FileDisk::open(data_directory)?), store_options)?;
         directory::detect_copy(data_directory, &mut store)
             .map_err(|cause| StoreError::Directory { directory: data_directory.to_owned(), cause })?;
@@ -66,7 +69,12 @@ impl RelayServer {
             ..TransportOptions::new(config.secret_key.clone())
         })?;
         let listen_address = transport.get_listen_address().expect("the options have a listen address");
+        let shard_count = if core_count > 1 { core_count.min(MAX_SHARDS) } else { 0 };
+        let shards = (0..shard_count).map(|_| transport.create_shard()).collect();
         let node = transport.start(node)?;
+        let shards = ShardThreads::new(shards, node.get_handle());
+        // `wait_for_failure` reports a node that has stopped.
+        let _ = node.get_handle().submit(|node, _, _| node.set_shard_driver(shards));
         let metrics = match &config.metrics_address {
             Some(address) => {
                 let result = metrics::start_server(address, node.get_handle()).await;

@@ -10,4 +10,5 @@ mod reads;
 mod repair;
 mod repair_cost;
 mod rosters;
+mod shards;
 mod slow_relays;

@@ -15,6 +15,7 @@ use tangle_store::{Lane, MemoryDisk, Store, StoreOptions};
 use tangle_virtual::{HostId, Network, Stop};
 
 use super::dishonest_device::ExpectedVerdict;
+use super::shards::SimulatedShards;
 use super::world::World;
 
 pub struct Machine {
@@ -198,7 +199,9 @@ impl World {
             record_run(&mut store, &last_id, &machine.run_id);
             // As in the relay's process, the node repeats a failed commit.
             let _ = store.run_until_idle();
-            let node = RelayNode::new(secret_key, roster, self.relay_options.clone(), store, self.rng.random())?;
+            let seed = self.rng.random();
+            let mut node = RelayNode::new(secret_key, roster, self.relay_options.clone(), store, seed)?;
+            node.set_shard_driver(SimulatedShards::new(!seed));
             self.network.start_node(host, key, node);
         } else {
             let node = DeviceNode::open(store, secret_key, self.draw_node_options(host))?;

@@ -10,6 +10,7 @@ mod grace_periods;
 mod ledger;
 mod machine;
 mod observer;
+mod shards;
 mod workloads;
 mod world;
 

@@ -109,3 +109,17 @@ fn each_limit_drops_only_the_channel_of_the_slow_consumer() {
         assert_eq!(fan_out.get_memory_bytes(), 0);
     }
 }
+
+#[test]
+fn a_moved_connection_keeps_its_waiting_posts_in_order() {
+    let (mut source, mut destination, mut io) = (FanOut::default(), FanOut::default(), RecordingIo::default());
+    for (byte, is_bulk) in [(1, false), (2, true), (3, false)] {
+        source.push_broadcast(list_channels(0..1, 0), &[byte], is_bulk);
+    }
+    destination.add_connection(ConnectionId(0), source.take_connection(ConnectionId(0)));
+    destination.push_broadcast(list_channels(0..1, 0), &[4], false);
+    run_turns(&mut source, &mut io, Duration::ZERO);
+    assert_eq!((io.sent.len(), source.get_memory_bytes(), source.take_dropped_channels()), (0, 0, Vec::new()));
+    run_turns(&mut destination, &mut io, Duration::ZERO);
+    assert_eq!(io.sent, [(0, 1), (0, 2), (0, 3), (0, 4)]);
+}

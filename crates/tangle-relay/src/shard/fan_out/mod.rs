@@ -59,6 +59,13 @@ pub(super) struct FanOut {
     dropped_channels: Vec<ChannelId>,
 }
 
+/// The state of a connection that moves to another shard.
+pub(super) struct PendingBroadcasts {
+    is_background: bool,
+    /// The channel number and the message of each item of its live and its bulk outbox.
+    items: [Vec<(u64, Box<[u8]>)>; 2],
+}
+
 /// What one turn sent.
 #[derive(Default)]
 pub(super) struct Turn {
@@ -91,6 +98,10 @@ impl FanOut {
 
     fn has_ready_outboxes(&self) -> bool {
         !self.live.order.is_empty() || !self.bulk.order.is_empty()
+    }
+
+    pub fn has_dropped_channels(&self) -> bool {
+        !self.dropped_channels.is_empty()
     }
 
     pub fn take_dropped_channels(&mut self) -> Vec<ChannelId> {
@@ -142,6 +153,35 @@ impl FanOut {
     fn release_item(&mut self, body: BodyId) {
         self.item_count -= 1;
         self.bodies.remove_reference(body);
+    }
+
+    pub fn count_pending_bytes(&self, connection: ConnectionId) -> usize {
+        [&self.live, &self.bulk].iter().filter_map(|queue| Some(queue.outboxes.get(&connection)?.byte_count)).sum()
+    }
+
+    /// Removes what `connection` awaits, for the [`add_connection`](Self::add_connection) of another fan-out.
+    pub fn take_connection(&mut self, connection: ConnectionId) -> PendingBroadcasts {
+        let outboxes = [&mut self.live, &mut self.bulk].map(|queue| queue.outboxes.remove(&connection));
+        let mut take_item = |(number, body): Item| {
+            let message = self.bodies.get_body(body).into();
+            self.release_item(body);
+            (number, message)
+        };
+        let items = outboxes.map(|outbox| outbox.unwrap_or_default().items.into_iter().map(&mut take_item).collect());
+        PendingBroadcasts { is_background: self.background.contains(connection), items }
+    }
+
+    pub fn add_connection(&mut self, connection: ConnectionId, pending: PendingBroadcasts) {
+        for (items, is_bulk) in pending.items.into_iter().zip([false, true]) {
+            for (number, message) in items {
+                self.push_broadcast(
+                    [ChannelId { connection, is_opener: false, number }].into_iter(),
+                    &message,
+                    is_bulk,
+                );
+            }
+        }
+        self.set_background(connection, pending.is_background);
     }
 
     /// Discards what `connection` awaits, and lists the affected channels as dropped.

@@ -1,0 +1,66 @@
+//! The [`Io`] of a relay's roles: that of its driver, extended by the loopback connection and the shards' connections.
+
+use tangle_core::PublicKey;
+use tangle_store::Job;
+use tangle_sync::{ConnectionId, Io, Keepalive};
+
+use crate::loopback::LoopbackQueue;
+use crate::shard::ShardRouter;
+
+pub(crate) trait RelayIo: Io {
+    /// Returns the shards and the driver's own [`Io`].
+    fn split_shards(&mut self) -> (&mut ShardRouter, &mut dyn Io);
+
+    fn get_shards(&mut self) -> &mut ShardRouter {
+        self.split_shards().0
+    }
+}
+
+pub(crate) struct RoutingIo<'a> {
+    pub driver: &'a mut dyn Io,
+    pub loopback: &'a mut LoopbackQueue,
+    pub shards: &'a mut ShardRouter,
+}
+
+impl RelayIo for RoutingIo<'_> {
+    fn split_shards(&mut self) -> (&mut ShardRouter, &mut dyn Io) {
+        (self.shards, self.driver)
+    }
+}
+
+impl Io for RoutingIo<'_> {
+    fn connect(&mut self, address: &str, expected_key: Option<PublicKey>) -> ConnectionId {
+        self.driver.connect(address, expected_key)
+    }
+
+    #[inline]
+    fn send(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+        match connection {
+            ConnectionId::LOOPBACK => self.loopback.push_frame(parts),
+            _ => self.shards.send_frame(self.driver, connection, parts),
+        }
+    }
+
+    fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
+        match connection {
+            ConnectionId::LOOPBACK => self.loopback.get_queued_bytes(),
+            _ => self.shards.get_queued_bytes(self.driver, connection),
+        }
+    }
+
+    fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive) {
+        self.shards.set_keepalive(self.driver, connection, keepalive);
+    }
+
+    fn close(&mut self, connection: ConnectionId) {
+        self.shards.close_connection(self.driver, connection, false);
+    }
+
+    fn reset(&mut self, connection: ConnectionId) {
+        self.shards.close_connection(self.driver, connection, true);
+    }
+
+    fn spawn_job(&mut self, job: Job) {
+        self.driver.spawn_job(job);
+    }
+}
