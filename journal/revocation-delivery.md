@@ -23,6 +23,14 @@ each limit has both: a share for a device, and a larger sum. App keys have one s
 Behind one address identities are free too. There the last resort is 256 bytes a second for each connection: at the
 limit of 20,000 connections, that is less than twice the default daily storage.
 
+A `manage` thief adds device keys, and so could still empty the sum. The one thing that it cannot make is a key that the
+recovery key added, so those have a sum of their own. A key notice also links a flood of many days, which no daily quota
+for identity posts would admit. Posts that the identity log has already therefore count like content.
+
+Mailbox storage was first come, first served: 64 MiB from one stranger stopped all joins for 14 days. A quota for each
+address would have moved the problem behind every NAT. Senders repeat their requests, so eviction is cheap, and the
+address with the most bytes pays first.
+
 ## Confirmation
 
 The gateway could collect the receipts and answer once, but it would keep state for each revocation and lose it in a
@@ -31,7 +39,8 @@ failover. Instead it names the homes that it reaches, and the device compares th
 ## Restoring members
 
 A thief's removal before the revocation cannot be told from the owner's. Restoring everyone now covers only what the
-revocation had not seen, because granting too little is the error that can be repaired.
+revocation had not seen, because granting too little is the error that can be repaired. For the same reason it leaves out
+what a revoked key granted, although an honest laptop's offline grants then need their names typed.
 
 ## Grants one by one
 
