@@ -1,4 +1,4 @@
-//! Embeds two devices of one person: the first posts, the second is linked to it and reads the post.
+//! Embeds two devices of one person: the first posts, the second is paired with it and reads the post.
 //!
 //! Run it with `cargo run -p tangle-device --example embed`.
 

@@ -70,5 +70,5 @@ pub(crate) const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an operation then waits for the homes to confirm its revocation.
 pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long linking and recovery wait for the inviter or a relay.
+/// How long pairing and recovery wait for the inviter or a relay.
 pub(crate) const SETUP_TIMEOUT: Duration = Duration::from_secs(20);

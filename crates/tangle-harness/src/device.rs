@@ -10,7 +10,7 @@ use crate::error::parse_json;
 use crate::network::remove_directory;
 use crate::{ApiClient, CommandOutput, Error, Harness, Invocation, Network, Post, Process, Result};
 
-/// What `tangle init` printed. A linked or recovered device has only `identity` and `key`.
+/// What `tangle init` printed. A paired or recovered device has only `identity` and `key`.
 #[derive(Clone, Debug, Default, Deserialize)]
 pub struct Account {
     pub identity: String,
@@ -59,7 +59,7 @@ impl Harness {
         Ok(device)
     }
 
-    /// Links a new device at `level` (`standard` or `manage`) to the identity of `inviter`, and starts its daemon.
+    /// Pairs a new device at `level` (`standard` or `manage`) to the identity of `inviter`, and starts its daemon.
     pub fn link_device(&self, name: &str, inviter: &Device, level: &str) -> Result<Device> {
         let mut device = self.create_device(name);
         device.init(&["--link", &inviter.api.invite_device(level)?], "")?;

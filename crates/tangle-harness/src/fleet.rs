@@ -47,7 +47,7 @@ impl Fleet {
         self.links[&(target, source)].cut_direction(Direction::FromTarget);
     }
 
-    /// Cuts all links between the relays in `side` and the others. Devices still reach every relay.
+    /// Cuts all connections between the relays in `side` and the others. Devices still reach every relay.
     pub fn partition_relays(&self, side: &[usize]) {
         let is_crossing = |(source, target): &(usize, usize)| side.contains(source) != side.contains(target);
         self.links.iter().filter(|(pair, _)| is_crossing(pair)).for_each(|(_, proxy)| proxy.cut());

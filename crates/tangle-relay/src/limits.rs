@@ -22,7 +22,8 @@ pub struct RelayLimits {
     pub address_storage_bytes_per_day: u64,
     pub max_send_queue_bytes: usize,
     pub max_mailbox_storage_bytes: usize,
-    pub drain_window_seconds: u64,
+    #[serde(alias = "drain_window_seconds")]
+    pub grace_period_seconds: u64,
     pub retention_seconds: u64,
 }
 
@@ -41,7 +42,7 @@ impl Default for RelayLimits {
             address_storage_bytes_per_day: 256 << 30,
             max_send_queue_bytes: 128 << 20,
             max_mailbox_storage_bytes: 64 << 20,
-            drain_window_seconds: 3600,
+            grace_period_seconds: 3600,
             retention_seconds: tangle_store::limits::DEFAULT_RETENTION.as_secs(),
         }
     }

@@ -17,7 +17,7 @@ pub enum SlowResource {
     Disk,
 }
 
-pub(crate) fn is_late(round_trip: Duration, typical: Option<Duration>) -> bool {
+pub(crate) fn is_delayed(round_trip: Duration, typical: Option<Duration>) -> bool {
     typical.is_some_and(|typical| round_trip > (2 * typical).max(typical + LATE_ROUND_TRIP_MARGIN))
 }
 

@@ -24,7 +24,7 @@ pub struct Time {
 pub struct ConnectionId(pub u64);
 
 impl ConnectionId {
-    /// Reserved for a node's link to itself.
+    /// Reserved for a node's connection to itself.
     pub const LOOPBACK: Self = Self(u64::MAX);
 }
 

@@ -43,11 +43,14 @@ pub async fn invite_device(
     post,
     path = "/v1/devices/links",
     request_body = TicketRequest,
-    responses((status = 200, body = DeviceLink))
+    responses((status = 200, body = DevicePairing))
 )]
-pub async fn wait_for_link(caller: Caller, JsonBody(request): JsonBody<TicketRequest>) -> ApiResult<Json<DeviceLink>> {
+pub async fn wait_for_pairing(
+    caller: Caller,
+    JsonBody(request): JsonBody<TicketRequest>,
+) -> ApiResult<Json<DevicePairing>> {
     let key = caller.device.wait_until_linked(&request.ticket, request.get_timeout()).await?;
-    Ok(Json(DeviceLink { key: key.map(|key| key.to_string()) }))
+    Ok(Json(DevicePairing { key: key.map(|key| key.to_string()) }))
 }
 
 /// Revokes a key, and reports what it had added. When online, it returns once the reachable homes have the key notices.

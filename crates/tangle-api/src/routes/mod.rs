@@ -72,7 +72,7 @@ pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(invites::create_qr_code))
         .routes(routes!(devices::list_devices))
         .routes(routes!(devices::invite_device))
-        .routes(routes!(devices::wait_for_link))
+        .routes(routes!(devices::wait_for_pairing))
         .routes(routes!(devices::revoke_device))
         .routes(routes!(devices::post_key_notices))
         .routes(routes!(devices::list_apps, devices::add_app))

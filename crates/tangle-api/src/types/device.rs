@@ -44,7 +44,7 @@ pub struct DeviceInvite {
 /// The response of `POST /v1/devices/links`, which takes a [`TicketRequest`](super::TicketRequest) with a device invite
 /// and waits up to `timeout_s` for its use.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct DeviceLink {
+pub struct DevicePairing {
     /// The new device's key, or null if the invite has not been used.
     pub key: Option<String>,
 }

@@ -89,15 +89,16 @@ fn create_failure_with_cause(cause: &'static str, detail: impl Into<String>, fix
 }
 
 fn check_keys(status: &Status, key_file: &Path) -> Finding {
-    let (path, relink) = (key_file.display(), "pair or recover this device in a new data directory");
+    let (path, pairing_hint) = (key_file.display(), "pair or recover this device in a new data directory");
     let Some(level) = status.level else {
         let cause = if status.is_revoked { "has been revoked" } else { "is not in the identity log" };
-        return create_failure(format!("this device's key {cause}"), relink);
+        return create_failure(format!("this device's key {cause}"), pairing_hint);
     };
     match key_file.metadata().map(|metadata| metadata.permissions().mode() & 0o777) {
-        Err(error) => {
-            create_failure(format!("cannot read {path}: {error}"), format!("restore it from a backup, or {relink}"))
-        }
+        Err(error) => create_failure(
+            format!("cannot read {path}: {error}"),
+            format!("restore it from a backup, or {pairing_hint}"),
+        ),
         Ok(mode) if mode & 0o077 != 0 => create_failure(
             format!("{path} has mode {mode:o}, so others can access it"),
             format!("run `chmod 600 {path}`"),

@@ -168,7 +168,7 @@ fn posts_in_an_unfollowed_feed_are_still_saved() {
 fn refused_posts_are_saved_soon_after_their_author_is_granted_again() {
     let mut world = World::start();
     for relay in world.relays.clone() {
-        let limits = tangle_relay::RelayLimits { drain_window_seconds: 0, ..Default::default() };
+        let limits = tangle_relay::RelayLimits { grace_period_seconds: 0, ..Default::default() };
         let options = tangle_relay::RelayOptions { limits, ..Default::default() };
         world
             .network

@@ -5,7 +5,7 @@ use tangle_sync::{DisconnectReason, Event};
 use crate::support::Peer;
 
 #[test]
-fn blocked_sender_drains_and_every_frame_arrives_in_order() {
+fn blocked_sender_empties_its_queue_and_every_frame_arrives_in_order() {
     let (client, server) = (Peer::start(), Peer::start());
     let (connection, _) = client.connect_to(&server);
     let pause = server.pause_loop();

@@ -171,7 +171,7 @@ impl Admission {
         let reason = format!(
             "the author's key can no longer write here, and its grace period of {} s has ended; a current member can \
              still pass its posts on",
-            policy.1.drain_window_seconds
+            policy.1.grace_period_seconds
         );
         Err(Refusal::new(RefusalCode::GracePeriodEnded, reason, retry_after))
     }

@@ -48,7 +48,7 @@ impl Period {
     }
 
     fn has_ended(&self, (now, limits): Policy) -> bool {
-        self.elapsed + (now.monotonic - self.update_time) >= Duration::from_secs(limits.drain_window_seconds)
+        self.elapsed + (now.monotonic - self.update_time) >= Duration::from_secs(limits.grace_period_seconds)
     }
 }
 
@@ -117,7 +117,7 @@ impl GracePeriods {
         }
         self.running.retain(|name, period| {
             let (has_ended, unwritten) = (period.has_ended(policy), now.monotonic - period.update_time);
-            if has_ended || unwritten >= Duration::from_secs(limits.drain_window_seconds) / WRITES_PER_PERIOD {
+            if has_ended || unwritten >= Duration::from_secs(limits.grace_period_seconds) / WRITES_PER_PERIOD {
                 (period.elapsed, period.update_time) = (period.elapsed + unwritten, now.monotonic);
                 store.put_value(name, period.encode());
             }

@@ -12,7 +12,7 @@ use super::{Mesh, MeshEvent};
 use crate::limits::{MAX_DELAY_GAP, MAX_UNANSWERED_PROBES, PROBES_PER_TICK, TICK_INTERVAL};
 use crate::message::RelayMessage;
 use crate::placement::RelayId;
-use crate::slowness::{SlownessDetector, is_late};
+use crate::slowness::{SlownessDetector, is_delayed};
 
 #[derive(Default)]
 pub(super) struct PeerLatency {
@@ -41,7 +41,8 @@ impl Mesh {
         let offset = self.incarnation.wrapping_add(now.as_secs() * PROBES_PER_TICK as u64) % relays.len().max(1) as u64;
         for (index, &relay) in relays.iter().enumerate() {
             let latency = &mut self.peers[relay.to_index()].latency;
-            if latency.probe_times.front().is_some_and(|time| is_late(now - *time, self.latency.typical_round_trip)) {
+            if latency.probe_times.front().is_some_and(|time| is_delayed(now - *time, self.latency.typical_round_trip))
+            {
                 latency.detector.record_delay(now);
             }
             if (index + offset as usize) % relays.len() < PROBES_PER_TICK {
@@ -84,10 +85,10 @@ impl Mesh {
         let latency = &mut self.peers[relay.to_index()].latency;
         let Some(round_trip) = latency.probe_times.pop_front().map(|time| now - time) else { return };
         (latency.round_trip, latency.answer_expiry_time) = (Some(round_trip), now + MAX_DELAY_GAP);
-        if is_late(round_trip, self.latency.typical_round_trip) {
+        if is_delayed(round_trip, self.latency.typical_round_trip) {
             latency.detector.record_delay(now);
         }
-        if !is_late(round_trip, typical_round_trip) {
+        if !is_delayed(round_trip, typical_round_trip) {
             return;
         }
         latency.delay_expiry_time = now + MAX_DELAY_GAP;

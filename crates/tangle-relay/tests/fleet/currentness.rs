@@ -38,7 +38,7 @@ fn two_wiped_relays_are_not_current_without_the_third_even_after_a_restart() {
 }
 
 #[test]
-fn one_kept_disk_is_not_enough_and_two_are() {
+fn one_complete_store_is_not_enough_and_two_are() {
     let (mut fleet, tangle) = (start_with_posts(), get_tangle(0));
     (0..2).for_each(|index| fleet.kill_relay(index));
     fleet.wipe_relay(2);

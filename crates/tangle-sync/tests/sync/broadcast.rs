@@ -26,7 +26,7 @@ fn create_home(owner: &mut Person, member: &Person) -> (Pair, TangleId) {
 }
 
 #[test]
-fn channels_on_one_link_share_one_broadcast() {
+fn channels_on_one_connection_share_one_broadcast() {
     let (mut owner, member) = (Person::new(1), Person::new(2));
     let (mut pair, feed) = create_home(&mut owner, &member);
     for _ in 0..10 {

@@ -57,7 +57,7 @@ pub(super) struct Endpoint {
     stall_start: Option<Duration>,
     hears_heartbeats: bool,
     last_receive_time: Duration,
-    is_drain_awaited: bool,
+    is_writable_awaited: bool,
     watched_silence: Option<Duration>,
     /// The `last_receive_time` of the last reported silence.
     reported_receive_time: Option<Duration>,
@@ -112,7 +112,7 @@ impl Transport {
             None => return,
         }
         if self.get_queued_bytes(id) >= SEND_QUEUE_BYTES {
-            self.endpoints.entry(id).and_modify(|endpoint| endpoint.is_drain_awaited = true);
+            self.endpoints.entry(id).and_modify(|endpoint| endpoint.is_writable_awaited = true);
         }
     }
 
@@ -259,7 +259,7 @@ impl Transport {
             stall_start: None,
             hears_heartbeats: true,
             last_receive_time: self.schedule.get_now(),
-            is_drain_awaited: false,
+            is_writable_awaited: false,
             watched_silence: None,
             reported_receive_time: None,
         };
@@ -398,7 +398,7 @@ impl Transport {
         self.schedule_receive(id);
         let sender_id = get_peer_id(id);
         if self.get_queued_bytes(sender_id) < SEND_QUEUE_BYTES
-            && self.endpoints.get_mut(&sender_id).is_some_and(|sender| std::mem::take(&mut sender.is_drain_awaited))
+            && self.endpoints.get_mut(&sender_id).is_some_and(|sender| std::mem::take(&mut sender.is_writable_awaited))
         {
             self.schedule_action(now, sender_id, ConnectionAction::ReportDrained);
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::http::Method;
 use tangle_api::types::{
-    DeviceInvite, DeviceInviteRequest, DeviceLink, DeviceList, IdsResponse, KeyLevel, KeyRevocationResponse,
+    DeviceInvite, DeviceInviteRequest, DeviceList, DevicePairing, IdsResponse, KeyLevel, KeyRevocationResponse,
     TicketRequest,
 };
 use tangle_device::limits::DEVICE_INVITE_LIFETIME;
@@ -31,7 +31,7 @@ Examples:
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_BYTES: u64 = 512;
 
-/// Link, list and revoke your devices
+/// Pair, list and revoke your devices
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -41,11 +41,11 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Print a single-use ticket that links another device
+    /// Print a single-use ticket that pairs another device
     ///
     /// This device must run when the ticket is used. Without a daemon, the command waits for that.
     Invite {
-        /// Let the new device link and revoke devices too
+        /// Let the new device invite and revoke devices too
         #[arg(long)]
         manage: bool,
         /// A name for the new device, such as `laptop`; the members of your feeds can read it
@@ -63,7 +63,7 @@ enum Command {
         /// Also revoke the keys and members that the device added, directly or not
         #[arg(long)]
         cascade: bool,
-        /// Let the last `manage` device revoke itself; only the 24 words can then link or revoke a device
+        /// Let the last `manage` device revoke itself; only the 24 words can then pair or revoke a device
         #[arg(long)]
         force: bool,
     },
@@ -111,18 +111,18 @@ async fn invite_device(session: &Session, request: DeviceInviteRequest) -> anyho
     session.output.print_note("Waiting for the new device.");
     tokio::select! {
         () = shutdown.wait() => Ok(()),
-        result = wait_for_link(session, invite.ticket) => result,
+        result = wait_for_pairing(session, invite.ticket) => result,
     }
 }
 
-async fn wait_for_link(session: &Session, ticket: String) -> anyhow::Result<()> {
+async fn wait_for_pairing(session: &Session, ticket: String) -> anyhow::Result<()> {
     let request = TicketRequest { ticket, timeout_s: Some(DEVICE_INVITE_LIFETIME.as_secs().try_into()?) };
-    let link: DeviceLink = session.client.post("/v1/devices/links", &request).await?;
-    let Some(key) = &link.key else {
+    let pairing: DevicePairing = session.client.post("/v1/devices/links", &request).await?;
+    let Some(key) = &pairing.key else {
         return Err(create_error("no device has used the ticket", "run `tangle device invite` again"));
     };
     session.flush_outbox().await?;
-    session.output.print_result(&link, || format!("Linked the device {}.", shorten_id(key)))?;
+    session.output.print_result(&pairing, || format!("Paired the device {}.", shorten_id(key)))?;
     // Without a relay, this process is the new device's only source of the feeds.
     loop {
         let bytes_sent = session.get_status().await?.bytes_sent;
@@ -155,8 +155,8 @@ async fn check_manage_key_remains(session: &Session, query: &str) -> anyhow::Res
     match managers[..] {
         [last] if last.is_this_device && (matches_prefix(&last.key, query) || last.name.as_deref() == Some(query)) => {
             Err(create_error(
-                format!("{query} is this device, and your last one that can link and revoke devices"),
-                "check the key in `tangle device list`. To retire this device, first link another with \
+                format!("{query} is this device, and your last one that can pair and revoke devices"),
+                "check the key in `tangle device list`. To retire this device, first pair another with \
                  `tangle device invite --manage`, or pass --force",
             ))
         }

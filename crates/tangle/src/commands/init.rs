@@ -32,7 +32,7 @@ Until then, `tangle sync PEER_TICKET` with a member finds the feeds that you sha
 
 const PHRASE_WORD_COUNT: usize = 24;
 
-/// Create an identity, link this device to one, or recover one
+/// Create an identity, pair this device with one, or recover one
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES, group = clap::ArgGroup::new("mode").required(true).args(["name", "link", "recover"]))]
 pub struct Args {
@@ -83,18 +83,18 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         let ticket = join_ticket(&args.link);
         tokio::select! {
             device = Device::link(&directory, &ticket, args.peers.get_device_options(context)) => device?,
-            () = show_link_progress(context) => unreachable!("the progress loop never ends"),
+            () = show_pairing_progress(context) => unreachable!("the progress loop never ends"),
         }
     };
     Session::from_device(context, device, None).await?.run(report_new_device).await
 }
 
-/// Linking includes the first seconds of the transfer, during which there is no device to ask for counts.
-async fn show_link_progress(context: &Context) {
+/// Pairing includes the first seconds of the transfer, during which there is no device to ask for counts.
+async fn show_pairing_progress(context: &Context) {
     let (mut progress, started_at) = (Progress::new(context.output), std::time::Instant::now());
     loop {
         tokio::time::sleep(super::sync::PROGRESS_POLL_INTERVAL).await;
-        progress.update(|| format!("Linking and fetching the first posts ({} s)", started_at.elapsed().as_secs()));
+        progress.update(|| format!("Pairing and fetching the first posts ({} s)", started_at.elapsed().as_secs()));
     }
 }
 

@@ -84,7 +84,7 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
         status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
     }
     if status.is_revoked {
-        return Err(create_error("this device is revoked", "link it again in a new data directory"));
+        return Err(create_error("this device is revoked", "pair it again in a new data directory"));
     }
     if is_done(&status).await? {
         let feeds = format_count(status.feed_count, "feed");

@@ -14,13 +14,13 @@ use crate::signal::ShutdownSignal;
 const EXAMPLES: &str = "\
 Examples:
   tangle web
-  tangle web --no-open                 only print the link";
+  tangle web --no-open                 only print the URL";
 
 const OPEN_PROGRAM: &str = if cfg!(target_os = "macos") { "open" } else { "xdg-open" };
 
 /// Open the device's web page in a browser
 ///
-/// The link logs in once. Without a daemon, this command serves the page until Ctrl-C.
+/// The URL logs in once. Without a daemon, this command serves the page until Ctrl-C.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -38,7 +38,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         let url = format!("{}{}", session.client.url, login.path);
         context.output.print_result(&json!({ "url": url, "expires_in_s": login.expires_in_s }), || url.clone())?;
         if !args.no_open && std::io::stdout().is_terminal() && start_browser(&url).is_err() {
-            context.output.print_note(&format!("{OPEN_PROGRAM} is not available; open the link in a browser."));
+            context.output.print_note(&format!("{OPEN_PROGRAM} is not available; open the URL in a browser."));
         }
         if session.server.is_some() {
             context.output.print_note("Serving the page until Ctrl-C.");

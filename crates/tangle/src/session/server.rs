@@ -15,7 +15,7 @@ use super::api_file::{ApiAddress, ApiFile};
 use crate::context::Context;
 use crate::error::WithHint;
 
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The options of the daemon, and of the commands that stand in for it.
 #[derive(clap::Args)]
@@ -87,7 +87,7 @@ impl ApiServer {
     pub async fn stop(self) {
         self.api_file.withdraw().await;
         let _ = self.stop_sender.send(());
-        let _ = tokio::time::timeout(DRAIN_TIMEOUT, self.task).await;
+        let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, self.task).await;
     }
 }
 

@@ -192,7 +192,7 @@ fn feeds_move_by_file_and_by_direct_sync_without_a_network() -> Result<()> {
 }
 
 #[test]
-fn devices_link_without_a_daemon_or_a_network() -> Result<()> {
+fn devices_pair_without_a_daemon_or_a_network() -> Result<()> {
     let harness = create_harness()?;
     let (mut phone, mut laptop) = (harness.create_device("phone"), harness.create_device("laptop"));
     phone.init_identity("Wu Lin", None)?;

@@ -72,16 +72,16 @@ mod tests {
     use crate::{DeviceNode, NodeOptions};
 
     #[test]
-    fn linked_device_can_write_the_feed_list_without_any_sync() {
+    fn paired_device_can_write_the_feed_list_without_any_sync() {
         let open_store = || Store::open(Arc::new(MemoryDisk::new()), StoreOptions::for_device()).unwrap();
         let (now, key) = (Time::default(), SecretKey::from_bytes([2; 32]));
         let (mut first, _) =
             DeviceNode::create(now, open_store(), [1; 32], "name", None, NodeOptions::default()).unwrap();
         let grant = first.provision_device(now, &key, KeyLevel::Standard).unwrap();
-        let mut linked = DeviceNode::create_paired(now, open_store(), key, grant, NodeOptions::default()).unwrap();
+        let mut paired = DeviceNode::create_paired(now, open_store(), key, grant, NodeOptions::default()).unwrap();
 
-        linked.follow_feed(now, TangleId::from_bytes([3; 32])).unwrap();
+        paired.follow_feed(now, TangleId::from_bytes([3; 32])).unwrap();
         let list = first.get_feed_list_id().unwrap();
-        assert_eq!(linked.get_store_mut().read_uncommitted_graph(&list, Graph::get_content_count).unwrap(), 1);
+        assert_eq!(paired.get_store_mut().read_uncommitted_graph(&list, Graph::get_content_count).unwrap(), 1);
     }
 }

@@ -1,4 +1,4 @@
-//! The phases of a host with devices: setup, load, drain and read-back.
+//! The phases of a host with devices: setup, load, settling and read-back.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -51,7 +51,7 @@ pub struct DeviceHost<'a> {
     /// Actions before this time are skipped. It is after 0 on a host whose devices started late.
     pub first_action_s: f64,
     /// Digests are read no sooner than this after the load.
-    pub min_drain_s: f64,
+    pub min_settle_s: f64,
 }
 
 impl DeviceHost<'_> {
@@ -96,7 +96,7 @@ impl DeviceHost<'_> {
                 (*index, scope.spawn(move || theft.run_race()))
             }));
             let final_state =
-                self.wait_until_drained(members, &mut readers, || requests.is_finished(), &mut measurements);
+                self.wait_until_delivered(members, &mut readers, || requests.is_finished(), &mut measurements);
             measurements.merge(&final_state);
             measurements.merge(&usage.join().expect("the sampling thread panicked"));
             for (index, theft) in thefts {
@@ -121,7 +121,7 @@ impl DeviceHost<'_> {
     }
 
     /// Reads the events until the run is complete or timed out, and returns the final check of `members`.
-    fn wait_until_drained(
+    fn wait_until_delivered(
         &self,
         members: &[CityDevice],
         readers: &mut [EventReader<'_>],
@@ -139,7 +139,7 @@ impl DeviceHost<'_> {
             }
             let is_timed_out = time_s >= workload.get_deadline_s();
             let is_complete = are_requests_finished() && readers.iter().all(|reader| reader.log.is_complete());
-            if is_timed_out || (is_complete && time_s >= f64::from(workload.duration_s) + self.min_drain_s) {
+            if is_timed_out || (is_complete && time_s >= f64::from(workload.duration_s) + self.min_settle_s) {
                 let state = check_devices(members);
                 if is_timed_out || state.failure_counts.is_empty() {
                     return state;

@@ -200,7 +200,7 @@ impl Host<'_> {
         }
         result.measurements.setup.record(self.setup_start.elapsed().as_secs_f64() * 1000.0);
         // Hosts cannot tell each other that they are done, so they read their digests after the promised time.
-        let host = DeviceHost { harness, plan, history, clock, first_action_s, min_drain_s: CONVERGENCE_S.into() };
+        let host = DeviceHost { harness, plan, history, clock, first_action_s, min_settle_s: CONVERGENCE_S.into() };
         result.measurements.merge(&host.run_load(devices)?);
         result.first_action_s = first_action_s;
         if first_action_s == 0.0 {

@@ -29,7 +29,7 @@ pub struct LocalArgs {
     /// Adds this round trip between devices and relays, with a proxy. Relays reach each other directly.
     #[arg(long, default_value_t = 0)]
     round_trip_ms: u32,
-    /// Replaces the relays' timeout for silent links. Hundreds of relays that share a few cores need a longer one.
+    /// Replaces the relays' timeout for silent peers. Hundreds of relays that share a few cores need a longer one.
     #[arg(long)]
     link_timeout_ms: Option<u64>,
     /// Writes the history to this file, for `tangle-lab check`.
@@ -68,7 +68,7 @@ pub fn run_locally(args: LocalArgs) -> anyhow::Result<Report> {
     let setup_s = setup_start.elapsed().as_secs_f64();
 
     let clock = LoadClock::start_after(START_DELAY_S);
-    let host = DeviceHost { harness: &harness, plan: &plan, history, clock, first_action_s: 0.0, min_drain_s: 0.0 };
+    let host = DeviceHost { harness: &harness, plan: &plan, history, clock, first_action_s: 0.0, min_settle_s: 0.0 };
     let mut measurements = std::thread::scope(|scope| {
         let load = scope.spawn(|| host.run_load(devices));
         let mut measurements = network.supervise_relays(&harness, &mut relays, clock, || load.is_finished());

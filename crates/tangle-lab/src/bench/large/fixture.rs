@@ -44,7 +44,7 @@ pub struct Fixture {
     pub device: Device,
     /// Another person, with a running daemon.
     pub neighbor: Device,
-    /// Devices of the same person that were linked before it followed the feeds, and have not run since.
+    /// Devices of the same person that were paired before it followed the feeds, and have not run since.
     pub new_devices: Vec<Device>,
     pub feed: String,
     pub digest: String,

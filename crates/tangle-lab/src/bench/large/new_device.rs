@@ -1,4 +1,4 @@
-//! A newly linked device takes a large feed from the relays, beside small feeds and live posts.
+//! A newly paired device takes a large feed from the relays, beside small feeds and live posts.
 
 use std::time::{Duration, Instant};
 
@@ -118,7 +118,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
 
 /// Returns a device whose daemon runs offline.
 fn start_new_device(fixture: &mut Fixture, core_count: usize) -> Result<Device> {
-    let mut device = fixture.new_devices.pop().context("too few devices were linked")?;
+    let mut device = fixture.new_devices.pop().context("too few devices were paired")?;
     device.process.invocation.prefix = create_affinity_prefix(core_count)?;
     device.start_with(&["--offline"])?;
     Ok(device)

@@ -129,7 +129,7 @@ pub enum Operation {
     AppStream {
         has_ended: bool,
     },
-    /// The device created a feed invite or a device link.
+    /// The device created a feed invite or a device invite.
     Invite {
         invite: String,
         max_use_count: usize,
@@ -178,11 +178,11 @@ pub enum Operation {
         feed: String,
         identities: Vec<String>,
     },
-    /// The `post` events since the previous record, as (feed, post ID). `is_drained`: the stream then stayed idle.
+    /// The `post` events since the previous record, as (feed, post ID). `is_complete`: the stream then stayed idle.
     Events {
         posts: Vec<(String, String)>,
         cursor: Option<String>,
-        is_drained: bool,
+        is_complete: bool,
     },
     /// Signed posts from exports, or those that a client forged: a post stream in hexadecimal.
     SignedPosts {

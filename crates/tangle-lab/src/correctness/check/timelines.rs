@@ -72,12 +72,12 @@ pub fn check_events(history: &History, report: &mut Report) {
                 let timelines = latest_timelines.entry(&record.device).or_default();
                 timelines.insert(&timeline.summary.feed, (record, &timeline.ids));
             }
-            Operation::Events { posts, is_drained, .. } => {
+            Operation::Events { posts, is_complete, .. } => {
                 let streamed = streamed.entry(&record.device).or_default();
                 for (_, id) in posts {
                     report.assert(Promise::Events, record, streamed.insert(id), || format!("post {id} has two events"));
                 }
-                let timelines = latest_timelines.get(&*record.device).filter(|_| *is_drained).into_iter().flatten();
+                let timelines = latest_timelines.get(&*record.device).filter(|_| *is_complete).into_iter().flatten();
                 for (feed, (_, ids)) in timelines.filter(|(_, (read, _))| read.end_us <= record.start_us) {
                     let missing_id = ids.iter().find(|id| !streamed.contains(id.as_str()));
                     report.assert(Promise::Events, record, missing_id.is_none(), || {

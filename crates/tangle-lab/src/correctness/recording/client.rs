@@ -14,7 +14,7 @@ use crate::correctness::check::history::History;
 use crate::correctness::check::record::{Operation, Summary, Timeline, Verdict, abbreviate_id};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long the event stream must be idle to count as drained.
+/// How long the event stream must be idle to count as complete.
 pub(super) const EVENT_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_POLLED_POST_COUNT: usize = 8;
 
@@ -249,13 +249,13 @@ impl RecordingClient {
         posts.iter().try_for_each(|(feed, id)| self.read_post_state(feed, id))
     }
 
-    /// Records the events that have arrived. With `is_drained`, it first waits until the stream is idle.
-    pub fn read_events(&mut self, is_drained: bool) -> Result<()> {
+    /// Records the events that have arrived. With `is_complete`, it first waits until the stream is idle.
+    pub fn read_events(&mut self, is_complete: bool) -> Result<()> {
         let (start_us, cursor) = (get_unix_time_us(), self.event_cursor.clone());
         let stream = self.events.take().map_or_else(|| self.call(|api| api.open_events(cursor.as_deref())), Ok)?;
         let mut posts = Vec::new();
         let result = loop {
-            match stream.receive_event(if is_drained { EVENT_IDLE_TIMEOUT } else { Duration::ZERO }) {
+            match stream.receive_event(if is_complete { EVENT_IDLE_TIMEOUT } else { Duration::ZERO }) {
                 Ok(Some(event)) => {
                     let is_recorded =
                         |post: &Post| self.recorded_feeds.as_ref().is_none_or(|ids| ids.contains(&post.feed));
@@ -266,9 +266,9 @@ impl RecordingClient {
                 result => break result,
             }
         };
-        let is_drained = is_drained && result.is_ok();
-        if is_drained || !posts.is_empty() {
-            self.record(start_us, Operation::Events { posts, cursor: self.event_cursor.clone(), is_drained });
+        let is_complete = is_complete && result.is_ok();
+        if is_complete || !posts.is_empty() {
+            self.record(start_us, Operation::Events { posts, cursor: self.event_cursor.clone(), is_complete });
         }
         result?;
         self.events = Some(stream);

@@ -31,7 +31,7 @@ pub(super) struct StreamCredit {
     last_chunk_offset: u64,
     /// This stream's part of the connection's `stream_weight`.
     weight: u64,
-    /// Only for a proxied channel, whose path is not that of the other channels on its link.
+    /// Only for a proxied channel, whose path is not that of the other channels on its connection.
     window: Option<NetworkWindow>,
 }
 

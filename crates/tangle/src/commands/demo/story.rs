@@ -124,7 +124,7 @@ impl Story {
         narrator
             .wait_until(&harness, "the post is saved: two relays have signed receipts", || phone.api.is_saved(&id))?;
 
-        narrator.begin_step("She links her laptop with one code")?;
+        narrator.begin_step("She pairs her laptop with one code")?;
         let laptop = harness.link_device("Wu Lin's laptop", &phone, "standard")?;
         narrator
             .wait_until(&harness, "the laptop has her feeds and their history", || shows_post(&laptop, &feed, &id))?;
@@ -198,7 +198,7 @@ impl Story {
 
     fn compare_timelines(&mut self) -> anyhow::Result<()> {
         let Self { narrator, harness, network, phone, member_phone, feed, post_ids, .. } = self;
-        narrator.begin_step("The relay restarts, and Wu Lin links a new laptop")?;
+        narrator.begin_step("The relay restarts, and Wu Lin pairs a new laptop")?;
         network.relays[0].start()?;
         let new_laptop = harness.link_device("Wu Lin's new laptop", phone, "standard")?;
         let timeline = harness.wait_until_converged(feed, &[phone, member_phone, &new_laptop], TIMEOUT)?;

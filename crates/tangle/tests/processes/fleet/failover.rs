@@ -118,6 +118,6 @@ fn posts_flow_while_two_homes_cannot_reach_each_other() -> Result<()> {
     scenario.fleet.assign_gateways(&[(&scenario.owner, &homes[..1]), (&scenario.member, &homes[1..2])])?;
     scenario.fleet.cut_direction(homes[0], homes[1]);
     scenario.fleet.cut_direction(homes[1], homes[0]);
-    scenario.wait_until("the link is lost", || Ok(scenario.sum_metric("linked_relays")? == 5 * 5 - 2))?;
+    scenario.wait_until("the peer connection is lost", || Ok(scenario.sum_metric("linked_relays")? == 5 * 5 - 2))?;
     (0..3).try_for_each(|_| scenario.exchange_posts())
 }

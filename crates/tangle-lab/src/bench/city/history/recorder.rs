@@ -152,13 +152,13 @@ impl<'a> HistoryRecorder<'a> {
         }
     }
 
-    /// Records the events since the previous call. `is_drained`: the streams have been idle since the last timelines.
-    pub fn flush_events(&self, devices: &[CityDevice], is_drained: bool) {
+    /// Records the events since the previous call. `is_complete`: the streams have been idle since the last timelines.
+    pub fn flush_events(&self, devices: &[CityDevice], is_complete: bool) {
         let mut pending_events = self.pending_events.lock().expect("no holder panics");
         for device in devices {
             let posts = pending_events.remove(&device.index).unwrap_or_default();
-            if is_drained || !posts.is_empty() {
-                self.record_instant(device, Operation::Events { posts, cursor: None, is_drained });
+            if is_complete || !posts.is_empty() {
+                self.record_instant(device, Operation::Events { posts, cursor: None, is_complete });
             }
         }
     }

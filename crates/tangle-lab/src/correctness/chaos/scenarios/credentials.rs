@@ -124,7 +124,7 @@ fn request_join(candidate: &User, invite: &Invite) -> Result<u64> {
 }
 
 /// Too many people use one invite while the inviter crashes, others use an expired and a withdrawn one, and two
-/// devices use one device link.
+/// devices use one device invite.
 pub fn run_invites(scenario: &mut Scenario) -> Result<()> {
     let mut owner = scenario.start_person("owner")?;
     let feed = scenario.create_feed(&mut owner)?;
@@ -163,7 +163,7 @@ pub fn run_invites(scenario: &mut Scenario) -> Result<()> {
         candidate.client.record(start_us, Operation::InviteUse { invite: invite.id.clone(), is_admitted });
     }
 
-    let (ticket, invite) = (owner.device.api.invite_device("standard")?, "device-link".to_owned());
+    let (ticket, invite) = (owner.device.api.invite_device("standard")?, "device-invite".to_owned());
     owner.client.record_instant(Operation::Invite { invite: invite.clone(), max_use_count: 1 });
     map_in_parallel(["laptop", "tablet"], |name| {
         let start_us = get_unix_time_us();

@@ -83,9 +83,9 @@ impl Builder {
         self.add(device, Operation::PostState { feed, id, verdict, is_saved: false, parents: Vec::new() })
     }
 
-    fn add_events(&self, ids: &[&str], is_drained: bool) -> Self {
+    fn add_events(&self, ids: &[&str], is_complete: bool) -> Self {
         let posts = ids.iter().map(|&id| (self.feed.clone(), id.to_owned())).collect();
-        self.add("a", Operation::Events { posts, cursor: None, is_drained })
+        self.add("a", Operation::Events { posts, cursor: None, is_complete })
     }
 
     fn skip_seconds(&self, seconds: u64) -> Self {
