@@ -61,7 +61,7 @@ impl Placement {
     ///
     /// A relay that is selected among all relays is also selected among any subset that includes it. So a home is
     /// active in every view that reaches it.
-    pub fn select_relays(&self, name: &[u8; 32], is_eligible: impl Fn(RelayId) -> bool) -> RelaySet {
+    pub fn select_relays(&self, name: &[u8; 32], is_eligible: impl FnMut(RelayId) -> bool) -> RelaySet {
         select_candidates(self.candidates.iter(), name, is_eligible)
     }
 
@@ -76,7 +76,7 @@ impl Placement {
 fn select_candidates<'a>(
     candidates: impl Iterator<Item = &'a Candidate> + Clone,
     name: &[u8; 32],
-    is_eligible: impl Fn(RelayId) -> bool,
+    mut is_eligible: impl FnMut(RelayId) -> bool,
 ) -> RelaySet {
     let name_hash = hash_to_u64(name);
     let mut selected: SmallVec<[&Candidate; HOME_COUNT]> = SmallVec::new();

@@ -12,6 +12,7 @@ use super::rate_limit::Traffic;
 use crate::limits::{LIVE_BURST_BYTES, LIVE_BYTES_PER_SECOND};
 use crate::mesh::{CachedHomes, Mesh};
 use crate::placement::RelayId;
+use crate::slowness::SlowResource;
 
 /// Names a route by its channel on the peer connection to the home.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -232,7 +233,9 @@ impl RouteTable {
             let is_flooding =
                 subscription.full_time > now + Duration::from_secs(LIVE_BURST_BYTES as u64) / LIVE_BYTES_PER_SECOND / 2;
             let is_home = mesh.get_homes(&tangle.0, &mut subscription.homes).contains(&subscription.server);
-            let is_pinned = is_flooding && is_home && mesh.is_available(subscription.server);
+            // No flood delays a relay's timers.
+            let is_starved = mesh.get_health(subscription.server).slow_resource == Some(SlowResource::Cpu);
+            let is_pinned = is_flooding && is_home && !is_starved && mesh.is_available(subscription.server);
             if !is_pinned && mesh.is_server_obsolete(subscription.server, &tangle.0, &mut subscription.homes) {
                 routes.extend(self.iterate_followers(&tangle).map(|(id, _)| id));
             } else if subscription.is_provisional(mesh, &tangle) {

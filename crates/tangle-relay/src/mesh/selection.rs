@@ -109,6 +109,18 @@ impl Mesh {
         self.select_relays(name, cache, |relay| self.get_absence(relay) == AbsenceStage::None)
     }
 
+    /// Lists the relays that may replace one of the holders once they have returned, in any order and with repetitions.
+    pub fn list_skipped_relays(&self, name: &[u8; 32]) -> RelaySet {
+        let mut skipped = RelaySet::new();
+        self.placement.select_relays(name, |relay| {
+            let is_eligible =
+                self.get_absence(relay) == AbsenceStage::None && self.get_peer(relay).rejoin_time.is_none();
+            skipped.extend((!is_eligible).then_some(relay));
+            is_eligible
+        });
+        skipped
+    }
+
     /// Returns the homes, or the holders once the absence of homes justifies the cost of a copy.
     pub fn list_targets(&self, name: &[u8; 32], cache: &mut CachedHomes, is_small: impl FnOnce() -> bool) -> Targets {
         let homes = self.get_homes(name, cache);

@@ -16,7 +16,7 @@ use crate::clock::FleetClock;
 use crate::context::Context;
 use crate::limits::ROSTER_RESERVATION_TIMEOUT;
 use crate::mesh::MeshEvent;
-use crate::message::RelayMessage;
+use crate::message::{RelayMessage, SessionRequest};
 use crate::placement::RelayId;
 
 /// Why a connection is closed.
@@ -164,6 +164,9 @@ impl Roles {
         };
         match postcard::from_bytes(&payload)? {
             RelayMessage::Request { session, request } => {
+                if let SessionRequest::Receipts(posts) = &request {
+                    posts.iter().for_each(|(tangle, _)| self.replication.prepare_receipt(context, tangle));
+                }
                 self.home.handle_request(context, &mut self.replication, (peer_connection, session), request);
             }
             RelayMessage::Response { session, response } => {

@@ -72,11 +72,19 @@ impl Absences {
         Self { relays: store.list_values(COVERED_PARTNERS_PREFIX).into_iter().filter_map(decode_entry).collect() }
     }
 
+    fn find_suspended(&self, mesh: &Mesh, relay: RelayId) -> Option<&AbsentRelay> {
+        let found = mesh.get_connection(relay).is_none().then(|| self.relays.get(&mesh.get_key(relay)));
+        found.flatten().filter(|found| found.is_suspended(mesh))
+    }
+
+    pub fn is_suspended(&self, mesh: &Mesh, relay: RelayId) -> bool {
+        self.find_suspended(mesh, relay).is_some()
+    }
+
     /// Tells whether the two relays are a covered pair, of which one is suspended.
     pub fn covers_pair(&self, mesh: &Mesh, first: RelayId, second: RelayId) -> bool {
         [(first, second), (second, first)].into_iter().any(|(absent, partner)| {
-            let found = mesh.get_connection(absent).is_none().then(|| self.relays.get(&mesh.get_key(absent))).flatten();
-            found.is_some_and(|found| found.partners.keys.contains(&mesh.get_key(partner)) && found.is_suspended(mesh))
+            self.find_suspended(mesh, absent).is_some_and(|found| found.partners.keys.contains(&mesh.get_key(partner)))
         })
     }
 

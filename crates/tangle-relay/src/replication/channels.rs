@@ -28,6 +28,17 @@ impl Replication {
         }
     }
 
+    /// A gateway that asks this relay for a receipt sees it as active. The relay that has the post may not.
+    pub fn prepare_receipt(&mut self, context: &mut Context, tangle: &TangleId) {
+        let mut homes = self.tangles.find_state(tangle).map(|state| state.homes.clone()).unwrap_or_default();
+        if context.mesh.is_available(RelayId::LOCAL)
+            && !context.mesh.get_homes(&tangle.0, &mut homes).contains(&RelayId::LOCAL)
+        {
+            self.open_active_channels(context, tangle, None);
+            self.schedule.mark_due(tangle);
+        }
+    }
+
     /// Opens the channels by which a served tangle can become current. A substitute cannot make an isolated home
     /// current, and the channel would copy the whole tangle to it ahead of the rate limit.
     pub(super) fn open_serving_channels(&mut self, context: &mut Context, tangle: &TangleId) {
@@ -207,7 +218,9 @@ impl Replication {
         for replica in state.peers.iter_mut().filter(|replica| replica.channel == Some(channel)) {
             replica.unacknowledged.take_if(|_| context.engine.is_delivered(channel));
         }
-        if !context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL) {
+        // A channel to or from a relay that is no home may have done its job.
+        let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
+        if !homes.contains(&RelayId::LOCAL) || state.peers.iter().any(|peer| !homes.contains(&peer.relay)) {
             self.schedule.mark_due(tangle);
         }
     }

@@ -208,7 +208,11 @@ impl Replication {
             let is_synced = self.tangles.find_state(tangle).is_some_and(|state| state.is_synced_with(relay));
             let is_complete = match relay {
                 // The current relay vouches for lost copies, but it may have had an older roster.
-                _ if is_inherited && is_listed(relay) && mesh.get_connection(relay).is_none() => {
+                _ if is_inherited
+                    && is_listed(relay)
+                    && mesh.get_connection(relay).is_none()
+                    && !self.absences.is_suspended(mesh, relay) =>
+                {
                     return FormerCopy::Missing;
                 }
                 _ if is_inherited => true,
@@ -228,7 +232,12 @@ impl Replication {
             let relays = self.former_homes.select_relays(mesh, tangle, is_eligible);
             let count_copies = |expected| relays.iter().filter(|&&relay| get_copy(relay, &relays) == expected).count();
             let missing_count = count_copies(FormerCopy::Missing);
-            if missing_count > 0 && missing_count + count_copies(FormerCopy::Lost) >= QUORUM_COUNT {
+            let is_covered = || {
+                relays.iter().all(|&relay| is_listed(relay))
+                    && get_copy(RelayId::LOCAL, &relays) == FormerCopy::Fetched
+                    && self.covers_partners(mesh, &relays)
+            };
+            if missing_count > 0 && missing_count + count_copies(FormerCopy::Lost) >= QUORUM_COUNT && !is_covered() {
                 return true;
             }
             let leavers = relays.iter().filter(|&&relay| !is_listed(relay) || !mesh.is_in_service(relay));

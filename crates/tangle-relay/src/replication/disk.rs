@@ -20,12 +20,14 @@ use crate::values::{read_value, write_value};
 const COMPLETE_KEY: &[u8] = b"relay/has_kept_disk";
 /// Otherwise the relay's key, and the stored coverage of the tangles for which it is.
 const PARTLY_COMPLETE_KEY: &[u8] = b"relay/complete_tangles";
+const REPLACED_KEY: &[u8] = b"relay/was_replaced";
 /// The value is the [`TornCommit`] that the store has yet to make up for.
 const TORN_COMMIT_KEY: &[u8] = b"relay/torn_commit";
 
 /// Makes a relay that opens `store` treat it as refilled from nothing, as is right for a restored backup.
 pub(crate) fn mark_disk_as_replaced(store: &mut Store) {
     delete_claim(store);
+    store.put_value(REPLACED_KEY, vec![1]);
     store.delete_value(TORN_COMMIT_KEY);
     set_filter_complete(store, false);
 }
@@ -65,7 +67,7 @@ impl LocalClaim {
             _ => Coverage::without_relays(mesh.list_peers()),
         };
         let current = Coverage::without_relays(mesh.list_peers());
-        let claim = StoreClaim { complete, current, is_founder };
+        let claim = StoreClaim { complete, current, is_founder, was_replaced: store.get_value(REPLACED_KEY).is_some() };
         let mut local = Self { claim, damaged_tangles: BTreeSet::new(), has_grown: false, growth_barrier: None };
         if store.get_open_report().may_have_lost_data() {
             let mut torn = read_value(store, TORN_COMMIT_KEY)
@@ -86,7 +88,7 @@ impl LocalClaim {
         delete_claim(store);
         let (key, complete) = (mesh.get_key(RelayId::LOCAL), &self.claim.complete);
         match complete.get_unfetched_count() {
-            _ if self.has_damage() => {}
+            _ if self.has_damage() => store.put_value(REPLACED_KEY, vec![1]),
             0 => store.put_value(COMPLETE_KEY, key.0.to_vec()),
             _ => write_value(store, PARTLY_COMPLETE_KEY, &(key, complete.to_stored(mesh))),
         }
@@ -94,9 +96,14 @@ impl LocalClaim {
 
     pub fn encode_claim(&self, mesh: &Mesh) -> StoreClaim<EncodedCoverage> {
         let empty = self.has_damage().then(|| Coverage::without_relays(mesh.list_peers()));
-        let StoreClaim { complete, current, is_founder } = &self.claim;
+        let StoreClaim { complete, current, is_founder, was_replaced } = &self.claim;
         let encode = |coverage| empty.as_ref().unwrap_or(coverage).encode(mesh);
-        StoreClaim { complete: encode(complete), current: encode(current), is_founder: *is_founder }
+        StoreClaim {
+            complete: encode(complete),
+            current: encode(current),
+            is_founder: *is_founder,
+            was_replaced: *was_replaced,
+        }
     }
 
     pub fn announce_claim(&mut self, context: &mut Context) {
@@ -137,15 +144,26 @@ impl LocalClaim {
             has_changed |= complete.record_fetch(relay);
             self.has_grown |= current.record_fetch(relay);
         }
+        let is_current =
+            |evidence: &Evidence, third| !is_isolated && !evidence.claim.current.has_gap(RelayId::LOCAL, third);
         for &(relay, evidence) in fetched {
-            let is_current = |third| !is_isolated && !evidence.claim.current.has_gap(RelayId::LOCAL, third);
+            let was_voucher = torn.vouchers.contains(&mesh.get_key(relay));
             has_changed |= complete.record_voucher(relay, |third| {
-                is_current(third)
-                    || (torn.vouchers.contains(&mesh.get_key(relay)) && torn.absent_keys.contains(&mesh.get_key(third)))
+                is_current(evidence, third) || (was_voucher && torn.absent_keys.contains(&mesh.get_key(third)))
             });
+        }
+        // A relay that joined after a suspension has only displaced others as the third home, and those have vouched.
+        if fetched.iter().all(|&(relay, evidence)| complete.has_vouched(relay) || evidence.is_intact_addition()) {
+            for &(relay, evidence) in fetched {
+                has_changed |= complete.record_voucher(relay, |third| {
+                    absences.is_suspended(mesh, third) && !evidence.claim.complete.is_fetched(third)
+                });
+            }
+        }
+        for &(relay, evidence) in fetched {
             self.has_grown |= current.record_voucher(relay, |third| {
                 let homes = [RelayId::LOCAL, relay, third];
-                is_current(third)
+                is_current(evidence, third)
                     || (complete.covers_homes(&homes)
                         && (evidence.is_complete(&homes) || absences.covers_pair(mesh, relay, third)))
             });

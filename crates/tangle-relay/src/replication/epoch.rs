@@ -174,7 +174,7 @@ impl Replication {
 
     pub(super) fn record_claim(&mut self, mesh: &Mesh, relay: RelayId, claim: &StoreClaim<EncodedCoverage>) {
         let [complete, current] = [&claim.complete, &claim.current].map(|coverage| Coverage::decode(coverage, mesh));
-        let claim = StoreClaim { complete, current, is_founder: claim.is_founder };
+        let claim = StoreClaim { complete, current, is_founder: claim.is_founder, was_replaced: claim.was_replaced };
         self.peers[relay.to_index()].record_claim(claim, mesh.get_health(relay));
         self.scan.request_scan(Scope::Awaited);
         self.epoch.is_progress_stale = true;
@@ -194,6 +194,7 @@ impl Replication {
         }
         let has_claimed = mesh.list_peers().any(|relay| self.local.claim.complete.is_fetched(relay));
         super::mark_disk_as_replaced(store);
+        self.local.claim.was_replaced = true;
         self.local.set_complete(store, mesh, Coverage::without_relays(mesh.list_peers()));
         self.history.rollback_barrier = Some(store.request_barrier());
         if has_claimed {

@@ -71,6 +71,8 @@ pub(crate) struct StoreClaim<C> {
     pub current: C,
     /// Whether the relay was in the first roster, so that it has displaced no other relay as a home.
     pub is_founder: bool,
+    /// Whether the store has ever counted as replaced.
+    pub was_replaced: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,6 +18,11 @@ pub(super) struct Evidence {
 }
 
 impl Evidence {
+    /// Tells whether the relay was added to the network, and has had its store ever since.
+    pub fn is_intact_addition(&self) -> bool {
+        self.accepted.is_some() && !self.claim.is_founder && !self.claim.was_replaced
+    }
+
     pub fn is_complete(&self, homes: &[RelayId]) -> bool {
         self.accepted.as_ref().is_some_and(|complete| complete.covers_homes(homes))
     }

@@ -46,6 +46,9 @@ impl Replication {
             }
             let is_home = mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
             status.substitute_count += u64::from(!is_home);
+            if status.substitute_count == 1 && !mesh.is_in_service(RelayId::LOCAL) {
+                tracing::debug!(%tangle, ?state, channels = ?engine.list_channels(tangle), "the drain awaits a handoff");
+            }
             let mut holders = state.targets.relays.iter().filter(|&&relay| {
                 let is_complete = match relay {
                     RelayId::LOCAL => !is_behind,

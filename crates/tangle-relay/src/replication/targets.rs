@@ -27,6 +27,11 @@ impl Replication {
         let homes = RelaySet::from_slice(context.mesh.get_homes(&tangle.0, &mut state.homes));
         let substitutes: RelaySet = targets.relays.iter().copied().filter(|relay| !homes.contains(relay)).collect();
         let mut dependencies: RelaySet = homes.iter().chain(&substitutes).copied().collect();
+        if !substitutes.is_empty() {
+            dependencies.extend(context.mesh.list_skipped_relays(&tangle.0));
+            dependencies.sort_unstable();
+            dependencies.dedup();
+        }
         dependencies.retain(|relay| *relay != RelayId::LOCAL);
         // Any relay that returns may become a target, or take the copy that this relay hands off.
         if targets.relays.len() < homes.len() || !targets.relays.contains(&RelayId::LOCAL) {
@@ -63,7 +68,9 @@ impl Replication {
             }
         }
         if matches!(state.copy, LocalCopy::Empty | LocalCopy::HandedOff) {
-            state.copy = LocalCopy::Stored;
+            if std::mem::replace(&mut state.copy, LocalCopy::Stored) == LocalCopy::HandedOff {
+                self.schedule.mark_due(tangle);
+            }
             self.update_targets(context, tangle);
             self.evaluate_readiness(context.mesh, tangle);
         }

@@ -6,7 +6,7 @@ use tangle_core::TangleId;
 use tangle_relay::RelayNode;
 use tangle_virtual::HostId;
 
-use crate::fleet::{Fleet, get_tangle};
+use crate::fleet::{Fleet, create_posts, get_tangle};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -66,6 +66,28 @@ fn a_tangle_with_a_single_copy_does_not_wait() {
     ranked[..2].iter().for_each(|&home| fleet.kill_relay(home));
     fleet.network.run_for(Duration::from_secs(2));
     assert_eq!(count_copies(&mut fleet, ranked[2..].iter().copied(), &feeds[0]), 3);
+}
+
+#[test]
+fn a_relay_that_returns_gets_the_new_posts_of_the_tangles_whose_first_substitute_it_is() {
+    let mut fleet = Fleet::start(7);
+    fleet.fill_relays(100);
+    (0..2).for_each(|index| fleet.kill_relay(index));
+    fleet.network.run_for(MINUTE);
+    fleet.network.set_extra_delay(fleet.hosts[1], Duration::from_secs(5));
+    fleet.start_relay(1);
+    fleet.network.run_for(MINUTE);
+    fleet.network.heal_links();
+    fleet.network.run_for(MINUTE);
+    for index in 0..100 {
+        let home = fleet.rank_relays(&get_tangle(index)).into_iter().find(|&home| home != 0).unwrap();
+        fleet.insert_posts(home, create_posts(index, &[2]));
+    }
+    fleet.network.run_for(Duration::from_secs(5));
+    for tangle in (0..100).map(get_tangle) {
+        assert_eq!((1..7).filter(|&index| fleet.get_post_count(index, &tangle) == 3).count(), 3);
+        assert_eq!(count_copies(&mut fleet, 1..7, &tangle), 3);
+    }
 }
 
 #[test]

@@ -159,3 +159,18 @@ fn a_tangle_that_keeps_its_homes_stays_current_while_roster_changes_await_a_slow
         fleet.assert_during(Duration::from_millis(500), |fleet| fleet.is_current(homes[0], &tangle));
     }
 }
+
+#[test]
+fn relays_that_join_together_become_complete_while_another_stays_absent() {
+    let mut fleet = Fleet::start(5);
+    fleet.fill_relays(200);
+    fleet.kill_relay(0);
+    fleet.network.run_for(Duration::from_secs(16 * 60));
+    let added = [fleet.add_relay(), fleet.add_relay()];
+    fleet.wait_until(|fleet| added.iter().all(|&index| fleet.get_status(index).is_store_complete));
+    (1..7).for_each(|index| fleet.kill_relay(index));
+    (1..7).for_each(|index| fleet.start_relay(index));
+    let is_moved = |tangle: &TangleId| fleet.rank_relays(tangle)[..3].iter().all(|home| [0, 5, 6].contains(home));
+    let tangle = (0..200).map(get_tangle).find(is_moved).unwrap();
+    fleet.wait_until_current(added[0], &tangle, 2);
+}

@@ -51,6 +51,7 @@ struct Workload {
     authors: Vec<(HostId, TangleId)>,
     reconnectors: Vec<HostId>,
     period_count: usize,
+    max_latency: Duration,
     expectations: BTreeMap<HostId, Vec<(Duration, Expectation)>>,
     /// The start time and the latency of each met expectation, by its name.
     samples: BTreeMap<&'static str, Vec<(Duration, Duration)>>,
@@ -75,7 +76,15 @@ impl Workload {
         }
         let reconnectors = (0..RECONNECTOR_COUNT).map(|index| fleet.start_follower(&list_feeds(index))).collect();
         fleet.network.run_for(Duration::from_secs(15));
-        Self { fleet, authors, reconnectors, period_count: 0, expectations: BTreeMap::new(), samples: BTreeMap::new() }
+        Self {
+            fleet,
+            authors,
+            reconnectors,
+            period_count: 0,
+            max_latency: MAX_LATENCY,
+            expectations: BTreeMap::new(),
+            samples: BTreeMap::new(),
+        }
     }
 
     fn add_expectation(&mut self, device: HostId, expectation: Expectation) {
@@ -140,7 +149,7 @@ impl Workload {
             max_latency = max_latency.max(max);
         }
         let unmet_count = self.expectations.values().flatten().count();
-        assert!(unmet_count == 0 && max_latency <= MAX_LATENCY, "{unmet_count} are unmet; max is {max_latency:?}");
+        assert!(unmet_count == 0 && max_latency <= self.max_latency, "{unmet_count} are unmet; max is {max_latency:?}");
         percentiles
     }
 }
@@ -183,6 +192,21 @@ fn a_delay_of_400_ms() {
 fn a_starved_cpu() {
     let duty_cycle = DutyCycle { run_time: Duration::from_millis(50), period: Duration::from_millis(800) };
     check_fault(|network, host| network.set_duty_cycle(host, Some(duty_cycle)));
+}
+
+/// The added relay does not answer at first, as when its operator has yet to start it.
+#[test]
+fn the_replacement_of_a_relay() {
+    let mut workload = Workload::start();
+    let healthy = workload.run_phase("healthy", Duration::from_secs(6));
+    let added = workload.fleet.add_relay();
+    workload.fleet.network.set_paused(workload.fleet.hosts[added], true);
+    workload.max_latency = 2 * healthy["reconnect"];
+    workload.run_phase("added", Duration::from_secs(4));
+    workload.fleet.network.set_paused(workload.fleet.hosts[added], false);
+    workload.run_phase("started", Duration::from_secs(4));
+    workload.fleet.drain_relay(0);
+    workload.run_phase("drained", Duration::from_secs(4));
 }
 
 #[test]

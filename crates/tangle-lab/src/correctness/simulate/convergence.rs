@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tangle_core::TangleId;
 use tangle_device::DeviceNode;
-use tangle_relay::{RelayNode, list_homes};
+use tangle_relay::{RelayNode, RelayStatus, list_homes};
 use tangle_store::StoreError;
 use tangle_virtual::HostId;
 
@@ -37,6 +37,28 @@ impl World {
         }
         self.round = super::world::Round { settled_posts: fleet_posts, ..Default::default() };
         Ok(())
+    }
+
+    /// Waits until `tangle network status` would let the operator take a relay down, and each drain has ended.
+    pub fn wait_until_replicated(&mut self, timeout: Duration) -> Result<()> {
+        self.run_until(timeout, |world| {
+        let hosts = world.list_hosts(Machine::is_awake_relay);
+        for &host in &hosts {
+            let (status, address) = (world.network.get_node::<RelayNode>(host).get_status(), &world.machines[host.0].address);
+            let RelayStatus { is_store_complete, under_replicated_count, substitute_count, channel_count, .. } = status;
+            let is_ready = match world.roster.roster.relays.iter().any(|relay| relay.address == *address && relay.is_draining) {
+                true => (substitute_count, channel_count) == (0, 0),
+                false => status.problem.is_none() && is_store_complete,
+            };
+            ensure!(
+                is_ready && under_replicated_count == 0 && status.linked_relay_count == hosts.len() as u64,
+                "{address} has problem {:?}, is_store_complete {is_store_complete}, {under_replicated_count} under-replicated \
+                 tangles, {substitute_count} substitute copies and {channel_count} channels",
+                status.problem
+            );
+        }
+        Ok(())
+    })?
     }
 
     /// A crash, a pause or a failed write must never look like a rollback.

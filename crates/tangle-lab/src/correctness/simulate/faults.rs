@@ -20,6 +20,7 @@ use super::world::World;
 const MAX_LOSSES_PER_ROUND: usize = 2;
 const MAX_RELAY_COUNT: usize = 8;
 const MIN_RELAY_COUNT: usize = 3;
+const HANDOFF_TIMEOUT: Duration = Duration::from_secs(20);
 pub const DAY: Duration = Duration::from_secs(24 * 3600);
 
 const FAULTS: [Weighted; 21] = [
@@ -312,6 +313,9 @@ impl World {
     /// Removes the draining relays from the roster and switches them off, once the homes have everything.
     /// One address of the network ticket stays, because a device that never connected knows no other.
     pub fn remove_drained_relays(&mut self) -> Result<()> {
+        if self.rng.random() {
+            self.wait_until_replicated(HANDOFF_TIMEOUT)?;
+        }
         let is_removable =
             |relay: &&tangle_core::RelayInfo| relay.is_draining && relay.address != self.ticket.addresses[0];
         let addresses: Vec<_> =

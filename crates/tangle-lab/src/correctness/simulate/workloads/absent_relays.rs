@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tangle_relay::{RelayNode, RelayOptions};
+use tangle_relay::RelayOptions;
 use tangle_store::MemoryDisk;
 use tangle_virtual::Stop;
 
@@ -26,26 +26,11 @@ pub const WORKLOAD: Workload = Workload {
     ..Workload::DEFAULT
 };
 
-/// Waits for what `tangle network status` must show before the operator takes a relay down.
-fn wait_until_replicated(world: &mut World) -> Result<()> {
-    world.run_until(CONVERGENCE_TIMEOUT, |world| {
-        let hosts = world.list_hosts(Machine::is_awake_relay);
-        for &host in &hosts {
-            let status = world.network.get_node::<RelayNode>(host).get_status();
-            let is_ready = status.problem.is_none()
-                && status.is_store_complete
-                && (status.under_replicated_count, status.linked_relay_count) == (0, hosts.len() as u64);
-            ensure!(is_ready, "{} is not ready: {status:?}", world.machines[host.0].address);
-        }
-        Ok(())
-    })?
-}
-
 fn stop_relays_permanently(world: &mut World) -> Result<()> {
     world.relay_options.substitute_delay = SUBSTITUTE_DELAY;
     world.restart_relays()?;
     for _ in 0..world.rng.random_range(1..=2) {
-        wait_until_replicated(world)?;
+        world.wait_until_replicated(CONVERGENCE_TIMEOUT)?;
         let host = world.choose_host(Machine::is_awake_relay).context("no relay runs")?;
         let stop = if world.rng.random() { Stop::Kill } else { Stop::PowerLoss };
         world.record_action("absent_relay", host, stop);
@@ -81,13 +66,13 @@ fn replace_disks_and_restart(world: &mut World) -> Result<()> {
         has_one_absence || list_zones(&|machine| machine.is_absent || machine.host == host).len() < zone_count
     });
     for &host in hosts.choose_multiple(&mut world.rng, 2).collect::<Vec<_>>() {
-        wait_until_replicated(world)?;
+        world.wait_until_replicated(CONVERGENCE_TIMEOUT)?;
         world.record_action("wipe", host, ());
         world.replace_disk(host, MemoryDisk::new());
         world.start_machine(host)?;
         world.check_convergence().context("after a disk's replacement")?;
     }
-    wait_until_replicated(world)?;
+    world.wait_until_replicated(CONVERGENCE_TIMEOUT)?;
     world.restart_relays()?;
     world.check_convergence().context("after the replacement of two disks and a restart of all relays")
 }
