@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Features, Io, Keepalive, send_relay_message};
 
 use super::duplicates::Verdict;
-use super::{Mesh, MeshEvent, Peer, PeerConnection};
+use super::{Attempt, Mesh, MeshEvent, Peer, PeerConnection};
 use crate::limits::{MAX_DIAL_DELAY, MIN_CONCURRENT_DIALS, MIN_DIAL_DELAY, SECONDARY_DIAL_DELAY};
 use crate::message::{Health, RelayMessage};
 use crate::options::RelayOptions;
@@ -47,7 +47,7 @@ impl Mesh {
         for relay in self.list_other_relays() {
             let peer = &mut self.peers[relay.to_index()];
             self.events.extend(peer.rejoin_time.take_if(|time| *time <= now).map(|_| MeshEvent::Changed(relay)));
-            if let Some(attempt) = peer.attempt.filter(|_| peer.dial_time <= now) {
+            if let Some(attempt) = peer.attempt.filter(|_| peer.dial_time <= now).map(Attempt::get_connection) {
                 io.close(attempt);
                 self.handle_closed(now, attempt, &DisconnectReason::TimedOut);
             }
@@ -65,7 +65,7 @@ impl Mesh {
         for &relay in due.iter().take(free_count) {
             let peer = &mut self.peers[relay.to_index()];
             let Some(connection) = peer.dial_address(io, options) else { continue };
-            (peer.attempt, peer.has_sent_hello) = (Some(connection), false);
+            peer.attempt = Some(Attempt::Connecting(connection));
             peer.dial_time = now + get_attempt_timeout(options);
             self.connections.insert(connection, relay);
         }
@@ -103,7 +103,8 @@ impl Mesh {
         if let Some(relay) = self.connections.get(&connection) {
             // The handshake is paid for, so a slow relay gets more time to answer.
             let peer = &mut self.peers[relay.to_index()];
-            (peer.has_sent_hello, peer.dial_time) = (true, now + get_attempt_timeout(options));
+            peer.attempt = peer.attempt.map(|attempt| Attempt::HelloSent(attempt.get_connection()));
+            peer.dial_time = now + get_attempt_timeout(options);
             self.send_hello(io, connection);
         } else if self.find_relay_under_verification(connection).is_some() {
             send_relay_message(io, connection, &RelayMessage::IncarnationRequest);
@@ -154,7 +155,7 @@ impl Mesh {
         let peer = &mut self.peers[relay.to_index()];
         // A frame may be in hand when its attempt is closed, and no event would ever end a peer connection on that
         // connection.
-        if peer.attempt.take_if(|attempt| *attempt == connection).is_none() && info.is_outbound {
+        if peer.attempt.take_if(|attempt| attempt.get_connection() == connection).is_none() && info.is_outbound {
             return false;
         }
         if info.is_outbound {
@@ -176,7 +177,7 @@ impl Mesh {
             }
         }
         // When both ends have dialled, both keep the connection of the lower key, and the higher key closes its own.
-        let is_own_in_use = (peer.attempt.is_some() && peer.has_sent_hello)
+        let is_own_in_use = matches!(peer.attempt, Some(Attempt::HelloSent(_)))
             || peer.peer_connection.is_some_and(|peer_connection| {
                 peer_connection.is_outbound && peer_connection.incarnation == incarnation
             });
@@ -196,7 +197,7 @@ impl Mesh {
             peer.rejoin_time = Some(now + get_attempt_timeout(options));
         }
         (peer.is_resolved, peer.is_silent) = (true, false);
-        if let Some(attempt) = peer.attempt.take() {
+        if let Some(attempt) = peer.attempt.take().map(Attempt::get_connection) {
             io.close(attempt);
             self.connections.remove(&attempt);
         }
@@ -226,7 +227,7 @@ impl Mesh {
         let is_local_key_lower = self.get_key(RelayId::LOCAL) < self.get_key(relay);
         let peer = &mut self.peers[relay.to_index()];
         let is_timeout = *reason == DisconnectReason::TimedOut;
-        if peer.attempt.take_if(|attempt| *attempt == connection).is_some() {
+        if let Some(attempt) = peer.attempt.take_if(|attempt| attempt.get_connection() == connection) {
             if peer.peer_connection.is_some() {
                 return;
             }
@@ -237,7 +238,7 @@ impl Mesh {
             peer.silence_time.take_if(|_| !is_timeout && !peer.is_silent);
             peer.failure_count += 1;
             // A relay that closes after the handshake runs. It refuses this one until the previous connection has ended.
-            let is_unreachable = is_timeout || !peer.has_sent_hello;
+            let is_unreachable = is_timeout || matches!(attempt, Attempt::Connecting(_));
             if is_unreachable && (!std::mem::replace(&mut peer.is_resolved, true) || (is_timeout && !peer.is_silent)) {
                 self.events.push_back(MeshEvent::Changed(relay));
             }
@@ -264,7 +265,9 @@ impl Mesh {
     pub fn disconnect_relay(&mut self, now: Duration, io: &mut dyn Io, relay: RelayId) {
         let peer = self.get_peer(relay);
         for connection in
-            [peer.attempt, peer.peer_connection.map(|peer_connection| peer_connection.id)].into_iter().flatten()
+            [peer.attempt.map(Attempt::get_connection), peer.peer_connection.map(|peer_connection| peer_connection.id)]
+                .into_iter()
+                .flatten()
         {
             io.close(connection);
             self.handle_closed(now, connection, &DisconnectReason::Failed("closed by this relay".to_owned()));

@@ -56,6 +56,21 @@ pub(crate) enum MeshEvent {
     Avoided(RelayId),
 }
 
+/// An outbound connection that is no peer connection yet.
+#[derive(Clone, Copy)]
+enum Attempt {
+    Connecting(ConnectionId),
+    /// The other end may already use it.
+    HelloSent(ConnectionId),
+}
+
+impl Attempt {
+    fn get_connection(self) -> ConnectionId {
+        let (Self::Connecting(connection) | Self::HelloSent(connection)) = self;
+        connection
+    }
+}
+
 struct Peer {
     key: PublicKey,
     /// `None` once the roster no longer lists the relay.
@@ -63,9 +78,7 @@ struct Peer {
     is_draining: bool,
     peer_connection: Option<PeerConnection>,
     health: Health,
-    attempt: Option<ConnectionId>,
-    /// Whether `attempt` has carried a `PeerHello`, so that the other end may already use it.
-    has_sent_hello: bool,
+    attempt: Option<Attempt>,
     /// The timeout of `attempt` or, without one, the time of the next.
     dial_time: Duration,
     failure_count: u32,
@@ -115,7 +128,6 @@ impl Peer {
             peer_connection: None,
             health: Health::default(),
             attempt: None,
-            has_sent_hello: false,
             dial_time: now,
             failure_count: 0,
             is_resolved: false,

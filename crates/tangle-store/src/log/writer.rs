@@ -26,25 +26,42 @@ pub(crate) enum LogTail {
     Torn(u32),
 }
 
+/// The state of the last segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Segment {
+    /// Its file does not exist yet.
+    Absent,
+    /// Recovery discarded its tail, and no frame is durable since. It takes the next frame even if `is_sealed`.
+    Stubbed {
+        is_sealed: bool,
+    },
+    Open,
+    Sealed,
+}
+
+/// Whether an empty frame should follow the last durable one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Confirmation {
+    Disabled,
+    Unneeded,
+    /// The last durable frame has posts.
+    Needed,
+}
+
 /// The end of the log. At most one frame past `position` is ever unsynced, and only in the last segment: recovery
 /// relies on this to tell a torn write from damage.
 #[derive(Debug)]
 pub(crate) struct LogWriter {
     position: LogPosition,
     marker: Marker,
-    has_segment_file: bool,
-    is_sealed: bool,
-    confirms_commits: bool,
-    /// The last durable frame has posts, and an empty frame should follow it.
-    needs_confirmation: bool,
+    segment: Segment,
+    confirmation: Confirmation,
     segment_bytes: u32,
     preallocated_bytes: u32,
     /// The padding that follows `position` in its segment. A sealed segment has none.
     padding_bytes: usize,
     /// The segment must be truncated, since a failed write may have left bytes past `position`.
     has_dirty_tail: bool,
-    /// Recovery discarded the bytes past `position`, and no frame is durable since.
-    keeps_tail_stub: bool,
 }
 
 impl LogWriter {
@@ -53,15 +70,16 @@ impl LogWriter {
         Self {
             position,
             marker,
-            has_segment_file: tail != LogTail::Absent,
-            is_sealed: false,
-            confirms_commits: options.confirms_commits,
-            needs_confirmation: false,
+            segment: match tail {
+                LogTail::Absent => Segment::Absent,
+                LogTail::Padding(_) => Segment::Open,
+                LogTail::Torn(_) => Segment::Stubbed { is_sealed: false },
+            },
+            confirmation: if options.confirms_commits { Confirmation::Unneeded } else { Confirmation::Disabled },
             segment_bytes: options.segment_bytes,
             preallocated_bytes: options.preallocated_bytes,
             padding_bytes: if let LogTail::Padding(length) = tail { length as usize } else { 0 },
             has_dirty_tail: is_torn,
-            keeps_tail_stub: is_torn,
         }
     }
 
@@ -71,7 +89,11 @@ impl LogWriter {
 
     /// Makes the next frame start a new segment.
     pub fn seal_segment(&mut self) {
-        self.is_sealed = true;
+        self.segment = match self.segment {
+            Segment::Absent => Segment::Absent,
+            Segment::Stubbed { .. } => Segment::Stubbed { is_sealed: true },
+            Segment::Open | Segment::Sealed => Segment::Sealed,
+        };
     }
 
     pub fn remove_padding(self, disk: &dyn Disk) -> io::Result<()> {
@@ -81,14 +103,16 @@ impl LogWriter {
     /// Writes and syncs a frame. After an error nothing of it is durable, and it may be appended again.
     pub fn append_frame(&mut self, disk: &dyn Disk, frame: FrameBuilder) -> io::Result<Vec<Record>> {
         let result = self.write_and_sync_frame(disk, frame);
-        if let Ok(records) = &result {
-            self.needs_confirmation = self.confirms_commits
-                && records
-                    .iter()
-                    .any(|record| matches!(record.kind, RecordKind::Entries { .. } | RecordKind::Held { .. }));
+        if let Ok(records) = &result
+            && self.confirmation != Confirmation::Disabled
+        {
+            let has_posts =
+                |record: &Record| matches!(record.kind, RecordKind::Entries { .. } | RecordKind::Held { .. });
+            self.confirmation =
+                if records.iter().any(has_posts) { Confirmation::Needed } else { Confirmation::Unneeded };
         }
         // A failed write has overwritten the previous frame's confirmation.
-        if self.needs_confirmation && !self.has_dirty_tail && !self.is_sealed {
+        if self.confirmation == Confirmation::Needed && !self.has_dirty_tail && self.segment == Segment::Open {
             self.write_confirmation(disk);
         }
         result
@@ -105,11 +129,13 @@ impl LogWriter {
 
     fn write_and_sync_frame(&mut self, disk: &dyn Disk, frame: FrameBuilder) -> io::Result<Vec<Record>> {
         self.remove_dirty_tail(disk)?;
-        if !self.has_segment_file {
+        if self.segment == Segment::Absent {
             self.start_segment(disk, self.position.segment)?;
-        } else if (self.is_sealed || self.position.offset >= self.segment_bytes) && !self.keeps_tail_stub {
+        } else if self.segment == Segment::Sealed
+            || self.segment == Segment::Open && self.position.offset >= self.segment_bytes
+        {
             // Once the next file may exist, no frame may be appended to this one, and padding would count as damage.
-            (self.is_sealed, self.has_dirty_tail) = (true, self.padding_bytes > 0);
+            (self.segment, self.has_dirty_tail) = (Segment::Sealed, self.padding_bytes > 0);
             self.remove_dirty_tail(disk)?;
             self.start_segment(disk, self.position.segment + 1)?;
         }
@@ -124,7 +150,10 @@ impl LogWriter {
             let _ = self.remove_dirty_tail(disk);
             return Err(error);
         }
-        (self.position.offset, self.keeps_tail_stub) = (end, false);
+        self.position.offset = end;
+        if let Segment::Stubbed { is_sealed } = self.segment {
+            self.segment = if is_sealed { Segment::Sealed } else { Segment::Open };
+        }
         Ok(records)
     }
 
@@ -148,7 +177,7 @@ impl LogWriter {
     fn remove_dirty_tail(&mut self, disk: &dyn Disk) -> io::Result<()> {
         if self.has_dirty_tail {
             let (name, offset) = (FileName::Segment(self.position.segment), u64::from(self.position.offset));
-            if self.keeps_tail_stub {
+            if matches!(self.segment, Segment::Stubbed { .. }) {
                 disk.set_length(name, offset + TAIL_STUB.len() as u64)?;
                 disk.write_at(name, offset, TAIL_STUB)?;
             } else {
@@ -164,7 +193,7 @@ impl LogWriter {
         disk.create_file(FileName::Segment(segment))?;
         disk.sync_directory()?;
         self.position = LogPosition { segment, offset: 0 };
-        (self.has_segment_file, self.is_sealed) = (true, false);
+        self.segment = Segment::Open;
         Ok(())
     }
 }
