@@ -20,6 +20,8 @@ use crate::values::{read_value, write_value};
 const COMPLETE_KEY: &[u8] = b"relay/has_kept_disk";
 /// Otherwise the relay's key, and the stored coverage of the tangles for which it is.
 const PARTLY_COMPLETE_KEY: &[u8] = b"relay/complete_tangles";
+/// The value lists the unfetched relays to which there is no connection.
+const UNREACHED_KEY: &[u8] = b"relay/unreached_relays";
 const REPLACED_KEY: &[u8] = b"relay/was_replaced";
 /// The value is the [`TornCommit`] that the store has yet to make up for.
 const TORN_COMMIT_KEY: &[u8] = b"relay/torn_commit";
@@ -70,8 +72,9 @@ impl LocalClaim {
         let claim = StoreClaim { complete, current, is_founder, was_replaced: store.get_value(REPLACED_KEY).is_some() };
         let mut local = Self { claim, damaged_tangles: BTreeSet::new(), has_grown: false, growth_barrier: None };
         if store.get_open_report().may_have_lost_data() {
+            let absent_keys = [absent_keys.to_vec(), read_value(store, UNREACHED_KEY).unwrap_or_default()].concat();
             let mut torn = read_value(store, TORN_COMMIT_KEY)
-                .unwrap_or_else(|| TornCommit { vouchers: BTreeSet::new(), absent_keys: absent_keys.to_vec() });
+                .unwrap_or_else(|| TornCommit { vouchers: BTreeSet::new(), absent_keys: absent_keys.clone() });
             torn.absent_keys.retain(|key| absent_keys.contains(key));
             let vouchers = mesh.list_peers().filter(|&relay| local.claim.complete.has_vouched(relay));
             torn.vouchers.extend(vouchers.map(|relay| mesh.get_key(relay)));
@@ -168,6 +171,9 @@ impl LocalClaim {
                         && (evidence.is_complete(&homes) || absences.covers_pair(mesh, relay, third)))
             });
         }
+        let unreached =
+            mesh.list_peers().filter(|&relay| !complete.is_fetched(relay) && mesh.get_connection(relay).is_none());
+        write_value(store, UNREACHED_KEY, &unreached.map(|relay| mesh.get_key(relay)).collect::<Vec<_>>());
         if complete.is_vouched_for(mesh.get_relay_count()) {
             store.delete_value(TORN_COMMIT_KEY);
         }
