@@ -61,11 +61,21 @@ impl From<LinkProfile> for LinkConditions {
     }
 }
 
+/// Makes every link drop what strict firewalls do.
+pub fn drop_udp_and_fast_open() -> Result<()> {
+    let rules = "add table ip mobile\nadd chain ip mobile input { type filter hook input priority 0; }\n\
+                     add rule ip mobile input iifname \"tower*\" ip protocol udp drop\n\
+                     add rule ip mobile input iifname \"tower*\" tcp option fastopen exists drop\n";
+    run_program(Command::new("nft").args(["-f", "-"]), rules)
+}
+
 /// What one end has sent into a link, lost packets included.
 #[derive(Default)]
 pub struct Traffic {
     pub packet_count: AtomicU64,
     pub byte_count: AtomicU64,
+    /// The packets that found the queue full.
+    pub overflow_count: AtomicU64,
 }
 
 /// The route from one host of a [`Router`] to [`SERVER_IP`]. Its threads last as long as the process.
@@ -132,7 +142,9 @@ impl MobileLink {
                 traffic.packet_count.fetch_add(1, Ordering::Relaxed);
                 traffic.byte_count.fetch_add(length as u64, Ordering::Relaxed);
                 let conditions = conditions.lock().expect("no holder panics").clone();
-                if let Some(time) = queue.schedule_packet(Instant::now(), length, &conditions) {
+                let now = Instant::now();
+                traffic.overflow_count.fetch_add(queue.is_full(now, &conditions).into(), Ordering::Relaxed);
+                if let Some(time) = queue.schedule_packet(now, length, &conditions) {
                     let _ = sender.send((time, buffer[..length].to_vec()));
                 }
             }
@@ -154,10 +166,14 @@ struct Queue {
 }
 
 impl Queue {
+    fn is_full(&self, now: Instant, conditions: &LinkConditions) -> bool {
+        self.idle_time
+            > now + conditions.compute_transfer_time(MIN_QUEUE_BYTES).max(2 * conditions.get_min_round_trip())
+    }
+
     /// Returns the packet's arrival time, or `None` if it is dropped or lost.
     fn schedule_packet(&mut self, now: Instant, length: usize, conditions: &LinkConditions) -> Option<Instant> {
-        let capacity = conditions.compute_transfer_time(MIN_QUEUE_BYTES).max(2 * conditions.get_min_round_trip());
-        if self.idle_time > now + capacity {
+        if self.is_full(now, conditions) {
             return None;
         }
         self.idle_time = self.idle_time.max(now) + conditions.compute_transfer_time(length as f64);

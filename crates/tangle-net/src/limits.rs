@@ -56,8 +56,8 @@ pub const QUIC_WRITE_CHUNK_BYTES: usize = 16 << 10;
 pub const MAX_FIRST_WINDOW_BYTES: u64 = 448 << 10;
 pub const MAX_FIRST_WINDOW_RATE: u64 = 10_000_000;
 
-/// A client whose QUIC flight has no answer repeats it on TCP this long after that has connected, or an eighth of the
-/// connection time if that is longer.
+/// Once TCP has connected, a client waits for QUIC's answer for another eighth of that time, within these bounds.
+pub const MAX_TCP_RACE_DELAY: Duration = Duration::from_millis(50);
 pub const MIN_TCP_RACE_DELAY: Duration = Duration::from_millis(5);
 
 /// After a QUIC path has fallen silent, connections start on TCP for this long.

@@ -3,5 +3,7 @@
 mod aged;
 mod city;
 mod history;
+mod links;
+mod names;
 mod replay;
 mod support;

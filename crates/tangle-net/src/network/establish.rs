@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 use tangle_core::PublicKey;
-use tangle_sync::{ConnectionId, Event};
+use tangle_sync::{ConnectionId, DisconnectReason, Event};
 
 use super::Network;
 use crate::connection::Connection;
@@ -73,7 +73,13 @@ impl Network {
                 self.update_tcp_state(id);
                 self.schedule_write(id);
             }
-            Err(reason) => self.abort_connection(id, reason),
+            Err(reason) => match connection.quic.as_ref().filter(|path| path.is_chosen) {
+                // A transfer on a narrow link can delay the SYN. Where TCP is blocked, the connection stays on QUIC.
+                Some(path) => {
+                    connection.dial = path.create_dial(self.now).filter(|_| reason == DisconnectReason::TimedOut)
+                }
+                None => self.abort_connection(id, reason),
+            },
         }
         self.arm_timer(id);
     }

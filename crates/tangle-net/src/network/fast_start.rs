@@ -16,7 +16,9 @@ use super::Network;
 use super::datagrams::get_endpoint_id;
 use crate::connection::Phase;
 use crate::dial::{Dial, register_socket};
-use crate::limits::{MIN_TCP_RACE_DELAY, QUIC_PAUSE_DURATION, QUIC_WRITE_CHUNK_BYTES};
+use crate::limits::{
+    MAX_QUIC_DURATION, MAX_TCP_RACE_DELAY, MIN_TCP_RACE_DELAY, QUIC_PAUSE_DURATION, QUIC_WRITE_CHUNK_BYTES,
+};
 use crate::quic::{JoinRegistration, QuicStream};
 use crate::session::JoinToken;
 
@@ -35,7 +37,7 @@ pub(crate) struct QuicPath {
     pub stream: QuicStream,
     remote_address: SocketAddr,
     /// False at a client until the server's first byte. Meanwhile the output is also kept for TCP.
-    is_chosen: bool,
+    pub is_chosen: bool,
     tcp_state: TcpState,
     /// Known once the peer is authenticated.
     pub join_token: Option<JoinToken>,
@@ -54,6 +56,13 @@ impl QuicPath {
             join_registration: None,
             timer_time: Duration::MAX,
         })
+    }
+
+    /// Returns a further attempt at the TCP socket, unless the time for those is over.
+    pub fn create_dial(&self, now: Duration) -> Option<Box<Dial>> {
+        let mut dial = Box::new(Dial::new(&self.remote_address.to_string(), now));
+        dial.set_addresses(&[self.remote_address]);
+        (now < self.stream.start_time + MAX_QUIC_DURATION).then_some(dial)
     }
 
     pub fn is_tcp_in_use(&self) -> bool {
@@ -105,7 +114,7 @@ impl Network {
             None if path.is_chosen => {}
             None => {
                 // The kernel answers a SYN sooner than the server's event loop answers a datagram.
-                let delay = MIN_TCP_RACE_DELAY.max((self.now - path.stream.start_time) / 8);
+                let delay = ((self.now - path.stream.start_time) / 8).clamp(MIN_TCP_RACE_DELAY, MAX_TCP_RACE_DELAY);
                 path.tcp_state = TcpState::Unused { race_time: self.now + delay };
             }
         }
@@ -162,9 +171,7 @@ impl Network {
         connection.phase_deadline = self.now + self.settings.handshake_timeout;
         // A socket that has carried the first flight cannot join.
         if std::mem::replace(&mut path.tcp_state, TcpState::Unused { race_time: Duration::MAX }) == TcpState::Racing {
-            let mut dial = Dial::new(&path.remote_address.to_string(), self.now);
-            dial.set_addresses(&[path.remote_address]);
-            connection.dial = Some(Box::new(dial));
+            connection.dial = path.create_dial(self.now);
             connection.take_socket(&self.registry);
             self.arm_timer(id);
         }

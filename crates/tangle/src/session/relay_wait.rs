@@ -13,12 +13,12 @@ use crate::output::{Output, Progress};
 pub const BRIEF_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a brief wait goes on while connection attempts get no answer.
 const BRIEF_CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// How long a wait that the user asked for goes on without a relay connection.
+/// How long a wait that the user asked for goes on while the attempts to connect fail.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long any wait goes on without progress. It covers a relay failover.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
-/// Sending this much counts as progress. Heartbeats and retries take far longer than `STALL_TIMEOUT` to reach it.
-const UPLOAD_STEP_BYTES: u64 = 128 * 1024;
+/// Transferring this much counts as progress. It takes 4 s at 32 kbit/s, and heartbeats take minutes to reach it.
+const PROGRESS_STEP_BYTES: u64 = 16 * 1024;
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct RelayWait {
@@ -42,15 +42,17 @@ impl RelayWait {
         let is_brief = timeout <= BRIEF_TIMEOUT;
         let mut progress = Progress::new(self.output);
         let started_at = Instant::now();
-        let (mut progressed_at, mut previous_counts) = (started_at, None);
+        let (mut progressed_at, mut previous_counts, mut last_transfer_step) = (started_at, None, None);
         loop {
             let status: Status = self.client.get("/v1/status").await?;
             if is_done(&status).await? {
                 return Ok(status);
             }
-            let upload_step = status.bytes_sent / UPLOAD_STEP_BYTES;
+            let transfer_step =
+                status.is_connected.then(|| (status.bytes_sent + status.bytes_received) / PROGRESS_STEP_BYTES);
+            last_transfer_step = transfer_step.or(last_transfer_step);
             let counts =
-                Some((status.received_post_count, status.current_feed_count, status.unsaved_count, upload_step));
+                Some((status.received_post_count, status.current_feed_count, status.unsaved_count, last_transfer_step));
             if std::mem::replace(&mut previous_counts, counts) != counts {
                 progressed_at = Instant::now();
             }
@@ -60,7 +62,8 @@ impl RelayWait {
             let may_connect = if is_brief {
                 status.is_relay_expected && !self.has_timed_out.get()
             } else {
-                status.network.is_some() && status.is_online && progressed_at.elapsed() < CONNECT_TIMEOUT
+                status.is_relay_expected
+                    || status.network.is_some() && status.is_online && progressed_at.elapsed() < CONNECT_TIMEOUT
             };
             if status.is_revoked
                 || !(status.is_connected || may_connect)

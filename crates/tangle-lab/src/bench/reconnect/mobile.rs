@@ -1,7 +1,6 @@
 //! Reconnect to current on mobile links, against one round trip plus the missed bytes.
 
 use std::path::PathBuf;
-use std::process::Command;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -12,9 +11,9 @@ use tangle_harness::Device;
 use super::{Rounds, Workload, check_post_count, wait_until_current};
 use crate::correctness::chaos::namespaces::{Router, find_unshare_options, get_host_ip, restart_in_new_namespace};
 use crate::load::BODY_BYTES;
-use crate::mobile_link::{LinkConditions, LinkProfile, MobileLink, SERVER_IP};
+use crate::mobile_link::{LinkConditions, LinkProfile, MobileLink, SERVER_IP, drop_udp_and_fast_open};
 use crate::output::Output;
-use crate::processes::{create_harness, run_program};
+use crate::processes::create_harness;
 use crate::statistics::LatencySummary;
 
 const SIGNATURE_BYTES: usize = 64;
@@ -52,6 +51,9 @@ pub struct Args {
     /// Drops UDP, and TCP Fast Open.
     #[arg(long)]
     tcp_only: bool,
+    /// The posts that the device writes before each reconnect, which then lasts until they are saved too.
+    #[arg(long, default_value_t = 0)]
+    offline_post_count: usize,
     #[arg(long, hide = true)]
     outer_namespace: Option<PathBuf>,
 }
@@ -78,6 +80,7 @@ struct Phone {
     device: Device,
     profile: LinkProfile,
     link: MobileLink,
+    own_post_count: u64,
 }
 
 struct Sample {
@@ -92,10 +95,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     let (harness, phone_count) = (create_harness()?, args.links.len() * args.device_count);
     let router = Router::create(&harness, phone_count, outer_namespace)?;
     if args.tcp_only {
-        let rules = "add table ip mobile\nadd chain ip mobile input { type filter hook input priority 0; }\n\
-                     add rule ip mobile input iifname \"tower*\" ip protocol udp drop\n\
-                     add rule ip mobile input iifname \"tower*\" tcp option fastopen exists drop\n";
-        run_program(Command::new("nft").args(["-f", "-"]), rules)?;
+        drop_udp_and_fast_open()?;
     }
     let addresses: Vec<_> =
         (0..args.relay_count).map(|index| format!("{SERVER_IP}:{}", FIRST_RELAY_PORT + index)).collect();
@@ -105,7 +105,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         let mut device = harness.create_device(&format!("device-{host}"));
         (device.process.invocation.prefix, device.api_address) =
             (router.create_prefix(host), format!("{}:0", get_host_ip(host)));
-        phones.push(Phone { device, profile, link: MobileLink::create(&router, host, args.seed)? });
+        phones.push(Phone { device, profile, own_post_count: 0, link: MobileLink::create(&router, host, args.seed)? });
     }
     network.start_relays()?;
     phones.iter_mut().try_for_each(|phone| phone.device.init_identity("Wu Lin", Some(&network)))?;
@@ -162,6 +162,11 @@ fn run_on_phones(phones: &mut [Phone], measure: impl Fn(&mut Phone) -> Result<Sa
 
 impl Phone {
     fn measure_reconnect(&mut self, args: &Args, missed_post_count: usize, total_post_count: u64) -> Result<Sample> {
+        if args.offline_post_count > 0 {
+            let texts = vec!["a".repeat(BODY_BYTES); args.offline_post_count];
+            let feed = self.device.api.get_status()?.extra["personal_feed"].as_str().unwrap_or_default().to_owned();
+            self.own_post_count += self.device.api.publish_batch(&feed, &texts)?.len() as u64;
+        }
         if args.restart {
             self.device.process.terminate()?;
         }
@@ -176,7 +181,7 @@ impl Phone {
         wait_until_current(&self.device)?;
         let (duration_ms, counts) = (start.elapsed().as_secs_f64() * 1e3, self.read_byte_counts());
         self.device.api.set_online(false)?;
-        check_post_count(&self.device, total_post_count)?;
+        check_post_count(&self.device, total_post_count + self.own_post_count)?;
         let byte_counts = [0, 1].map(|index| counts[index] - start_counts[index]);
         Ok(Sample { case: (self.profile, missed_post_count), duration_ms, byte_counts })
     }

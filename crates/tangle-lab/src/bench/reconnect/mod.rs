@@ -125,12 +125,12 @@ fn check_post_count(device: &Device, expected_post_count: u64) -> Result<()> {
     Ok(())
 }
 
-/// Returns the device's `bytes_received`.
+/// Also waits until its own posts are saved. Returns the device's `bytes_received`.
 fn wait_until_current(device: &Device) -> Result<u64> {
     let start = Instant::now();
     loop {
         let status = device.api.get_status()?;
-        if status.is_current {
+        if status.is_current && status.unsaved_count == 0 {
             return Ok(status.bytes_received);
         }
         ensure!(start.elapsed() < TIMEOUT, "a device was not current after {TIMEOUT:?}");

@@ -5,7 +5,7 @@
 pub(crate) mod disk_faults;
 mod faults;
 mod followers;
-pub(crate) mod namespaces;
+pub mod namespaces;
 mod roster;
 mod rounds;
 mod scenarios;
