@@ -126,3 +126,15 @@ fn an_interrupted_upload_of_many_identity_logs_resumes() {
     world.call(phone, |node, now| node.grant_role(now, feed, create_contacts(1, 1000), Role::Reader)).unwrap();
     assert!(matches!(count_short_sessions(&mut world, phone, 50_000), Some(2..=4)));
 }
+
+#[test]
+fn the_homes_of_a_feed_get_the_identity_log_without_the_owners_narrow_connection() {
+    let mut world = World::start_with_relays(12);
+    let phone = world.add_person();
+    let feeds = [(); 6].map(|()| world.create_feed(phone));
+    flood_identity_log(&mut world, phone);
+    // One copy of the log would take 270 s.
+    world.network.set_bandwidth(phone, 4000);
+    feeds.iter().for_each(|feed| drop(world.publish(phone, *feed, 1).unwrap()));
+    assert!(world.wait_until_settled(phone) < Duration::from_secs(5));
+}

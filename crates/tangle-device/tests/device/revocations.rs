@@ -6,7 +6,10 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use tangle_core::{Composer, Graph, KeyLevel, Kind, PostId, Role, TangleId};
 use tangle_device::{AccessChange, AccessWarning, DeliveryProblemCause, PublishRequest};
-use tangle_relay::limits::{READER_POST_BYTES_PER_DAY, REVOCATION_READER_POST_BYTES_PER_DAY, RelayLimits};
+use tangle_relay::limits::{
+    IDENTITY_POST_BYTES_PER_DAY, READER_POST_BYTES_PER_DAY, REVOCATION_IDENTITY_POST_BYTES_PER_DAY,
+    REVOCATION_READER_POST_BYTES_PER_DAY, RelayLimits,
+};
 use tangle_relay::{RelayNode, RelayOptions};
 use tangle_store::Source;
 use tangle_sync::Event;
@@ -316,4 +319,25 @@ fn a_thief_who_adds_keys_cannot_use_up_the_quota_of_a_recovery() {
     }
     let recovered = world.recover_identity(&phrase, Some(world.ticket.clone()), &[]);
     world.wait_until(recovered, |node| node.is_current() && node.get_status().access_warnings.is_empty());
+}
+
+#[test]
+fn a_key_revocation_passes_a_flood_that_reached_only_the_owners_device() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let stolen = world.link_device(phone);
+    world.network.run_for(TIMEOUT);
+    [phone, stolen].into_iter().for_each(|host| world.set_online(host, false));
+    let (identity, secret_key) = (world.get_node(stolen).get_identity(), world.get_secret_key(stolen));
+    for _ in 0..(IDENTITY_POST_BYTES_PER_DAY + REVOCATION_IDENTITY_POST_BYTES_PER_DAY) / 120_000 {
+        sign_directly(&mut world, stolen, &secret_key, identity, |composer, _| {
+            composer.compose_identity_post(Kind::IdentityMerge, vec![0xff; 130_000].into()).unwrap()
+        });
+        world.network.run_for(Duration::from_millis(100));
+    }
+    world.sync_directly(stolen, phone).unwrap();
+    world.revoke_device(phone, stolen);
+    world.set_online(phone, true);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(world.read_at_relays(identity, |log| log.get_principal(&secret_key.public_key()).is_ok()), [false; 3]);
 }

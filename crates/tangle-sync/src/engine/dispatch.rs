@@ -1,15 +1,18 @@
 //! Running one channel or group at a time, and passing the store's events to those that they concern.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tangle_core::TangleId;
+use tangle_core::{Graph, IdentityId, TangleId};
 use tangle_store::{Priority, StoreEvent};
 
-use super::channel::{Channel, ChannelKey, Context, Delivery, IdleChannel, Result, check_store_capacity};
+use super::channel::{
+    Channel, ChannelKey, Context, Delivery, IdleChannel, Result, check_store_capacity, find_long_run,
+};
 use super::subscribers::BroadcastCache;
 use super::{Admission, ChannelError, Engine, EngineEvent};
 use crate::limits::SEND_QUEUE_BYTES;
-use crate::message::{ChannelId, ChannelMessage, CloseReason, send_channel_message};
+use crate::message::{ChannelId, ChannelMessage, CloseReason, Reader, send_channel_message};
 use crate::node::{ConnectionId, Io, Time};
 
 impl Engine {
@@ -142,15 +145,29 @@ impl Engine {
         has_events
     }
 
+    /// The devices of `identity` have its posts already. On a new channel they get an offer of them instead.
+    fn end_broadcasts_to(&mut self, io: &mut dyn Io, tangle: &TangleId, identity: IdentityId) {
+        let ungrouped = BTreeSet::from_iter(self.subscribers.list_ungrouped(tangle));
+        for key in self.subscribers.list_all(tangle).into_iter().filter(|key| !ungrouped.contains(key)) {
+            if matches!(self.channels.get_reader(key), Reader::Key(principal) if principal.identity == identity) {
+                self.fail_channel(io, key, ChannelError::Closed(CloseReason::Resync));
+            }
+        }
+    }
+
     fn forward_commit(&mut self, io: &mut dyn Io, tangle: &TangleId, range: &Range<u32>, source: ChannelKey) {
         let was_parking = self.store.set_parking(true);
-        let has_control_post = self
-            .store
-            .read_graph(tangle, |graph| graph.iterate_control_posts(range.clone()).next().is_some())
-            .unwrap_or(true);
+        let inspect = |graph: &Graph| {
+            let has_control_post = graph.iterate_control_posts(range.clone()).next().is_some();
+            (has_control_post, has_control_post.then(|| find_long_run(graph, range.clone())).flatten())
+        };
+        let (has_control_post, linked_identity) = self.store.read_graph(tangle, inspect).unwrap_or((true, None));
         self.store.set_parking(was_parking);
         if !has_control_post {
             self.readers.skip_content(tangle, range);
+        }
+        if let Some(identity) = linked_identity {
+            self.end_broadcasts_to(io, tangle, identity);
         }
         let uploader = self.channels.get_active(source).filter(|channel| channel.delivery == Delivery::Broadcast);
         for group in self.subscribers.iterate_groups(tangle) {

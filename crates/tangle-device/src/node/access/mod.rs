@@ -9,6 +9,7 @@ mod migration;
 mod notices;
 mod recovery;
 mod reviews;
+mod short_revocation;
 #[cfg(test)]
 mod tests;
 mod types;
@@ -25,7 +26,7 @@ pub(crate) use self::members::check_identity_count;
 pub use self::types::*;
 use super::feed_list::FeedList;
 use super::{Context, DeviceNode};
-use crate::error::AccessError;
+use crate::error::{AccessError, log_failure};
 use crate::{Contact, KeyInfo, Member, Result};
 
 pub(super) struct Access {
@@ -250,7 +251,9 @@ impl DeviceNode {
                 members::restore_members(context, now, (feed_list, feed), members)
             }
             AccessChange::RevokeKeys { keys, is_cascading } => {
-                keys::revoke_keys(context, now, feed_list, &keys, is_cascading).map(Some)
+                let report = keys::revoke_keys(context, now, feed_list, &keys, is_cascading)?;
+                log_failure("repeat a revocation", short_revocation::sign_short_revocation(context, report.id));
+                Ok(Some(report))
             }
         }
     }

@@ -123,13 +123,9 @@ impl Channel {
             }
             // An acceptor reports the posts that it holds only in an answer, so an opener asks once for any long run.
             let counts_all_identities = self.id.is_opener && sent_offers.is_empty();
-            let run = front.clone().map_while(|index| get_linked_post(graph, index));
-            let run = run.take_while(|post| counts_all_identities || post.tangle() == identity);
-            let mut run_bytes = 0;
-            run.map(|post| estimate_size(post)).find(|size| {
-                run_bytes += size;
-                run_bytes >= MIN_LINK_OFFER_BYTES
-            })?;
+            if !starts_with_long_run(graph, front.clone(), |other| counts_all_identities || other == identity) {
+                return None;
+            }
             let ranges = sender.queue.to_sorted_ranges();
             let will_send = |index| match &sender.access {
                 AccessCheck::Fresh(ReadAccess::Past(revocations)) if !graph.is_in_past_of_any(index, revocations) => {
@@ -201,6 +197,20 @@ impl Channel {
             (posts, known_ids)
         })
     }
+}
+
+/// Returns the identity of the long run of linked posts that the entries `range` start with, if any.
+pub(in crate::engine) fn find_long_run(graph: &Graph, range: Range<u32>) -> Option<IdentityId> {
+    let identity = get_linked_post(graph, range.start)?.tangle();
+    starts_with_long_run(graph, range, |other| other == identity).then_some(identity)
+}
+
+fn starts_with_long_run(graph: &Graph, range: Range<u32>, is_included: impl Fn(IdentityId) -> bool) -> bool {
+    let mut byte_count = 0;
+    range.map_while(|index| get_linked_post(graph, index)).take_while(|post| is_included(post.tangle())).any(|post| {
+        byte_count += estimate_size(post);
+        byte_count >= MIN_LINK_OFFER_BYTES
+    })
 }
 
 /// Names the newest of `posts`, those 1, 3, 7 and so on before it, and their other heads.

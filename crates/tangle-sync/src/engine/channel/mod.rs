@@ -26,6 +26,7 @@ use tangle_store::{Source, Store};
 use self::bodies::Bodies;
 pub(super) use self::chunk::{CarriedParts, count_fitting_entries};
 pub(super) use self::idle::IdleChannel;
+pub(super) use self::links::find_long_run;
 use self::opening::{Phase, SharedEntries};
 pub(super) use self::output::get_read_access;
 use self::receiver::Receiver;
