@@ -14,6 +14,7 @@ mod key_proof;
 pub mod limits;
 mod paging;
 mod post;
+mod provisional_relay;
 mod receipt;
 mod roster;
 mod serialize;
@@ -40,6 +41,7 @@ pub use post::{
     PartsRoot, Post, PostBody, PostParts, Role, SliceId, VerifiedPost, create_identity_root, derive_identity_id,
     sign_consent, sign_post, verify_consent,
 };
+pub use provisional_relay::{PROVISIONAL_ROSTER_VERSION, ProvisionalCertificate};
 pub use receipt::{Coverage, Receipt};
 pub use roster::{NetworkTicket, RelayInfo, Roster, RosterError, SignedRoster};
 pub use serialize::append_serialized;

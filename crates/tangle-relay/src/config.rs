@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tangle_core::{IdentityId, PublicKey, SecretKey, SignedRoster};
+use tangle_core::{IdentityId, ProvisionalCertificate, PublicKey, SecretKey, SignedRoster};
 
 use crate::limits::RelayLimits;
 use crate::options::RelayOptions;
@@ -53,6 +53,8 @@ pub struct RelayConfig {
     /// The addresses, such as private ones, at which this relay dials others instead of those in the roster.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peer_addresses: BTreeMap<PublicKey, String>,
+    /// Lets the relay forward posts until a roster lists it.
+    pub provisional_certificate: Option<ProvisionalCertificate>,
     /// The roster to start with. Newer ones are kept in the data directory.
     pub signed_roster: SignedRoster,
 }
@@ -70,6 +72,7 @@ impl RelayConfig {
             substitute_delay_seconds: None,
             limits: RelayLimits::default(),
             peer_addresses: BTreeMap::new(),
+            provisional_certificate: None,
             signed_roster,
         }
     }
@@ -108,6 +111,7 @@ impl RelayConfig {
             limits: self.limits.clone(),
             allowed_identities: self.allowed_identities.clone(),
             peer_addresses: self.peer_addresses.clone(),
+            provisional_certificate: self.provisional_certificate.clone(),
             peer_timeout: self.link_timeout_ms.map_or(defaults.peer_timeout, Duration::from_millis),
             anti_entropy_interval: self
                 .anti_entropy_interval_seconds

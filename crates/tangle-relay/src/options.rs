@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tangle_core::{IdentityId, PublicKey};
+use tangle_core::{IdentityId, ProvisionalCertificate, PublicKey};
 
 use crate::limits::RelayLimits;
 
@@ -14,6 +14,8 @@ pub struct RelayOptions {
     pub allowed_identities: Option<BTreeSet<IdentityId>>,
     /// Addresses at which this relay dials other relays instead of those in the roster.
     pub peer_addresses: BTreeMap<PublicKey, String>,
+    /// What the relay presents to devices while no roster lists it.
+    pub provisional_certificate: Option<ProvisionalCertificate>,
     /// A peer connection is lost after this long without a frame or heartbeat. Heartbeats take a quarter of it.
     pub peer_timeout: Duration,
     /// The period at which the relay compares everything that it stores with the other homes.
@@ -28,6 +30,7 @@ impl Default for RelayOptions {
             limits: RelayLimits::default(),
             allowed_identities: None,
             peer_addresses: BTreeMap::new(),
+            provisional_certificate: None,
             peer_timeout: Duration::from_secs(2),
             anti_entropy_interval: Duration::from_secs(600),
             substitute_delay: Duration::from_secs(900),

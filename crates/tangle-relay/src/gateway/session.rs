@@ -101,6 +101,11 @@ impl Gateway {
         context.io.get_shards().add_connection(connection);
         context.io.set_keepalive(connection, GATEWAY_KEEPALIVE);
         self.send_roster(context, connection);
+        if let Some(certificate) =
+            context.options.provisional_certificate.clone().filter(|_| context.mesh.is_provisional())
+        {
+            send_control_message(context.io, connection, &ControlMessage::ProvisionalCertificate(certificate));
+        }
         if let Err(refusal) = self.admit_session(context, connection, identity, proof_bytes) {
             return self.close_with_refusal(context, connection, refusal);
         }

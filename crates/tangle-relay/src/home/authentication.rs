@@ -85,6 +85,8 @@ impl Authenticator {
     fn answer_client(&mut self, context: &mut Context, replication: &mut Replication, client: Client) {
         let Some(watch) = self.watches.get_mut(&client) else { return };
         let is_confirmed = matches!(watch.answer, Some(Some(Reader::Key(_))))
+            // Like a device on the local network, it knows only the revocations that devices bring.
+            || context.mesh.is_provisional()
             || replication.is_copy_current(context.mesh, &watch.identity)
             || replication.find_retained_partner(context.mesh, &watch.identity).is_some();
         // Another home may hold a revocation of this key that this one is still fetching.

@@ -179,6 +179,11 @@ impl Mesh {
         self.roster.roster.version
     }
 
+    /// Tells whether no roster lists this relay yet.
+    pub fn is_provisional(&self) -> bool {
+        self.get_roster_version() == tangle_core::PROVISIONAL_ROSTER_VERSION
+    }
+
     /// Switches to a verified, newer roster, and tells the other relays its version.
     pub fn adopt_roster(&mut self, now: Duration, io: &mut dyn Io, roster: SignedRoster) {
         let previous = std::mem::replace(&mut self.roster, roster).roster;

@@ -344,7 +344,9 @@ impl Roles {
     }
 
     fn offer_roster(&mut self, context: &mut Context, roster: SignedRoster) -> Result<bool, RosterError> {
-        if roster.roster.version <= context.mesh.get_roster_version() {
+        let precedes_admission =
+            context.mesh.is_provisional() && roster.roster.find_relay(&self.key.public_key()).is_none();
+        if roster.roster.version <= context.mesh.get_roster_version() || precedes_admission {
             return Ok(false);
         }
         let verified = roster.verify(&context.mesh.get_roster().operator_key)?;

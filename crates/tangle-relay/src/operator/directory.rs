@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{NetworkTicket, PublicKey, RelayInfo, Roster, SecretKey, SignedRoster};
 
 use super::client::send_command;
+use super::provisional::{ProvisionalRelay, read_provisional_relays};
 use super::{NetworkStatus, OperatorError, query_relays};
 use crate::config::{FILE_FORMAT_VERSION, read_toml, write_toml};
 use crate::limits::QUORUM_COUNT;
@@ -64,7 +65,8 @@ struct RosterFile {
 }
 
 pub struct NetworkDirectory {
-    path: PathBuf,
+    pub(super) path: PathBuf,
+    pub(super) provisional_relays: Vec<ProvisionalRelay>,
     operator_key: SecretKey,
     roster: SignedRoster,
 }
@@ -87,7 +89,8 @@ impl NetworkDirectory {
         for (key, config_path) in keys.into_iter().zip(config_paths) {
             RelayConfig::new(key, roster.clone()).save(&config_path)?;
         }
-        let mut directory = Self { path: path.to_owned(), operator_key, roster: roster.clone() };
+        let mut directory =
+            Self { path: path.to_owned(), operator_key, roster: roster.clone(), provisional_relays: Vec::new() };
         directory.save_roster(roster)?;
         Ok(directory)
     }
@@ -96,7 +99,7 @@ impl NetworkDirectory {
         let operator_key = read_toml::<KeyFile>(&path.join(KEY_FILE))?.secret_key;
         let roster = read_toml::<RosterFile>(&path.join(ROSTER_FILE))?.signed_roster;
         roster.verify(&operator_key.public_key())?;
-        Ok(Self { path: path.to_owned(), operator_key, roster })
+        Ok(Self { path: path.to_owned(), operator_key, roster, provisional_relays: read_provisional_relays(path)? })
     }
 
     pub fn get_operator_key(&self) -> &SecretKey {
@@ -107,23 +110,26 @@ impl NetworkDirectory {
         &self.roster
     }
 
-    /// Returns a ticket with addresses from all parts of the roster.
+    /// Returns a ticket with addresses from all parts of the roster, and those of the provisional relays.
     pub fn get_ticket(&self) -> NetworkTicket {
         let relays: Vec<_> = self.roster.roster.relays.iter().filter(|relay| !relay.is_draining).collect();
         let count = relays.len().min(TICKET_ADDRESS_COUNT);
-        let addresses = (0..count).map(|index| relays[index * relays.len() / count].address.clone()).collect();
+        let addresses = (0..count).map(|index| relays[index * relays.len() / count].address.clone());
+        let addresses =
+            addresses.chain(self.provisional_relays.iter().map(|other| other.relay.address.clone())).collect();
         NetworkTicket { operator_key: self.operator_key.public_key(), addresses }
     }
 
     /// Gives the roster to every relay that has an older one, and returns their statuses. If a relay has a newer
-    /// roster, as when this directory was restored from a backup, the directory adopts it.
+    /// roster, as when this directory was restored from a backup, the directory adopts it. Provisional relays then
+    /// enter the roster.
     pub fn sync_with_relays(&mut self) -> Result<NetworkStatus, OperatorError> {
-        let _lock = self.lock_directory()?;
-        self.exchange_rosters()
+        let status = self.lock_directory().and_then(|_lock| self.exchange_rosters())?;
+        if self.admit_provisional_relays(&status)? { self.sync_with_relays() } else { Ok(status) }
     }
 
     /// Excludes other commands on this directory until the result is dropped, and reads what they have changed.
-    fn lock_directory(&mut self) -> Result<File, OperatorError> {
+    pub(super) fn lock_directory(&mut self) -> Result<File, OperatorError> {
         let path = self.path.join(KEY_FILE);
         let lock = File::open(&path).and_then(|file| file.lock().map(|()| file));
         let lock = lock.map_err(|cause| ConfigError::Read { path, cause })?;
@@ -142,7 +148,7 @@ impl NetworkDirectory {
     }
 
     /// Applies `change` to the network's newest roster, calls `prepare` with the signed result, and distributes that.
-    fn change_roster<T>(
+    pub(super) fn change_roster<T>(
         &mut self,
         change: impl FnOnce(&mut Vec<RelayInfo>, &NetworkStatus) -> Result<T, OperatorError>,
         prepare: impl FnOnce(&T, &SignedRoster) -> Result<(), ConfigError>,
@@ -180,22 +186,24 @@ impl NetworkDirectory {
     }
 
     /// Signs a roster with one more relay, and writes its configuration. Returns that file and the relay's key.
+    /// If no relay answers, the new one is provisional.
     pub fn add_relay(&mut self, address: &RelayAddress) -> Result<(PathBuf, PublicKey), OperatorError> {
         let directory = self.path.clone();
         let add = |relays: &mut Vec<RelayInfo>, _: &NetworkStatus| {
-            let mut paths = (relays.len()..).map(|index| get_config_path(&directory, index));
-            Ok((paths.find(|path| !path.exists()).expect("the range has no end"), add_relay_info(relays, address)?))
+            Ok((find_free_config_path(&directory, relays.len()), add_relay_info(relays, address)?))
         };
-        let (config_path, key) =
-            self.change_roster(add, |(path, key), roster| RelayConfig::new(key.clone(), roster.clone()).save(path))?;
+        let result =
+            self.change_roster(add, |(path, key), roster| RelayConfig::new(key.clone(), roster.clone()).save(path));
+        let (config_path, key) = match result {
+            Err(OperatorError::Unreachable) => self.add_provisional_relay(address)?,
+            result => result?,
+        };
         Ok((config_path, key.public_key()))
     }
 
     /// Finds a relay by its address or key.
     pub fn find_relay(&self, name: &str) -> Result<RelayInfo, OperatorError> {
-        let key = name.parse().ok();
-        let relay =
-            self.roster.roster.relays.iter().find(|relay| relay.address == name.trim() || Some(relay.key) == key);
+        let relay = self.roster.roster.relays.iter().find(|relay| is_named(relay, name));
         relay.cloned().ok_or_else(|| OperatorError::UnknownRelay(name.to_owned()))
     }
 
@@ -252,8 +260,20 @@ fn get_config_path(directory: &Path, index: usize) -> PathBuf {
     directory.join(format!("relay-{index}.toml"))
 }
 
+pub(super) fn find_free_config_path(directory: &Path, relay_count: usize) -> PathBuf {
+    (relay_count..)
+        .map(|index| get_config_path(directory, index))
+        .find(|path| !path.exists())
+        .expect("the range has no end")
+}
+
+/// Tells whether `name` is the address or the key of `relay`.
+pub(super) fn is_named(relay: &RelayInfo, name: &str) -> bool {
+    relay.address == name.trim() || name.parse().ok() == Some(relay.key)
+}
+
 /// Appends a relay with a new key to `relays`, and returns the key.
-fn add_relay_info(relays: &mut Vec<RelayInfo>, address: &RelayAddress) -> Result<SecretKey, OperatorError> {
+pub(super) fn add_relay_info(relays: &mut Vec<RelayInfo>, address: &RelayAddress) -> Result<SecretKey, OperatorError> {
     let RelayAddress { address, zone } = address.clone();
     if relays.iter().any(|relay| relay.address == address) {
         return Err(OperatorError::RepeatedAddress(address));

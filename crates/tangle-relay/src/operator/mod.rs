@@ -2,6 +2,7 @@
 
 mod client;
 mod directory;
+mod provisional;
 mod status;
 
 use std::path::PathBuf;
@@ -11,6 +12,7 @@ use tangle_net::NetError;
 
 pub use self::client::query_relays;
 pub use self::directory::{NetworkDirectory, RelayAddress};
+pub use self::provisional::{CERTIFICATE_LIFETIME, ProvisionalRelay};
 pub use self::status::{NetworkStatus, RelayReport};
 use crate::ConfigError;
 

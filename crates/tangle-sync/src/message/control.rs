@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{IdentityId, KeyProof, KeyProofError, PostId, PublicKey, Receipt, SignedRoster, TangleId};
+use tangle_core::{
+    IdentityId, KeyProof, KeyProofError, PostId, ProvisionalCertificate, PublicKey, Receipt, SignedRoster, TangleId,
+};
 
 use super::{Features, MailboxId, MailboxRemoval, Refusal};
 use crate::ClockBounds;
@@ -54,6 +56,8 @@ pub enum ControlMessage {
     ReceiptsOutdated,
     /// Whether the device is in the background. Both ends then send rare heartbeats, and the gateway batches live posts.
     Background(bool),
+    /// Before `Welcome`, from a gateway that no roster lists yet.
+    ProvisionalCertificate(ProvisionalCertificate),
     /// Reported as [`Frame::Unknown`](super::Frame::Unknown).
     #[serde(other)]
     Unknown,

@@ -16,18 +16,25 @@ impl DeviceNode {
             || self.outbox.list_tangles().any(|tangle| !self.subscriptions.is_blocked(tangle));
         self.gateway.flush(&mut self.context, now, io, is_waiting);
         let connection = self.gateway.get_trusted_connection();
+        let receipt_connection = connection.filter(|_| !self.gateway.is_provisional());
         // The audit stays out of the first flight.
         let is_answered = self.subscriptions.is_synced(&self.context.identity.id);
-        for finding in self.audit.flush(&mut self.context, now, io, connection.filter(|_| is_answered)) {
+        for finding in self.audit.flush(&mut self.context, now, io, receipt_connection.filter(|_| is_answered)) {
             match finding {
                 Finding::LacksOwnPosts(tangle) => self.update_subscription(tangle),
                 Finding::Deletable(feed) => drop(log_failure("delete a feed that was left", self.delete_feed(feed))),
             }
         }
         self.subscriptions.flush(&mut self.context, now, io, connection.zip(self.gateway.get_salt()), &mut self.outbox);
-        self.outbox.flush(&mut self.context, now, io, connection);
+        self.outbox.flush(&mut self.context, now, io, receipt_connection);
         let is_blocked = |tangle: &TangleId| self.subscriptions.is_blocked(tangle);
-        self.access.deliveries.flush(&mut self.context, now, io, connection.zip(self.gateway.get_salt()), is_blocked);
+        self.access.deliveries.flush(
+            &mut self.context,
+            now,
+            io,
+            receipt_connection.zip(self.gateway.get_salt()),
+            is_blocked,
+        );
     }
 
     /// A feed that is still in use stays until the next audit.
@@ -117,7 +124,10 @@ impl DeviceNode {
         }
     }
 
-    pub(super) fn handle_gateway_channel_event(&mut self, now: Time, event: EngineEvent) {
+    pub(super) fn handle_gateway_channel_event(&mut self, now: Time, mut event: EngineEvent) {
+        if let EngineEvent::Synced { status, .. } = &mut event {
+            status.is_current &= !self.gateway.is_provisional();
+        }
         self.access.deliveries.handle_channel_event(&event);
         let Some(tangle) = self.subscriptions.handle_event(self.context.get_store(), now, &event) else { return };
         self.peers.handle_gateway_channel_change(tangle);

@@ -20,6 +20,8 @@ const MAX_FAILURE_DELAY: Duration = Duration::from_millis(300);
 const ADDRESS_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Fallback addresses are tried, and the network counts as unreachable, after this many attempts at most.
 const ROUND_LENGTH: usize = 4;
+/// From then on one in this many attempts goes to a fallback, which would otherwise wait behind a long roster.
+const FALLBACK_PERIOD: u32 = 3;
 const MIN_VERSION_BACKOFF: Duration = Duration::from_secs(2);
 /// With backoff, the delay after each failure once the network counts as unreachable.
 const BACKOFF_DELAY: Duration = Duration::from_secs(100);
@@ -43,6 +45,7 @@ pub(in crate::node) struct Dialer {
     attempt_count: u32,
     failure_count: u32,
     has_backoff: bool,
+    pub skips_fallbacks: bool,
     pub next_attempt_time: Option<Duration>,
     /// Why the latest attempt or connection failed.
     pub last_error: Option<String>,
@@ -144,9 +147,17 @@ impl Dialer {
         let count = self.candidates.len();
         let eligible = (0..count).map(|offset| (self.next_index + offset) % count).filter(|&index| {
             let candidate = &self.candidates[index];
-            (uses_fallbacks || is_primary(candidate)) && Some(candidate.address.as_str()) != excluded_address
+            (uses_fallbacks || is_primary(candidate))
+                && !(self.skips_fallbacks && candidate.is_fallback)
+                && Some(candidate.address.as_str()) != excluded_address
         });
-        let Some(index) = eligible.min_by_key(|&index| self.candidates[index].ready_time.max(now.monotonic)) else {
+        let is_due_fallback = |&index: &usize| {
+            let Candidate { is_fallback, ready_time, .. } = self.candidates[index];
+            is_fallback && ready_time <= now.monotonic && self.attempt_count % FALLBACK_PERIOD == 1 && primary_count > 0
+        };
+        let fallback = eligible.clone().filter(is_due_fallback).min_by_key(|&index| self.candidates[index].ready_time);
+        let next = || eligible.min_by_key(|&index| self.candidates[index].ready_time.max(now.monotonic));
+        let Some(index) = fallback.or_else(next) else {
             self.next_attempt_time = None;
             return;
         };
@@ -157,7 +168,7 @@ impl Dialer {
         }
         candidate.ready_time = now.monotonic + PARALLEL_ATTEMPT_INTERVAL;
         self.attempts.insert(connect(&candidate.address), candidate.address.clone());
-        self.next_index = index + 1;
+        self.next_index = if fallback.is_some() { self.next_index } else { index + 1 };
         self.attempt_count += 1;
         self.next_attempt_time = Some(now.monotonic + STAGGER * self.attempt_count.min(MAX_STAGGER_STEPS));
     }

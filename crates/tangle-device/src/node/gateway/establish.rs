@@ -79,6 +79,7 @@ impl Gateway {
             key,
             salt,
             is_trusted: false,
+            is_provisional: false,
             is_established: false,
             start_time: now.monotonic,
             hello_time: now.monotonic,
@@ -112,6 +113,8 @@ impl Gateway {
                 None => self.unanswered_count += 1,
             }
             self.close_session(context, now, "the relay made no progress");
+        } else if session.is_provisional {
+            self.close_session(context, now, "another relay has answered");
         } else if session.expiry_time.is_none() {
             self.close_session(context, now, "the session has expired");
         }

@@ -3,6 +3,7 @@
 mod dialer;
 mod establish;
 mod network;
+mod provisional;
 mod timeouts;
 
 use std::collections::VecDeque;
@@ -71,8 +72,10 @@ struct Session {
     address: String,
     key: PublicKey,
     salt: Salt,
-    /// Whether the roster lists `key`. Until then, the peer learns no feed IDs and no posts.
+    /// Whether the operator vouches for `key`. Until then, the peer learns no feed IDs and no posts.
     is_trusted: bool,
+    /// Whether only a certificate says so, and not the roster.
+    is_provisional: bool,
     /// False while the session's frames are the early data of an attempt, which the dialer still lists.
     is_established: bool,
     /// When `Hello` was queued, and when it left.
@@ -184,6 +187,7 @@ impl Gateway {
     /// Dials if there is no session, or if it should be replaced. `is_waiting` tells whether a feed or a receipt is due.
     pub fn flush(&mut self, context: &mut Context, now: Time, io: &mut dyn Io, is_waiting: bool) {
         self.obsolete_connections.drain(..).for_each(|connection| io.close(connection));
+        self.dialer.skips_fallbacks = self.is_provisional() && self.roster.is_some();
         let is_waiting = is_waiting || !self.is_connected();
         let Some(session) = self.session.as_mut().filter(|session| session.is_established) else {
             if self.uses_relays() {
@@ -200,7 +204,8 @@ impl Gateway {
         if session.expiry_time.is_none() && self.dialer.has_failed() {
             session.expiry_time = Some(now.monotonic + SESSION_LIFETIME);
         }
-        let needs_replacement = io.is_silent(session.connection) || session.expiry_time.is_none();
+        let needs_replacement =
+            io.is_silent(session.connection) || session.expiry_time.is_none() || session.is_provisional;
         let connection = session.connection;
         let measure_traffic =
             || Traffic::measure(io, connection, context.engine.get_statistics(connection).posts_received);
@@ -275,12 +280,13 @@ impl Gateway {
                 self.dialer.prefer_address(now, &session.address, SESSION_LIFETIME);
                 context.record_change();
             }
-            ControlMessage::Clock(bounds) if session.is_trusted => {
+            ControlMessage::Clock(bounds) if session.is_trusted && !session.is_provisional => {
                 if !context.clock.record_relay_time(context.engine.get_store_mut(), now, session.start_time, bounds) {
                     self.close_session(context, now, "the relays' time must be measured on a new connection");
                 }
             }
             ControlMessage::Clock(_) => {}
+            ControlMessage::ProvisionalCertificate(certificate) => self.handle_certificate(context, now, &certificate),
             ControlMessage::Roster(roster) => match self.adopt_roster(context, roster) {
                 Ok(()) if self.trust_session_if_listed() => {}
                 Ok(()) => self.close_session(context, now, "the relay is not in the roster"),
@@ -317,8 +323,10 @@ impl Gateway {
     /// Returns whether the roster lists the session's key.
     fn trust_session_if_listed(&mut self) -> bool {
         let is_listed = self.session.as_ref().is_some_and(|session| self.is_in_roster(&session.key));
-        if let Some(session) = self.session.as_mut().filter(|session| is_listed && !session.is_trusted) {
-            session.is_trusted = true;
+        if let Some(session) =
+            self.session.as_mut().filter(|session| is_listed && (!session.is_trusted || session.is_provisional))
+        {
+            (session.is_trusted, session.is_provisional) = (true, false);
             self.events.push_back(GatewayEvent::Connected);
         }
         is_listed

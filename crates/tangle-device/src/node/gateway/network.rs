@@ -1,7 +1,7 @@
 //! What the device remembers of its relay network: the ticket and the roster.
 
 use rand::Rng;
-use tangle_core::{NetworkTicket, PublicKey, SignedRoster};
+use tangle_core::{NetworkTicket, PROVISIONAL_ROSTER_VERSION, PublicKey, SignedRoster};
 use tangle_sync::Time;
 
 use super::{Gateway, GatewayEvent};
@@ -33,6 +33,7 @@ impl Gateway {
         let listed = self.list_roster_addresses();
         if !listed.is_empty() && !ticket.addresses.iter().all(|address| listed.contains(address)) {
             ticket.addresses = listed.into_iter().take(TICKET_ADDRESS_COUNT).collect();
+            ticket.addresses.extend(self.get_connected_address().filter(|_| self.is_provisional()).map(str::to_owned));
         }
         Some(ticket)
     }
@@ -62,7 +63,10 @@ impl Gateway {
         let Some(network) = &self.network else { return Ok(()) };
         let verified = roster.verify(&network.operator_key);
         let version = verified.map_err(|error| NetworkError::InvalidRoster { detail: error.to_string() })?.version;
-        if self.roster.as_ref().is_none_or(|present| present.roster.version < version) {
+        if self.roster.as_ref().map_or(PROVISIONAL_ROSTER_VERSION, |present| present.roster.version) < version {
+            if let Some(previous) = &self.roster {
+                super::provisional::record_removed_relays(context.get_store_mut(), &previous.roster, &roster.roster);
+            }
             ROSTER.put(context.get_store_mut(), &roster);
             self.roster = Some(roster);
             self.update_addresses(&mut context.rng);

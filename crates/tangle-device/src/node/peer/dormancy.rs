@@ -7,7 +7,8 @@ use super::{Mode, Peers, Scope};
 
 impl Peers {
     pub(super) fn update_dormancy(&mut self, scope: &mut Scope) {
-        let is_dormant = scope.gateway.is_background && scope.gateway.is_relay_expected();
+        let is_dormant =
+            scope.gateway.is_background && scope.gateway.is_relay_expected() && !scope.gateway.is_provisional();
         if std::mem::replace(&mut self.is_dormant, is_dormant) == is_dormant {
             return;
         }

@@ -83,7 +83,7 @@ impl Peers {
         let mut channels = scope.context.engine.list_channels(tangle);
         channels.retain(|channel| self.connections.contains_key(&channel.connection));
         // The authors may be several hops away.
-        if !is_local && !channels.is_empty() && scope.gateway.network.is_some() && !scope.gateway.is_connected() {
+        if !is_local && !channels.is_empty() && lacks_receipts(scope) {
             self.courier.add_tangle(scope.context.get_store_mut(), *tangle);
         }
         for channel in channels {
@@ -155,9 +155,14 @@ impl Peers {
     }
 }
 
+/// Tells whether the device has a network, and no relay that can save posts.
+fn lacks_receipts(Scope { gateway, .. }: &Scope) -> bool {
+    gateway.network.is_some() && (!gateway.is_connected() || gateway.is_provisional())
+}
+
 fn create_unsaved_report(scope: &Scope, tangle: &TangleId) -> Option<Report> {
     let post = scope.outbox.find_newest_post(tangle, scope.context.get_store().get_durable_count(tangle))?;
-    Some(Report::Unsaved { post, needs_receipts: scope.gateway.network.is_some() && !scope.gateway.is_connected() })
+    Some(Report::Unsaved { post, needs_receipts: lacks_receipts(scope) })
 }
 
 /// Returns the highest log index of `posts`, if all of them are committed in `tangle`.

@@ -62,8 +62,9 @@ impl Peers {
     pub(super) fn update_deferrals(&mut self, scope: &mut Scope) {
         self.update_history_deferral(scope);
         let (now, uplink) = (scope.now.monotonic, &mut self.uplink);
-        let connection = scope.gateway.get_trusted_connection().filter(|_| scope.gateway.is_connected());
-        let gateway = (scope.gateway.uses_relays(), connection);
+        let connection = scope.gateway.get_trusted_connection();
+        let connection = connection.filter(|_| uses_uplink(scope) && scope.gateway.is_connected());
+        let gateway = (uses_uplink(scope), connection);
         let has_gateway_changed = std::mem::replace(&mut uplink.gateway, gateway) != gateway;
         if has_gateway_changed {
             uplink.changed_tangles.extend(self.overlay.trees.keys());
@@ -113,6 +114,11 @@ impl Peers {
     }
 }
 
+/// A provisional relay is on this side of the uplink.
+fn uses_uplink(scope: &Scope) -> bool {
+    scope.gateway.uses_relays() && !scope.gateway.is_provisional()
+}
+
 /// Advertises the device's state in `tangle`. Returns `Some` if the tangle is deferred, with the end of that if it has one.
 fn update_uplink(
     scope: &Scope,
@@ -138,7 +144,7 @@ fn update_uplink(
         };
     let turns = tree.uplink.turns.take();
     let (state, deferral) = if gateway.is_none() {
-        (Uplink::Absent, (scope.gateway.uses_relays() && create_group().may_need_to_wait()).then_some(None))
+        (Uplink::Absent, (uses_uplink(scope) && create_group().may_need_to_wait()).then_some(None))
     } else if scope.subscriptions.get_refusal(&tangle).is_some() {
         (Uplink::Absent, None)
     } else if is_synced {

@@ -9,7 +9,9 @@ use std::time::Duration;
 use serde_json::json;
 use tangle_core::TangleId;
 use tangle_relay::list_homes;
-use tangle_relay::operator::{NetworkDirectory, NetworkStatus, OperatorError, RelayAddress, RelayReport};
+use tangle_relay::operator::{
+    CERTIFICATE_LIFETIME, NetworkDirectory, NetworkStatus, OperatorError, RelayAddress, RelayReport,
+};
 
 use crate::context::Context;
 use crate::error::{WithHint, create_error};
@@ -160,8 +162,21 @@ fn add_relay(directory: &mut NetworkDirectory, address: &RelayAddress, context: 
     let (config_path, key) = directory.add_relay(address)?;
     let roster_version = directory.get_roster().roster.version;
     let network = directory.get_ticket().to_string();
-    let result = json!({ "config": config_path, "key": key, "roster_version": roster_version, "network": network });
+    let is_provisional = directory.get_roster().roster.find_relay(&key).is_none();
+    let result = json!({
+        "config": config_path, "key": key, "roster_version": roster_version, "network": network,
+        "is_provisional": is_provisional,
+    });
     context.output.print_result(&result, || {
+        if is_provisional {
+            return format!(
+                "No relay answered, so the new one is provisional: for up to {} days it forwards posts, and makes none saved \
+                 or current.\nStart it with the configuration {}, and run this on each device:\n  tangle connect {network}\n\
+                 Once the other relays are reachable, `tangle network status` adds it to the roster.",
+                CERTIFICATE_LIFETIME.as_secs() / (24 * 3600),
+                config_path.display()
+            );
+        }
         format!(
             "Added the relay in roster {roster_version}. Start it with the configuration {}.",
             config_path.display()

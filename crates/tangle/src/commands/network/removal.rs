@@ -21,6 +21,12 @@ pub fn remove_relay(
     is_forced: bool,
     context: &Context,
 ) -> anyhow::Result<()> {
+    if let Some(relay) = directory.withdraw_provisional_relay(name)?
+        && directory.sync_with_relays()?.find_report(&relay.key).is_none()
+    {
+        let effect = "Shut it down: devices accept its certificate until that expires.";
+        return print_change(directory, &relay, ("Withdrew the provisional relay", effect), context);
+    }
     fetch_newest_roster(directory)?;
     let relay = directory.find_relay(name)?;
     directory.drain_relay(&relay.key, is_forced)?;

@@ -23,7 +23,14 @@ pub fn show_status(directory: &mut NetworkDirectory, wait: Option<Duration>, con
     let ticket = directory.get_ticket().to_string();
     let mut value = serde_json::to_value(&status)?;
     value["network"] = json!(ticket);
+    value["provisional_relays"] = json!(directory.list_provisional_relays());
     context.output.print_result(&value, || format!("{}\nNetwork: {ticket}", format_status(&status)))?;
+    for provisional in directory.list_provisional_relays() {
+        context.output.print_note(&format!(
+            "{} is provisional. It enters the roster when this command reaches both it and most other relays.",
+            escape_line(&provisional.relay.address)
+        ));
+    }
     if let Some(duplicate) = status.duplicates.first() {
         let address = status.find_report(&duplicate.key).map_or("", |report| &report.relay.address);
         return Err(create_error(

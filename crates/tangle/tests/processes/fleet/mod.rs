@@ -7,6 +7,7 @@ mod limits;
 mod operation;
 mod operator;
 mod process;
+mod provisional;
 mod reading;
 mod repair;
 mod roster;

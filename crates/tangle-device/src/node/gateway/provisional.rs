@@ -1,0 +1,48 @@
+//! A session with a provisional relay, which forwards posts while the device goes on dialing the relays of its roster.
+
+use tangle_core::{ProvisionalCertificate, PublicKey, Roster};
+use tangle_store::Store;
+use tangle_sync::Time;
+
+use super::{Gateway, GatewayEvent};
+use crate::node::Context;
+use crate::node::values::Setting;
+
+/// The keys that a newer roster no longer listed, newest first. A certificate does not bring them back.
+const REMOVED_RELAYS: Setting<Vec<PublicKey>> = Setting::new("removed-relays/1");
+const MAX_REMOVED_RELAYS: usize = tangle_core::limits::MAX_ROSTER_RELAYS;
+
+pub(super) fn record_removed_relays(store: &mut Store, previous: &Roster, roster: &Roster) {
+    let keys = previous.relays.iter().map(|relay| relay.key);
+    let mut removed = Vec::from_iter(keys.filter(|key| roster.find_relay(key).is_none()));
+    if !removed.is_empty() {
+        removed.extend(REMOVED_RELAYS.get(store).unwrap_or_default());
+        removed.truncate(MAX_REMOVED_RELAYS);
+        REMOVED_RELAYS.put(store, &removed);
+    }
+}
+
+impl Gateway {
+    /// Tells whether the gateway is trusted by its certificate alone, so that it makes nothing saved or current.
+    pub fn is_provisional(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.is_provisional)
+    }
+
+    pub(super) fn handle_certificate(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        certificate: &ProvisionalCertificate,
+    ) {
+        let Some(session) = self.session.as_mut().filter(|session| !session.is_trusted) else { return };
+        let Some(network) = &self.network else { return };
+        if !certificate.is_valid(&session.key, &network.operator_key, context.clock.get_time_ms(now)) {
+            self.close_session(context, now, "the provisional relay's certificate has expired or is invalid");
+        } else if REMOVED_RELAYS.get(context.get_store()).unwrap_or_default().contains(&session.key) {
+            self.close_session(context, now, "the relay has been removed from the roster");
+        } else {
+            (session.is_trusted, session.is_provisional) = (true, true);
+            self.events.push_back(GatewayEvent::Connected);
+        }
+    }
+}

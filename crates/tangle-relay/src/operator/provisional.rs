@@ -1,0 +1,105 @@
+//! The relays that were added while no relay answered, until they enter the roster.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{PROVISIONAL_ROSTER_VERSION, ProvisionalCertificate, RelayInfo, Roster, SecretKey, SignedRoster};
+
+use super::directory::{add_relay_info, find_free_config_path};
+use super::{NetworkDirectory, NetworkStatus, OperatorError, RelayAddress, query_relays};
+use crate::config::{FILE_FORMAT_VERSION, read_toml, write_toml};
+use crate::{ConfigError, RelayConfig};
+
+const PROVISIONAL_FILE: &str = "provisional.toml";
+const PROVISIONAL_COMMENT: &str =
+    "# Relays that `tangle network status` adds to the roster once the network answers.\n";
+/// A certificate cannot be revoked before its relay has been in a roster.
+pub const CERTIFICATE_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
+
+#[derive(Serialize, Deserialize)]
+struct ProvisionalFile {
+    format_version: u32,
+    relays: Vec<ProvisionalRelay>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ProvisionalRelay {
+    pub expiry_time_ms: u64,
+    pub relay: RelayInfo,
+}
+
+/// Omits those whose certificates have expired.
+pub(super) fn read_provisional_relays(directory: &std::path::Path) -> Result<Vec<ProvisionalRelay>, ConfigError> {
+    let path = directory.join(PROVISIONAL_FILE);
+    let mut relays = if path.exists() { read_toml::<ProvisionalFile>(&path)?.relays } else { Vec::new() };
+    relays.retain(|relay| relay.expiry_time_ms > tangle_net::get_time().unix_ms);
+    Ok(relays)
+}
+
+impl NetworkDirectory {
+    pub fn list_provisional_relays(&self) -> &[ProvisionalRelay] {
+        &self.provisional_relays
+    }
+
+    /// Writes the configuration of a provisional relay, which replaces an earlier one at its address.
+    pub(super) fn add_provisional_relay(
+        &mut self,
+        address: &RelayAddress,
+    ) -> Result<(PathBuf, SecretKey), OperatorError> {
+        let _lock = self.lock_directory()?;
+        let mut relays = self.get_roster().roster.relays.clone();
+        let (config_path, key) =
+            (find_free_config_path(&self.path, relays.len()), add_relay_info(&mut relays, address)?);
+        let relay = relays.last().expect("a relay was added").clone();
+        let expiry_time_ms = tangle_net::get_time().unix_ms + CERTIFICATE_LIFETIME.as_millis() as u64;
+        let certificate = ProvisionalCertificate::sign(&relay.key, expiry_time_ms, self.get_operator_key());
+        let config = RelayConfig::new(key.clone(), self.sign_provisional_roster(relays)?);
+        RelayConfig { provisional_certificate: Some(certificate), ..config }.save(&config_path)?;
+        self.provisional_relays.retain(|other| other.relay.address != relay.address);
+        self.provisional_relays.push(ProvisionalRelay { expiry_time_ms, relay });
+        self.save_provisional_relays()?;
+        Ok((config_path, key))
+    }
+
+    /// Keeps the provisional relay with the address or key `name`, if there is one, from entering the roster.
+    pub fn withdraw_provisional_relay(&mut self, name: &str) -> Result<Option<RelayInfo>, OperatorError> {
+        let _lock = self.lock_directory()?;
+        let is_named = |other: &mut ProvisionalRelay| super::directory::is_named(&other.relay, name);
+        let Some(withdrawn) = self.provisional_relays.extract_if(.., is_named).last() else { return Ok(None) };
+        self.save_provisional_relays()?;
+        Ok(Some(withdrawn.relay))
+    }
+
+    /// Adds the running provisional relays to the roster, if a majority has answered in `status`. Returns whether it did.
+    pub(super) fn admit_provisional_relays(&mut self, status: &NetworkStatus) -> Result<bool, OperatorError> {
+        if self.provisional_relays.is_empty() || 2 * status.reachable_count <= status.relays.len() {
+            return Ok(false);
+        }
+        let relays = self.provisional_relays.iter().map(|provisional| provisional.relay.clone()).collect();
+        let (answers, _) = query_relays(self.get_operator_key(), &self.sign_provisional_roster(relays)?)?;
+        for report in &answers.relays {
+            let (Some(found), relay) = (&report.status, &report.relay) else { continue };
+            let add = |relays: &mut Vec<RelayInfo>, _: &NetworkStatus| {
+                let is_listed = relays.iter().any(|other| other.key == relay.key || other.address == relay.address);
+                relays.extend((!is_listed).then(|| relay.clone()));
+                Ok(())
+            };
+            // Otherwise another copy of this directory has admitted it, and may have removed it since.
+            if found.roster_version == PROVISIONAL_ROSTER_VERSION {
+                self.change_roster(add, |(), _| Ok(()))?;
+            }
+            self.withdraw_provisional_relay(&relay.address)?;
+        }
+        Ok(answers.reachable_count > 0)
+    }
+
+    fn sign_provisional_roster(&self, relays: Vec<RelayInfo>) -> Result<SignedRoster, OperatorError> {
+        Ok(SignedRoster::sign(Roster { version: PROVISIONAL_ROSTER_VERSION, relays }, self.get_operator_key())?)
+    }
+
+    fn save_provisional_relays(&self) -> Result<(), ConfigError> {
+        let file = ProvisionalFile { format_version: FILE_FORMAT_VERSION, relays: self.provisional_relays.clone() };
+        write_toml(&self.path.join(PROVISIONAL_FILE), PROVISIONAL_COMMENT, &file)
+    }
+}
