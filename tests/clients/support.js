@@ -3,7 +3,7 @@
 /** @import { ChildProcess } from "node:child_process" */
 /** @import { TestContext } from "node:test" */
 import assert from "node:assert/strict";
-import { execFile, spawn } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -21,6 +21,12 @@ const POLL_INTERVAL_MS = 50;
 // Keeps the traffic of every command on loopback.
 Object.assign(process.env, { TANGLE_LISTEN: "127.0.0.1:0", TANGLE_NO_DISCOVERY: "true" });
 
+export const findChromium = () =>
+  process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+
+/** @type {WeakSet<ChildProcess>} */
+const processGroupLeaders = new WeakSet();
+
 export class Harness {
   directory = mkdtempSync(join(tmpdir(), "tangle-clients-"));
   /** @type {ChildProcess[]} */
@@ -30,7 +36,7 @@ export class Harness {
   constructor(context) {
     context.after(async () => {
       await Promise.all(this.#children.map((child) => stopProcess(child, "SIGTERM")));
-      rmSync(this.directory, { recursive: true });
+      rmSync(this.directory, { recursive: true, maxRetries: 10 });
     });
   }
 
@@ -47,9 +53,24 @@ export class Harness {
     return { child, line };
   }
 
+  /** @type {(program: string, parameters: string[]) => ChildProcess} Stopping it also stops its children. */
+  spawnProcess(program, parameters) {
+    const child = spawn(program, parameters, { detached: true, stdio: "ignore" });
+    processGroupLeaders.add(child);
+    this.#children.push(child);
+    return child;
+  }
+
+  /** @returns {Promise<{network: string, app_url: string, relays: {address: string}[]}>} */
+  async startCluster() {
+    return JSON.parse(
+      (await this.startProcess(BINARY, ["cluster", "--relays", "3", "--app-port", "0", "--json"])).line,
+    );
+  }
+
   /** @returns {Promise<string>} The network ticket. */
   async startNetwork() {
-    return JSON.parse((await this.startProcess(BINARY, ["cluster", "--relays", "3", "--json"])).line).network;
+    return (await this.startCluster()).network;
   }
 
   /** @type {(...initParameters: string[]) => Promise<Device>} */
@@ -106,7 +127,9 @@ export class Device {
 
 /** @type {(child: ChildProcess, signal: NodeJS.Signals) => Promise<void>} */
 export async function stopProcess(child, signal) {
-  if (child.kill(signal)) await once(child, "exit");
+  if (!child.pid || child.exitCode !== null || child.signalCode !== null) return;
+  process.kill(processGroupLeaders.has(child) ? -child.pid : child.pid, signal);
+  await once(child, "exit");
 }
 
 /** @type {(description: string, check: () => Promise<boolean> | boolean) => Promise<void>} */

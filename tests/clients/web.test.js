@@ -4,19 +4,18 @@
 /** @import { BrowserContextOptions, Page } from "playwright-core" */
 /** @import { Device } from "./support.js" */
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
 import { chromium } from "playwright-core";
-import { Harness, REPOSITORY, TIMEOUT_MS, waitUntil } from "./support.js";
+import { clickButton, findPost, listTexts, publishPost, takeScreenshot } from "./page-support.js";
+import { Harness, TIMEOUT_MS, findChromium, waitUntil } from "./support.js";
 
 const DESKTOP = { viewport: { width: 960, height: 600 }, locale: "en-GB" };
 const CHINESE_PHONE = { viewport: { width: 360, height: 680 }, locale: "zh-CN", hasTouch: true, isMobile: true };
 
 /** @param {TestContext} context It fails on any script error, policy violation or request to another origin. */
 async function startBrowser(context) {
-  const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  const browser = await chromium.launch({ executablePath });
+  const browser = await chromium.launch({ executablePath: findChromium() });
   /** @type {string[]} */
   const faults = [];
   context.after(() => browser.close());
@@ -32,26 +31,6 @@ async function startBrowser(context) {
     return page;
   };
   return { openPage, checkNoFaults: () => assert.deepEqual(faults, []) };
-}
-
-/** @type {(page: Page, name: string) => Promise<void>} */
-const clickButton = (page, name) => page.getByRole("button", { name, exact: true }).last().click();
-/** @type {(page: Page, text: string) => ReturnType<Page["locator"]>} */
-const findPost = (page, text) => page.locator("article", { has: page.locator(".text", { hasText: text }) });
-/** @type {(page: Page) => Promise<string[]>} */
-const listTexts = (page) => page.locator("article .text").allTextContents();
-
-/** @type {(page: Page, name: string) => Promise<void>} */
-async function takeScreenshot(page, name) {
-  await page.screenshot({ path: join(REPOSITORY, `target/screenshots/${name}.png`) });
-  assert.ok(await page.evaluate("document.documentElement.scrollWidth <= screen.width"), `${name} is too wide`);
-}
-
-/** @type {(page: Page, text: string) => Promise<void>} */
-async function publishPost(page, text) {
-  await page.locator(".composer textarea").fill(text);
-  await page.keyboard.press("Enter");
-  await findPost(page, text).waitFor();
 }
 
 /** @type {(page: Page, text: string, action: string) => Promise<void>} */

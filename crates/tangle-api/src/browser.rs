@@ -1,7 +1,7 @@
-//! The API in a browser's worker. Until the device exists, it has only the routes that create, pair or recover it.
+//! The API in a browser's worker. It adds the routes that create, pair or recover the device.
 
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use axum::extract::State;
 use axum::routing::post;
@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tangle_core::NetworkTicket;
 use tangle_device::error::DiskError;
 use tangle_device::{Device, DeviceOptions, Error, get_invite_network};
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Mutex, watch};
 
 use crate::convert::convert_all;
 use crate::create_router;
@@ -24,7 +24,7 @@ const DATA_DIRECTORY: &str = "browser storage";
 
 #[derive(Clone, Default)]
 pub struct BrowserApi {
-    device: Arc<OnceLock<(Device, Router)>>,
+    device: watch::Sender<Option<(Device, Router)>>,
     /// Held while a request sets the device up, since nothing else locks the store.
     setup_lock: Arc<Mutex<()>>,
 }
@@ -35,39 +35,49 @@ impl BrowserApi {
 
     pub async fn open() -> tangle_device::Result<Self> {
         let api = Self::default();
-        match Device::open(Path::new(DATA_DIRECTORY), DeviceOptions::default()).await {
-            Ok(device) => api.set_device(device),
-            Err(Error::Disk(DiskError::NotInitialized { .. })) => {}
-            Err(error) => return Err(error),
-        }
-        Ok(api)
+        api.open_device().await.map(|()| api)
     }
 
-    pub fn get_device(&self) -> Option<&Device> {
-        self.device.get().map(|(device, _)| device)
+    pub fn get_device(&self) -> Option<Device> {
+        self.device.borrow().as_ref().map(|(device, _)| device.clone())
     }
 
-    pub fn get_router(&self) -> Router {
-        if let Some((_, router)) = self.device.get() {
+    pub fn get_router(&self, path: &str) -> Router {
+        if let Some((_, router)) = self.device.borrow().as_ref().filter(|_| !path.starts_with("/v1/identity")) {
             return router.clone();
         }
         Router::new()
             .route("/v1/identity", post(create_identity))
             .route("/v1/identity/pairing", post(pair_device))
             .route("/v1/identity/recovery", post(recover_identity))
-            .fallback(async || {
-                ApiError::from(Error::from(DiskError::NotInitialized { directory: DATA_DIRECTORY.into() }))
-            })
+            .fallback(async || ApiError::from(Error::from(DiskError::NotInitialized { directory: DATA_DIRECTORY.into() })))
             .with_state(self.clone())
     }
 
-    fn set_device(&self, device: Device) {
-        self.device.get_or_init(|| (device.clone(), create_router(device, Self::TOKEN)));
+    async fn open_device(&self) -> tangle_device::Result<()> {
+        match Device::open(Path::new(DATA_DIRECTORY), DeviceOptions::default()).await {
+            Err(Error::Disk(DiskError::NotInitialized { .. })) => Ok(()),
+            result => result.map(|device| self.set_device(device)),
+        }
     }
 
-    fn start_setup(&self) -> ApiResult<MutexGuard<'_, ()>> {
-        let guard = self.setup_lock.try_lock().ok().filter(|_| self.device.get().is_none());
-        guard.ok_or_else(|| Error::from(DiskError::Locked { directory: DATA_DIRECTORY.into() }).into())
+    fn set_device(&self, device: Device) {
+        self.device.send_replace(Some((device.clone(), create_router(device, Self::TOKEN))));
+    }
+
+    /// Stops the present device, if any, while `start_device` uses the store, and opens it again if that fails.
+    async fn replace_device<T>(&self, start_device: impl Future<Output = tangle_device::Result<(Device, T)>>) -> ApiResult<T> {
+        let _guard = self.setup_lock.try_lock().map_err(|_| Error::from(DiskError::Locked { directory: DATA_DIRECTORY.into() }))?;
+        if let Some((device, _)) = self.device.send_replace(None) {
+            device.shutdown().await;
+        }
+        match start_device.await {
+            Ok((device, value)) => {
+                self.set_device(device);
+                Ok(value)
+            }
+            Err(error) => self.open_device().await.and(Err(error))?,
+        }
     }
 }
 
@@ -99,37 +109,25 @@ fn select_network(network: Option<&str>, invite: Option<&str>) -> ApiResult<Opti
     Ok(invite.map(get_invite_network).transpose()?.flatten().or(network))
 }
 
-async fn create_identity(
-    State(api): State<BrowserApi>,
-    JsonBody(request): JsonBody<IdentityRequest>,
-) -> ApiResult<Json<Value>> {
-    let (_guard, network) =
-        (api.start_setup()?, select_network(request.network.as_deref(), request.invite.as_deref())?);
-    let (device, phrase) =
-        Device::create(Path::new(DATA_DIRECTORY), &request.name, network, DeviceOptions::default()).await?;
-    api.set_device(device);
-    Ok(Json(json!({ "recovery_phrase": phrase.to_string() })))
+async fn create_identity(State(api): State<BrowserApi>, JsonBody(request): JsonBody<IdentityRequest>) -> ApiResult<Json<Value>> {
+    let network = select_network(request.network.as_deref(), request.invite.as_deref())?;
+    let creation = Device::create(Path::new(DATA_DIRECTORY), &request.name, network, DeviceOptions::default());
+    Ok(Json(json!({ "recovery_phrase": api.replace_device(creation).await?.to_string() })))
 }
 
-async fn pair_device(
-    State(api): State<BrowserApi>,
-    JsonBody(request): JsonBody<PairingRequest>,
-) -> ApiResult<Json<Value>> {
-    let _guard = api.start_setup()?;
-    api.set_device(Device::link(Path::new(DATA_DIRECTORY), &request.ticket, DeviceOptions::default()).await?);
-    Ok(Json(json!({})))
+async fn pair_device(State(api): State<BrowserApi>, JsonBody(request): JsonBody<PairingRequest>) -> ApiResult<Json<Value>> {
+    let pairing = Device::link(Path::new(DATA_DIRECTORY), &request.ticket, DeviceOptions::default());
+    api.replace_device(async { Ok((pairing.await?, Json(json!({})))) }).await
 }
 
-async fn recover_identity(
-    State(api): State<BrowserApi>,
-    JsonBody(request): JsonBody<RecoveryRequest>,
-) -> ApiResult<Json<Value>> {
-    let (_guard, network) =
-        (api.start_setup()?, select_network(request.network.as_deref(), request.invite.as_deref())?);
+async fn recover_identity(State(api): State<BrowserApi>, JsonBody(request): JsonBody<RecoveryRequest>) -> ApiResult<Json<Value>> {
+    let network = select_network(request.network.as_deref(), request.invite.as_deref())?;
     let network = network.ok_or_else(|| ApiError::invalid_input("a recovery in a browser needs network or invite"))?;
     let (directory, phrase) = (Path::new(DATA_DIRECTORY), request.phrase.parse()?);
-    let device = Device::recover(directory, &phrase, Some(network), &[], DeviceOptions::default()).await?;
-    api.set_device(device.clone());
-    let revoked_keys: Vec<DeviceKey> = convert_all(device.list_keys_revoked_by_recovery().await?);
+    let recovery = async {
+        let device = Device::recover(directory, &phrase, Some(network), &[], DeviceOptions::default()).await?;
+        Ok((device.clone(), device))
+    };
+    let revoked_keys: Vec<DeviceKey> = convert_all(api.replace_device(recovery).await?.list_keys_revoked_by_recovery().await?);
     Ok(Json(json!({ "revoked_keys": revoked_keys })))
 }

@@ -31,7 +31,14 @@ pub(crate) fn unwrap_input<'a>(
         connection.web_socket = Some(Box::new(WebSocket::new()));
     }
     let Some(web_socket) = &mut connection.web_socket else { return Ok(input.into()) };
-    let decoded = web_socket.decode_input(input).map_err(describe_failure)?;
+    let decoded = match web_socket.decode_input(input) {
+        // The session refuses any other request as a foreign protocol.
+        Err(_) if !web_socket.is_upgraded => {
+            connection.web_socket = None;
+            return Ok(input.into());
+        }
+        result => result.map_err(describe_failure)?,
+    };
     // Only a proxy on this machine is trusted to name its client.
     if let Some(client_ip) = decoded.forwarded_ip.filter(|_| connection.remote_ip.is_loopback()) {
         if !limiter.try_acquire(client_ip) {

@@ -1,6 +1,7 @@
-// Calls the daemon's API with the token from `tangle web`.
+// Calls the device's API.
 
-const TOKEN_KEY = "tangle.token";
+import { backend } from "./backend.js";
+
 const RECONNECT_DELAY_MS = 1000;
 
 export class ApiError extends Error {
@@ -21,11 +22,10 @@ export class ApiError extends Error {
  * @param {Record<string, string>} [headers]
  */
 async function sendRequest(method, path, body, headers) {
-  const response = await fetch(`/v1${path}`, {
+  const response = await backend.fetch(`/v1${path}`, {
     method,
     body: body && JSON.stringify(body),
     headers: {
-      Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`,
       "Content-Type": "application/json",
       ...headers,
     },
@@ -46,7 +46,7 @@ export async function redeemLoginCode() {
   if (!code) return;
   history.replaceState(null, "", "/");
   const response = await callApi("POST", "/web-logins/redemptions", { code }).catch(() => null);
-  if (response) localStorage.setItem(TOKEN_KEY, response.token);
+  if (response) backend.storeToken(response.token);
 }
 
 /**

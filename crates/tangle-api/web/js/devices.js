@@ -2,9 +2,11 @@
 
 /** @import { DeviceKey, KeyRevocation, Status } from "./types.js" */
 import { callApi } from "./api.js";
+import { backend } from "./backend.js";
 import { confirmAction, openDialog, openForm, renderLiveSection, runAction } from "./dialog.js";
 import { html, renderButton, renderField } from "./dom.js";
 import { formatTime, messages } from "./i18n.js";
+import { openRecoveryForm } from "./setup.js";
 import { openTicket } from "./ticket.js";
 
 const KEY_PREFIX_LENGTH = 6;
@@ -14,22 +16,45 @@ export function openDevices(status) {
   const canManage = status.level === "manage" && !status.is_revoked;
   /** @type {() => Promise<DeviceKey[]>} */
   const listDevices = async () => (await callApi("GET", "/devices")).devices;
+  // A thief may have added devices, so a recovery keeps none.
+  const recoverIdentity = () => openRecoveryForm(messages.recoveryWarning, status.network);
+  /** @param {DeviceKey} device */
+  const selectLockout = (device) => {
+    if (device.is_this_device || device.is_revoked) return undefined;
+    if (canManage) return () => confirmRevocation(device);
+    return backend.isBrowserDevice ? recoverIdentity : undefined;
+  };
   openDialog(
     messages.devices,
-    renderLiveSection(listDevices, (devices) => devices.map((device) => renderDevice(device, canManage))),
+    renderLiveSection(listDevices, (devices) => devices.map((device) => renderDevice(device, selectLockout(device)))),
     canManage
       ? renderButton(messages.linkDevice, openLinkForm, "primary")
       : html("p", { class: "muted" }, messages.manageNeeded),
+    backend.isBrowserDevice && renderButton(messages.hasPhrase, recoverIdentity, "quiet"),
   );
 }
 
 function openLinkForm() {
   const name = html("input", { required: true, autofocus: true });
+  const mayManage = html("input", { type: "checkbox" });
   const createInvite = async () => {
-    const { ticket } = await callApi("POST", "/devices/invites", { level: "standard", name: name.value });
-    await openTicket(messages.linkDevice, messages.linkInstructions, ticket);
+    const { ticket } = await callApi("POST", "/devices/invites", {
+      level: mayManage.checked ? "manage" : "standard",
+      name: name.value,
+    });
+    await openTicket(
+      messages.linkDevice,
+      backend.isBrowserDevice ? messages.pairingLinkInstructions : messages.linkInstructions,
+      ticket,
+    );
   };
-  openForm(messages.linkDevice, messages.createInvite, createInvite, renderField(messages.newDeviceName, name));
+  openForm(
+    messages.linkDevice,
+    messages.createInvite,
+    createInvite,
+    renderField(messages.newDeviceName, name),
+    html("label", { class: "row" }, mayManage, messages.levels.manage),
+  );
 }
 
 /** @param {string} key */
@@ -42,25 +67,25 @@ export function getDeviceName(device) {
   return device.name ? `${device.name} (${abbreviateKey(device.key)})` : messages.deviceName(abbreviateKey(device.key));
 }
 
-/** @type {(device: DeviceKey, canManage: boolean) => HTMLElement} */
-function renderDevice(device, canManage) {
-  const name = getDeviceName(device);
-  const details = `${messages.levels[device.level]} · ${messages.addedAt(formatTime(device.added_at))}`;
-  const revokeDevice = async () => {
+/** @param {DeviceKey} device */
+function confirmRevocation(device) {
+  confirmAction(messages.revoke, messages.stolenWarning(getDeviceName(device)), async () => {
     const report = await callApi("DELETE", `/devices/${device.key}`);
     openRevocationReport(report, (await callApi("GET", `/revoked-changes?key=${device.key}`)).changes);
-  };
-  const confirmRevocation = () => confirmAction(messages.revoke, messages.stolenWarning(name), revokeDevice);
+  });
+}
+
+/** @type {(device: DeviceKey, lockOut: (() => void) | undefined) => HTMLElement} */
+function renderDevice(device, lockOut) {
+  const name = getDeviceName(device);
+  const details = `${messages.levels[device.level]} · ${messages.addedAt(formatTime(device.added_at))}`;
   return html(
     "div",
     { class: "row entry" },
     html("div", { class: "grow" }, html("bdi", {}, name), html("p", { class: "muted" }, details)),
     device.is_this_device && html("span", { class: "badge" }, messages.thisDevice),
     device.is_revoked && html("span", { class: "badge warning" }, messages.revoked),
-    canManage &&
-      !device.is_this_device &&
-      !device.is_revoked &&
-      renderButton(messages.stolen, confirmRevocation, "danger"),
+    lockOut && renderButton(messages.stolen, lockOut, "danger"),
   );
 }
 

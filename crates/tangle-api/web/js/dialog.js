@@ -2,13 +2,15 @@
 
 /** @import { Child } from "./dom.js" */
 import { ApiError } from "./api.js";
+import { backend } from "./backend.js";
 import { html, renderButton, renderIfChanged } from "./dom.js";
 import { messages, translateError } from "./i18n.js";
 import { refreshers, requestRefresh } from "./refresh.js";
 
 /** @param {unknown} error */
 export function describeError(error) {
-  return error instanceof ApiError ? `${messages.failed}: ${translateError(error)}` : messages.daemonUnreachable;
+  if (error instanceof ApiError) return `${messages.failed}: ${translateError(error)}`;
+  return backend.isBrowserDevice ? messages.workerFailed(String(error)) : messages.daemonUnreachable;
 }
 
 /** @type {(title: string, ...children: Child[]) => HTMLDialogElement} */
@@ -61,6 +63,13 @@ export async function runAction(action) {
  * @type {(title: string, submitLabel: string, submit: () => Promise<unknown>, ...children: Child[]) => void}
  */
 export function openForm(title, submitLabel, submit, ...children) {
+  const submitAndClose = () => submit().then(() => dialog.close());
+  /** @type {HTMLDialogElement} */
+  const dialog = openDialog(title, renderForm(submitLabel, submitAndClose, ...children));
+}
+
+/** @type {(submitLabel: string, submit: () => Promise<unknown>, ...children: Child[]) => HTMLFormElement} */
+export function renderForm(submitLabel, submit, ...children) {
   const errorText = html("p", { class: "error", role: "alert" });
   const button = html("button", { class: "primary" }, submitLabel);
   /** @param {Event} event */
@@ -69,14 +78,13 @@ export function openForm(title, submitLabel, submit, ...children) {
     button.disabled = true;
     try {
       await submit();
-      dialog.close();
     } catch (error) {
       errorText.textContent = describeError(error);
     }
     button.disabled = false;
     void requestRefresh();
   };
-  const dialog = openDialog(title, html("form", { class: "stack", onsubmit }, ...children, errorText, button));
+  return html("form", { class: "stack", onsubmit }, ...children, errorText, button);
 }
 
 /** @type {(label: string, warning: string, action: () => Promise<unknown>) => void} */

@@ -2,6 +2,7 @@
 
 /** @import { Feed, Invite, Join } from "./types.js" */
 import { callApi } from "./api.js";
+import { backend } from "./backend.js";
 import { openForm, renderLiveSection, runAction } from "./dialog.js";
 import { html, renderButton, renderField } from "./dom.js";
 import { formatTime, messages, translateError } from "./i18n.js";
@@ -52,7 +53,11 @@ function isOpen(invite) {
 
 /** @param {string} ticket */
 function showInvite(ticket) {
-  return openTicket(messages.inviteCode, messages.inviteInstructions, ticket);
+  return openTicket(
+    messages.inviteCode,
+    backend.isBrowserDevice ? messages.inviteLinkInstructions : messages.inviteInstructions,
+    ticket,
+  );
 }
 
 /** @type {(path: string, invite: Invite) => HTMLElement} */

@@ -2,13 +2,16 @@
 
 /** @import { Feed, Join, Status } from "./types.js" */
 import { ApiError, callApi, redeemLoginCode, watchChanges } from "./api.js";
+import { backend } from "./backend.js";
 import { describeError } from "./dialog.js";
 import { html, renderIfChanged, setChildren } from "./dom.js";
 import { FeedPane } from "./feed.js";
 import { formatTime, language, messages } from "./i18n.js";
 import { renderJoinBanner } from "./invites.js";
 import { refreshers, requestRefresh, setRefreshOutcomeHandler } from "./refresh.js";
-import { renderSidebar, sidebar } from "./sidebar.js";
+import { renderSetup } from "./setup.js";
+import { openJoinForm, renderSidebar, sidebar } from "./sidebar.js";
+import { findLinkedTicket, removeLinkedTicket } from "./ticket.js";
 import { renderAccessWarning } from "./warnings.js";
 
 /** A delivery problem can begin by the passing of time alone, with no `change` event. */
@@ -20,6 +23,9 @@ const emptyNotice = html("p", { class: "notice" }, messages.selectFeed);
 const main = html("main", {}, emptyNotice);
 /** @type {FeedPane | undefined} */
 let pane;
+const setup = html("div", { class: "setup-page", hidden: true });
+/** @type {boolean | undefined} Undefined until the browser has been asked. */
+let isPersistent;
 
 async function refreshPage() {
   // The fragment is read before the list, so that a feed that was just created is in it.
@@ -30,6 +36,14 @@ async function refreshPage() {
     callApi("GET", "/feeds"),
     callApi("GET", "/joins"),
   ]);
+  if (isPersistent === undefined) {
+    isPersistent = false;
+    void backend.requestPersistence().then((isGranted) => (isPersistent = isGranted));
+  }
+  if (findLinkedTicket("invite")) {
+    openJoinForm(findLinkedTicket("invite"));
+    removeLinkedTicket();
+  }
   const feed = feeds.find(({ id }) => id === selectedId);
   if (pane?.feedId !== feed?.id) {
     pane = feed && new FeedPane(feed.id);
@@ -60,15 +74,19 @@ function listWarnings(status, feed) {
     feed?.is_removed && messages.removedFromFeed,
     problem &&
       messages.deliveryProblem(formatTime(problem.since), messages.problemCauses[problem.code] ?? problem.detail),
+    problem && !isPersistent && messages.storageAtRisk,
   ].flatMap((warning) => warning || []);
 }
 
 /** @param {unknown} error */
 function showRefreshOutcome(error) {
   const isLoggedOut = error instanceof ApiError && error.status === 401;
-  errorBanner.hidden = !error;
+  const needsSetup = error instanceof ApiError && error.causeCode === "not_initialized";
+  if (needsSetup) renderIfChanged(setup, location.hash, () => [renderSetup()]);
+  setup.hidden = !needsSetup;
+  errorBanner.hidden = !error || needsSetup;
   errorBanner.textContent = isLoggedOut ? messages.loginNeeded : error ? describeError(error) : "";
-  sidebar.hidden = main.hidden = isLoggedOut;
+  sidebar.hidden = main.hidden = isLoggedOut || needsSetup;
 }
 
 async function handleNavigation() {
@@ -77,7 +95,12 @@ async function handleNavigation() {
 }
 
 document.documentElement.lang = language;
-document.body.append(html("div", { class: "banners", role: "status" }, errorBanner, statusBanners), sidebar, main);
+document.body.append(
+  html("div", { class: "banners", role: "status" }, errorBanner, statusBanners),
+  sidebar,
+  main,
+  setup,
+);
 refreshers.add(refreshPage);
 setRefreshOutcomeHandler(showRefreshOutcome);
 addEventListener("hashchange", handleNavigation);

@@ -13,6 +13,29 @@ export const english = {
   failed: "That did not work",
   loginNeeded: "Run `tangle web` in a terminal to open this page.",
   daemonUnreachable: "The daemon does not answer. Start it with `tangle daemon`.",
+  welcome: "Welcome to tangle",
+  yourName: "Your name, as neighbours will see it",
+  hasOtherDevice: "I already use tangle on another device",
+  hasPhrase: "Recover with my 24 words",
+  pairThisDevice: "Link this device",
+  pairingCode: "Code from your other device",
+  pairingInstructions:
+    "Use only a code that you made yourself, under “Devices” on your other device. Keep that device open.",
+  recover: "Recover",
+  recoveryWarning: "All of your other devices and apps will lose access. You can link them again afterwards.",
+  anyInvite: "Any invite code from a neighbour, to find your network",
+  phraseInstructions:
+    "Write down these 24 words. They bring your feeds back if you lose this device, and are not shown again. Whoever has them can act as you.",
+  phraseSaved: "I have written them down",
+  storageAtRisk:
+    "This browser may delete your unsaved posts when space runs low. Adding tangle to the home screen protects them.",
+  inviteLinkInstructions: "Send this link to the newcomer, or let them scan the code.",
+  pairingLinkInstructions:
+    "Open this link on the new device, or scan the code with it. It works once. Keep this page open.",
+  /** @type {(names: string) => string} */
+  recovered: (names) => `This device is yours again. These have lost access: ${names}.`,
+  /** @type {(detail: string) => string} */
+  workerFailed: (detail) => `tangle has stopped in this browser (${detail}). Reload the page if it does not resume.`,
   deviceRevoked: "This device has been revoked. It can no longer post or receive posts.",
   /** @type {(time: string, cause: string) => string} */
   deliveryProblem: (time, cause) => `Your posts have not been saved since ${time}. ${cause}`,

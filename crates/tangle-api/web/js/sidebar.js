@@ -6,6 +6,7 @@ import { openDevices } from "./devices.js";
 import { openForm, runAction } from "./dialog.js";
 import { html, renderAvatar, renderButton, renderField, renderIfChanged } from "./dom.js";
 import { messages, toggleLanguage } from "./i18n.js";
+import { renderTicketInput } from "./ticket.js";
 
 /** How long the join form stays open for the inviter's answer. The request outlives it. */
 const JOIN_TIMEOUT_S = 3;
@@ -27,7 +28,7 @@ export const sidebar = html(
     "div",
     { class: "row" },
     renderButton(messages.newFeed, openFeedForm, "grow"),
-    renderButton(messages.join, openJoinForm, "grow"),
+    renderButton(messages.join, () => openJoinForm(""), "grow"),
   ),
   feedList,
   footer,
@@ -111,12 +112,20 @@ function openFeedForm() {
   );
 }
 
-function openJoinForm() {
-  const ticket = html("textarea", { rows: 5, required: true, autofocus: true, spellcheck: "false" });
-  const joinFeed = async () => {
-    location.hash = `feed=${(await callApi("POST", "/joins", { ticket: ticket.value, timeout_s: JOIN_TIMEOUT_S })).feed}`;
-  };
-  openForm(messages.joinFeed, messages.join, joinFeed, renderField(messages.inviteCode, ticket));
+/** @type {(ticket: string, timeoutS: number) => Promise<void>} */
+export async function joinFeed(ticket, timeoutS) {
+  location.hash = `feed=${(await callApi("POST", "/joins", { ticket, timeout_s: timeoutS })).feed}`;
+}
+
+/** @param {string} linkedTicket */
+export function openJoinForm(linkedTicket) {
+  const ticket = renderTicketInput(linkedTicket);
+  openForm(
+    messages.joinFeed,
+    messages.join,
+    () => joinFeed(ticket.value, JOIN_TIMEOUT_S),
+    renderField(messages.inviteCode, ticket),
+  );
 }
 
 /** @param {string} currentName */

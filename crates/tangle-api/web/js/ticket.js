@@ -1,6 +1,7 @@
-// Shows a ticket as text and as a QR code.
+// Shows a ticket as text or a link and as a QR code, and reads one from a link.
 
 import { callApi } from "./api.js";
+import { backend } from "./backend.js";
 import { openDialog } from "./dialog.js";
 import { html, renderButton, svg } from "./dom.js";
 import { messages } from "./i18n.js";
@@ -9,18 +10,39 @@ const QUIET_ZONE_MODULES = 4;
 
 /** @type {(title: string, instructions: string, ticket: string) => Promise<void>} */
 export async function openTicket(title, instructions, ticket) {
-  const { rows } = await callApi("POST", "/qr-codes", { ticket });
-  const copyButton = renderButton(messages.copy, async () => {
-    await navigator.clipboard.writeText(ticket);
-    copyButton.textContent = messages.copied;
-  });
+  // A browser sends no fragment to the server.
+  const text = backend.isBrowserDevice ? `${location.origin}/#${ticket}` : ticket;
+  const { rows } = await callApi("POST", "/qr-codes", { ticket: text });
   openDialog(
     title,
     html("p", {}, instructions),
     renderQrCode(rows),
-    html("code", { class: "ticket" }, ticket),
-    navigator.clipboard && copyButton,
+    html("code", { class: "ticket" }, text),
+    renderCopyButton(text),
   );
+}
+
+/** @param {"invite" | "link"} kind Returns the ticket of that kind in the page's URL, or an empty string. */
+export function findLinkedTicket(kind) {
+  return location.hash.toLowerCase().startsWith(`#${kind}-`) ? location.hash.slice(1) : "";
+}
+
+export function removeLinkedTicket() {
+  history.replaceState(null, "", "/");
+}
+
+/** @param {string} text */
+export function renderTicketInput(text) {
+  return html("textarea", { rows: 5, required: true, autofocus: true, spellcheck: "false", autocomplete: "off" }, text);
+}
+
+/** @param {string} text */
+export function renderCopyButton(text) {
+  const button = renderButton(messages.copy, async () => {
+    await navigator.clipboard.writeText(text);
+    button.textContent = messages.copied;
+  });
+  return navigator.clipboard && button;
 }
 
 /** @param {string[]} rows */

@@ -1,12 +1,17 @@
 //! `tangle cluster`: a network of relay processes on this machine.
 
-use std::path::Path;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use axum::routing::get;
+use axum::{Json, Router};
 use serde_json::json;
 use tangle_core::RelayInfo;
 use tangle_harness::{Harness, Network, ReservedPort};
 use tangle_relay::operator::NetworkDirectory;
+use tokio::net::TcpListener;
+use tower_http::services::ServeDir;
 
 use crate::context::Context;
 use crate::error::create_error;
@@ -30,6 +35,12 @@ pub struct Args {
     /// Number of relays; a post is saved once two have it
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=1000))]
     relays: u16,
+    /// Serve the browser app in DIR on localhost; the default is `browser-app` beside this program or its directory
+    #[arg(long, value_name = "DIR")]
+    app_dir: Option<PathBuf>,
+    /// The port of the browser app; a browser has one device for each port. If it is in use, a free one is taken
+    #[arg(long, value_name = "PORT", default_value_t = 7780)]
+    app_port: u16,
 }
 
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
@@ -46,8 +57,13 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         .iter()
         .map(|relay| json!({ "address": relay.address, "pid": relay.process.get_pid() }))
         .collect();
-    let ready = json!({ "network": network.ticket, "directory": kept_directory.as_deref().unwrap_or(harness.get_directory()), "relays": relays });
-    context.output.print_result(&ready, || format!("{} relays are ready. Network: {}", args.relays, network.ticket))?;
+    let app_url = match args.app_dir.or_else(find_app_directory) {
+        Some(directory) => Some(serve_app(&directory, args.app_port, &network.ticket).await?),
+        None => None,
+    };
+    let app_line = app_url.as_ref().map(|url| format!("\nBrowser app: {url}")).unwrap_or_default();
+    let ready = json!({ "network": network.ticket, "app_url": app_url, "directory": kept_directory.as_deref().unwrap_or(harness.get_directory()), "relays": relays });
+    context.output.print_result(&ready, || format!("{} relays are ready. Network: {}{app_line}", args.relays, network.ticket))?;
     tracing::info!(directory = %harness.get_directory().display(), "the logs of the relays");
     if kept_directory.is_none() {
         tracing::warn!("this network is deleted at exit, and a device cannot move to another; --data-dir keeps it");
@@ -56,6 +72,28 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         () = shutdown.wait() => Ok(()),
         error = supervise_relays(&mut network) => Err(error),
     }
+}
+
+fn find_app_directory() -> Option<PathBuf> {
+    let program = std::env::current_exe().ok()?;
+    program.ancestors().skip(1).take(2).map(|parent| parent.join("browser-app")).find(|directory| directory.is_dir())
+}
+
+/// Serves the static files in `directory` on loopback until the command ends, and returns their URL.
+async fn serve_app(directory: &Path, port: u16, network_ticket: &str) -> anyhow::Result<String> {
+    if !directory.join("service-worker.js").is_file() {
+        let message = format!("{} does not hold the browser app", directory.display());
+        return Err(create_error(message, "build it with scripts/build-browser"));
+    }
+    let listener = match TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await {
+        Ok(listener) => listener,
+        Err(_) => TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?,
+    };
+    let url = format!("http://localhost:{}/", listener.local_addr()?.port());
+    let config = Json(json!({ "network": network_ticket }));
+    let router = Router::new().route("/config.json", get(config)).fallback_service(ServeDir::new(directory));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    Ok(url)
 }
 
 /// Opens the network in `directory`, after creating it on free ports if there is none. Starts no relay, so the caller

@@ -1,0 +1,16 @@
+// The messages between the tabs and the worker that runs their device.
+
+/** On the channel `tangle/NAME`. Only the worker that holds the lock of that name listens. */
+export type TabMessage = { tab: string } & (
+  | { type: "state"; isVisible: boolean }
+  | { type: "request"; worker: string; id: number; method: string; path: string; headers: string[]; body: Uint8Array }
+  | { type: "read" | "cancel"; id: number }
+);
+
+/** On the channel `tangle/NAME`, when a worker has got the lock. */
+export type Announcement = { type: "started" };
+
+/** On the channel that the tab's ID names. */
+export type WorkerMessage =
+  | { type: "ready"; worker: string }
+  | { type: "answer"; id: number; error?: string; status?: number; contentType?: string; chunk?: Uint8Array };
