@@ -50,7 +50,9 @@ impl BrowserApi {
             .route("/v1/identity", post(create_identity))
             .route("/v1/identity/pairing", post(pair_device))
             .route("/v1/identity/recovery", post(recover_identity))
-            .fallback(async || ApiError::from(Error::from(DiskError::NotInitialized { directory: DATA_DIRECTORY.into() })))
+            .fallback(async || {
+                ApiError::from(Error::from(DiskError::NotInitialized { directory: DATA_DIRECTORY.into() }))
+            })
             .with_state(self.clone())
     }
 
@@ -66,8 +68,14 @@ impl BrowserApi {
     }
 
     /// Stops the present device, if any, while `start_device` uses the store, and opens it again if that fails.
-    async fn replace_device<T>(&self, start_device: impl Future<Output = tangle_device::Result<(Device, T)>>) -> ApiResult<T> {
-        let _guard = self.setup_lock.try_lock().map_err(|_| Error::from(DiskError::Locked { directory: DATA_DIRECTORY.into() }))?;
+    async fn replace_device<T>(
+        &self,
+        start_device: impl Future<Output = tangle_device::Result<(Device, T)>>,
+    ) -> ApiResult<T> {
+        let _guard = self
+            .setup_lock
+            .try_lock()
+            .map_err(|_| Error::from(DiskError::Locked { directory: DATA_DIRECTORY.into() }))?;
         if let Some((device, _)) = self.device.send_replace(None) {
             device.shutdown().await;
         }
@@ -109,18 +117,27 @@ fn select_network(network: Option<&str>, invite: Option<&str>) -> ApiResult<Opti
     Ok(invite.map(get_invite_network).transpose()?.flatten().or(network))
 }
 
-async fn create_identity(State(api): State<BrowserApi>, JsonBody(request): JsonBody<IdentityRequest>) -> ApiResult<Json<Value>> {
+async fn create_identity(
+    State(api): State<BrowserApi>,
+    JsonBody(request): JsonBody<IdentityRequest>,
+) -> ApiResult<Json<Value>> {
     let network = select_network(request.network.as_deref(), request.invite.as_deref())?;
     let creation = Device::create(Path::new(DATA_DIRECTORY), &request.name, network, DeviceOptions::default());
     Ok(Json(json!({ "recovery_phrase": api.replace_device(creation).await?.to_string() })))
 }
 
-async fn pair_device(State(api): State<BrowserApi>, JsonBody(request): JsonBody<PairingRequest>) -> ApiResult<Json<Value>> {
+async fn pair_device(
+    State(api): State<BrowserApi>,
+    JsonBody(request): JsonBody<PairingRequest>,
+) -> ApiResult<Json<Value>> {
     let pairing = Device::link(Path::new(DATA_DIRECTORY), &request.ticket, DeviceOptions::default());
     api.replace_device(async { Ok((pairing.await?, Json(json!({})))) }).await
 }
 
-async fn recover_identity(State(api): State<BrowserApi>, JsonBody(request): JsonBody<RecoveryRequest>) -> ApiResult<Json<Value>> {
+async fn recover_identity(
+    State(api): State<BrowserApi>,
+    JsonBody(request): JsonBody<RecoveryRequest>,
+) -> ApiResult<Json<Value>> {
     let network = select_network(request.network.as_deref(), request.invite.as_deref())?;
     let network = network.ok_or_else(|| ApiError::invalid_input("a recovery in a browser needs network or invite"))?;
     let (directory, phrase) = (Path::new(DATA_DIRECTORY), request.phrase.parse()?);
@@ -128,6 +145,7 @@ async fn recover_identity(State(api): State<BrowserApi>, JsonBody(request): Json
         let device = Device::recover(directory, &phrase, Some(network), &[], DeviceOptions::default()).await?;
         Ok((device.clone(), device))
     };
-    let revoked_keys: Vec<DeviceKey> = convert_all(api.replace_device(recovery).await?.list_keys_revoked_by_recovery().await?);
+    let revoked_keys: Vec<DeviceKey> =
+        convert_all(api.replace_device(recovery).await?.list_keys_revoked_by_recovery().await?);
     Ok(Json(json!({ "revoked_keys": revoked_keys })))
 }

@@ -52,7 +52,8 @@ impl Host {
         let request = headers.as_chunks().0.iter().fold(request, |request, [name, value]| request.header(name, value));
         // An app's token comes first, and so takes precedence.
         let request = request.header(header::AUTHORIZATION, format!("Bearer {}", BrowserApi::TOKEN));
-        let (parts, body) = Router::call(&mut self.0.get_router(path), request.body(Body::from(body))?).await?.into_parts();
+        let (parts, body) =
+            Router::call(&mut self.0.get_router(path), request.body(Body::from(body))?).await?.into_parts();
         let content_type = parts.headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
         let (body, abort_handle) = abortable(body.into_data_stream());
         Ok(HostResponse {

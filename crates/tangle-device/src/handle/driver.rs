@@ -159,6 +159,11 @@ impl<N: ObservableNode> Driver<N> {
         }
     }
 
+    #[cfg(not(unix))]
+    pub fn request_shutdown(&self) {
+        self.handle.request_shutdown();
+    }
+
     /// Stops the node after its jobs, and returns it to the first caller. Must run in [`run_blocking`].
     #[cfg(unix)]
     pub fn stop(&self) -> Option<Result<N>> {

@@ -63,7 +63,9 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     };
     let app_line = app_url.as_ref().map(|url| format!("\nBrowser app: {url}")).unwrap_or_default();
     let ready = json!({ "network": network.ticket, "app_url": app_url, "directory": kept_directory.as_deref().unwrap_or(harness.get_directory()), "relays": relays });
-    context.output.print_result(&ready, || format!("{} relays are ready. Network: {}{app_line}", args.relays, network.ticket))?;
+    context
+        .output
+        .print_result(&ready, || format!("{} relays are ready. Network: {}{app_line}", args.relays, network.ticket))?;
     tracing::info!(directory = %harness.get_directory().display(), "the logs of the relays");
     if kept_directory.is_none() {
         tracing::warn!("this network is deleted at exit, and a device cannot move to another; --data-dir keeps it");

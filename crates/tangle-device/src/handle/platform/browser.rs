@@ -126,7 +126,15 @@ pub(crate) async fn run_blocking<T>(operation: impl FnOnce() -> Result<T>) -> Re
     operation()
 }
 
-/// The node runs until its worker ends.
+impl crate::Device {
+    /// Stops the device at once, as the end of its worker would.
+    pub async fn shutdown(&self) {
+        self.0.driver.request_shutdown();
+        self.wait_until_stopped().await;
+    }
+}
+
+/// A task of the worker, which nobody joins.
 pub(crate) struct Runner<N>(std::marker::PhantomData<fn() -> N>);
 
 impl<N: Node + 'static> Runner<N> {
