@@ -31,7 +31,7 @@ pub enum StoreError {
     Damaged { tangle: TangleId },
     #[error("the graph index of tangle {tangle} is damaged and is being rebuilt from its posts; retry")]
     DamagedGraph { tangle: TangleId },
-    /// Only while [`Store::set_parking`](crate::Store::set_parking) is on. Repeat the call after the next
+    /// Only under [`forbid_blocking`](crate::Store::forbid_blocking). Repeat the call after the next
     /// [`StoreEvent::Loaded`](crate::StoreEvent::Loaded) of `tangle`.
     #[error("a part of tangle {tangle} is being read from the disk; retry later")]
     Loading { tangle: TangleId },

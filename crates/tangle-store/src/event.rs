@@ -121,8 +121,6 @@ pub struct StoreStatistics {
     pub damage_count: u64,
     /// Jobs that read from the disk for parked operations.
     pub load_count: u64,
-    /// Reads of graphs and posts for which the owner's thread waited, because parking was off.
-    pub blocking_read_count: u64,
     /// Graphs whose pages were damaged.
     pub rebuilt_graph_count: u64,
 }

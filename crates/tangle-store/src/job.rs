@@ -22,7 +22,7 @@ pub enum Lane {
     Compute,
     /// Blocking reads that operations wait for. Several may be in flight.
     Read,
-    /// Blocking writes. At most one commit and one write of unsynced values are in flight.
+    /// Blocking writes. At most one is in flight.
     Disk,
     /// Blocking reads and writes that no commit waits for. At most one is in flight.
     Maintenance,
@@ -46,6 +46,8 @@ pub(crate) enum Task {
     Disk {
         disk: Arc<dyn Disk>,
         writer: LogWriter,
+        /// It precedes the commit.
+        unsynced: Option<UnsyncedWrite>,
         task: CommitTask,
     },
 }
@@ -62,7 +64,7 @@ pub(crate) enum Outcome {
     Maintained(Completion),
     UnsyncedWritten(io::Result<()>),
     Output(Box<dyn Any + Send>),
-    Disk { writer: LogWriter, outcome: CommitOutcome },
+    Disk { writer: LogWriter, unsynced_result: Option<io::Result<()>>, outcome: CommitOutcome },
 }
 
 /// The changes of the index, or the operations to commit again and the error.
@@ -115,9 +117,10 @@ impl Job {
             Task::WriteUnsynced(write) => Outcome::UnsyncedWritten(write.run()),
             Task::Maintain(task) => Outcome::Maintained(task()),
             Task::Function(_, function) => Outcome::Output(function()),
-            Task::Disk { disk, mut writer, task } => {
+            Task::Disk { disk, mut writer, unsynced, task } => {
+                let unsynced_result = unsynced.map(UnsyncedWrite::run);
                 let outcome = task.run(&*disk, &mut writer);
-                Outcome::Disk { writer, outcome }
+                Outcome::Disk { writer, unsynced_result, outcome }
             }
         })
     }

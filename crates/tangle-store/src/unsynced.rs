@@ -66,7 +66,7 @@ pub(crate) struct UnsyncedValues {
     /// The records that no job has taken yet.
     unwritten_records: Vec<u8>,
     is_write_due: bool,
-    is_writing: bool,
+    pub is_writing: bool,
     has_unsynced_changes: bool,
     is_sync_due: bool,
 }

@@ -83,9 +83,27 @@ impl Graph {
         (insertion.outcome, fault)
     }
 
-    /// Reads the pages that inserting `post` needs, as far as its ancestors are in the log. It changes nothing.
-    pub fn prefetch_insertion(&self, post: &Post) {
-        let edges = self.resolve_edges(post).filter(|_| !self.contains_post(post) && post.tangle() == self.tangle);
+    /// Reads from the source every page that inserting `posts` needs and that is not in memory. It changes nothing.
+    pub fn prefetch_insertion(&self, posts: &[VerifiedPost]) {
+        let Some(first) = posts.first().filter(|_| self.get_stored_count() > 0) else { return };
+        let continues_chain = |[parent, post]: &[VerifiedPost; 2]| {
+            let (header, first) = (post.header(), first.header());
+            !post.kind().is_control()
+                && header.parents == [parent.id()]
+                && header.links.is_empty()
+                && (header.key_proof, header.role_proof) == (first.key_proof, first.role_proof)
+        };
+        let is_chain = first.tangle() == self.tangle && posts.array_windows().all(continues_chain);
+        if is_chain && self.get_held_count() == 0 && !self.contains_post(first) && self.resolve_edges(first).is_some() {
+            self.prefetch_own_post(first);
+        } else {
+            self.fork().insert(posts.to_vec());
+        }
+    }
+
+    /// Loads the pages that appending `post` needs, if its ancestors are in the log.
+    pub fn prefetch_own_post(&self, post: &Post) {
+        let edges = self.resolve_edges(post);
         if let Some(Ok(authorization)) = edges.map(|edges| self.authorize_with_logged_links(post, edges)) {
             self.prepare_own_post(post, &authorization);
         }

@@ -70,18 +70,32 @@ pub fn visit_past_faults<T>(items: impl IntoIterator<Item = T>, mut visit: impl 
 
 /// What the tables of one graph share.
 pub(crate) struct Pager {
-    source: Arc<dyn PageSource>,
+    pub source: Arc<dyn PageSource>,
     cached_bytes: AtomicUsize,
+    is_forking: AtomicBool,
     is_mutating: AtomicBool,
 }
 
 impl Pager {
     pub fn new(source: Arc<dyn PageSource>) -> Self {
-        Self { source, cached_bytes: AtomicUsize::new(0), is_mutating: AtomicBool::new(false) }
+        Self {
+            source,
+            cached_bytes: AtomicUsize::new(0),
+            is_forking: AtomicBool::new(false),
+            is_mutating: AtomicBool::new(false),
+        }
     }
 
     pub fn get_cached_bytes(&self) -> usize {
         self.cached_bytes.load(Relaxed)
+    }
+
+    /// Runs `clone` in the mode in which a table's clone has only the pages that are in memory.
+    pub fn run_fork<T>(&self, clone: impl FnOnce() -> T) -> T {
+        self.is_forking.store(true, Relaxed);
+        let output = clone();
+        self.is_forking.store(false, Relaxed);
+        output
     }
 
     /// Marks a change that a fault must not interrupt. It should read only pages that were read just before it.

@@ -174,7 +174,9 @@ impl<P: Page> CachedPages for PageCache<P> {
 /// The source's pages change with the original, so a clone has all pages in memory and no source.
 impl<P: Page> Clone for PageCache<P> {
     fn clone(&self) -> Self {
-        self.load_all_pages();
+        if self.pager.as_ref().is_none_or(|pager| !pager.is_forking.load(Relaxed)) {
+            self.load_all_pages();
+        }
         Self { groups: self.groups.clone(), pager: None, ..*self }
     }
 }

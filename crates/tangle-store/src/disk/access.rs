@@ -1,32 +1,92 @@
 //! Handles for reading a disk from any thread, and for writing a new file in steps.
 
+use std::cell::Cell;
+use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 
 use super::{Disk, FileName};
 use crate::limits::MAX_MAINTENANCE_STEP_BYTES;
 
+const MAX_PREFETCHED_BYTES: usize = 16 << 20;
+const MAX_PREFETCHED_READS: usize = 8192;
+
+thread_local! {
+    static IS_PREFETCHING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// What jobs have read for parked calls, oldest first. A retry thus advances even if the operating system caches nothing.
+#[derive(Default)]
+struct PrefetchedReads {
+    reads: VecDeque<(FileName, u64, Bytes)>,
+    byte_count: usize,
+}
+
+impl PrefetchedReads {
+    fn push_read(&mut self, name: FileName, offset: u64, bytes: Bytes) {
+        while (self.byte_count > MAX_PREFETCHED_BYTES || self.reads.len() >= MAX_PREFETCHED_READS)
+            && let Some((.., oldest)) = self.reads.pop_front()
+        {
+            self.byte_count -= oldest.len();
+        }
+        self.byte_count += bytes.len();
+        self.reads.push_back((name, offset, bytes));
+    }
+
+    fn find_bytes(&self, name: FileName, offset: u64, length: usize) -> Option<Bytes> {
+        self.reads.iter().rev().filter(|read| read.0 == name).find_map(|(_, start, bytes)| {
+            Some(bytes.slice_ref(bytes.get(offset.checked_sub(*start)? as usize..)?.get(..length)?))
+        })
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct DiskReader {
     pub disk: Arc<dyn Disk>,
     /// If false, a read that would wait for the disk fails with `WouldBlock`.
     pub may_block: bool,
+    prefetched: Arc<Mutex<PrefetchedReads>>,
 }
 
 impl DiskReader {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, may_block: true }
+        Self { disk, may_block: true, prefetched: Arc::default() }
+    }
+
+    /// Runs `read`, and has its readers keep what they read until `discard_prefetched_reads`.
+    pub fn run_prefetch<T>(read: impl FnOnce() -> T) -> T {
+        IS_PREFETCHING.set(true);
+        let output = read();
+        IS_PREFETCHING.set(false);
+        output
+    }
+
+    pub fn discard_prefetched_reads(&self) {
+        *self.lock_prefetched() = PrefetchedReads::default();
+    }
+
+    fn lock_prefetched(&self) -> MutexGuard<'_, PrefetchedReads> {
+        self.prefetched.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn read_bytes(&self, name: FileName, offset: u64, length: usize) -> io::Result<Bytes> {
         let mut buffer = vec![0; length];
-        match self.may_block {
-            true => self.disk.read_at(name, offset, &mut buffer)?,
-            false => self.disk.read_cached_at(name, offset, &mut buffer)?,
+        if !self.may_block {
+            return match self.disk.read_cached_at(name, offset, &mut buffer) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    self.lock_prefetched().find_bytes(name, offset, length).ok_or(error)
+                }
+                result => result.map(|()| buffer.into()),
+            };
         }
-        Ok(buffer.into())
+        self.disk.read_at(name, offset, &mut buffer)?;
+        let bytes = Bytes::from(buffer);
+        if IS_PREFETCHING.get() {
+            self.lock_prefetched().push_read(name, offset, bytes.clone());
+        }
+        Ok(bytes)
     }
 }
 

@@ -5,11 +5,12 @@ use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use super::{Disk, FileName};
 use crate::limits::MAX_OPEN_FILES;
 use crate::private_file::{PRIVATE_FILE_MODE, create_private_directory};
+use crate::store::blocking::assert_may_block;
 use crate::{Result, StoreError};
 
 const LOCK_FILE_NAME: &str = "lock";
@@ -22,6 +23,8 @@ pub struct FileDisk {
     /// `None` when read-only.
     lock: Option<File>,
     open_files: Mutex<OpenFiles>,
+    /// Whether a read with `RWF_NOWAIT` returns cached bytes. It does not on some file systems, such as tmpfs.
+    has_cached_reads: OnceLock<bool>,
 }
 
 #[derive(Debug, Default)]
@@ -42,7 +45,13 @@ impl FileDisk {
         let lock = get_write_options().create(true).open(directory.join(LOCK_FILE_NAME)).map_err(to_error)?;
         let directory_file = File::open(&directory).map_err(to_error)?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { directory, directory_file, lock: Some(lock), open_files: Mutex::default() }),
+            Ok(()) => Ok(Self {
+                directory,
+                directory_file,
+                lock: Some(lock),
+                open_files: Mutex::default(),
+                has_cached_reads: OnceLock::new(),
+            }),
             Err(TryLockError::WouldBlock) => Err(StoreError::Locked { directory }),
             Err(TryLockError::Error(source)) => Err(to_error(source)),
         }
@@ -52,12 +61,19 @@ impl FileDisk {
     pub fn open_read_only(directory: impl AsRef<Path>) -> Result<Self> {
         let directory = directory.as_ref().to_owned();
         match fs::read_dir(&directory).and_then(|_| File::open(&directory)) {
-            Ok(directory_file) => Ok(Self { directory, directory_file, lock: None, open_files: Mutex::default() }),
+            Ok(directory_file) => Ok(Self {
+                directory,
+                directory_file,
+                lock: None,
+                open_files: Mutex::default(),
+                has_cached_reads: OnceLock::new(),
+            }),
             Err(cause) => Err(StoreError::Directory { directory, cause }),
         }
     }
 
     fn get_path(&self, name: FileName) -> PathBuf {
+        assert_may_block();
         self.directory.join(name.to_string())
     }
 
@@ -65,18 +81,22 @@ impl FileDisk {
         self.open_files.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn find_open_file(&self, name: FileName) -> Option<Arc<File>> {
+        let OpenFiles { files, use_count, .. } = &mut *self.lock_open_files();
+        let (file, last_use) = files.get_mut(&name)?;
+        *use_count += 1;
+        *last_use = *use_count;
+        Some(file.clone())
+    }
+
     fn open_file(&self, name: FileName) -> io::Result<Arc<File>> {
+        assert_may_block();
         if self.lock.is_none() {
             // Not cached: the process that holds the lock may replace the file.
             return File::open(self.get_path(name)).map(Arc::new);
         }
-        {
-            let OpenFiles { files, use_count, .. } = &mut *self.lock_open_files();
-            *use_count += 1;
-            if let Some((file, last_use)) = files.get_mut(&name) {
-                *last_use = *use_count;
-                return Ok(file.clone());
-            }
+        if let Some(file) = self.find_open_file(name) {
+            return Ok(file);
         }
         // A file that is missing with its whole directory is unreadable, and not lost.
         self.check_directory()?;
@@ -132,6 +152,11 @@ impl Drop for FileDisk {
     }
 }
 
+#[cfg(target_os = "linux")]
+fn read_without_waiting(file: &File, offset: u64, buffer: &mut [u8]) -> rustix::io::Result<usize> {
+    rustix::io::preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, rustix::io::ReadWriteFlags::NOWAIT)
+}
+
 fn get_write_options() -> OpenOptions {
     let mut options = OpenOptions::new();
     options.read(true).write(true).mode(PRIVATE_FILE_MODE);
@@ -161,20 +186,26 @@ impl Disk for FileDisk {
             let (start, length) = (offset - offset % READ_AROUND_BYTES, std::num::NonZero::new(READ_AROUND_BYTES));
             let _ = rustix::fs::fadvise(&*file, start, length, rustix::fs::Advice::WillNeed);
         }
-        file.read_exact_at(buffer, offset)
+        file.read_exact_at(buffer, offset)?;
+        #[cfg(target_os = "linux")]
+        if !buffer.is_empty() {
+            self.has_cached_reads.get_or_init(|| read_without_waiting(&file, offset, &mut [0]).is_ok());
+        }
+        Ok(())
     }
 
     #[cfg(target_os = "linux")]
     fn read_cached_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        use rustix::io::{Errno, ReadWriteFlags, preadv2};
+        use rustix::io::Errno;
 
-        let (file, end) = (self.open_file(name)?, offset + buffer.len() as u64);
-        match preadv2(&file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+        let (file, end) = (self.find_open_file(name).ok_or(io::ErrorKind::WouldBlock)?, offset + buffer.len() as u64);
+        if self.has_cached_reads.get() == Some(&false) {
+            return file.read_exact_at(buffer, offset);
+        }
+        match read_without_waiting(&file, offset, buffer) {
             Ok(length) if length == buffer.len() => Ok(()),
             Ok(_) if file.metadata()?.len() < end => Err(io::ErrorKind::UnexpectedEof.into()),
-            Ok(_) | Err(Errno::INTR) => Err(io::ErrorKind::WouldBlock.into()),
-            // Some file systems, such as tmpfs, do not support the flag.
-            Err(Errno::OPNOTSUPP) => file.read_exact_at(buffer, offset),
+            Ok(_) | Err(Errno::INTR | Errno::OPNOTSUPP) => Err(io::ErrorKind::WouldBlock.into()),
             Err(error) => Err(error.into()),
         }
     }
@@ -228,6 +259,7 @@ impl Disk for FileDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
+        assert_may_block();
         self.directory_file.sync_all()?;
         self.check_directory()
     }

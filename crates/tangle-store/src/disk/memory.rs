@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Disk, FileName};
+use crate::store::blocking::assert_may_block;
 
 /// Smaller than a real sector, so that short writes also tear out of order.
 const SECTOR_BYTES: usize = 64;
@@ -114,6 +115,22 @@ impl State {
         }
     }
 
+    fn read_at(&mut self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.count_call()?;
+        let end = offset + buffer.len() as u64;
+        self.read_count += 1;
+        let overlaps = |(file, range): &(_, Range<u64>)| *file == name && range.start < end && offset < range.end;
+        if self.failing_reads.contains(&(self.read_count - 1)) || self.unreadable_ranges.iter().any(overlaps) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
+        if let Some(cached_pages) = &mut self.cached_pages {
+            cached_pages.extend(iterate_pages(name, offset..end));
+        }
+        let data = &self.get_inode(name)?.data;
+        buffer.copy_from_slice(data.get(offset as usize..end as usize).ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
     fn change_directory(&mut self) -> &mut Directory {
         self.unsynced_directories.push(self.directory.clone());
         &mut self.directory
@@ -204,6 +221,7 @@ impl MemoryDisk {
     }
 
     fn start_call(&self) -> io::Result<MutexGuard<'_, State>> {
+        assert_may_block();
         let mut state = self.lock_state();
         state.count_call()?;
         Ok(state)
@@ -224,18 +242,8 @@ impl Disk for MemoryDisk {
     }
 
     fn read_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let (mut state, end) = (self.start_call()?, offset + buffer.len() as u64);
-        state.read_count += 1;
-        let overlaps = |(file, range): &(_, Range<u64>)| *file == name && range.start < end && offset < range.end;
-        if state.failing_reads.contains(&(state.read_count - 1)) || state.unreadable_ranges.iter().any(overlaps) {
-            return Err(io::Error::from_raw_os_error(EIO));
-        }
-        if let Some(cached_pages) = &mut state.cached_pages {
-            cached_pages.extend(iterate_pages(name, offset..end));
-        }
-        let data = &state.get_inode(name)?.data;
-        buffer.copy_from_slice(data.get(offset as usize..end as usize).ok_or(io::ErrorKind::UnexpectedEof)?);
-        Ok(())
+        assert_may_block();
+        self.lock_state().read_at(name, offset, buffer)
     }
 
     fn read_cached_at(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -243,7 +251,7 @@ impl Disk for MemoryDisk {
         if self.lock_state().cached_pages.as_ref().is_some_and(|cached| !pages.all(|page| cached.contains(&page))) {
             return Err(io::ErrorKind::WouldBlock.into());
         }
-        self.read_at(name, offset, buffer)
+        self.lock_state().read_at(name, offset, buffer)
     }
 
     fn create_file(&self, name: FileName) -> io::Result<()> {

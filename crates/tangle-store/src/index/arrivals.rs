@@ -3,6 +3,7 @@
 //! A post that returns after a repair keeps its number, so runs are not added in order. They are therefore grouped into
 //! buckets of numbers, each with any number of rows.
 
+use std::borrow::Cow;
 use std::io;
 use std::ops::Range;
 
@@ -13,7 +14,7 @@ use super::schema::{ARRIVALS_PREFIX, Extent};
 use crate::log::record::TangleNumber;
 use crate::log::sequences::{SequenceRuns, UNTRACKED};
 use crate::serialization::take_value;
-use crate::tree::{Cell, GLOBAL_SPACE};
+use crate::tree::{Cell, GLOBAL_SPACE, TreeReader};
 
 const BUCKET_LENGTH: u64 = 256;
 
@@ -81,12 +82,33 @@ impl Index {
         self.tree.put_cell(GLOBAL_SPACE, &key, Cell::new(Some(row.into())));
     }
 
+    pub fn get_arrival_reader(&self) -> ArrivalReader<'_> {
+        ArrivalReader {
+            tree: self.tree.get_reader().clone(),
+            recent_arrivals: Cow::Borrowed(&self.recent_arrivals),
+            last_sequence: self.header.last_sequence,
+        }
+    }
+}
+
+pub(crate) struct ArrivalReader<'a> {
+    pub tree: TreeReader,
+    recent_arrivals: Cow<'a, [ArrivalRun]>,
+    last_sequence: u64,
+}
+
+impl ArrivalReader<'_> {
+    /// Returns a reader for a job.
+    pub fn into_owned(self) -> ArrivalReader<'static> {
+        ArrivalReader { recent_arrivals: self.recent_arrivals.into_owned().into(), ..self }
+    }
+
     /// Returns the runs of the first non-empty bucket at or after `sequence` in ascending order, and the first number
     /// after that bucket. They include runs of dropped and truncated entries, and may overlap. Those before `sequence`
     /// may be left out.
-    pub fn read_arrival_bucket(&self, sequence: u64) -> io::Result<Option<(Vec<ArrivalRun>, u64)>> {
+    pub fn read_bucket(&self, sequence: u64) -> io::Result<Option<(Vec<ArrivalRun>, u64)>> {
         // A live consumer needs no row: the recent runs have every number from `sequence` on.
-        let mut end = self.header.last_sequence + 1;
+        let mut end = self.last_sequence + 1;
         let is_next = |run: &&ArrivalRun| {
             end > sequence && run.get_sequences().end == std::mem::replace(&mut end, run.first_sequence)
         };
@@ -98,7 +120,7 @@ impl Index {
         let recent = self.recent_arrivals.iter().filter(|run| run.get_bucket() >= sequence / BUCKET_LENGTH);
         let mut runs: Vec<_> = recent.cloned().collect();
         let mut bucket = runs.first().map(ArrivalRun::get_bucket);
-        let tree = self.tree.get_reader().pin_version();
+        let tree = self.tree.pin_version();
         for row in tree.scan_rows(GLOBAL_SPACE, &build_bucket_key(sequence / BUCKET_LENGTH), 1) {
             let (key, row) = row?;
             let (row_bucket, mut row) = (key[1..].first_chunk().copied().map_or(0, u64::from_be_bytes), &row[..]);

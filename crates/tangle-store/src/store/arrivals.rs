@@ -23,7 +23,7 @@ impl Store {
         if sequence <= self.index.header.migrated_sequence || sequence == self.get_last_sequence() {
             return Ok(true);
         }
-        let (runs, _) = self.index.read_arrival_bucket(sequence)?.unwrap_or_default();
+        let (runs, _) = self.read_arrival_bucket(sequence)?.unwrap_or_default();
         Ok(runs.iter().any(|run| run.get_sequences().contains(&sequence)))
     }
 
@@ -34,7 +34,7 @@ impl Store {
         let (mut arrivals, mut next_sequence) = (Vec::<Arrival>::new(), after_sequence.saturating_add(1));
         while max_entry_count > 0
             && next_sequence <= self.get_last_sequence()
-            && let Some((runs, end)) = self.index.read_arrival_bucket(next_sequence)?
+            && let Some((runs, end)) = self.read_arrival_bucket(next_sequence)?
         {
             for run in runs {
                 let Some(arrival) = self.clip_run(run, next_sequence, max_entry_count) else { continue };
@@ -59,7 +59,7 @@ impl Store {
         self.check_no_returning_posts(after_sequence)?;
         let mut next_sequence = after_sequence.saturating_add(1);
         while next_sequence <= self.get_last_sequence()
-            && let Some((runs, end)) = self.index.read_arrival_bucket(next_sequence)?
+            && let Some((runs, end)) = self.read_arrival_bucket(next_sequence)?
         {
             match runs.into_iter().find_map(|run| self.clip_run(run, next_sequence, usize::MAX)) {
                 None => next_sequence = end,
@@ -67,6 +67,11 @@ impl Store {
             }
         }
         Ok(None)
+    }
+
+    fn read_arrival_bucket(&self, sequence: u64) -> Result<Option<(Vec<ArrivalRun>, u64)>> {
+        let _guard = Self::allow_blocking();
+        Ok(self.index.get_arrival_reader().read_bucket(sequence)?)
     }
 
     /// Fails while a post awaits its commit under a former number above `after_sequence`, which a list would skip.

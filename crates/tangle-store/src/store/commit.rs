@@ -277,7 +277,7 @@ impl Store {
     }
 
     pub(super) fn start_disk_task(&mut self) -> Option<Task> {
-        self.writer.as_ref()?;
+        self.writer.as_ref().filter(|_| !self.loads.delays_commit && !self.unsynced.is_writing)?;
         let (mut task, mut writer) = (self.commits.start_commit()?, self.writer.take()?);
         if self.commits.sealed_segment == Some(writer.get_position().segment) {
             writer.seal_segment();
@@ -290,7 +290,7 @@ impl Store {
                     self.compute_cheap_digest(&entries.id, entries.first_index + entries.posts.len() as u32);
             }
         }
-        Some(Task::Disk { disk: self.disk.clone(), writer, task })
+        Some(Task::Disk { disk: self.disk.clone(), writer, unsynced: self.unsynced.start_write(&self.disk), task })
     }
 
     /// Returns the checkpoint digest of the tangle's graph, if that has `count` entries and few heads.

@@ -8,7 +8,7 @@ use tangle_core::{Graph, PageKey, TangleId, catch_page_fault};
 
 use super::Store;
 use super::held::StoredCounts;
-use super::loading::ReadName;
+
 use super::page_source::{RowPages, create_row_key};
 use crate::limits::MAX_UNWRITTEN_GRAPH_BYTES;
 
@@ -18,7 +18,7 @@ const MIN_OPEN_GRAPHS: usize = 4;
 const BUDGET_BYTES_PER_IDENTITY_LOG: usize = 128 << 10;
 const READS_PER_MEASUREMENT: u32 = 16;
 /// After a load, its graph keeps its pages for this many turns, so that the parked operations can be repeated first.
-const RETRY_TURN_COUNT: u64 = 32;
+pub(super) const RETRY_TURN_COUNT: u64 = 32;
 /// A graph that keeps loading pages evicts those that it did not use during this many loads.
 const LOADS_PER_EVICTION: u32 = 4;
 /// Bounds the time of one turn.
@@ -32,10 +32,6 @@ pub(super) struct LoadedGraph {
     pub stored_counts: StoredCounts,
     /// Whether the changes are due to be written, and wait for pages.
     pub is_write_pending: bool,
-    /// The read that the last job has made. It may wait when it is repeated, so that it cannot be parked for ever.
-    pub prefetched_read: Option<ReadName>,
-    /// The last turn in which that read still needed the disk. The operation's further reads then wait too.
-    uncached_turn: Option<u64>,
     /// The first indexes of the latest calls of `read_payloads`.
     pub recent_read_starts: [Option<u32>; 16],
     /// The commits with entries that are in no page. Each is a record that the next opening would have to read.
@@ -61,8 +57,6 @@ impl LoadedGraph {
             pages,
             stored_counts,
             is_write_pending: false,
-            prefetched_read: None,
-            uncached_turn: None,
             recent_read_starts: Default::default(),
             last_use: 0,
             read_count: 0,
@@ -92,7 +86,7 @@ impl LoadedGraph {
 #[derive(Default)]
 pub(super) struct GraphCache {
     pub tangles: BTreeSet<TangleId>,
-    pub is_parking: bool,
+
     resident_bytes: usize,
     page_bytes: usize,
     /// The graphs with cached pages, in the order in which the clock algorithm visits them.
@@ -151,11 +145,13 @@ impl GraphCache {
         self.changed_tangles.insert(loaded.graph.tangle());
     }
 
+    /// Keeps the pages of `loaded` until its parked operations have been repeated.
+    pub fn expect_retry(&self, loaded: &mut LoadedGraph) {
+        loaded.retry_turn = self.turn + RETRY_TURN_COUNT;
+    }
+
     /// Records that a job has read something that operations on `loaded` wait for.
-    pub fn record_load(&mut self, loaded: &mut LoadedGraph, has_callers: bool, budget: usize) {
-        if has_callers {
-            loaded.retry_turn = self.turn + RETRY_TURN_COUNT;
-        }
+    pub fn record_load(&mut self, loaded: &mut LoadedGraph, budget: usize) {
         loaded.load_count += 1;
         if loaded.load_count.is_multiple_of(LOADS_PER_EVICTION) && self.has_excess_pages(budget) {
             loaded.graph.evict_unused_pages();
@@ -173,6 +169,7 @@ impl Store {
     pub(super) fn maintain_graphs(&mut self) {
         self.graph_cache.turn += 1;
         self.discard_damaged_pages();
+        self.expire_prefetched_reads();
         while let Some(tangle) = self.graph_cache.changed_tangles.pop_first() {
             let Some(loaded) = self.tangles.get_mut(&tangle).and_then(|state| state.loaded.as_mut()) else { continue };
             self.graph_cache.measure_graph(loaded);
@@ -231,18 +228,9 @@ impl Store {
         }
     }
 
-    /// Tells whether parking the read `name` cannot help, because the operating system does not keep what a job reads.
-    pub(super) fn is_prefetch_futile(&mut self, tangle: &TangleId, name: &ReadName) -> bool {
-        let turn = Some(self.graph_cache.turn);
-        let Some(loaded) = self.get_loaded_mut(tangle) else { return false };
-        if loaded.prefetched_read.as_ref() == Some(name) {
-            loaded.uncached_turn = turn;
-        }
-        loaded.uncached_turn == turn
-    }
-
     fn has_parked_operations(&self, tangle: &TangleId) -> bool {
         self.loads.is_loading(tangle)
+            || self.steps.is_retained(tangle)
             || self.get_loaded(tangle).is_some_and(|loaded| loaded.retry_turn >= self.graph_cache.turn)
     }
 

@@ -6,6 +6,7 @@ use tangle_core::{Checkpoint, Graph, PageFault, TangleId};
 
 use super::Store;
 use super::graph_cache::LoadedGraph;
+use crate::store::blocking::may_block;
 use crate::{Result, StoreError};
 
 impl Store {
@@ -54,22 +55,16 @@ impl Store {
         })
     }
 
-    /// Chooses what a call does when it needs the disk: wait for it, or with `is_parking` start a job and fail with
-    /// [`StoreError::Loading`]. An owner turns it on around the operations that it can repeat. Returns the previous value.
-    pub fn set_parking(&mut self, is_parking: bool) -> bool {
-        std::mem::replace(&mut self.graph_cache.is_parking, is_parking)
-    }
-
-    /// Calls `read` with parking on. After [`Poll::Pending`], a [`StoreEvent::Loaded`](crate::StoreEvent::Loaded) follows.
+    /// Calls `read` under [`Store::forbid_blocking`]. After [`Poll::Pending`], a [`StoreEvent::Loaded`](crate::StoreEvent::Loaded) follows.
     pub fn try_read<T>(&mut self, read: impl FnOnce(&mut Self) -> Result<T>) -> Poll<Result<T>> {
-        let was_parking = self.set_parking(true);
+        let _guard = Store::forbid_blocking();
         let result = read(self);
-        self.set_parking(was_parking);
         if matches!(result, Err(StoreError::Loading { .. })) { Poll::Pending } else { Poll::Ready(result) }
     }
 
+    /// A step that cannot be repeated waits rather than apply in part, and fails the disk's assertion if it does.
     pub(super) fn may_wait(&self) -> bool {
-        !self.graph_cache.is_parking
+        may_block() || self.steps.current.as_ref().is_some_and(|step| step.has_inserted_posts)
     }
 
     /// Opens the tangle's graph and calls `access`. Every use of a graph that can read a page goes through here.
@@ -84,8 +79,7 @@ impl Store {
         loaded.pages.start_call(may_wait);
         let result = access(&mut loaded.graph);
         self.graph_cache.record_read(loaded);
-        let wait_count = loaded.pages.take_wait_count();
-        self.count_waits(tangle, wait_count);
+
         result.map_err(|fault| self.handle_fault(tangle, fault, may_wait))
     }
 
@@ -100,6 +94,11 @@ impl Store {
     /// Tells whether the tangle's graph is open. Its pages may still be on the disk.
     pub fn is_graph_open(&self, tangle: &TangleId) -> bool {
         self.get_loaded(tangle).is_some()
+    }
+
+    /// Returns the length of the tangle's log, including the entries that await their commit. It reads nothing.
+    pub fn get_uncommitted_count(&self, tangle: &TangleId) -> u32 {
+        self.get_loaded(tangle).map_or_else(|| self.get_durable_count(tangle), |loaded| loaded.graph.len())
     }
 
     /// Returns the length of the durable prefix of the tangle's log.

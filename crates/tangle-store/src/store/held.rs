@@ -47,17 +47,18 @@ impl Store {
         submission: &mut Submission,
     ) {
         let is_store_full = self.index.held_bytes as usize >= self.options.max_held_bytes;
-        let max_bytes = self.options.max_held_bytes_per_tangle;
+        let (max_bytes, may_wait) = (self.options.max_held_bytes_per_tangle, crate::store::blocking::may_block());
         let loaded = self.get_loaded_mut(tangle).expect("the graph is open");
         let graph = &mut loaded.graph;
         let offered_count = posts.len();
-        let mut is_trimmed = false;
+        let (mut is_trimmed, mut lacks_pages) = (false, false);
         if is_store_full && graph.get_held_bytes() > RESERVED_HELD_BYTES.min(max_bytes) {
             graph.discard_held(&posts.drain(..).map(|post| post.id()).collect::<Vec<_>>());
         } else if offered_count > 0 && graph.get_held_bytes() > max_bytes {
             // The graph discards strangers' posts first, so they cannot crowd out a member's. The margin amortizes it.
-            loaded.pages.start_call(true);
-            if catch_page_fault(|| graph.trim_held(usize::MAX, max_bytes - max_bytes / 8)).is_err() {
+            loaded.pages.start_call(may_wait);
+            lacks_pages = catch_page_fault(|| graph.trim_held(usize::MAX, max_bytes - max_bytes / 8)).is_err();
+            if lacks_pages {
                 graph.discard_held(&posts.iter().map(|post| post.id()).collect::<Vec<_>>());
             }
             posts.retain(|post| graph.get_held_post(&post.id()).is_some());
@@ -76,6 +77,10 @@ impl Store {
             self.rewrite_held(tangle);
         } else {
             self.queue_held_record(tangle, posts.into_iter().map(Post::from).collect(), rejections);
+        }
+        if lacks_pages {
+            // The sender repeats the refused posts.
+            let _ = self.start_page_load(tangle);
         }
     }
 

@@ -195,30 +195,28 @@ impl Store {
             true => Ok(()),
             false => catch_page_fault(|| posts.retain(|post| is_new(graph, post))),
         };
+        // A missing page does not park the step that submits the posts.
+        let step = self.steps.current.take();
         let _ = self.access_graph(tangle, false, remove);
+        self.steps.current = step;
     }
 
     /// Inserts posts that need no verification, such as the device's own. They are in the graph when this returns,
     /// ahead of pending submissions. Unless this fails, a [`StoreEvent::Ingested`] follows.
-    /// It can be parked only before it has inserted any.
+    /// A failed or parked call inserts none.
     pub fn insert_verified(
         &mut self,
         tangle: TangleId,
         mut posts: Vec<VerifiedPost>,
         source: Source,
     ) -> Result<SubmissionId> {
-        self.check_writable()?;
-        self.check_capacity(true)?;
-        if self.damaged_tangles.contains(&tangle) {
-            return Err(StoreError::Damaged { tangle });
-        }
-        let prefetch = |graph: &mut Graph| {
-            catch_page_fault(|| posts.iter().take(1).for_each(|post| graph.prefetch_insertion(post)))
-        };
-        self.access_graph(&tangle, self.may_wait(), prefetch)?;
+        self.prepare_insertion(tangle, &posts)?;
         let mut submission = self.start_submission(source);
         let (id, root_copy) = (submission.id, self.prepare_root_copy(tangle, &posts));
         let result = self.insert_posts(&tangle, &mut posts, &mut submission, &mut { u64::MAX }, true);
+        if let Some(step) = &mut self.steps.current {
+            step.has_inserted_posts |= submission.report.accepted_count > 0;
+        }
         if result.is_ok() {
             root_copy
                 .filter(|copy| copy.entry_count <= submission.report.accepted_count)
@@ -227,6 +225,31 @@ impl Store {
         }
         self.remove_if_unused(&tangle);
         result.map(|()| id)
+    }
+
+    /// Checks and reads all that [`insert_verified`](Self::insert_verified) needs, so that a change of several tangles
+    /// cannot stop halfway.
+    pub fn prepare_insertion(&mut self, tangle: TangleId, posts: &[VerifiedPost]) -> Result<()> {
+        self.check_writable()?;
+        if self.steps.current.as_ref().is_none_or(|step| !step.has_inserted_posts) {
+            self.check_capacity(true)?;
+        }
+        if let Some(tangle) = self.steps.current.as_ref().and_then(|step| step.awaited_tangle) {
+            return Err(StoreError::Loading { tangle });
+        } else if self.damaged_tangles.contains(&tangle) {
+            return Err(StoreError::Damaged { tangle });
+        } else if !self.contains_tangle(&tangle) {
+            return Ok(());
+        }
+        self.open_graph(&tangle, self.may_wait())?;
+        self.prefetch_stored_slices(&tangle, posts)?;
+        if self.steps.current.is_some() {
+            self.retain_graph(&tangle);
+        }
+        let pages = self.get_loaded(&tangle).expect("the graph is open").pages.clone();
+        self.access_graph(&tangle, self.may_wait(), |graph| {
+            pages.retain_reads(|| catch_page_fault(|| graph.prefetch_insertion(posts)))
+        })
     }
 
     pub(super) fn get_pending_bytes(&self) -> usize {
@@ -339,6 +362,7 @@ impl Store {
         step_budget: &mut u64,
         may_wait: bool,
     ) -> Result<()> {
+        self.prefetch_stored_slices(tangle, posts)?;
         let durable_count = self.get_durable_count(tangle);
         let (own_ids, (outcome, fault)) = self.access_graph(tangle, may_wait, |graph| {
             graph.set_committed_count(durable_count);

@@ -10,19 +10,13 @@ use foldhash::{HashMap, HashSet};
 use tangle_core::{Graph, PageFault, TangleId};
 
 use super::Store;
-use super::graph_cache::LoadedGraph;
+use super::graph_cache::{LoadedGraph, RETRY_TURN_COUNT};
 use super::graph_opening::{GraphOpening, OpenedGraph, OpeningError, OpeningStep};
 use super::page_source::RowPages;
 use crate::job::Task;
 use crate::reader::StoredHeld;
-use crate::{Result, RowKey, Source, StoreError, StoreEvent};
-
-/// Identifies a parked read of one tangle when it is repeated.
-#[derive(Clone, PartialEq, Eq)]
-pub(crate) enum ReadName {
-    Entries { first_index: u32 },
-    Rows(RowKey),
-}
+use crate::store::blocking::may_block;
+use crate::{Result, Source, StoreError, StoreEvent};
 
 pub(crate) enum LoadRequest {
     Opening {
@@ -33,15 +27,14 @@ pub(crate) enum LoadRequest {
     /// Repeats a read of records or rows, which brings them into the operating system's cache.
     Prefetch {
         tangle: TangleId,
-        name: ReadName,
-        read: Box<dyn FnOnce() + Send>,
+        read: Box<dyn FnOnce() -> io::Result<()> + Send>,
     },
 }
 
 pub(crate) enum LoadResult {
     Opening(Box<GraphOpening>, Result<OpeningStep, OpeningError>),
     Pages(TangleId, io::Result<()>),
-    Prefetch(TangleId, ReadName),
+    Prefetch(TangleId, io::Result<()>),
 }
 
 impl LoadRequest {
@@ -54,13 +47,12 @@ impl LoadRequest {
         match self {
             Self::Opening { mut opening, .. } => {
                 let step = opening.run_step(true);
-                opening.pages.take_wait_count();
+
                 LoadResult::Opening(opening, step)
             }
             Self::Pages(tangle, pages) => LoadResult::Pages(tangle, pages.fetch_missed_pages()),
-            Self::Prefetch { tangle, name, read } => {
-                read();
-                LoadResult::Prefetch(tangle, name)
+            Self::Prefetch { tangle, read } => {
+                LoadResult::Prefetch(tangle, crate::disk::DiskReader::run_prefetch(read))
             }
         }
     }
@@ -78,7 +70,10 @@ pub(super) struct Loads {
     damaged_graphs: BTreeSet<TangleId>,
     /// The tangles for which the owner awaits a [`StoreEvent::Loaded`].
     parked_tangles: HashSet<TangleId>,
-    parked_call_count: u64,
+    /// No commit starts until the next load has ended.
+    pub delays_commit: bool,
+    /// The turns until the prefetched reads are discarded.
+    prefetch_turn_count: u64,
 }
 
 impl Loads {
@@ -97,6 +92,7 @@ impl Store {
     /// Makes the graph of `tangle` open; an empty one if the tangle is new. Unless `may_wait`, it may start a job and
     /// fail with [`StoreError::Loading`].
     pub(super) fn open_graph(&mut self, tangle: &TangleId, may_wait: bool) -> Result<()> {
+        self.steps.record_use(tangle);
         if self.loads.damaged_graphs.contains(tangle) && !self.try_discard_pages(tangle) {
             return Err(self.report_damaged_rows(tangle, may_wait));
         }
@@ -111,14 +107,10 @@ impl Store {
         } else if self.loads.openings.contains_key(tangle) {
             return Err(self.park_call(tangle));
         }
-        let (mut opening, mut is_waiting) = (self.create_opening(tangle), false);
+        let mut opening = self.create_opening(tangle);
         while self.get_loaded(tangle).is_none() {
-            match opening.run_step(is_waiting) {
+            match opening.run_step(may_wait) {
                 Ok(step) => self.apply_opening_step(&mut opening, step),
-                Err(OpeningError::WouldBlock) if may_wait && !is_waiting => {
-                    self.count_waits(tangle, 1);
-                    is_waiting = true;
-                }
                 Err(OpeningError::WouldBlock) => {
                     self.check_last_load(tangle)?;
                     self.start_opening_step(opening, false);
@@ -215,37 +207,46 @@ impl Store {
     pub(super) fn read_or_park<T>(
         &mut self,
         tangle: &TangleId,
-        name: ReadName,
         read: impl Fn(bool) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.open_graph(tangle, self.may_wait())?;
-        match read(false) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            result => return Ok(result?),
+        match read(self.may_wait()) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                Err(self.park_read(tangle, move || read(true).map(drop)))
+            }
+            result => Ok(result?),
         }
-        if self.may_wait() || self.is_prefetch_futile(tangle, &name) {
-            self.count_waits(tangle, self.may_wait().into());
-            return Ok(read(true)?);
+    }
+
+    /// Has a job repeat a read that would have waited, and returns the error of the call that needs it.
+    pub(super) fn park_read(
+        &mut self,
+        tangle: &TangleId,
+        read: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> StoreError {
+        if let Err(error) = self.check_last_load(tangle) {
+            return error;
         }
         if self.loads.prefetches.insert(*tangle) {
-            // The repeated call reports any error or damage.
-            let read = Box::new(move || drop(read(true)));
-            self.ready_tasks.push_back(Task::Load(LoadRequest::Prefetch { tangle: *tangle, name, read }));
+            self.ready_tasks.push_back(Task::Load(LoadRequest::Prefetch { tangle: *tangle, read: Box::new(read) }));
         }
-        Err(self.park_call(tangle))
+        self.park_call(tangle)
     }
 
     fn park_call(&mut self, tangle: &TangleId) -> StoreError {
-        if !self.may_wait() {
+        if !may_block() {
             self.loads.parked_tangles.insert(*tangle);
-            self.loads.parked_call_count += 1;
+        }
+        if let Some(step) = &mut self.steps.current {
+            step.awaited_tangle.get_or_insert(*tangle);
         }
         StoreError::Loading { tangle: *tangle }
     }
 
-    /// Returns the number of calls that have failed with [`StoreError::Loading`].
-    pub fn get_parked_call_count(&self) -> u64 {
-        self.loads.parked_call_count
+    /// Keeps the next commit from starting until a load that is in flight has ended, so that what a parked step puts
+    /// then is in the same commit as the posts that it follows from.
+    pub fn delay_commit(&mut self) {
+        let Loads { openings, page_loads, prefetches, delays_commit, .. } = &mut self.loads;
+        *delays_commit = !(openings.is_empty() && page_loads.is_empty() && prefetches.is_empty());
     }
 
     /// Tells whether a parked call has queued a job that [`poll_job`](Self::poll_job) has yet to return.
@@ -253,8 +254,20 @@ impl Store {
         !self.ready_tasks.is_empty()
     }
 
+    /// Runs the loads that [`poll_job`](Self::poll_job) has yet to return on this thread, and tells whether there was one.
+    pub fn run_queued_loads(&mut self) -> bool {
+        let previous_count = self.counters.load_count;
+        while let Some(position) = self.ready_tasks.iter().position(|task| matches!(task, Task::Load(_)))
+            && let Some(Task::Load(request)) = self.ready_tasks.remove(position)
+        {
+            self.finish_load(request.run());
+        }
+        self.counters.load_count > previous_count
+    }
+
     pub(super) fn finish_load(&mut self, result: LoadResult) {
         self.counters.load_count += 1;
+        self.loads.delays_commit = false;
         let tangle = match result {
             LoadResult::Opening(opening, step) => {
                 let tangle = opening.tangle;
@@ -273,9 +286,12 @@ impl Store {
                 }
                 tangle
             }
-            LoadResult::Prefetch(tangle, name) => {
+            LoadResult::Prefetch(tangle, result) => {
                 self.loads.prefetches.remove(&tangle);
-                self.get_loaded_mut(&tangle).into_iter().for_each(|loaded| loaded.prefetched_read = Some(name.clone()));
+                self.loads.prefetch_turn_count = RETRY_TURN_COUNT;
+                // The repeated call finds any damage itself.
+                let error = result.err().filter(|error| error.kind() != io::ErrorKind::InvalidData);
+                self.loads.errors.extend(error.map(|error| (tangle, error)));
                 tangle
             }
         };
@@ -309,9 +325,11 @@ impl Store {
     }
 
     fn resume_parked_operations(&mut self, tangle: &TangleId) {
-        let has_callers = self.notify_parked_callers(tangle);
+        self.notify_parked_callers(tangle);
         if let Some(loaded) = self.tangles.get_mut(tangle).and_then(|state| state.loaded.as_mut()) {
-            self.graph_cache.record_load(loaded, has_callers, self.options.max_graph_memory_bytes);
+            if !self.steps.is_retained(tangle) {
+                self.graph_cache.record_load(loaded, self.options.max_graph_memory_bytes);
+            }
             if loaded.is_write_pending {
                 self.write_graph(tangle, false);
             }
@@ -319,11 +337,40 @@ impl Store {
         self.advance_submissions(tangle);
     }
 
-    /// Returns whether the owner has a parked call on `tangle`.
-    fn notify_parked_callers(&mut self, tangle: &TangleId) -> bool {
-        let has_callers = self.loads.parked_tangles.remove(tangle);
-        self.events.extend(has_callers.then_some(StoreEvent::Loaded { tangle: *tangle }));
-        has_callers
+    fn notify_parked_callers(&mut self, tangle: &TangleId) {
+        if self.loads.parked_tangles.remove(tangle) {
+            self.events.push_back(StoreEvent::Loaded { tangle: *tangle });
+            self.steps
+                .take_retained_tangles(tangle)
+                .iter()
+                .chain([tangle])
+                .for_each(|tangle| self.retain_graph(tangle));
+        }
+    }
+
+    /// Keeps an open graph and its pages in memory for the next turns.
+    pub(super) fn retain_graph(&mut self, tangle: &TangleId) {
+        if let Some(loaded) = self.tangles.get_mut(tangle).and_then(|state| state.loaded.as_mut()) {
+            self.graph_cache.expect_retry(loaded);
+        }
+    }
+
+    /// Ends a turn. The prefetched reads stay while any call is parked, and until it has been repeated.
+    pub(super) fn expire_prefetched_reads(&mut self) {
+        match &mut self.loads.prefetch_turn_count {
+            0 => {}
+            turn_count if !self.loads.parked_tangles.is_empty() => *turn_count = RETRY_TURN_COUNT,
+            1 => self.discard_prefetched_reads(),
+            turn_count => *turn_count -= 1,
+        }
+    }
+
+    /// Must follow any change of bytes in place.
+    pub(super) fn discard_prefetched_reads(&mut self) {
+        self.loads.prefetch_turn_count = 0;
+        [&self.index.tree, &self.rows.tree]
+            .iter()
+            .for_each(|tree| tree.get_reader().get_disk().discard_prefetched_reads());
     }
 
     pub(super) fn discard_damaged_pages(&mut self) {
@@ -350,13 +397,5 @@ impl Store {
         self.rows.is_flush_requested = true;
         self.unload_graph(tangle);
         self.clear_rows(tangle);
-    }
-
-    /// Counts reads for which the node's thread has waited.
-    pub(super) fn count_waits(&mut self, tangle: &TangleId, wait_count: u32) {
-        if wait_count > 0 {
-            tracing::trace!(%tangle, wait_count, "a call that cannot be parked waited for the disk");
-            self.counters.blocking_read_count += u64::from(wait_count);
-        }
     }
 }

@@ -8,6 +8,7 @@ use tangle_core::{Post, PostId, TangleId, VerifiedPost};
 
 use super::Store;
 use crate::entry::{UNKNOWN_HINT, get_hint};
+use crate::index::arrivals::ArrivalReader;
 use crate::index::schema::LOST_POSTS_PREFIX;
 use crate::log::record::TangleNumber;
 use crate::log::sequences::UNTRACKED;
@@ -37,6 +38,43 @@ fn build_key(tangle: TangleNumber) -> Vec<u8> {
 }
 
 impl LostPosts {
+    /// Looks up the arrival sequence numbers of the posts beyond the count of `reader`. `ids` has their log indexes.
+    pub fn read_sequences(
+        arrivals: &ArrivalReader,
+        reader: &TangleReader,
+        ids: &[(u32, PostId)],
+        mut incomplete_posts: Vec<IncompletePost>,
+    ) -> io::Result<Self> {
+        let (mut runs, mut next_sequence) = (BTreeMap::new(), 0);
+        while !ids.is_empty()
+            && let Some((bucket, end)) = arrivals.read_bucket(next_sequence)?
+        {
+            for run in bucket.into_iter().filter(|run| run.tangle == reader.number) {
+                let end = run.range.end.min(reader.indexed.truncations.get_limit(run.epoch));
+                runs.extend((end > run.range.start.max(reader.indexed.count)).then_some((end, run)));
+            }
+            next_sequence = end;
+        }
+        let find_sequence = |index: u32| {
+            let (_, run) = runs.range(index + 1..).next()?;
+            Some(run.first_sequence + u64::from(index.checked_sub(run.range.start)?))
+        };
+        // A record that was lost before the index had it leaves a hole in the sequence, usually just before its child.
+        let find_hole = |index: u32| {
+            let (_, run) = runs.range(index + 1..).next()?;
+            let sequence = run.first_sequence.checked_sub((run.range.start - index).into())?;
+            let (others, _) = arrivals.read_bucket(sequence).ok()?.unwrap_or_default();
+            (!others.iter().any(|run| run.get_sequences().contains(&sequence))).then_some(sequence)
+        };
+        let get_sequence = |index| find_sequence(index).or_else(|| find_hole(index)).unwrap_or(UNTRACKED);
+        incomplete_posts.iter_mut().for_each(|post| post.assign_sequences(get_sequence));
+        Ok(Self {
+            sequences: ids.iter().filter_map(|(index, id)| Some((get_id_prefix(id), find_sequence(*index)?))).collect(),
+            incomplete_posts: incomplete_posts.into_iter().map(|post| (post.id(), post)).collect(),
+            ..Self::default()
+        })
+    }
+
     /// Offers `posts` to the incomplete posts as their lost references. Returns whether any of those changed.
     fn complete_posts(&mut self, tangle: TangleId, posts: &[VerifiedPost]) -> bool {
         let mut has_changed =
@@ -93,38 +131,12 @@ impl Store {
         self.lost_posts = self.list_values(LOST_POSTS_PREFIX).into_iter().filter_map(decode_value).collect();
     }
 
-    /// Remembers the posts that are about to be truncated from the log of `reader`. `ids` has their log indexes.
-    pub(super) fn await_lost_posts(
-        &mut self,
-        reader: &TangleReader,
-        ids: &[(u32, PostId)],
-        mut incomplete_posts: Vec<IncompletePost>,
-    ) -> io::Result<()> {
-        let (mut runs, mut next_sequence) = (BTreeMap::new(), 0);
-        while let Some((bucket, end)) = self.index.read_arrival_bucket(next_sequence)? {
-            for run in bucket.into_iter().filter(|run| run.tangle == reader.number) {
-                let end = run.range.end.min(reader.indexed.truncations.get_limit(run.epoch));
-                runs.extend((end > run.range.start.max(reader.indexed.count)).then_some((end, run)));
-            }
-            next_sequence = end;
-        }
-        let find_sequence = |index: u32| {
-            let (_, run) = runs.range(index + 1..).next()?;
-            Some(run.first_sequence + u64::from(index.checked_sub(run.range.start)?))
-        };
-        // A record that was lost before the index had it leaves a hole in the sequence, usually just before its child.
-        let find_hole = |index: u32| {
-            let (_, run) = runs.range(index + 1..).next()?;
-            let sequence = run.first_sequence.checked_sub((run.range.start - index).into())?;
-            (!self.is_known_sequence(sequence).ok()?).then_some(sequence)
-        };
-        let get_sequence = |index| find_sequence(index).or_else(|| find_hole(index)).unwrap_or(UNTRACKED);
-        incomplete_posts.iter_mut().for_each(|post| post.assign_sequences(get_sequence));
-        let lost = self.lost_posts.entry(reader.number).or_default();
-        lost.sequences.extend(ids.iter().filter_map(|(index, id)| Some((get_id_prefix(id), find_sequence(*index)?))));
-        lost.incomplete_posts.extend(incomplete_posts.into_iter().map(|post| (post.id(), post)));
-        self.save_lost_posts(reader.number);
-        Ok(())
+    /// Remembers the posts that are about to be truncated from the tangle's log.
+    pub(super) fn await_lost_posts(&mut self, tangle: TangleNumber, mut posts: LostPosts) {
+        let lost = self.lost_posts.entry(tangle).or_default();
+        lost.sequences.append(&mut posts.sequences);
+        lost.incomplete_posts.append(&mut posts.incomplete_posts);
+        self.save_lost_posts(tangle);
     }
 
     /// Takes note of `posts`, which are entering the log. Returns the former arrival sequence number of each, or

@@ -1,6 +1,7 @@
 //! The store: paged graphs that run ahead of a durable log.
 
 mod arrivals;
+pub(crate) mod blocking;
 mod commit;
 pub(crate) mod content;
 mod graph_cache;
@@ -20,6 +21,7 @@ mod repair;
 mod revocations;
 mod root_copies;
 mod rows;
+pub(crate) mod steps;
 mod values;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -64,6 +66,7 @@ pub struct Store {
     next_tangle_number: TangleNumber,
     graph_cache: GraphCache,
     loads: Loads,
+    steps: steps::Steps,
     verification: VerificationQueue,
     /// The loads and resumptions that `poll_job` has yet to return.
     ready_tasks: VecDeque<Task>,
@@ -116,7 +119,9 @@ impl Store {
             }
             self.ready_tasks.pop_front()
         });
-        let task = task.or_else(|| self.unsynced.start_write(&self.disk).map(Task::WriteUnsynced));
+        let task = task.or_else(|| {
+            self.writer.as_ref().and_then(|_| self.unsynced.start_write(&self.disk)).map(Task::WriteUnsynced)
+        });
         let task = task.or_else(|| self.start_maintenance_task());
         // Maintenance may have requested a commit.
         task.or_else(|| self.start_disk_task()).map(Job)
@@ -134,7 +139,10 @@ impl Store {
             Outcome::UnsyncedWritten(result) => self.unsynced.finish_write(result),
             Outcome::Resumed(tangle) => self.resume_submissions(&tangle),
             Outcome::Output(_) => panic!("the output of `Job::from_function` belongs to the store's owner"),
-            Outcome::Disk { writer, outcome } => self.finish_disk_task(writer, outcome),
+            Outcome::Disk { writer, unsynced_result, outcome } => {
+                unsynced_result.into_iter().for_each(|result| self.unsynced.finish_write(result));
+                self.finish_disk_task(writer, outcome);
+            }
         }
     }
 

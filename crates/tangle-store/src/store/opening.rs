@@ -62,6 +62,7 @@ impl Store {
             next_tangle_number: header.next_tangle_number,
             graph_cache: Default::default(),
             loads: Default::default(),
+            steps: Default::default(),
             ready_tasks: Default::default(),
             verification: VerificationQueue::new(options.verification_concurrency),
             submitted_bytes: 0,

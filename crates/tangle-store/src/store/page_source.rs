@@ -11,6 +11,7 @@ use bytes::Bytes;
 use tangle_core::{PageKey, PageSource};
 
 use crate::limits::MAX_READ_AHEAD_PAGES;
+use crate::store::blocking::assert_may_block;
 use crate::{RowKey, RowReader};
 
 /// The value of `RowPages::read_budget` while reads may wait.
@@ -23,8 +24,6 @@ pub(super) fn create_row_key(key: PageKey) -> RowKey {
 pub(crate) struct RowPages {
     /// The pages that the present call may still read from the operating system's cache.
     read_budget: AtomicU32,
-    /// The reads that waited for the disk since `take_wait_count`.
-    wait_count: AtomicU32,
     max_inline_reads: u32,
     state: Mutex<State>,
 }
@@ -38,6 +37,8 @@ struct State {
     missed_keys: BTreeSet<PageKey>,
     /// What the last job has read. The retry thus advances even if the operating system caches nothing.
     fetched_pages: BTreeMap<PageKey, Option<Bytes>>,
+    retained_pages: BTreeMap<PageKey, Option<Bytes>>,
+    is_retaining: bool,
     /// By table: the pages around its last single miss that were fetched.
     fetched_ranges: BTreeMap<u8, Range<u32>>,
 }
@@ -45,7 +46,7 @@ struct State {
 impl RowPages {
     pub fn new(reader: RowReader, max_inline_reads: u32) -> Self {
         let state = Mutex::new(State { reader: Some(reader), ..State::default() });
-        Self { read_budget: AtomicU32::new(UNLIMITED), wait_count: AtomicU32::new(0), max_inline_reads, state }
+        Self { read_budget: AtomicU32::new(UNLIMITED), max_inline_reads, state }
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -57,8 +58,12 @@ impl RowPages {
         self.read_budget.store(if may_wait { UNLIMITED } else { self.max_inline_reads }, Relaxed);
     }
 
-    pub fn take_wait_count(&self) -> u32 {
-        if self.wait_count.load(Relaxed) == 0 { 0 } else { self.wait_count.swap(0, Relaxed) }
+    /// Runs `read`, and keeps the pages that it reads until the next write or eviction.
+    pub fn retain_reads<T>(&self, read: impl FnOnce() -> T) -> T {
+        self.lock_state().is_retaining = true;
+        let output = read();
+        self.lock_state().is_retaining = false;
+        output
     }
 
     /// Must follow each write of the graph's pages, with a `reader` that sees them.
@@ -74,7 +79,7 @@ impl RowPages {
 
     pub fn discard_fetched_pages(&self) {
         let mut state = self.lock_state();
-        (state.fetched_pages, state.fetched_ranges, state.missed_keys) = Default::default();
+        (state.fetched_pages, state.retained_pages, state.fetched_ranges, state.missed_keys) = Default::default();
     }
 
     /// Reads the pages that calls have missed, waiting for the disk.
@@ -116,24 +121,35 @@ impl State {
 
 impl PageSource for RowPages {
     fn read_page(&self, key: PageKey, must_wait: bool) -> io::Result<Option<Bytes>> {
-        let get_reader = || self.lock_state().reader.clone().ok_or_else(|| io::Error::other("the graph is closed"));
-        if let Some(page) = self.lock_state().fetched_pages.remove(&key) {
-            return Ok(page);
-        }
-        let (row_key, budget) = (create_row_key(key), self.read_budget.load(Relaxed));
-        let mut result = Err(io::ErrorKind::WouldBlock.into());
-        if budget > 0 {
-            self.read_budget.store(budget - u32::from(budget != UNLIMITED), Relaxed);
-            result = get_reader()?.without_blocking().get_row(&row_key);
-        }
-        if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
-            if must_wait || budget == UNLIMITED {
-                self.wait_count.fetch_add(1, Relaxed);
-                result = get_reader()?.get_row(&row_key);
-            } else {
-                self.lock_state().missed_keys.insert(key);
+        let create_error = || io::Error::other("the graph is closed");
+        let mut state = self.lock_state();
+        let page = match state.fetched_pages.remove(&key).or_else(|| state.retained_pages.get(&key).cloned()) {
+            Some(page) => page,
+            None => {
+                let (reader, row_key) = (state.reader.clone().ok_or_else(create_error)?, create_row_key(key));
+                drop(state);
+                let result = match self.read_budget.load(Relaxed) {
+                    budget if must_wait || budget == UNLIMITED => reader.get_row(&row_key),
+                    0 => Err(io::ErrorKind::WouldBlock.into()),
+                    budget => {
+                        self.read_budget.store(budget - 1, Relaxed);
+                        reader.without_blocking().get_row(&row_key)
+                    }
+                };
+                if self.max_inline_reads == 0 && result.is_ok() {
+                    // With that option, every page counts as being on the disk.
+                    assert_may_block();
+                }
+                state = self.lock_state();
+                if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+                    state.missed_keys.insert(key);
+                }
+                state.reader.as_ref().ok_or_else(create_error).and(result)?
             }
+        };
+        if state.is_retaining {
+            state.retained_pages.insert(key, page.clone());
         }
-        get_reader().and(result)
+        Ok(page)
     }
 }

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use tangle_core::{Graph, Post, PostBody, Signature, TangleId, visit_past_faults};
 
 use super::Store;
-use super::loading::ReadName;
 use crate::Result;
 use crate::entry::{Entry, Payload};
 use crate::reader::TangleReader;
@@ -125,7 +124,7 @@ impl Store {
         if !self.may_wait() {
             self.read_graph(tangle, |graph| prefetch(graph, &indexes[..indexes.len().min(MAX_PREFETCHED_ENTRIES)]))?;
         }
-        let result = self.read_or_park(tangle, ReadName::Entries { first_index: indexes[0] }, move |may_wait| {
+        let result = self.read_or_park(tangle, move |may_wait| {
             let reader = if may_wait { &reader } else { &reader.clone().without_blocking() };
             read_stored_payloads(reader, &indexes, max_bytes)
         });

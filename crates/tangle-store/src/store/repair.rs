@@ -8,6 +8,7 @@ use std::io;
 use tangle_core::{Graph, IdentityId, Post, PostId, TangleId, VerifiedPost};
 
 use super::Store;
+use super::lost_posts::LostPosts;
 use super::maintenance::{MaintenanceTask, create_task};
 use crate::index::schema::{Extent, OWN_IDENTITY_KEY};
 use crate::log::record::TangleNumber;
@@ -75,6 +76,7 @@ struct Scan {
     last_commit: u64,
     is_truncated: bool,
     suffix: Suffix,
+    lost_posts: LostPosts,
     held: StoredHeld,
     graph: Graph,
 }
@@ -152,7 +154,7 @@ impl Store {
         self.open_report.is_damaged |= !self.damaged_tangles.is_empty();
         for tangle in self.damaged_tangles.clone() {
             let scan = self.prepare_scan(&tangle)()?;
-            self.repair_tangle(scan)?;
+            self.repair_tangle(scan);
         }
         Ok(())
     }
@@ -183,19 +185,17 @@ impl Store {
     pub(super) fn repair_next_tangle(&mut self) {
         let Some(scan) = self.maintenance.repair.scan.take() else { return };
         if self.is_damaged(&scan.reader.id) && self.tangles[&scan.reader.id].last_commit == scan.last_commit {
-            match self.repair_tangle(*scan) {
-                Ok(()) => self.maintenance.repair.failure_count = 0,
-                Err(error) => self.maintenance.repair.record_failure(&error),
-            }
+            self.repair_tangle(*scan);
+            self.maintenance.repair.failure_count = 0;
         }
     }
 
     fn prepare_scan(&self, tangle: &TangleId) -> impl FnOnce() -> io::Result<Scan> + use<> {
         let mut reader = self.get_reader(tangle).expect("only a durable tangle can be damaged");
-        let own_identity = self.own_identity;
+        let (own_identity, arrivals) = (self.own_identity, self.index.get_arrival_reader().into_owned());
         let (max_bytes, last_commit) = (self.options.max_held_bytes_per_tangle / 2, self.tangles[tangle].last_commit);
         move || {
-            let (suffix, held) = (Suffix::scan_tangle(&reader, own_identity, max_bytes)?, reader.read_held()?);
+            let (mut suffix, held) = (Suffix::scan_tangle(&reader, own_identity, max_bytes)?, reader.read_held()?);
             let is_truncated = suffix.first_index < reader.indexed.count || reader.indexed.has_gap;
             reader.indexed.count = suffix.first_index;
             let mut graph = Graph::new(reader.id);
@@ -203,19 +203,24 @@ impl Store {
             if graph.len() != suffix.first_index {
                 return Err(io::Error::other("more records became unreadable during the repair"));
             }
-            Ok(Scan { reader, last_commit, is_truncated, suffix, held, graph })
+            let lost_posts = LostPosts::read_sequences(
+                &arrivals,
+                &reader,
+                &suffix.ids,
+                std::mem::take(&mut suffix.incomplete_posts),
+            )?;
+            Ok(Scan { lost_posts, reader, last_commit, is_truncated, suffix, held, graph })
         }
     }
 
-    /// After an error nothing has changed.
-    fn repair_tangle(&mut self, scan: Scan) -> io::Result<()> {
-        let Scan { reader, is_truncated, mut suffix, mut held, graph, .. } = scan;
+    fn repair_tangle(&mut self, scan: Scan) {
+        let Scan { reader, is_truncated, suffix, lost_posts, mut held, graph, .. } = scan;
         let (tangle, has_loss) = (&reader.id, is_truncated || held.is_damaged);
         if let Some(loaded) = self.get_loaded(tangle) {
             held.posts.extend(loaded.graph.list_held_posts());
         }
         if is_truncated {
-            self.await_lost_posts(&reader, &suffix.ids, std::mem::take(&mut suffix.incomplete_posts))?;
+            self.await_lost_posts(reader.number, lost_posts);
             self.truncate_tangle(&reader, &suffix.extents);
         }
         held.posts.extend(self.list_copied_root_posts(reader.number, tangle));
@@ -236,7 +241,6 @@ impl Store {
             self.events.push_back(StoreEvent::Damaged { tangle: *tangle });
         }
         self.advance_submissions(tangle);
-        Ok(())
     }
 
     /// Truncates the log to the count of `reader`. The index changes at once, ahead of the disk.

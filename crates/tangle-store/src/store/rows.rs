@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use tangle_core::TangleId;
 
 use super::Store;
-use super::loading::ReadName;
 use crate::log::record::TangleNumber;
 use crate::serialization::encode_value;
 use crate::tree::{Cell, DamagedRows, GLOBAL_SPACE, MergeOutcome, MergeTask, Space, Tree};
@@ -111,7 +110,7 @@ impl Store {
         // Opening the graph may discard the rows, which makes an earlier reader invalid.
         self.open_graph(tangle, self.may_wait())?;
         let (reader, key) = (self.get_row_reader(tangle), RowKey::from_slice(key));
-        let result = self.read_or_park(tangle, ReadName::Rows(key.clone()), move |may_wait| {
+        let result = self.read_or_park(tangle, move |may_wait| {
             read(&if may_wait { reader.clone() } else { reader.clone().without_blocking() }, &key)
         });
         result.map_err(|error| match error {

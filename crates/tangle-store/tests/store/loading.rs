@@ -59,7 +59,7 @@ fn parked_reads_of_a_long_feed_take_few_jobs_and_never_wait() {
     let scan = |graph: &Graph| (0..graph.len()).all(|index| graph.get_id(index) == feed.posts[index as usize].id());
     assert!(read_with_parking(&mut store, |store| store.read_graph(&feed.id, scan)).unwrap());
     let statistics = store.get_statistics();
-    assert!(statistics.load_count <= 25 && statistics.blocking_read_count == 0, "{statistics:?}");
+    assert!(statistics.load_count <= 25, "{statistics:?}");
 }
 
 #[test]
@@ -80,7 +80,6 @@ fn another_tangle_commits_while_old_posts_wait_for_their_pages() {
     store.complete_job(read_jobs.remove(0).run());
     let report = list_reports(store.run_until_idle().unwrap()).remove(0);
     assert_eq!((report.accepted_count, report.duplicate_count, report.held_count), (30, 20, 0));
-    assert_eq!(store.get_statistics().blocking_read_count, 0);
 }
 
 #[test]
@@ -129,7 +128,7 @@ fn lost_or_damaged_pages_are_rebuilt_in_jobs_and_cost_no_post() {
             Some((3, 1))
         );
         let statistics = store.get_statistics();
-        assert_eq!((statistics.rebuilt_graph_count, statistics.blocking_read_count), (expected_count, 0));
+        assert_eq!(statistics.rebuilt_graph_count, expected_count);
         assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
     }
 }
@@ -201,11 +200,48 @@ fn a_release_that_a_read_error_interrupted_continues_when_the_post_comes_again()
     let child = Post::from(feed.sign_content(vec![parent.id(), feed.posts[1000].id()], Vec::new()));
     let mut store = open_cold_store(&disk);
     assert_eq!(ingest_posts(&mut store, feed.id, vec![child.clone()]).held_count, 1);
-    read_with_parking(&mut store, |store| store.read_graph(&feed.id, |graph| graph.prefetch_insertion(parent)))
-        .unwrap();
+    read_with_parking(&mut store, |store| store.read_graph(&feed.id, |graph| graph.prefetch_own_post(parent))).unwrap();
     disk.set_failing_reads(0..1_000_000);
     let report = ingest_posts(&mut store, feed.id, vec![parent.clone().into()]);
     assert!(report.read_error.is_some() && report.accepted_count == 1, "{report:?}");
     disk.clear_read_errors();
     assert_eq!(ingest_posts(&mut store, feed.id, vec![child]).accepted_count, 1);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "waits for the disk")]
+fn a_step_that_reads_new_pages_after_its_insertion_fails_the_assertion() {
+    let (old_feed, new_feed, disk) = (Feed::new(1, 100, 10), Feed::new(2, 0, 0), create_disk());
+    let mut store = open_store(&disk);
+    ingest_posts(&mut store, old_feed.id, old_feed.get_posts(..));
+    store.close().unwrap();
+    let (mut store, _guard) = (open_cold_store(&disk), Store::forbid_blocking());
+    Store::try_step(&mut store, |store| {
+        store.insert_verified(new_feed.id, new_feed.posts, SOURCE).unwrap();
+        store.read_graph(&old_feed.id, |graph| graph.get_id(50))
+    });
+}
+
+#[test]
+fn a_step_over_more_tangles_than_the_cache_holds_ends_and_inserts_once() {
+    let (feeds, disk) = (Vec::from_iter((1..=20).map(|seed| Feed::new(seed, 101, 10))), create_disk());
+    let mut store = open_store(&disk);
+    feeds.iter().for_each(|feed| _ = ingest_posts(&mut store, feed.id, feed.get_posts(..SETUP_COUNT + 100)));
+    store.close().unwrap();
+    let mut store = open_cold_store(&disk);
+    let insert_last_posts = |store: &mut Store| {
+        let mut insertions = feeds.iter().map(|feed| (feed.id, &feed.posts[SETUP_COUNT + 100..]));
+        insertions.clone().try_for_each(|(feed, posts)| store.prepare_insertion(feed, posts))?;
+        insertions.try_for_each(|(feed, posts)| store.insert_verified(feed, posts.to_vec(), SOURCE).map(drop))
+    };
+    let result = (0..1000).find_map(|_| {
+        store.run_until_idle().unwrap();
+        assert_eq!(store.get_statistics().committed_post_count, 0);
+        let _guard = Store::forbid_blocking();
+        Store::try_step(&mut store, insert_last_posts)
+    });
+    result.unwrap().unwrap();
+    store.run_until_idle().unwrap();
+    assert_eq!(store.get_statistics().committed_post_count, 20);
 }

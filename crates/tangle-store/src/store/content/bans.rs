@@ -194,7 +194,7 @@ impl Store {
         reader: Option<&Principal>,
     ) -> Result<bool> {
         let (index, Some(reader)) = (state.index, reader.filter(|_| state.is_withheld)) else { return Ok(true) };
-        let marker = self.read_content(tangle, index, move |reader| reader.read_latest_blob(Table::Withheld, index))?;
+        let marker = self.read_content(tangle, move |reader| reader.read_latest_blob(Table::Withheld, index))?;
         let Some(message_index) = marker.and_then(|blob| postcard::from_bytes(&blob?).ok()) else { return Ok(false) };
         self.index_changes(tangle)?;
         let message = self.read_message_state(tangle, message_index)?;
@@ -288,7 +288,7 @@ impl Store {
         }
         // The bodies of messages that never had a ban need no read.
         let indexes = Vec::from_iter(verdicts.keys().copied());
-        let (withheld, missing) = self.read_content(tangle, new_range.start, move |reader| {
+        let (withheld, missing) = self.read_content(tangle, move |reader| {
             let mut missing = BTreeSet::new();
             for &index in &indexes {
                 missing.extend(reader.is_missing(index)?.then_some(index));

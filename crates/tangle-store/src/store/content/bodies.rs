@@ -101,9 +101,9 @@ impl Store {
     ) -> Result<Vec<MissingBody>> {
         let (own_identity, mut missing) = (self.own_identity, Vec::new());
         self.apply_changes(tangle)?;
-        while missing.is_empty() && self.find_newest_missing_body(tangle, u32::MAX)?.is_some() {
+        while missing.is_empty() && self.load_newest_missing_body(tangle, u32::MAX)?.is_some() {
             let scan = move |reader: &TangleReader| reader.scan_missing_indexes(end_index).take(max_count).collect();
-            let indexes: Vec<u32> = self.read_content(tangle, end_index, scan)?;
+            let indexes: Vec<u32> = self.read_content(tangle, scan)?;
             let Some(&oldest_index) = indexes.last() else { break };
             let mut complete_indexes = Vec::new();
             for state in self.read_states(tangle, indexes, usize::MAX)?.into_iter().rev() {
@@ -132,19 +132,38 @@ impl Store {
     }
 
     /// Returns the newest entry below `end_index` that lacks bytes and is not banned, without reading that entry.
+    pub fn load_newest_missing_body(&mut self, tangle: &TangleId, end_index: u32) -> Result<Option<u32>> {
+        if !self.may_lack_bodies(tangle) {
+            return Ok(None);
+        }
+        let index =
+            self.read_content(tangle, move |reader| reader.scan_missing_indexes(end_index).next().transpose())?;
+        Ok(self.remember_newest_missing_body(tangle, end_index, index))
+    }
+
+    /// Like `load_newest_missing_body`, but is never parked: if it would be, it returns an upper bound.
     pub fn find_newest_missing_body(&self, tangle: &TangleId, end_index: u32) -> Result<Option<u32>> {
-        let Some(indexed) = self.get_indexed(tangle).filter(|_| self.may_lack_bodies(tangle)) else {
+        let Some(reader) = self.may_lack_bodies(tangle).then(|| self.get_reader(tangle)).flatten() else {
             return Ok(None);
         };
-        let index =
-            self.get_reader(tangle).and_then(|reader| reader.scan_missing_indexes(end_index).next()).transpose()?;
+        let reader = if crate::store::blocking::may_block() { reader } else { reader.without_blocking() };
+        match reader.scan_missing_indexes(end_index).next().transpose() {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                Ok(end_index.min(reader.indexed.missing_end_index.get().unwrap_or(reader.indexed.count)).checked_sub(1))
+            }
+            index => Ok(self.remember_newest_missing_body(tangle, end_index, index?)),
+        }
+    }
+
+    fn remember_newest_missing_body(&self, tangle: &TangleId, end_index: u32, index: Option<u32>) -> Option<u32> {
+        let indexed = self.get_indexed(tangle)?;
         if end_index >= indexed.missing_end_index.get().unwrap_or(indexed.count) {
             indexed.missing_end_index.set(Some(index.map_or(0, |index| index + 1)));
         }
-        Ok(index)
+        index
     }
 
-    /// Counts the entries that lack bytes and are not banned. It takes time in proportion to the count.
+    /// Counts the entries that lack bytes and are not banned. It may wait for the disk, so a running node cannot call it.
     pub fn count_missing_bodies(&self, tangle: &TangleId) -> Result<u32> {
         let Some(reader) = self.get_reader(tangle) else { return Ok(0) };
         Ok(reader.scan_missing_indexes(u32::MAX).map(|index| index.map(|_| 1)).sum::<io::Result<u32>>()?)

@@ -119,6 +119,7 @@ impl Store {
         let reader = self.create_reader(number);
         let work = move || (reader.map_or(Ok(Vec::new()), |reader| erase_in_place(&reader, &erasures)), erasures);
         Some(create_task(work, move |store, (erased, erasures)| {
+            store.discard_prefetched_reads();
             for ErasedBlobs { table, blobs } in erased? {
                 blobs.iter().for_each(|(_, blob)| store.index.add_garbage(blob.file, blob.slot.length));
                 if let Some(tangle) = store.find_tangle_id(number) {

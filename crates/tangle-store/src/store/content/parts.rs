@@ -169,10 +169,12 @@ impl Store {
         posts: &[PostWithParts],
         audience: Audience,
     ) -> Result<Vec<Vec<PartSlice>>> {
-        let Some(first) = posts.first() else { return Ok(Vec::new()) };
+        if posts.is_empty() {
+            return Ok(Vec::new());
+        }
         self.apply_changes(tangle)?;
         let read_posts = posts.to_vec();
-        let found: Vec<_> = self.read_content(tangle, first.index, move |reader| {
+        let found: Vec<_> = self.read_content(tangle, move |reader| {
             let withheld = reader.list_withheld(&Vec::from_iter(read_posts.iter().map(|post| post.index)))?;
             let read = |post: &PostWithParts| match withheld.contains(&post.index) {
                 true => Ok((FoundSlices::default(), false)),
@@ -213,7 +215,7 @@ impl Store {
 
     /// Reads all stored slices of `post`, which damage has taken out of the log.
     pub fn read_stranded_slices(&mut self, tangle: &TangleId, post: PostId, root: PartsRoot) -> Result<Vec<PartSlice>> {
-        self.read_content(tangle, 0, move |reader| {
+        self.read_content(tangle, move |reader| {
             let ids = Vec::from_iter(reader.list_slices(&post)?.into_iter().map(SliceId));
             Ok(reader.read_slices(&PostWithParts { index: 0, id: post, root }, &ids, usize::MAX)?.slices)
         })
@@ -240,8 +242,7 @@ impl Store {
         };
         ids.retain(|&id| contains_slice(&state.slice_ids, &root, id));
         let (post, stored_ids) = (PostWithParts { index, id, root }, ids.clone());
-        let found =
-            self.read_content(tangle, index, move |reader| reader.read_slices(&post, &stored_ids, max_bytes))?;
+        let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &stored_ids, max_bytes))?;
         let is_lost = !found.damaged_ids.is_empty() || !state.list_missing_slices(self.own_identity).is_empty();
         self.replace_lost_slices(
             tangle,
@@ -277,12 +278,28 @@ impl Store {
         Ok(self.put_supply(supply, source))
     }
 
+    /// Reads what `queue_carried_slices` needs for `posts` and for the held posts that they may release.
+    pub(in crate::store) fn prefetch_stored_slices(
+        &mut self,
+        tangle: &TangleId,
+        posts: &[tangle_core::VerifiedPost],
+    ) -> Result<()> {
+        if self.get_indexed(tangle).is_none_or(|indexed| indexed.truncations.get_epoch() == 0) {
+            return Ok(());
+        }
+        let held_posts = self.read_uncommitted_graph(tangle, tangle_core::Graph::list_held_posts)?;
+        let with_parts = posts.iter().chain(&held_posts).filter(|post| post.body().get_parts_root().is_some());
+        let ids = Vec::from_iter(with_parts.map(|post| post.id()));
+        self.read_content(tangle, move |reader| ids.iter().try_for_each(|id| reader.list_slices(id).map(drop)))
+    }
+
     /// Stores the slices that `post`, the new entry `index`, carries, and a demand for those that it lacks.
     pub(in crate::store) fn queue_carried_slices(&mut self, tangle: &TangleId, index: u32, post: &Post) {
         let Some(root) = post.body().get_parts_root().filter(|_| post.tangle() == *tangle) else { return };
         // Parts outlive the truncation of their post.
         let reader = self.get_reader(tangle).filter(|reader| reader.indexed.truncations.get_epoch() > 0);
-        let mut ids = reader.and_then(|reader| reader.list_slices(&post.id()).ok()).unwrap_or_default();
+        let mut ids =
+            reader.and_then(|reader| reader.without_blocking().list_slices(&post.id()).ok()).unwrap_or_default();
         self.put_new_slices(tangle, post.id(), post.slices(), &mut ids);
         let needed_ids = list_needed_slices(&root, self.own_identity, None);
         if !needed_ids.into_iter().all(|id| contains_slice(&ids, &root, id)) {
@@ -331,7 +348,7 @@ impl Store {
             PostWithParts { index, id, root },
             Vec::from_iter(range.clone().map(|index| root.get_smallest_slice(index))),
         );
-        let found = self.read_content(tangle, index, move |reader| reader.read_slices(&post, &ids, usize::MAX))?;
+        let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &ids, usize::MAX))?;
         let needs_demand = !found.damaged_ids.is_empty() && demand.is_none() && !is_withheld;
         self.replace_lost_slices(tangle, &post, found.damaged_ids, needs_demand);
         Ok(found.slices.iter().zip(range).map_while(|(slice, index)| slice.get_part(index)).collect())

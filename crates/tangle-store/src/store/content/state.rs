@@ -11,7 +11,6 @@ use crate::entry::{Entry, decode_control_post};
 use crate::index::schema::Table;
 use crate::reader::TangleReader;
 use crate::serialization::encode_value;
-use crate::store::loading::ReadName;
 use crate::{Result, Store};
 
 /// The blob of [`Table::Demands`].
@@ -152,13 +151,15 @@ impl Store {
     pub(super) fn read_content<T: Default + 'static>(
         &mut self,
         tangle: &TangleId,
-        first_index: u32,
         read: impl Fn(&TangleReader) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         let Some(reader) = self.get_reader(tangle) else { return Ok(T::default()) };
-        self.read_or_park(tangle, ReadName::Entries { first_index }, move |may_wait| {
-            if may_wait { read(&reader) } else { read(&reader.clone().without_blocking()) }
-        })
+        self.read_or_park(
+            tangle,
+            move |may_wait| {
+                if may_wait { read(&reader) } else { read(&reader.clone().without_blocking()) }
+            },
+        )
     }
 
     /// Reads the durable ones of the entries `indexes`, ascending, until their bodies reach `max_bytes`.
@@ -172,8 +173,10 @@ impl Store {
         let mut indexes = Vec::from_iter(indexes.into_iter().filter(|index| *index < count));
         indexes.sort_unstable();
         indexes.dedup();
-        let Some(&first_index) = indexes.first() else { return Ok(Vec::new()) };
-        let states = self.read_content(tangle, first_index, move |reader| reader.read_states(&indexes, max_bytes))?;
+        if indexes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let states = self.read_content(tangle, move |reader| reader.read_states(&indexes, max_bytes))?;
         states.ok_or_else(|| self.report_damage(tangle))
     }
 

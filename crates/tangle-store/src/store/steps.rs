@@ -1,0 +1,68 @@
+//! Steps: operations of several calls, which are repeated as a whole after any of the calls was parked.
+
+use std::collections::BTreeSet;
+
+use foldhash::HashMap;
+use tangle_core::TangleId;
+
+use super::Store;
+
+#[derive(Default)]
+pub(super) struct Step {
+    used_tangles: BTreeSet<TangleId>,
+    /// The tangle of the first parked call.
+    pub awaited_tangle: Option<TangleId>,
+    /// A step that has inserted posts cannot be repeated.
+    pub has_inserted_posts: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Steps {
+    pub current: Option<Step>,
+    /// By awaited tangle, the other graphs that its parked steps have read. They keep their pages, so that every
+    /// repetition gets further whatever the size of the cache.
+    retained_tangles: HashMap<TangleId, BTreeSet<TangleId>>,
+}
+
+impl Steps {
+    pub fn record_use(&mut self, tangle: &TangleId) {
+        if let Some(step) = &mut self.current {
+            step.used_tangles.insert(*tangle);
+        }
+    }
+
+    pub fn is_retained(&self, tangle: &TangleId) -> bool {
+        self.retained_tangles.values().any(|tangles| tangles.contains(tangle))
+    }
+
+    pub fn take_retained_tangles(&mut self, awaited_tangle: &TangleId) -> BTreeSet<TangleId> {
+        self.retained_tangles.remove(awaited_tangle).unwrap_or_default()
+    }
+}
+
+impl AsMut<Store> for Store {
+    fn as_mut(&mut self) -> &mut Store {
+        self
+    }
+}
+
+impl Store {
+    /// Runs `step`, and returns `None` if any of its calls on the store was parked, even one whose error it ignored. The
+    /// caller repeats it after the next [`StoreEvent::Loaded`](crate::StoreEvent::Loaded).
+    ///
+    /// A parked step inserts no posts, and its other changes must be harmless to repeat. Once it has inserted posts, it may
+    /// read only what it has read before, except in a nested step.
+    pub fn try_step<O: AsMut<Store>, T>(owner: &mut O, step: impl FnOnce(&mut O) -> T) -> Option<T> {
+        let outer = owner.as_mut().steps.current.replace(Step::default());
+        let output = step(owner);
+        let steps = &mut owner.as_mut().steps;
+        let mut step = std::mem::replace(&mut steps.current, outer).expect("the step was started above");
+        if let Some(outer) = &mut steps.current {
+            outer.has_inserted_posts |= step.has_inserted_posts;
+        }
+        let Some(awaited_tangle) = step.awaited_tangle else { return Some(output) };
+        step.used_tangles.remove(&awaited_tangle);
+        steps.retained_tangles.entry(awaited_tangle).or_default().append(&mut step.used_tangles);
+        None
+    }
+}
