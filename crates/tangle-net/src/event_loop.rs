@@ -197,7 +197,6 @@ impl<N: Node> EventLoop<N> {
         }
         let is_busy = self.load.record_wait(start_time, self.now.monotonic);
         self.network.jobs.start_iteration(is_busy);
-        self.network.is_busy = is_busy;
         // A node with a backlog of work batches its own output, and its long iterations would make a held write late.
         self.network.is_coalescing = is_busy && self.node.get_next_timeout().is_none_or(|time| time > start_time);
         Ok(())

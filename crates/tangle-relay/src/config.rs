@@ -48,6 +48,7 @@ pub struct RelayConfig {
     pub link_timeout_ms: Option<u64>,
     pub anti_entropy_interval_seconds: Option<u64>,
     pub substitute_delay_seconds: Option<u64>,
+    pub use_shards: Option<bool>,
     #[serde(default, skip_serializing)]
     pub limits: RelayLimits,
     /// The addresses, such as private ones, at which this relay dials others instead of those in the roster.
@@ -70,6 +71,7 @@ impl RelayConfig {
             link_timeout_ms: None,
             anti_entropy_interval_seconds: None,
             substitute_delay_seconds: None,
+            use_shards: None,
             limits: RelayLimits::default(),
             peer_addresses: BTreeMap::new(),
             provisional_certificate: None,
@@ -108,6 +110,7 @@ impl RelayConfig {
         let defaults = RelayOptions::default();
         let to_duration = |seconds: u64| Duration::from_secs(seconds.min(u32::MAX.into()));
         RelayOptions {
+            uses_shards: self.use_shards,
             limits: self.limits.clone(),
             allowed_identities: self.allowed_identities.clone(),
             peer_addresses: self.peer_addresses.clone(),

@@ -126,6 +126,14 @@ pub const TURN_TIME_PER_WRITE: Duration = Duration::from_micros(40);
 pub const WRITE_COST_BYTES: usize = 16 << 10;
 /// A relay with several cores has one shard for each, up to this many.
 pub const MAX_SHARDS: usize = 32;
+/// A relay uses one further shard for each such number of connections.
+pub const MIN_SHARD_CONNECTIONS: usize = 16;
+/// Connections move to the shards once the relay's thread has used this share of a core for this long.
+pub const SHARDING_CPU_SHARE: f64 = 0.6;
+pub const SHARDING_WINDOW: Duration = Duration::from_millis(200);
+/// They return once the whole process has used less than this share for this long.
+pub const UNSHARDING_CPU_SHARE: f64 = 0.4;
+pub const UNSHARDING_WINDOW: Duration = Duration::from_secs(2);
 /// A busy relay moves this many connections to its shards in each interval, except those that await more bytes.
 pub const MAX_MOVED_CONNECTIONS: usize = 256;
 pub const SHARD_MOVE_INTERVAL: Duration = Duration::from_millis(5);

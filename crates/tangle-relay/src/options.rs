@@ -22,6 +22,8 @@ pub struct RelayOptions {
     pub anti_entropy_interval: Duration,
     /// All tangles of another relay get substitutes once it has been absent for this long in a day.
     pub substitute_delay: Duration,
+    /// Whether the devices' connections are on the shards. By default that depends on the load.
+    pub uses_shards: Option<bool>,
 }
 
 impl Default for RelayOptions {
@@ -29,6 +31,7 @@ impl Default for RelayOptions {
         Self {
             limits: RelayLimits::default(),
             allowed_identities: None,
+            uses_shards: None,
             peer_addresses: BTreeMap::new(),
             provisional_certificate: None,
             peer_timeout: Duration::from_secs(2),

@@ -146,11 +146,6 @@ pub trait Io {
     /// Stops or resumes the announcements and queries that cause [`Event::Discovered`].
     fn set_discovery_paused(&mut self, _is_paused: bool) {}
 
-    /// Tells whether the driver's thread has recently worked for most of the time.
-    fn is_busy(&self) -> bool {
-        false
-    }
-
     /// Gives up an open connection with its queues, unless it cannot move now. No further input of it is read.
     fn detach_connection(&mut self, _connection: ConnectionId) -> Option<DetachedConnection> {
         None

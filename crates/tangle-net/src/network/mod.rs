@@ -48,8 +48,6 @@ pub(crate) struct NetworkSettings {
 pub(crate) struct Network {
     /// The monotonic time of the present step of the event loop.
     pub now: Duration,
-    /// Whether the loop has recently worked for most of the time.
-    pub is_busy: bool,
     /// Whether small writes are coalesced.
     pub is_coalescing: bool,
     /// The events that the node has not yet handled.
@@ -89,7 +87,6 @@ impl Network {
     ) -> Self {
         Self {
             now: Duration::ZERO,
-            is_busy: false,
             is_coalescing: false,
             events: VecDeque::new(),
             jobs: JobRunner::new(notifier.clone(), settings.commits_inline),
@@ -264,10 +261,6 @@ impl Io for Network {
 
     fn set_discovery_paused(&mut self, is_paused: bool) {
         self.discovery.iter_mut().for_each(|discovery| discovery.set_paused(is_paused));
-    }
-
-    fn is_busy(&self) -> bool {
-        self.is_busy
     }
 
     fn detach_connection(&mut self, id: ConnectionId) -> Option<DetachedConnection> {

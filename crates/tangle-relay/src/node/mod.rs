@@ -229,6 +229,7 @@ impl Node for RelayNode {
     }
 
     fn flush(&mut self, now: Time, io: &mut dyn Io) {
+        self.shards.update_placement(now, io, self.options.uses_shards, self.options.limits.max_send_queue_bytes);
         for event in self.shards.receive_events(now, io) {
             self.handle_event(now, event, io);
         }

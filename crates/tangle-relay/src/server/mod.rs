@@ -1,6 +1,7 @@
 //! A [`RelayNode`] on real sockets and a real disk, and the tools that work on its data directory.
 
 mod directory;
+mod load;
 mod metrics;
 mod shards;
 

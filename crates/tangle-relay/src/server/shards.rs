@@ -6,6 +6,7 @@ use std::time::Instant;
 use tangle_net::{NodeHandle, RunningNode, Transport};
 use tangle_sync::{ConnectionId, DetachedConnection, Io, Time};
 
+use super::load::LoadDetector;
 use crate::limits::{MAX_SHARD_BATCH_BYTES, MAX_SHARD_REPORT_AGE, MAX_SHARD_REPORT_BYTES};
 use crate::{RelayNode, ShardBatch, ShardDriver, ShardNode, ShardReport};
 
@@ -16,13 +17,15 @@ struct QueueState {
     first_report_time: Option<Instant>,
     /// The size of the batches that no shard has run yet.
     batch_bytes: usize,
+    /// Whether the relay waits for all of them.
+    is_finishing: bool,
     /// Whether the relay's thread or a shard's has ended.
     is_closed: bool,
 }
 
 impl QueueState {
     fn must_relay_wait(&self) -> bool {
-        !self.is_closed && self.batch_bytes > MAX_SHARD_BATCH_BYTES
+        !self.is_closed && self.batch_bytes > if self.is_finishing { 0 } else { MAX_SHARD_BATCH_BYTES }
     }
 
     /// A shard never waits while the relay does, which would be a deadlock.
@@ -67,14 +70,17 @@ impl Queues {
         drop(self.changed.wait_while(state, |state| state.must_shard_wait()));
     }
 
-    fn add_batch(&self, byte_count: usize) {
+    /// Waits until there is room for a further batch or, with `is_finishing`, until none is left.
+    fn wait_for_shards(&self, is_finishing: bool) -> MutexGuard<'_, QueueState> {
         let mut state = self.lock_state();
+        state.is_finishing = is_finishing;
         if state.must_relay_wait() {
             self.changed.notify_all();
             state =
                 self.changed.wait_while(state, |state| state.must_relay_wait()).unwrap_or_else(PoisonError::into_inner);
         }
-        state.batch_bytes += byte_count;
+        state.is_finishing = false;
+        state
     }
 
     fn remove_batch(&self, byte_count: usize) {
@@ -101,13 +107,18 @@ enum ShardThread {
 pub(super) struct ShardThreads {
     threads: Vec<ShardThread>,
     queues: Arc<Queues>,
+    load: LoadDetector,
 }
 
 impl ShardThreads {
     /// `transports` are the shards of the transport of `relay`.
     pub fn new(transports: Vec<Transport>, relay: NodeHandle<RelayNode>) -> Self {
         let threads = transports.into_iter().map(|transport| ShardThread::Unstarted(Box::new(transport))).collect();
-        Self { threads, queues: Arc::new(Queues { state: Mutex::default(), changed: Condvar::new(), relay }) }
+        Self {
+            threads,
+            load: LoadDetector::default(),
+            queues: Arc::new(Queues { state: Mutex::default(), changed: Condvar::new(), relay }),
+        }
     }
 
     fn start_thread(&self, index: usize, transport: Transport) -> ShardThread {
@@ -125,8 +136,8 @@ impl ShardDriver for ShardThreads {
         self.threads.len()
     }
 
-    fn should_move_connections(&mut self, io: &dyn Io) -> bool {
-        io.is_busy()
+    fn needs_shards(&mut self, now: Time) -> bool {
+        self.load.update(now.monotonic)
     }
 
     fn detach_connection(
@@ -147,12 +158,16 @@ impl ShardDriver for ShardThreads {
             unreachable!("shard {index} has no connection")
         };
         let (queues, byte_count) = (self.queues.clone(), batch.get_memory_bytes());
-        queues.add_batch(byte_count);
+        queues.wait_for_shards(false).batch_bytes += byte_count;
         // A shard that has stopped has also closed the queues.
         let _ = thread.get_handle().submit(move |node, _, io| {
             node.run_batch(io, batch);
             queues.remove_batch(byte_count);
         });
+    }
+
+    fn finish_batches(&mut self, _: &mut dyn Io) {
+        drop(self.queues.wait_for_shards(true));
     }
 
     fn take_reports(&mut self, _: Time, _: &mut dyn Io) -> Vec<(usize, ShardReport)> {

@@ -23,8 +23,14 @@ impl MemoryUsage {
 /// Ranges refer to the buffers of the command's batch.
 pub(super) enum Command {
     Attach(ConnectionId, Box<(DetachedConnection, PendingBroadcasts)>),
+    /// Returns the connections in a report.
+    Detach(Vec<ConnectionId>),
     Send(ConnectionId, Range<usize>),
-    Broadcast { channels: Range<usize>, body: Range<usize>, is_bulk: bool },
+    Broadcast {
+        channels: Range<usize>,
+        body: Range<usize>,
+        is_bulk: bool,
+    },
     SetKeepalive(ConnectionId, Keepalive),
     SetBackground(ConnectionId, bool),
     ReleaseDeferred(ConnectionId),
@@ -66,6 +72,8 @@ pub(crate) struct Outcome {
 /// What has happened on one shard since its last report.
 pub struct ShardReport {
     pub(super) events: Vec<Event>,
+    /// A connection that has ended meanwhile has no state.
+    pub(super) detached: Vec<(ConnectionId, Option<DetachedConnection>, PendingBroadcasts)>,
     pub(super) outcome: Outcome,
     pub(super) usage: MemoryUsage,
     /// The send queues above [`SLOW_CONSUMER_QUEUE_BYTES`](crate::limits::SLOW_CONSUMER_QUEUE_BYTES).

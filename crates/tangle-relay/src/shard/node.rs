@@ -12,6 +12,7 @@ pub struct ShardNode {
     shard: Shard,
     limit: MemoryUsage,
     events: Vec<Event>,
+    connection_count: usize,
     /// The sum of the usage in the last report.
     reported_bytes: usize,
     tick_time: Duration,
@@ -19,10 +20,18 @@ pub struct ShardNode {
 }
 
 impl ShardNode {
-    /// The node calls `send_report` at least once in each tick.
+    /// The node calls `send_report` at least once in each tick in which it has connections.
     pub fn new(send_report: impl FnMut(ShardReport) + Send + 'static) -> Self {
         let (shard, limit, events, reported_bytes, tick_time) = Default::default();
-        Self { shard, limit, events, reported_bytes, tick_time, send_report: Box::new(send_report) }
+        Self {
+            shard,
+            limit,
+            events,
+            connection_count: 0,
+            reported_bytes,
+            tick_time,
+            send_report: Box::new(send_report),
+        }
     }
 
     pub fn has_pending_broadcasts(&self) -> bool {
@@ -30,7 +39,7 @@ impl ShardNode {
     }
 
     pub fn run_batch(&mut self, io: &mut dyn Io, batch: ShardBatch) {
-        let shard = &mut self.shard;
+        let (shard, mut detached) = (&mut self.shard, Vec::new());
         self.limit = batch.limit;
         for command in batch.commands {
             match command {
@@ -38,6 +47,18 @@ impl ShardNode {
                     io.attach_connection(connection, state.0);
                     shard.fan_out.add_connection(connection, state.1);
                     shard.watch_send_queue(connection);
+                    self.connection_count += 1;
+                }
+                Command::Detach(connections) => {
+                    self.connection_count -= connections.len();
+                    for connection in connections {
+                        detached.push((
+                            connection,
+                            io.detach_connection(connection),
+                            shard.fan_out.take_connection(connection),
+                        ));
+                        shard.remove_connection(connection);
+                    }
                 }
                 Command::Send(connection, frame) => {
                     shard.unchecked_bytes += frame.len();
@@ -56,13 +77,31 @@ impl ShardNode {
                 Command::Close(connection) => {
                     shard.remove_connection(connection);
                     io.close(connection);
+                    self.connection_count -= 1;
                 }
                 Command::Reset(connection) => {
                     shard.remove_connection(connection);
                     io.reset(connection);
+                    self.connection_count -= 1;
                 }
             }
         }
+        if !detached.is_empty() || self.connection_count == 0 {
+            self.shard.check_send_queues(io, 1, self.limit);
+            let report = ShardReport { detached, ..self.take_report(io) };
+            (self.send_report)(report);
+        }
+    }
+
+    fn take_report(&mut self, io: &dyn Io) -> ShardReport {
+        let usage = self.shard.get_usage();
+        self.reported_bytes = usage.sum_bytes();
+        let may_have_long_queue = usage.send_queue_bytes > SLOW_CONSUMER_QUEUE_BYTES;
+        let watched = self.shard.unchecked_connections.iter().take_while(|_| may_have_long_queue);
+        let queues = watched.map(|&connection| (connection, io.get_queued_bytes(connection)));
+        let long_queues = queues.filter(|(_, bytes)| *bytes > SLOW_CONSUMER_QUEUE_BYTES).collect();
+        let (events, outcome) = (std::mem::take(&mut self.events), self.shard.take_outcome());
+        ShardReport { events, detached: Vec::new(), outcome, usage, long_queues }
     }
 }
 
@@ -74,7 +113,7 @@ impl Node for ShardNode {
     }
 
     fn flush(&mut self, now: Time, io: &mut dyn Io) {
-        let (shard, is_tick) = (&mut self.shard, now.monotonic >= self.tick_time);
+        let (shard, is_tick) = (&mut self.shard, self.connection_count > 0 && now.monotonic >= self.tick_time);
         if is_tick {
             self.tick_time = now.monotonic + TICK_INTERVAL;
             shard.check_send_queues(io, 1, self.limit);
@@ -88,17 +127,12 @@ impl Node for ShardNode {
             || !shard.outcome.overflowed_connections.is_empty()
             || usage.sum_bytes().abs_diff(self.reported_bytes) >= SHARD_USAGE_STEP_BYTES
         {
-            self.reported_bytes = usage.sum_bytes();
-            let may_have_long_queue = usage.send_queue_bytes > SLOW_CONSUMER_QUEUE_BYTES;
-            let watched = shard.unchecked_connections.iter().take_while(|_| may_have_long_queue);
-            let queues = watched.map(|&connection| (connection, io.get_queued_bytes(connection)));
-            let long_queues = queues.filter(|(_, bytes)| *bytes > SLOW_CONSUMER_QUEUE_BYTES).collect();
-            let (events, outcome) = (std::mem::take(&mut self.events), shard.take_outcome());
-            (self.send_report)(ShardReport { events, outcome, usage, long_queues });
+            let report = self.take_report(io);
+            (self.send_report)(report);
         }
     }
 
     fn get_next_timeout(&self) -> Option<Duration> {
-        self.shard.get_next_timeout().into_iter().chain([self.tick_time]).min()
+        self.shard.get_next_timeout().into_iter().chain((self.connection_count > 0).then_some(self.tick_time)).min()
     }
 }

@@ -8,14 +8,14 @@ use tangle_sync::{ChannelId, ConnectionId, DetachedConnection, Event, Io, Keepal
 
 use super::message::Command;
 use super::{MemoryUsage, Outcome, Shard, ShardBatch, ShardReport};
-use crate::limits::{MAX_MOVED_CONNECTIONS, MAX_MOVED_OUTBOX_BYTES, SHARD_MOVE_INTERVAL};
+use crate::limits::{MAX_MOVED_CONNECTIONS, MAX_MOVED_OUTBOX_BYTES, MIN_SHARD_CONNECTIONS, SHARD_MOVE_INTERVAL};
 
 /// Runs a relay's [`ShardNode`](crate::ShardNode)s: on threads, or in the simulator. Shards are named by their indexes.
 pub trait ShardDriver: Send {
     fn get_shard_count(&self) -> usize;
 
-    /// Tells whether the relay's thread, which has `io`, should give connections away.
-    fn should_move_connections(&mut self, io: &dyn Io) -> bool;
+    /// Tells whether the load is such that connections should be on the shards. It is called in every flush.
+    fn needs_shards(&mut self, now: Time) -> bool;
 
     /// Takes `connection` out of `io` for the shard `index`, or returns `None` if it cannot move now.
     fn detach_connection(
@@ -26,6 +26,9 @@ pub trait ShardDriver: Send {
     ) -> Option<DetachedConnection>;
 
     fn send_batch(&mut self, now: Time, index: usize, batch: ShardBatch);
+
+    /// Makes the next `take_reports` include the results of all batches so far.
+    fn finish_batches(&mut self, io: &mut dyn Io);
 
     /// Returns the reports that have arrived, with their shards' indexes.
     fn take_reports(&mut self, now: Time, io: &mut dyn Io) -> Vec<(usize, ShardReport)>;
@@ -57,6 +60,7 @@ pub(crate) struct ShardRouter {
     local_connections: BTreeSet<ConnectionId>,
     move_cursor: u64,
     move_time: Duration,
+    uses_shards: bool,
     /// The index in `remote` of each other one.
     owners: HashMap<ConnectionId, usize>,
     outcomes: Vec<Outcome>,
@@ -195,21 +199,49 @@ impl ShardRouter {
         self.local.check_send_queues(io, 1, self.compute_limit(self.local.get_usage(), max_bytes));
     }
 
+    /// Decides whether to use the shards, unless `uses_shards` does, and takes all connections back if not. A call of
+    /// `receive_events` must follow at once.
+    pub fn update_placement(&mut self, now: Time, io: &mut dyn Io, uses_shards: Option<bool>, max_bytes: usize) {
+        let Some(driver) = &mut self.driver else { return };
+        self.uses_shards = uses_shards.unwrap_or_else(|| driver.needs_shards(now));
+        if self.uses_shards || self.owners.is_empty() {
+            return;
+        }
+        let mut connections = vec![Vec::new(); self.remote.len()];
+        std::mem::take(&mut self.owners)
+            .into_iter()
+            .for_each(|(connection, index)| connections[index].push(connection));
+        for (shard, mut connections) in self.remote.iter_mut().zip(connections) {
+            if std::mem::take(&mut shard.connection_count) > 0 {
+                connections.sort_unstable();
+                shard.batch.commands.push(Command::Detach(connections));
+            }
+        }
+        self.send_batches(now, io, max_bytes);
+        self.driver.iter_mut().for_each(|driver| driver.finish_batches(io));
+    }
+
     /// Applies the other shards' reports, and returns the events of their connections.
     pub fn receive_events(&mut self, now: Time, io: &mut dyn Io) -> Vec<Event> {
         let (mut events, driver) = (Vec::new(), self.driver.as_mut().filter(|_| !self.remote.is_empty()));
         for (index, report) in driver.map(|driver| driver.take_reports(now, io)).unwrap_or_default() {
             (self.remote[index].usage, self.remote[index].long_queues) = (report.usage, report.long_queues);
+            for (connection, state, pending) in report.detached {
+                state.into_iter().for_each(|state| io.attach_connection(connection, state));
+                self.local.fan_out.add_connection(connection, pending);
+                self.local.watch_send_queue(connection);
+                self.local_connections.insert(connection);
+            }
             self.outcomes.push(report.outcome);
             events.extend(report.events);
         }
         events
     }
 
-    /// Moves some connections if the driver asks for that, and sends the queued commands.
+    /// Moves some connections if the shards are in use, and sends the queued commands.
     pub fn send_batches(&mut self, now: Time, io: &mut dyn Io, max_bytes: usize) {
         let Some(mut driver) = self.driver.take() else { return };
-        if now.monotonic >= self.move_time && !self.local_connections.is_empty() && driver.should_move_connections(io) {
+        if self.uses_shards && now.monotonic >= self.move_time && !self.local_connections.is_empty() {
             self.move_time = now.monotonic + SHARD_MOVE_INTERVAL;
             self.move_connections(&mut *driver, io);
         }
@@ -225,12 +257,14 @@ impl ShardRouter {
 
     /// Moves the next local connections, each to the shard that has the fewest.
     fn move_connections(&mut self, driver: &mut dyn ShardDriver, io: &mut dyn Io) {
-        self.remote.resize_with(driver.get_shard_count(), RemoteShard::default);
+        let connection_count = self.local_connections.len() + self.owners.len();
+        let shard_count = connection_count.div_ceil(MIN_SHARD_CONNECTIONS).min(driver.get_shard_count());
+        self.remote.resize_with(shard_count.max(self.remote.len()), RemoteShard::default);
         let cursor = ConnectionId(self.move_cursor);
         let connections = self.local_connections.range(cursor..).chain(self.local_connections.range(..cursor));
         for connection in Vec::from_iter(connections.take(MAX_MOVED_CONNECTIONS).copied()) {
             self.move_cursor = connection.0 + 1;
-            let shards = self.remote.iter_mut().enumerate();
+            let shards = self.remote[..shard_count].iter_mut().enumerate();
             if let Some((index, shard)) = shards.min_by_key(|(_, shard)| shard.connection_count)
                 && self.local.fan_out.count_pending_bytes(connection) <= MAX_MOVED_OUTBOX_BYTES
                 && let Some(detached) = driver.detach_connection(io, index, connection)

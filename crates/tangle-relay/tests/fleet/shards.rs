@@ -32,6 +32,7 @@ impl Node for RecordingNode {
 /// One relay, and a device without an identity that watches [`MAILBOX`].
 struct Fixture {
     server: RelayServer,
+    config: RelayConfig,
     device: RunningNode<RecordingNode>,
     connection: ConnectionId,
     events: Receiver<Event>,
@@ -54,7 +55,7 @@ impl Fixture {
         let transport = Transport::bind(TransportOptions::new(SecretKey::from_bytes([3; 32]))).unwrap();
         let device = transport.start(RecordingNode(sender)).unwrap();
         let connection = device.get_handle().call(move |_, _, io| io.connect(&address, None)).unwrap();
-        let fixture = Self { server, device, connection, events, _directory: directory };
+        let fixture = Self { server, config, device, connection, events, _directory: directory };
         fixture.send_message(ControlMessage::Hello(Hello::new(None, None, u64::MAX, [0; 32])));
         fixture.send_message(ControlMessage::MailboxWatch { mailbox: MAILBOX });
         fixture
@@ -65,12 +66,15 @@ impl Fixture {
         self.device.get_handle().submit(move |_, _, io| send_control_message(io, connection, &message)).unwrap();
     }
 
-    /// Keeps the relay's thread busy until its status satisfies `is_done`.
-    fn load_relay_until(&self, mut is_done: impl FnMut(RelayStatus) -> bool) {
+    fn set_sharding(&self, use_shards: bool) {
+        self.server.reload_config(RelayConfig { use_shards: Some(use_shards), ..self.config.clone() }).unwrap();
+    }
+
+    fn wait_for_status(&self, mut is_done: impl FnMut(RelayStatus) -> bool) {
         let deadline = Instant::now() + TIMEOUT;
         while !is_done(self.server.get_handle().call(|node, _, _| node.get_status()).unwrap()) {
             assert!(Instant::now() < deadline, "the relay's status did not change within {TIMEOUT:?}");
-            self.server.get_handle().call(|_, _, _| std::thread::sleep(Duration::from_millis(20))).unwrap();
+            std::thread::sleep(Duration::from_millis(5));
         }
     }
 
@@ -80,15 +84,19 @@ impl Fixture {
 }
 
 #[test]
-fn a_connection_loses_no_frame_when_it_moves_to_a_shard() {
-    let (fixture, mut messages, mut moved_count) = (Fixture::start(), Vec::new(), 0);
-    fixture.load_relay_until(|status| {
-        let message = Bytes::from(messages.len().to_le_bytes().repeat(500));
-        messages.push(message.clone());
-        fixture.send_message(ControlMessage::MailboxPut { mailbox: MAILBOX, message });
-        moved_count += status.sharded_connection_count;
-        moved_count == 3
-    });
+fn a_connection_loses_no_frame_when_it_moves_to_a_shard_and_back() {
+    let (fixture, mut messages) = (Fixture::start(), Vec::new());
+    for use_shards in [true, false, true] {
+        for index in 0..10 {
+            let message = Bytes::from(messages.len().to_le_bytes().repeat(100));
+            messages.push(message.clone());
+            fixture.send_message(ControlMessage::MailboxPut { mailbox: MAILBOX, message });
+            if index == 5 {
+                fixture.set_sharding(use_shards);
+            }
+        }
+        fixture.wait_for_status(|status| status.sharded_connection_count == u64::from(use_shards));
+    }
     for expected in messages {
         let message = fixture.find_event(|event| match event {
             Event::Frame { connection, frame } => match Frame::decode(connection, &frame).unwrap() {
@@ -100,7 +108,7 @@ fn a_connection_loses_no_frame_when_it_moves_to_a_shard() {
         assert_eq!(message, expected);
     }
     fixture.device.get_handle().request_shutdown();
-    fixture.load_relay_until(|status| (status.connection_count, status.sharded_connection_count) == (0, 0));
+    fixture.wait_for_status(|status| (status.connection_count, status.sharded_connection_count) == (0, 0));
     fixture.server.shut_down().unwrap();
 }
 
@@ -108,11 +116,12 @@ fn a_connection_loses_no_frame_when_it_moves_to_a_shard() {
 fn a_shard_sends_no_heartbeats_while_the_relays_thread_hangs() {
     let (fixture, (resume_sender, resume_receiver)) = (Fixture::start(), channel::<()>());
     let connection = fixture.connection;
-    fixture.load_relay_until(|status| status.sharded_connection_count == 1);
+    fixture.set_sharding(true);
+    fixture.wait_for_status(|status| status.sharded_connection_count == 1);
     fixture.server.get_handle().submit(move |_, _, _| _ = resume_receiver.recv()).unwrap();
     fixture.device.get_handle().submit(move |_, _, io| io.set_keepalive(connection, DEVICE_KEEPALIVE)).unwrap();
     let reason = fixture.find_event(|event| if let Event::Closed { reason, .. } = event { Some(reason) } else { None });
     assert_eq!(reason, DisconnectReason::TimedOut);
     drop(resume_sender);
-    fixture.load_relay_until(|status| status.connection_count == 0);
+    fixture.wait_for_status(|status| status.connection_count == 0);
 }

@@ -11,8 +11,8 @@ use tangle_sync::{ConnectionId, DetachedConnection, Io, Node, Time};
 
 const MAX_SHARD_COUNT: usize = 2;
 const MAX_DELAY: Duration = Duration::from_millis(2);
-/// The probability that a flush moves connections, which thus move at any stage of their sessions.
-const MOVE_PROBABILITY: f64 = 0.05;
+/// The probability that a flush starts or ends the use of the shards, so that connections move at any stage.
+const MOVE_PROBABILITY: f64 = 0.02;
 
 struct SimulatedShard {
     node: ShardNode,
@@ -23,6 +23,7 @@ struct SimulatedShard {
 pub(super) struct SimulatedShards {
     shards: Vec<SimulatedShard>,
     reports: Receiver<(usize, ShardReport)>,
+    is_busy: bool,
     rng: ChaCha8Rng,
 }
 
@@ -34,7 +35,12 @@ impl SimulatedShards {
             let node = ShardNode::new(move |report| drop(sender.send((index, report))));
             SimulatedShard { node, batches: VecDeque::new() }
         };
-        Self { shards: (0..rng.random_range(0..=MAX_SHARD_COUNT)).map(create_shard).collect(), reports, rng }
+        Self {
+            shards: (0..rng.random_range(0..=MAX_SHARD_COUNT)).map(create_shard).collect(),
+            reports,
+            is_busy: false,
+            rng,
+        }
     }
 }
 
@@ -43,8 +49,9 @@ impl ShardDriver for SimulatedShards {
         self.shards.len()
     }
 
-    fn should_move_connections(&mut self, _: &dyn Io) -> bool {
-        self.rng.random_bool(MOVE_PROBABILITY)
+    fn needs_shards(&mut self, _: Time) -> bool {
+        self.is_busy ^= self.rng.random_bool(MOVE_PROBABILITY);
+        self.is_busy
     }
 
     /// The connection stays with the host, so its input reaches the relay directly.
@@ -55,6 +62,12 @@ impl ShardDriver for SimulatedShards {
     fn send_batch(&mut self, now: Time, index: usize, batch: ShardBatch) {
         let time = now.monotonic + self.rng.random_range(Duration::ZERO..=MAX_DELAY);
         self.shards[index].batches.push_back((time, batch));
+    }
+
+    fn finish_batches(&mut self, io: &mut dyn Io) {
+        for SimulatedShard { node, batches } in &mut self.shards {
+            batches.drain(..).for_each(|(_, batch)| node.run_batch(io, batch));
+        }
     }
 
     fn take_reports(&mut self, now: Time, io: &mut dyn Io) -> Vec<(usize, ShardReport)> {
