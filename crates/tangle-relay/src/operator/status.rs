@@ -66,7 +66,9 @@ impl NetworkStatus {
         // Counts are valid only once the relays see the same fleet as this query.
         let is_settled = |report: &RelayReport| {
             report.status.as_ref().is_none_or(|status| {
-                (status.problem.is_none() || report.relay.is_draining)
+                // With all relays reachable, a new disk is about to be complete.
+                let is_ready = status.problem.is_none() && (status.is_store_complete || reachable_count < relays.len());
+                (is_ready || report.relay.is_draining)
                     && !status.has_overdue_commit()
                     && status.linked_relay_count == reachable_count as u64
             })

@@ -60,6 +60,23 @@ fn large_tangles_get_a_third_copy_after_15_minutes_which_a_restart_does_not_repe
 }
 
 #[test]
+fn an_interrupted_refill_shows_what_is_left_and_fetches_only_that() {
+    let mut fleet = Fleet::start(3);
+    fleet.fill_relays(600);
+    fleet.wipe_relay(0);
+    fleet.start_relay(0);
+    fleet.wait_until(|fleet| fleet.get_node(0).get_store().get_last_sequence() >= 600);
+    let status = fleet.get_status(0);
+    assert_eq!(status.committed_post_count + status.pending_repair_post_count, 1200);
+    fleet.kill_relay(0);
+    fleet.start_relay(0);
+    let stored_count = fleet.get_node(0).get_store().get_last_sequence();
+    assert!((600..1200).contains(&stored_count));
+    fleet.wait_until(|fleet| fleet.get_node(0).find_problem().is_none());
+    assert_eq!(fleet.get_status(0).committed_post_count, 1200 - stored_count);
+}
+
+#[test]
 fn a_tangle_with_a_single_copy_does_not_wait() {
     let (mut fleet, _, feeds) = start_with_large_feeds();
     let ranked = fleet.rank_relays(&feeds[0]);

@@ -174,3 +174,21 @@ fn relays_that_join_together_become_complete_while_another_stays_absent() {
     let tangle = (0..200).map(get_tangle).find(is_moved).unwrap();
     fleet.wait_until_current(added[0], &tangle, 2);
 }
+
+#[test]
+fn a_returning_device_finds_the_last_relay_that_it_knew() {
+    let mut fleet = Fleet::start(24);
+    let (author, feeds) = fleet.start_author(1);
+    fleet.set_online(author, false);
+    (0..2).for_each(|_| _ = fleet.add_relay());
+    (0..23).for_each(|index| fleet.drain_relay(index));
+    fleet.wait_until(|fleet| (0..23).all(|index| fleet.get_status(index).substitute_count == 0));
+    for index in 0..23 {
+        fleet.remove_relay(index);
+        fleet.network.stop_node(fleet.hosts[index], tangle_virtual::Stop::PowerLoss);
+    }
+    fleet.publish_post(author, feeds[0], 200);
+    fleet.set_online(author, true);
+    fleet.network.run_for(Duration::from_secs(20));
+    assert!(fleet.get_device(author).is_current() && fleet.get_device(author).get_unsaved_count() == 0);
+}

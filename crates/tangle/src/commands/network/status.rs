@@ -109,7 +109,7 @@ fn describe_verdict(status: &NetworkStatus) -> &'static str {
         }
         (true, _) if saving_count == QUORUM_COUNT => "Keep all relays running: saving a post needs two.",
         (true, _) if has_absent_relay => {
-            "One more relay may go down; the feeds that it shares with an unreachable one are then saved, but not current."
+            "One more relay may go down; the feeds that it shares with an unreachable one are then saved, but may not be current."
         }
         (true, _) => "One relay may go down.",
         (false, false) if has_absent_relay => {
