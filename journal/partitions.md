@@ -39,3 +39,17 @@ Not built:
   remaining copies must be replicated. The rate limit keeps that.
 - **Fewer concurrent transfers instead of a rate.** That bounds the added latency, but still saturates the core and still
   copies everything that must then be handed off.
+
+## After a bandwidth limit
+
+Nine of 20 fault runs missed the 10 s, by up to 21 s, after a limit that dropped packets had been lifted. In a test with eight
+sockets behind such a limit for 8 s, sending 2 MB afterwards took these times:
+
+| Congestion control | Slowest socket |
+| --- | --- |
+| The kernel's BBR | Over 25 s, still pacing at 19 kbit/s |
+| CUBIC | 5.5 s |
+| BBR, restarted after 3 s of unsent data (kept) | 6.7 s |
+
+The last two figures are retransmission timeouts, which the keepalive ends earlier. CUBIC for all sockets was rejected because it is
+slow on lossy mobile links.

@@ -54,3 +54,26 @@ C is down, A runs on an empty directory and saves a post with B, and then A's vo
 exactly as they were before the post, so no protocol among them can tell. Waiting for the relay that stopped last would be sound,
 but two of three relays could then never be current after a power cut. Instead, each start leaves an ID beside the configuration
 file, which is on another volume.
+
+## Two absent homes
+
+With 5% of the relays absent, waiting for two homes keeps a fifth of the devices from ever being current. The third home lacks
+only what the other two saved together, so it records when one of them has reported the other as absent. That leaves the two
+running again behind a partition.
+
+| Option | Outcome |
+| --- | --- |
+| A relay that has long lacked a majority signs no receipts | Not built. Two of four relays could then save nothing after a restart. |
+| Treat a long absence like a removal | Not built. It gives up a post whose two holders vanished together. |
+| A majority suspends the relay, which then counts as a substitute (kept) | What substitutes save behind a partition was never covered. |
+
+A record can be outdated if its holder was down while the absent relay ran. The reports therefore carry that relay's last
+progress, and a later one discards the record.
+
+The simulator's workload had waited 10 s after each absence and each replacement, and kept its absent relays in one zone. Waiting
+for the operator's status instead showed three faults that left a store incomplete for good: the status said complete before that
+was durable, a torn commit forgot the earlier vouchers, and two relays that joined together could not vouch for each other.
+
+Two wrong answers in 184,000 seeds had other causes. A read kept the readiness that the local copy had before a partition was
+noticed. And a restarted relay took a peer for unreachable that only refused it until the old connection had timed out, so it
+missed that peer's evidence of its rollback.
