@@ -85,6 +85,9 @@ pub const MAX_INBOX_BYTES: usize = 64 << 20;
 pub const MAX_EARLY_AUTHORS: usize = 8;
 pub const MAX_EARLY_POSTS: usize = 4096;
 
+/// A home announces the length of a stream from this many entries, so that a device can show its progress.
+pub const MIN_ANNOUNCED_BACKLOG_POSTS: usize = 1024;
+
 /// A backlog goes headers first from this many posts, or from the second number to a device that has none of its tangle.
 /// That costs about 40 bytes a post and one round trip.
 pub const MIN_HEADERS_FIRST_POSTS: usize = 50_001;

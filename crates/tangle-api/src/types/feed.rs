@@ -39,6 +39,8 @@ pub struct Feed {
     pub held_count: u64,
     /// The posts whose text has not arrived yet. It is an estimate above 256.
     pub missing_count: u64,
+    /// About how many posts of a long download are still to come.
+    pub backlog_count: u64,
     pub head_count: u64,
     /// Equal on two peers exactly when they have the same valid posts.
     pub digest: String,

@@ -425,6 +425,17 @@ impl DeviceNode {
         self.subscriptions.is_synced(tangle)
     }
 
+    /// Returns about how many posts of a long download of `tangle` are still to come. It is 0 for a short one.
+    pub fn get_backlog_count(&self, tangle: &TangleId) -> u64 {
+        let channel = self.subscriptions.tangles.get(tangle).and_then(|state| state.session.channel);
+        channel.map_or(0, |channel| self.context.engine.get_backlog_count(channel).into())
+    }
+
+    /// Returns the smallest backlog of the tangles that are not current.
+    pub(super) fn find_smallest_backlog_count(&self) -> Option<u64> {
+        self.subscriptions.stale.iter().map(|tangle| self.get_backlog_count(tangle)).min()
+    }
+
     /// Tells whether posts, other people's included, may still be on their way to the relays. It visits every tangle.
     pub fn is_uploading(&self) -> bool {
         self.audit.is_in_progress(|tangle| self.subscriptions.get_refusal(tangle).is_some())

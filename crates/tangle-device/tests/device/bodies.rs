@@ -53,6 +53,29 @@ fn a_new_device_shows_the_newest_page_after_the_headers_and_fetches_an_opened_pa
     assert_eq!(world.get_node(laptop).get_store().count_missing_bodies(&feed).unwrap(), 0);
 }
 
+#[test]
+fn a_long_download_reports_how_many_posts_remain() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feed = world.create_feed(phone);
+    (0..5).for_each(|_| publish_texts(&mut world, phone, feed, 1000));
+    world.wait_until_settled(phone);
+    let laptop = world.link_device(phone);
+    world.network.set_bandwidth(laptop, 100_000);
+    for _ in 0..3 {
+        world.network.run_for(Duration::from_secs(1));
+        let node = world.get_node(laptop);
+        let (backlog_count, post_count) = (node.get_backlog_count(&feed), node.get_feed(feed).unwrap().post_count);
+        assert!(
+            backlog_count > 0 && (backlog_count + post_count).abs_diff(5000) < 500,
+            "{backlog_count}, {post_count}"
+        );
+    }
+    world.network.set_bandwidth(laptop, 1_000_000);
+    world.wait_until_settled(laptop);
+    assert_eq!(world.get_node(laptop).get_backlog_count(&feed), 0);
+}
+
 /// ```text
 /// root ── the author's posts, of which the owner has only the headers ── the owner's posts
 /// ```

@@ -228,6 +228,18 @@ impl Store {
         }
     }
 
+    /// Frees the memory of the open graphs that can be read again from the disk.
+    pub fn release_caches(&mut self) {
+        for tangle in self.graph_cache.tangles.clone() {
+            if self.is_worth_writing(&tangle, self.options.max_replayed_records) {
+                self.write_graph(&tangle, false);
+            }
+            self.try_close_graph(&tangle);
+        }
+        self.rows.is_flush_requested |= self.rows.tree.get_unfrozen_bytes() > 0;
+        self.maintenance.is_flush_requested |= self.index.unfrozen_bytes > 0;
+    }
+
     fn has_parked_operations(&self, tangle: &TangleId) -> bool {
         self.loads.is_loading(tangle)
             || self.steps.is_retained(tangle)

@@ -328,6 +328,11 @@ impl Engine {
         self.find_active_channel(channel).is_some_and(Channel::is_delivered)
     }
 
+    /// Returns about how many entries of a long download are still to come. It is 0 for a short one.
+    pub fn get_backlog_count(&self, channel: ChannelId) -> u32 {
+        self.find_active_channel(channel).map_or(0, Channel::get_backlog_count)
+    }
+
     /// Tells whether this end's [`Admission`] has ended the channel's uploads. The peer's `Synced` is then discarded.
     pub fn is_refusing_uploads(&self, channel: ChannelId) -> bool {
         self.find_active_channel(channel).is_some_and(Channel::is_refusing_uploads)

@@ -76,6 +76,8 @@ pub enum ChannelMessage<'a> {
         prefixes: Vec<IdPrefix>,
         is_answer: bool,
     },
+    /// From a home, after the first chunk of a long stream: the entries that are still to come in it.
+    Backlog(u32),
     /// A message of a later release. A gateway passes it on, and the receiver skips it.
     #[serde(other)]
     Unknown,

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::json;
 use tangle_device::error::DiskError;
-use tangle_device::{Device, DeviceOptions, Error};
+use tangle_device::{Device, DeviceNode, DeviceOptions, Error};
 
 use crate::context::Context;
 use crate::session::{ServerOptions, Session};
@@ -19,6 +19,8 @@ Examples:
 /// A short command, or a daemon that was just killed, holds the lock for a moment.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(15);
+const IDLE_INTERVAL: Duration = Duration::from_secs(5);
+const LARGE_SYNC_POST_COUNT: u64 = 4096;
 
 /// Run the device: keep its feeds current, and serve the HTTP API
 ///
@@ -31,6 +33,8 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    // A catch-up otherwise holds a third more memory, for the same CPU time (journal/device-cost.md).
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
     let mut shutdown = ShutdownSignal::install()?;
     let device = open_device(&args.server, context).await?;
     let session = Session::from_device(context, device.clone(), Some(&args.server)).await?;
@@ -44,10 +48,38 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         tracing::info!(identity = %device.get_identity(), key = %device.get_key(), "the device is running");
         tokio::select! {
             () = shutdown.wait() => Ok(()),
-            () = device.wait_until_stopped() => anyhow::bail!("the device has stopped; the log above has the cause"),
+            () = release_memory_when_idle(&device) => anyhow::bail!("the device has stopped; the log above has the cause"),
         }
     };
     session.run(serve).await
+}
+
+/// Returns the memory of each large sync to the operating system, until the device stops.
+async fn release_memory_when_idle(device: &Device) {
+    let (mut changes, mut released_post_count) = (device.watch_changes(), 0);
+    let get_post_count = async || device.get_status().await.map_or(0, |status| status.received_post_count);
+    let release = async {
+        while changes.changed().await.is_ok() {
+            let previous_count = get_post_count().await;
+            tokio::time::sleep(IDLE_INTERVAL).await;
+            let post_count = get_post_count().await;
+            if post_count >= released_post_count + LARGE_SYNC_POST_COUNT && post_count <= previous_count {
+                released_post_count = post_count;
+                let release_caches = |node: &mut DeviceNode, _| {
+                    node.get_store_mut().release_caches();
+                    Ok(())
+                };
+                if device.wait_until_current(Duration::MAX).await.and(device.call(release_caches).await).is_ok() {
+                    tokio::time::sleep(IDLE_INTERVAL).await;
+                    mimalloc::collect(true);
+                }
+            }
+        }
+    };
+    tokio::select! {
+        () = release => {}
+        () = device.wait_until_stopped() => {}
+    }
 }
 
 async fn open_device(options: &ServerOptions, context: &Context) -> anyhow::Result<Device> {

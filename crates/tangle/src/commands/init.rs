@@ -152,7 +152,6 @@ fn format_new_identity(name: &str, phrase: &RecoveryPhrase, feed_name: &str) -> 
 }
 
 async fn report_new_device(session: &Session) -> anyhow::Result<()> {
-    session.catch_up().await?;
     session.flush_outbox().await?;
     let status = session.get_status().await?;
     let revoked_keys: Vec<DeviceKey> = match &session.device {

@@ -9,6 +9,8 @@ use crate::node::{DeviceNode, SyncId};
 
 /// How long a newly paired device waits for its history. The transfer continues afterwards.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(5);
+/// The rate of the transfer counts as known after this long.
+const MIN_RATE_SAMPLE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub(super) enum Goal {
@@ -45,7 +47,7 @@ impl DeviceNode {
     /// Returns whether the first sync has just ended.
     pub(in crate::node) fn advance_first_sync(&mut self, now: Time) -> bool {
         let Some(FirstSync { goal, deadline, stays_online }) = self.first_sync else { return false };
-        if now.monotonic < deadline && self.awaits_goal(goal) {
+        if now.monotonic < deadline && self.awaits_goal(goal, deadline - now.monotonic) {
             return false;
         }
         self.first_sync = None;
@@ -56,10 +58,18 @@ impl DeviceNode {
         true
     }
 
-    fn awaits_goal(&self, goal: Goal) -> bool {
+    /// Tells whether another feed may become current in `remaining_time`, at the rate so far.
+    fn may_complete_feed_within(&self, remaining_time: Duration) -> bool {
+        let elapsed = HISTORY_TIMEOUT.saturating_sub(remaining_time);
+        let possible_count = self.commits.received_post_count as f64 * remaining_time.div_duration_f64(elapsed);
+        self.find_smallest_backlog_count()
+            .is_some_and(|count| elapsed < MIN_RATE_SAMPLE || count as f64 <= possible_count)
+    }
+
+    fn awaits_goal(&self, goal: Goal, remaining_time: Duration) -> bool {
         match goal {
             Goal::DirectSync(sync) => !self.peers.has_sync_ended(sync),
-            Goal::Current => self.uses_relays() && !self.is_current(),
+            Goal::Current => self.uses_relays() && self.may_complete_feed_within(remaining_time),
             Goal::RecoveryDelivered => {
                 let is_uploading =
                     self.has_pending_notices() || self.is_delivering_revocations() || self.get_unsaved_count() > 0;

@@ -5,7 +5,7 @@ use tangle_store::{Audience, PostWithParts, Store};
 
 use super::{Channel, Context, Result, Scope};
 use crate::engine::ChannelError;
-use crate::limits::{MAX_CHUNK_ID_COUNT, MAX_UNDEFERRED_BODY_BYTES};
+use crate::limits::{MAX_CHUNK_ID_COUNT, MAX_UNDEFERRED_BODY_BYTES, MIN_ANNOUNCED_BACKLOG_POSTS};
 use crate::message::{ChannelMessage, Features};
 
 /// The most bytes by which a typical post exceeds its body in a chunk. It only sizes buffers.
@@ -104,6 +104,7 @@ impl Channel {
 
         let estimate_size = |(_, body): &(_, PostBody)| POST_OVERHEAD_BYTES + body.bytes_or_empty().len();
         let mut data = Vec::with_capacity(payloads.iter().map(estimate_size).sum::<usize>() + 512);
+        let is_first = sender.encoder.is_none();
         let encoder = sender.encoder.get_or_insert_default();
         // The encoder cannot repeat a chunk, so it waits for any page that has left the cache again.
         let was_parking = store.set_parking(false);
@@ -129,6 +130,12 @@ impl Channel {
         sender.credit.sent_bytes += data.len() as u64;
         let is_last = sender.encoder.take_if(|_| sender.queue.is_empty()).is_some();
         self.send_message(context, &ChannelMessage::Posts { is_last, data: &data });
+        if is_first && self.delivery == super::Delivery::Proxied {
+            let backlog_count = self.sender.queue.count_indexes();
+            if backlog_count >= MIN_ANNOUNCED_BACKLOG_POSTS {
+                self.send_message(context, &ChannelMessage::Backlog(backlog_count as u32));
+            }
+        }
         self.record_progress(context);
         Ok(())
     }

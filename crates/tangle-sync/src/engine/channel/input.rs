@@ -181,6 +181,7 @@ impl Channel {
             ChannelMessage::FetchingBodies(is_fetching) if self.id.is_opener => {
                 self.bodies.is_fetch_announced = is_fetching
             }
+            ChannelMessage::Backlog(entry_count) => self.receiver.backlog_count = entry_count,
             ChannelMessage::Unknown => {}
             ChannelMessage::Open(_)
             | ChannelMessage::ProxiedOpen { .. }
@@ -289,6 +290,8 @@ impl Channel {
 
     fn submit_posts(&mut self, context: &mut Context, input: DecodedPosts, admission: &mut Admission) -> Result {
         let DecodedPosts { mut posts, is_last, size, priority } = input;
+        self.receiver.backlog_count =
+            if is_last { 0 } else { self.receiver.backlog_count.saturating_sub(posts.len() as u32) };
         let (store, tangle, source) = (&mut *context.store, &self.tangle, self.key.to_source());
         let (uploader, is_revocation_upload) = (&self.reader, self.receiver.is_revocation_upload);
         let mut upload = Upload {

@@ -148,6 +148,10 @@ impl Channel {
         self.receiver.has_finished()
     }
 
+    pub fn get_backlog_count(&self) -> u32 {
+        self.receiver.backlog_count
+    }
+
     pub fn is_refusing_uploads(&self) -> bool {
         self.receiver.state == receiver::ReceiveState::Refusing
     }

@@ -30,6 +30,8 @@ pub(super) enum SubmittedInput {
 pub(super) struct Receiver {
     pub state: ReceiveState,
     pub is_revocation_upload: bool,
+    /// About how many entries of the present stream are still to come, if the peer has announced them.
+    pub backlog_count: u32,
     pub credit: ReceiveCredit,
     pub inbox: Inbox,
     pub decoded: VecDeque<DecodedInput>,
