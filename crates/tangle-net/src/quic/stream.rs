@@ -14,10 +14,12 @@ use crate::limits::{MAX_FIRST_WINDOW_BYTES, MAX_QUIC_BYTES, MAX_QUIC_DURATION};
 const DATAGRAM_BYTES: usize = 1200;
 /// What the stream accepts beyond the bytes that await an acknowledgement.
 const UNSENT_BYTES: u64 = 64 << 10;
-/// The client's first datagrams, which hold the request for about 50 feeds, are sent twice. So is each end's later
+/// The client's first datagrams, which hold the request for 30 feeds and its hints, are sent twice. So is each end's later
 /// handshake datagram. The loss of one would otherwise cost a timeout.
-const DUPLICATED_REQUEST_COUNT: usize = 3;
-/// A ping follows the last data after this long. Its acknowledgement reveals a lost last packet in one round trip, where
+const DUPLICATED_REQUEST_COUNT: usize = 4;
+/// Retransmissions are sent twice while the stream is shorter than this, since a second loss would double its time.
+const SHORT_STREAM_BYTES: u64 = 64 << 10;
+/// Two pings follow the last data at this interval. An acknowledgement reveals a lost last packet in one round trip, where
 /// the probe timeout takes three.
 const TAIL_PROBE_DELAY: Duration = Duration::from_millis(5);
 /// A transfer is over when writing this many bytes has taken longer than [`QUIET_DURATION`] and three round trips.
@@ -44,7 +46,8 @@ pub(crate) struct QuicStream {
     duplication_count: usize,
     duplicates: Vec<Vec<u8>>,
     sent_frame_count: u64,
-    probe_time: Duration,
+    lost_packet_count: u64,
+    probe_times: [Duration; 2],
     arrival_meter: ArrivalMeter,
     arrival_rate: Arc<AtomicU64>,
 }
@@ -76,7 +79,8 @@ impl QuicStream {
             duplication_count: if is_client { DUPLICATED_REQUEST_COUNT } else { 1 },
             duplicates: Vec::new(),
             sent_frame_count: 0,
-            probe_time: Duration::MAX,
+            lost_packet_count: 0,
+            probe_times: [Duration::MAX; 2],
             arrival_meter: ArrivalMeter::default(),
             arrival_rate: controller.expect("the configuration has this controller").arrival_rate,
         }
@@ -166,20 +170,28 @@ impl QuicStream {
     /// Runs the due timers and sends what the windows permit. Returns the number of bytes sent.
     pub fn transmit(&mut self, now: Duration, endpoint: &mut QuicEndpoint, buffer: &mut Vec<u8>) -> usize {
         self.connection.handle_timeout(to_instant(now));
-        if self.probe_time <= now {
-            self.probe_time = Duration::MAX;
+        if self.probe_times[0] <= now {
+            self.probe_times = [self.probe_times[1], Duration::MAX];
             self.connection.ping();
         }
         self.poll_events(endpoint);
+        let lost_count = self.connection.stats().path.lost_packets;
+        let new_loss_count = lost_count - std::mem::replace(&mut self.lost_packet_count, lost_count);
+        if self.written_byte_count < SHORT_STREAM_BYTES {
+            self.duplication_count += new_loss_count.min(2) as usize;
+        }
         let sent_bytes = self.send_packets(now, endpoint, buffer) + self.send_duplicates(endpoint);
+        if sent_bytes > 0 {
+            self.duplication_count = 0;
+        }
         let frame_count = self.connection.stats().frame_tx.stream;
         if std::mem::replace(&mut self.sent_frame_count, frame_count) != frame_count
             && now < self.start_time + MAX_QUIC_DURATION
         {
-            self.probe_time = now + TAIL_PROBE_DELAY;
+            self.probe_times = [1, 2].map(|count| now + count * TAIL_PROBE_DELAY);
         }
         let timeout = self.connection.poll_timeout().map(|time| time - to_instant(Duration::ZERO));
-        self.timer_time = self.probe_time.min(timeout.unwrap_or(Duration::MAX));
+        self.timer_time = self.probe_times[0].min(timeout.unwrap_or(Duration::MAX));
         sent_bytes
     }
 
@@ -218,8 +230,7 @@ impl QuicStream {
             && let Some(transmit) = self.connection.poll_transmit(to_instant(now), batch_count, buffer)
         {
             let datagrams = buffer.chunks(transmit.segment_size.unwrap_or(transmit.size));
-            // Only the handshake and early data have long headers.
-            for datagram in datagrams.filter(|datagram| datagram[0] >= 0x80).take(self.duplication_count) {
+            for datagram in datagrams.take(self.duplication_count) {
                 self.duplicates.insert(0, datagram.to_vec());
                 self.duplication_count -= 1;
             }
