@@ -82,7 +82,8 @@ pub struct Traffic {
 pub struct MobileLink {
     pub upload: Arc<Traffic>,
     pub download: Arc<Traffic>,
-    conditions: Arc<Mutex<LinkConditions>>,
+    /// Of the upload and the download.
+    conditions: Arc<Mutex<[LinkConditions; 2]>>,
     host: usize,
     host_prefix: Vec<String>,
     address_count: usize,
@@ -102,7 +103,7 @@ impl MobileLink {
         let mut link = Self {
             upload: Arc::default(),
             download: Arc::default(),
-            conditions: Arc::new(Mutex::new(LinkConditions::UNLIMITED)),
+            conditions: Arc::new(Mutex::new([LinkConditions::UNLIMITED; 2])),
             host,
             host_prefix: router.create_prefix(host),
             address_count: 0,
@@ -110,13 +111,17 @@ impl MobileLink {
         link.change_address()?;
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(host as u64);
-        link.forward_packets(host_end.clone(), router_end.clone(), link.upload.clone(), rng.random());
-        link.forward_packets(router_end, host_end, link.download.clone(), rng.random());
+        link.forward_packets(host_end.clone(), router_end.clone(), 0, rng.random());
+        link.forward_packets(router_end, host_end, 1, rng.random());
         Ok(link)
     }
 
     pub fn set_conditions(&self, conditions: LinkConditions) {
-        *self.conditions.lock().expect("no holder panics") = conditions;
+        self.set_asymmetric_conditions(conditions.clone(), conditions);
+    }
+
+    pub fn set_asymmetric_conditions(&self, upload: LinkConditions, download: LinkConditions) {
+        *self.conditions.lock().expect("no holder panics") = [upload, download];
     }
 
     /// Gives the host another IP address, as a phone gets in another network.
@@ -133,7 +138,8 @@ impl MobileLink {
         )
     }
 
-    fn forward_packets(&self, source: Arc<SyncDevice>, destination: Arc<SyncDevice>, traffic: Arc<Traffic>, seed: u64) {
+    fn forward_packets(&self, source: Arc<SyncDevice>, destination: Arc<SyncDevice>, direction: usize, seed: u64) {
+        let traffic = [&self.upload, &self.download][direction].clone();
         let ((sender, receiver), conditions) = (mpsc::channel::<(Instant, Vec<u8>)>(), self.conditions.clone());
         std::thread::spawn(move || {
             let (mut queue, mut buffer) =
@@ -141,7 +147,7 @@ impl MobileLink {
             while let Ok(length) = source.recv(&mut buffer) {
                 traffic.packet_count.fetch_add(1, Ordering::Relaxed);
                 traffic.byte_count.fetch_add(length as u64, Ordering::Relaxed);
-                let conditions = conditions.lock().expect("no holder panics").clone();
+                let conditions = conditions.lock().expect("no holder panics")[direction].clone();
                 let now = Instant::now();
                 traffic.overflow_count.fetch_add(queue.is_full(now, &conditions).into(), Ordering::Relaxed);
                 if let Some(time) = queue.schedule_packet(now, length, &conditions) {

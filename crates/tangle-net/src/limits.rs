@@ -56,6 +56,10 @@ pub const QUIC_WRITE_CHUNK_BYTES: usize = 16 << 10;
 pub const MAX_FIRST_WINDOW_BYTES: u64 = 448 << 10;
 pub const MAX_FIRST_WINDOW_RATE: u64 = 10_000_000;
 
+/// The addresses whose first windows keep to the rate that was measured after an overflow, and for how long.
+pub const MAX_NARROW_LINKS: usize = 10_000;
+pub const NARROW_LINK_LIFETIME: Duration = Duration::from_secs(600);
+
 /// Once TCP has connected, a client waits for QUIC's answer for another eighth of that time, within these bounds.
 pub const MAX_TCP_RACE_DELAY: Duration = Duration::from_millis(50);
 pub const MIN_TCP_RACE_DELAY: Duration = Duration::from_millis(5);

@@ -13,7 +13,7 @@ use crate::process_usage::{get_thread_cpu_time, read_process_usage};
 use crate::statistics::LatencySummary;
 
 const FRAME_BYTES: usize = 300;
-const CONNECT_BATCH_COUNT: usize = 500;
+const CONNECT_BATCH_COUNT: usize = 100;
 const PHASE_DURATION: Duration = Duration::from_secs(3);
 const IDLE_DURATION: Duration = Duration::from_secs(12);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -26,6 +26,9 @@ pub struct Args {
     /// Both ends are in this process, so each connection takes two file descriptors.
     #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(200..))]
     connections: u32,
+    /// Connects as a returning device does: with early data, on QUIC and then on TCP.
+    #[arg(long)]
+    early: bool,
 }
 
 #[derive(Serialize)]
@@ -77,8 +80,12 @@ impl Node for TimingNode {
 
 type Handle = NodeHandle<TimingNode>;
 
+fn derive_key(seed: u64, role: &str) -> SecretKey {
+    SecretKey::from_bytes(blake3::derive_key(role, &seed.to_le_bytes()))
+}
+
 fn start_node(seed: u64, role: &str) -> anyhow::Result<RunningNode<TimingNode>> {
-    let secret_key = SecretKey::from_bytes(blake3::derive_key(role, &seed.to_le_bytes()));
+    let secret_key = derive_key(seed, role);
     let options = TransportOptions { listen_address: Some("127.0.0.1:0".into()), ..TransportOptions::new(secret_key) };
     let node = TimingNode { connections: Vec::new(), latencies_ms: Vec::new(), closed_count: 0 };
     Ok(Transport::bind(options)?.start(node)?)
@@ -136,10 +143,18 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let [server, client] = nodes.each_ref().map(RunningNode::get_handle);
     let address = server.get_listen_address().expect("the server listens").to_string();
     let connection_count = args.connections as usize;
+    let early_key = args.early.then(|| derive_key(args.seed, "server").public_key());
     let start_rss_bytes = read_process_usage(std::process::id())?.rss_bytes;
     for first_index in (0..connection_count).step_by(CONNECT_BATCH_COUNT) {
         let (address, end_index) = (address.clone(), connection_count.min(first_index + CONNECT_BATCH_COUNT));
-        client.submit(move |_, _, io| (first_index..end_index).for_each(|_| _ = io.connect(&address, None)))?;
+        let connect = move |io: &mut dyn Io| match early_key {
+            Some(key) => io.connect_early(&address, key),
+            None => io.connect(&address, None),
+        };
+        client.submit(move |_, _, io| (first_index..end_index).for_each(|_| _ = connect(io)))?;
+        if args.early {
+            std::thread::sleep(tangle_net::limits::UNVALIDATED_QUIC_RATE.get_refill_time(CONNECT_BATCH_COUNT as u64));
+        }
         wait_until_count(&server, end_index, |node| node.connections.len())?;
     }
     let handshake_cpu_s = get_loop_cpu_s(&server)?;

@@ -59,7 +59,10 @@ impl Scene {
     }
 
     fn publish_posts(&self, author: &Device, post_count: usize) -> Result<()> {
-        author.api.publish_batch(&self.feed, &vec!["a".repeat(198); post_count])?;
+        author.api.publish_batch(
+            &self.feed,
+            &vec!["a".repeat(198 - tangle_core::encryption::ENCRYPTION_OVERHEAD_BYTES); post_count],
+        )?;
         Ok(self.harness.wait_until_saved(&self.laptop, TIMEOUT)?)
     }
 

@@ -32,14 +32,30 @@ const MAX_RANDOM_LOSS_BYTES: u64 = 4800;
 struct Round {
     start_time: Option<Instant>,
     acknowledged_bytes: u64,
+    previous_acknowledged_bytes: u64,
     lost_bytes: u64,
     is_app_limited: bool,
 }
 
+impl Round {
+    fn is_lossy(&self) -> bool {
+        self.lost_bytes > MAX_RANDOM_LOSS_BYTES.max(self.acknowledged_bytes.max(self.previous_acknowledged_bytes) / 4)
+    }
+}
+
+/// What a connection's controller and its [`QuicStream`](super::QuicStream) tell each other, in bytes a second.
+#[derive(Default)]
+pub(super) struct Rates {
+    pub first_window: AtomicU64,
+    /// The highest delivery rate at which a queue has overflowed, or 0.
+    pub overflow: AtomicU64,
+}
+
 #[derive(Clone, Default)]
 pub(super) struct CongestionWindow {
-    /// In bytes a second. The connection's [`QuicStream`](super::QuicStream) sets it.
-    pub arrival_rate: Arc<AtomicU64>,
+    pub rates: Arc<Rates>,
+    /// That of the last round, in bytes a second.
+    delivery_rate: f64,
     window_bytes: u64,
     /// `None` until the first acknowledgement.
     min_round_trip: Option<Duration>,
@@ -49,7 +65,8 @@ pub(super) struct CongestionWindow {
 
 impl CongestionWindow {
     fn compute_first_window(&self, duration: Duration) -> u64 {
-        (self.arrival_rate.load(Ordering::Relaxed).min(MAX_FIRST_WINDOW_RATE) as f64 * duration.as_secs_f64()) as u64
+        (self.rates.first_window.load(Ordering::Relaxed).min(MAX_FIRST_WINDOW_RATE) as f64 * duration.as_secs_f64())
+            as u64
     }
 
     fn record_acknowledgement(&mut self, now: Instant, send_time: Instant, byte_count: u64, is_app_limited: bool) {
@@ -63,7 +80,7 @@ impl CongestionWindow {
         let round = &mut self.round;
         round.acknowledged_bytes += byte_count;
         round.is_app_limited |= is_app_limited;
-        let is_lossy = round.lost_bytes > MAX_RANDOM_LOSS_BYTES.max(round.acknowledged_bytes / 4);
+        let is_lossy = round.is_lossy();
         if !has_queue && !is_lossy && !is_app_limited {
             self.window_bytes += if self.has_met_congestion { byte_count / 8 } else { byte_count };
         }
@@ -71,12 +88,19 @@ impl CongestionWindow {
         if send_time <= start_time {
             return;
         }
-        if is_lossy || (has_queue && !round.is_app_limited) {
-            let product = round.acknowledged_bytes as f64 * min_round_trip.div_duration_f64(now - start_time);
-            let window_bytes = (product * if is_lossy { 1.0 } else { WINDOW_GAIN }) as u64;
-            (self.window_bytes, self.has_met_congestion) = (window_bytes.max(MIN_WINDOW_BYTES), true);
+        let (previous_acknowledged_bytes, is_app_limited) = (round.acknowledged_bytes, round.is_app_limited);
+        let rate = previous_acknowledged_bytes as f64 / (now - start_time).as_secs_f64();
+        self.delivery_rate = if is_app_limited { rate.max(self.delivery_rate) } else { rate };
+        if is_lossy || (has_queue && !is_app_limited) {
+            self.reduce_window(if is_lossy { 1.0 } else { WINDOW_GAIN });
         }
-        self.round = Round { start_time: Some(now), ..Round::default() };
+        self.round = Round { start_time: Some(now), previous_acknowledged_bytes, ..Round::default() };
+    }
+
+    /// Sets the window to `gain` times the measured bandwidth-delay product.
+    fn reduce_window(&mut self, gain: f64) {
+        let product = self.delivery_rate * self.min_round_trip.unwrap_or_default().as_secs_f64();
+        (self.window_bytes, self.has_met_congestion) = (MIN_WINDOW_BYTES.max((gain * product) as u64), true);
     }
 }
 
@@ -93,6 +117,11 @@ impl Controller for CongestionWindow {
 
     fn on_congestion_event(&mut self, _now: Instant, _send_time: Instant, is_persistent: bool, lost_bytes: u64) {
         self.round.lost_bytes += lost_bytes;
+        // Waiting for the end of the round would send the retransmissions into the same full queue.
+        if self.round.is_lossy() && self.delivery_rate > 0.0 {
+            self.reduce_window(1.0);
+            self.rates.overflow.fetch_max(self.delivery_rate as u64, Ordering::Relaxed);
+        }
         if is_persistent {
             (self.window_bytes, self.has_met_congestion) = (MIN_WINDOW_BYTES, false);
         }

@@ -1,13 +1,13 @@
 //! One QUIC connection, used as a single byte stream.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use quinn_proto::{Connection, ConnectionEvent, ConnectionHandle, Dir, Event, Side, StreamEvent, StreamId};
 
-use super::congestion::{ArrivalMeter, CongestionWindow};
+use super::congestion::{ArrivalMeter, CongestionWindow, Rates};
 use super::{Arrival, QuicEndpoint, to_instant};
 use crate::limits::{MAX_FIRST_WINDOW_BYTES, MAX_QUIC_BYTES, MAX_QUIC_DURATION};
 
@@ -49,7 +49,9 @@ pub(crate) struct QuicStream {
     lost_packet_count: u64,
     probe_times: [Duration; 2],
     arrival_meter: ArrivalMeter,
-    arrival_rate: Arc<AtomicU64>,
+    rates: Arc<Rates>,
+    /// Bounds the first window if the last one to this address was too fast.
+    pub(super) max_first_rate: u64,
 }
 
 fn get_stream_id() -> StreamId {
@@ -82,7 +84,8 @@ impl QuicStream {
             lost_packet_count: 0,
             probe_times: [Duration::MAX; 2],
             arrival_meter: ArrivalMeter::default(),
-            arrival_rate: controller.expect("the configuration has this controller").arrival_rate,
+            max_first_rate: u64::MAX,
+            rates: controller.expect("the configuration has this controller").rates,
         }
     }
 
@@ -97,12 +100,13 @@ impl QuicStream {
 
     /// Takes a datagram of `length` bytes. The one that created the connection has no `event`.
     pub fn handle_datagram(&mut self, arrival: &Arrival, length: usize, event: Option<ConnectionEvent>) {
+        event.into_iter().for_each(|event| self.connection.handle_event(event));
         if self.connection.side().is_server()
+            && self.connection.is_handshaking()
             && let Some(rate) = arrival.timestamp.and_then(|time| self.arrival_meter.record_datagram(time, length))
         {
-            self.arrival_rate.store(rate, Ordering::Relaxed);
+            self.rates.first_window.store(rate.min(self.max_first_rate), Ordering::Relaxed);
         }
-        event.into_iter().for_each(|event| self.connection.handle_event(event));
         self.connection.streams().accept(Dir::Bi);
         // The handshake ends with a packet to the connection ID that the server has sent to the client's address.
         let is_validated = !self.connection.is_handshaking() && !self.connection.is_closed();
@@ -185,7 +189,9 @@ impl QuicStream {
             self.duplication_count = 0;
         }
         let frame_count = self.connection.stats().frame_tx.stream;
-        if std::mem::replace(&mut self.sent_frame_count, frame_count) != frame_count
+        // Until the server has answered, a ping would be padded to a whole datagram.
+        if (self.connection.side().is_server() || !self.connection.is_handshaking())
+            && std::mem::replace(&mut self.sent_frame_count, frame_count) != frame_count
             && now < self.start_time + MAX_QUIC_DURATION
         {
             self.probe_times = [1, 2].map(|count| now + count * TAIL_PROBE_DELAY);
@@ -200,6 +206,9 @@ impl QuicStream {
         self.connection.close(to_instant(now), 0_u8.into(), Bytes::new());
         let sent_bytes = if self.is_lost { 0 } else { self.send_packets(now, endpoint, buffer) };
         endpoint.remove_connection(self.handle);
+        if let rate @ 1.. = self.rates.overflow.load(Ordering::Relaxed) {
+            endpoint.record_overflow(now, self.connection.remote_address().ip(), rate);
+        }
         sent_bytes
     }
 

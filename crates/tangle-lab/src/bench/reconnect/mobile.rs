@@ -17,6 +17,7 @@ use crate::processes::create_harness;
 use crate::statistics::LatencySummary;
 
 const SIGNATURE_BYTES: usize = 64;
+const FILL_ROUND_POST_COUNT: usize = 20_000;
 const FIRST_RELAY_PORT: usize = 7000;
 /// Between the reconnects of two devices, which share the machine.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
@@ -54,6 +55,9 @@ pub struct Args {
     /// The posts that the device writes before each reconnect, which then lasts until they are saved too.
     #[arg(long, default_value_t = 0)]
     offline_post_count: usize,
+    /// The posts that every device has before the first round.
+    #[arg(long, default_value_t = 0)]
+    stored_post_count: usize,
     #[arg(long, hide = true)]
     outer_namespace: Option<PathBuf>,
 }
@@ -116,12 +120,13 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         let slowest = args.links.iter().map(|&link| compute_limit(link, count)).max().unwrap_or_default();
         RECONNECT_INTERVAL * phone_count as u32 + 2 * slowest
     };
+    let mut fill_round_count = args.stored_post_count.div_ceil(FILL_ROUND_POST_COUNT);
     let workload = Workload {
         seed: args.seed,
         feed_count: args.feed_count,
         members: phones.iter().map(|phone| phone.device.account.identity.parse()).collect::<Result<_, _>>()?,
         reconnect_duration: missed_post_counts.iter().map(estimate_round).sum(),
-        missed_post_counts,
+        missed_post_counts: [vec![FILL_ROUND_POST_COUNT; fill_round_count], missed_post_counts].concat(),
         background_posts_per_s: args.background_posts_per_s,
     };
     let rounds = Rounds::prepare(&workload, &network)?;
@@ -134,6 +139,16 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     })?;
     let mut samples = Vec::new();
     rounds.run_rounds(|missed_post_count, total_post_count| {
+        if fill_round_count > 0 {
+            fill_round_count -= 1;
+            return run_on_phones(&mut phones, |phone| {
+                phone.link.set_conditions(LinkConditions::UNLIMITED);
+                phone
+                    .measure_reconnect(&args, 0, total_post_count)
+                    .inspect(|_| phone.link.set_conditions(phone.profile.into()))
+            })
+            .map(drop);
+        }
         samples.extend(run_on_phones(&mut phones, |phone| {
             phone.measure_reconnect(&args, missed_post_count, total_post_count)
         })?);
