@@ -100,15 +100,6 @@ impl<N: Node> EventLoop<N> {
         self.network.write_scheduled();
         // With thousands of writes in an iteration, a fixed budget would leave input a vanishing share.
         let budget = MIN_PHASE_BUDGET.max((self.update_time() - start_time) / 2);
-        if let Some(job) = self.network.jobs.run_inline_commit() {
-            let commit_start_time = self.now.monotonic;
-            let commit_time = self.update_time() - commit_start_time;
-            self.load.wait_time += commit_time;
-            self.handle_notification(Notification::JobDone(job));
-            self.flush_node();
-            self.network.write_scheduled();
-            self.update_time();
-        }
         if !self.bulk_results.is_empty() {
             self.apply_bulk_results(budget / 4);
             self.needs_flush = true;
@@ -168,7 +159,7 @@ impl<N: Node> EventLoop<N> {
     }
 
     fn get_wake_time(&self) -> Option<Duration> {
-        if self.has_pending_requests || self.needs_flush || self.network.jobs.has_inline_commit() {
+        if self.has_pending_requests || self.needs_flush {
             return Some(Duration::ZERO);
         }
         [self.node.get_next_timeout(), self.network.get_next_timeout(), self.accept_time].into_iter().flatten().min()
@@ -282,8 +273,7 @@ impl<N: Node> EventLoop<N> {
             if !self.network.jobs.has_running_jobs() {
                 return;
             }
-            let inline_commit = self.network.jobs.run_inline_commit().map(Notification::JobDone);
-            match inline_commit.map_or_else(|| self.notifications.recv(), Ok) {
+            match self.notifications.recv() {
                 Ok(Notification::JobDone(result)) if self.now.monotonic >= end_time => {
                     drop(self.network.jobs.finish_job(result));
                 }

@@ -30,10 +30,6 @@ pub struct TransportOptions {
     pub handshake_timeout: Duration,
     /// The version that the handshake presents and requires.
     pub protocol_version: u32,
-    /// Runs small commits on the event-loop thread while the disk is fast, which saves two thread wake-ups for each.
-    /// It is off because all connections wait for the `fdatasync`. Devices, which have few, turn it on
-    /// (journal/device-cost.md).
-    pub commits_inline: bool,
     /// Runs on the event-loop thread when that ends, by shutdown or by a panic.
     pub on_exit: Option<Box<dyn FnOnce() + Send>>,
 }
@@ -51,7 +47,6 @@ impl TransportOptions {
             max_connections_per_address: limits::MAX_CONNECTIONS_PER_ADDRESS,
             handshake_timeout: limits::HANDSHAKE_TIMEOUT,
             protocol_version: PROTOCOL_VERSION,
-            commits_inline: false,
             on_exit: None,
         }
     }

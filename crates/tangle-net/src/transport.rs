@@ -122,7 +122,6 @@ impl Transport {
             select_outbound_key: options.select_outbound_key,
             protocol_version: options.protocol_version,
             handshake_timeout: options.handshake_timeout,
-            commits_inline: options.commits_inline,
         };
         let mut network = Network::new(settings, poll.registry().try_clone()?, limiter, notifier, counters.clone());
         network.discovery = discovery;

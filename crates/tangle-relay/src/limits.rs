@@ -105,9 +105,8 @@ pub const MAX_PENDING_BYTES: usize = 128 << 20;
 pub const MAX_RETAINED_PROOF_BYTES: usize = 8 << 10;
 /// While all send queues together are large, a device with a queue of this size gets no further backlog.
 pub const SLOW_CONSUMER_QUEUE_BYTES: usize = 1 << 20;
-/// A tangle's broadcasts beyond this rate and burst, about 100 posts, are bulk: they wait for those of other tangles.
-pub const LIVE_BYTES_PER_SECOND: u32 = 32 << 10;
-pub const LIVE_BURST_BYTES: usize = 32 << 10;
+/// A tangle counts as flooded for this long after a bulk broadcast.
+pub const FLOOD_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A device catches up from its checkpoints once it awaits this many broadcasts or bytes, or has been sent this many
 /// live bytes while its send queue stayed full.
 pub const MAX_OUTBOX_BROADCASTS: usize = 4096;

@@ -97,16 +97,7 @@ impl Job {
 
     /// Returns whether the job verifies so few posts that a hand-over to another thread would cost about as much.
     pub fn is_small(&self) -> bool {
-        matches!(&self.0, Task::Verify(_, chunks) if chunks.iter().map(|chunk| chunk.posts.len()).sum::<usize>() <= 4)
-    }
-
-    /// Returns whether the job is a commit that costs little more than its `fdatasync`.
-    pub fn is_small_commit(&self) -> bool {
-        const MAX_BYTES: usize = 64 << 10;
-        const MAX_VALUE_COUNT: usize = 64;
-        let Task::Disk { task: CommitTask { operations, value_changes }, .. } = &self.0 else { return false };
-        value_changes.len() <= MAX_VALUE_COUNT
-            && operations.iter().map(Operation::estimate_bytes).sum::<usize>() <= MAX_BYTES
+        matches!(&self.0, Task::Verify(Priority::Live, chunks) if chunks.iter().map(|chunk| chunk.posts.len()).sum::<usize>() <= 4)
     }
 
     pub fn run(self) -> JobResult {

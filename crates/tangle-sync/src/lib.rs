@@ -8,6 +8,7 @@ mod clock;
 mod engine;
 mod keyed_slab;
 pub mod limits;
+mod live_rates;
 pub mod message;
 mod node;
 pub mod pair;

@@ -97,6 +97,10 @@ impl PostEncoder {
         visit_past_faults(indexes, |&index| {
             let ancestors = graph.get_parents(index).iter().chain(graph.get_links(index));
             ancestors
+                .clone()
+                .filter(|&&ancestor| is_shared(ancestor))
+                .for_each(|&ancestor| drop(list_values(graph, ancestor)));
+            ancestors
                 .filter(|&&ancestor| !self.has_written_entry(ancestor))
                 .for_each(|&ancestor| _ = graph.get_id(ancestor));
             if self.classify_author(graph, index, &is_shared) == AuthorForm::Values {

@@ -93,7 +93,6 @@ pub(super) fn bind_transport(secret_key: &SecretKey, options: &DeviceOptions) ->
     let transport = Transport::bind(TransportOptions {
         listen_address: options.listen_address.map(|address| address.to_string()),
         is_discovery_enabled: options.is_discovery_enabled,
-        commits_inline: true,
         ..TransportOptions::new(secret_key.clone())
     })?;
     let listen_addresses = transport.get_listen_address().map(list_reachable_addresses).unwrap_or_default();

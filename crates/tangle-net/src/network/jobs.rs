@@ -1,26 +1,22 @@
-//! Runs the store's jobs: computation on a pool, commits on one disk thread, and small ones of either inline.
+//! Runs the store's jobs: computation on a pool, commits on one disk thread, and a few live signatures inline.
 
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::time::{Duration, Instant};
 
 use tangle_store::{Job, JobResult, Lane};
 
 use crate::handle::{LoopSender, Notification};
-use crate::limits::{MAX_DECODING_THREADS, MAX_INLINE_COMMIT_TIME, MAX_READ_THREADS};
+use crate::limits::{MAX_DECODING_THREADS, MAX_READ_THREADS};
 use crate::pool::{Priority, ThreadPool};
 
 pub(crate) struct FinishedJob {
     result: std::thread::Result<JobResult>,
-    lane: Lane,
     is_bulk: bool,
-    duration: Duration,
 }
 
 impl FinishedJob {
     fn from_job(job: Job) -> Self {
-        let (lane, is_bulk, start_time) = (job.lane(), job.is_bulk(), Instant::now());
-        Self { result: catch_unwind(AssertUnwindSafe(|| job.run())), lane, is_bulk, duration: start_time.elapsed() }
+        Self { is_bulk: job.is_bulk(), result: catch_unwind(AssertUnwindSafe(|| job.run())) }
     }
 
     /// See [`Job::is_bulk`].
@@ -38,14 +34,10 @@ pub(crate) struct JobRunner {
     notifier: LoopSender<Notification>,
     running_count: usize,
     may_run_inline: bool,
-    commits_inline: bool,
-    is_disk_slow: bool,
-    /// A commit that the loop runs itself, after it has written the output that does not depend on it.
-    inline_commit: Option<Job>,
 }
 
 impl JobRunner {
-    pub fn new(notifier: LoopSender<Notification>, commits_inline: bool) -> Self {
+    pub fn new(notifier: LoopSender<Notification>) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         Self {
             // Backlog batches occupy one thread for each core, so a live post never waits for a batch to end.
@@ -58,9 +50,6 @@ impl JobRunner {
             notifier,
             running_count: 0,
             may_run_inline: true,
-            commits_inline,
-            is_disk_slow: false,
-            inline_commit: None,
         }
     }
 
@@ -79,11 +68,6 @@ impl JobRunner {
             Lane::Compute if job.is_small() && std::mem::take(&mut self.may_run_inline) => return Some(job.run()),
             Lane::Compute if job.is_function() => &self.decoding_pool,
             Lane::Compute => &self.compute_pool,
-            Lane::Disk if self.commits_inline && !self.is_disk_slow && job.is_small_commit() => {
-                self.running_count += 1;
-                self.inline_commit = Some(job);
-                return None;
-            }
             Lane::Read => &self.read_pool,
             Lane::Disk => &self.disk_pool,
             Lane::Maintenance => &self.maintenance_pool,
@@ -99,20 +83,9 @@ impl JobRunner {
         None
     }
 
-    pub fn has_inline_commit(&self) -> bool {
-        self.inline_commit.is_some()
-    }
-
-    pub fn run_inline_commit(&mut self) -> Option<FinishedJob> {
-        self.inline_commit.take().map(FinishedJob::from_job)
-    }
-
     /// Passes on a job's panic, since the store would wait for that job's result forever.
     pub fn finish_job(&mut self, job: FinishedJob) -> JobResult {
         self.running_count -= 1;
-        if job.lane == Lane::Disk {
-            self.is_disk_slow = job.duration > MAX_INLINE_COMMIT_TIME;
-        }
         job.result.unwrap_or_else(|panic| resume_unwind(panic))
     }
 }

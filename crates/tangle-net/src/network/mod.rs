@@ -42,7 +42,6 @@ pub(crate) struct NetworkSettings {
     pub select_outbound_key: Option<crate::options::OutboundKeySelector>,
     pub protocol_version: u32,
     pub handshake_timeout: Duration,
-    pub commits_inline: bool,
 }
 
 pub(crate) struct Network {
@@ -89,7 +88,7 @@ impl Network {
             now: Duration::ZERO,
             is_coalescing: false,
             events: VecDeque::new(),
-            jobs: JobRunner::new(notifier.clone(), settings.commits_inline),
+            jobs: JobRunner::new(notifier.clone()),
             discovery: None,
             quic: QuicSockets::new(settings.quic.clone(), notifier.clone()),
             settings,

@@ -41,13 +41,12 @@ fn shutdown_finishes_every_commit() {
 }
 
 #[tokio::test]
-async fn task_with_inline_commits_finishes_every_commit() {
+async fn task_finishes_every_commit() {
     let disk = Arc::new(MemoryDisk::new());
     let store = Store::open(disk.clone(), StoreOptions::for_device()).unwrap();
-    let transport = Transport::bind(TransportOptions { commits_inline: true, ..create_options() }).unwrap();
+    let transport = Transport::bind(create_options()).unwrap();
     let (handle, task) = transport.start_task(StoreNode(store)).unwrap();
     for index in 0..200 {
-        // Every tenth commit is too large to run inline.
         let key_count = if index % 10 == 0 { 100 } else { 1 };
         let put_values = move |store: &mut Store| (0..key_count).for_each(|key| store.put_value(&[index, key], vec![]));
         handle.submit(move |node, _, _| put_values(&mut node.0)).unwrap();

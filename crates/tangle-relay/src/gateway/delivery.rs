@@ -16,10 +16,13 @@ impl Gateway {
         peer_connection: ConnectionId,
         tangle: &TangleId,
         origin: Option<u64>,
+        is_bulk: bool,
         body: &Bytes,
     ) {
         let Some(subscription) = self.routes.find_subscription(peer_connection, tangle) else { return };
-        let is_bulk = subscription.record_broadcast(context.now.monotonic, body.len());
+        if is_bulk {
+            subscription.record_bulk_broadcast(context.now.monotonic);
+        }
         let mut held_routes = Vec::new();
         let channels = self.routes.iterate_followers(tangle).filter_map(|(id, route)| {
             if route.delivery == Delivery::Held {

@@ -9,7 +9,7 @@ use tangle_core::TangleId;
 use tangle_sync::{ChannelId, ConnectionId, KeyedSlab};
 
 use super::rate_limit::Traffic;
-use crate::limits::{LIVE_BURST_BYTES, LIVE_BYTES_PER_SECOND};
+use crate::limits::FLOOD_TIMEOUT;
 use crate::mesh::{CachedHomes, Mesh};
 use crate::placement::RelayId;
 use crate::slowness::SlowResource;
@@ -61,18 +61,13 @@ pub(super) struct Subscription {
     homes: CachedHomes,
     /// The indexes of its routes.
     followers: Vec<u32>,
-    /// The time at which the bucket that tells live posts from a flood is full again.
-    full_time: Duration,
+    /// The tangle counts as flooded until then.
+    flood_end_time: Duration,
 }
 
 impl Subscription {
-    /// Counts a broadcast, and tells whether the tangle has exceeded the rate of live posts. A flood builds up no debt
-    /// beyond one more burst, so the tangle counts as live soon after it.
-    pub fn record_broadcast(&mut self, now: Duration, byte_count: usize) -> bool {
-        let get_refill_time = |byte_count: usize| Duration::from_secs(byte_count as u64) / LIVE_BYTES_PER_SECOND;
-        let deficit = self.full_time.saturating_sub(now) + get_refill_time(byte_count);
-        self.full_time = now + deficit.min(get_refill_time(2 * LIVE_BURST_BYTES));
-        deficit > get_refill_time(LIVE_BURST_BYTES)
+    pub fn record_bulk_broadcast(&mut self, now: Duration) {
+        self.flood_end_time = now + FLOOD_TIMEOUT;
     }
 
     fn is_provisional(&mut self, mesh: &Mesh, tangle: &TangleId) -> bool {
@@ -127,7 +122,7 @@ impl RouteTable {
             let mut homes = CachedHomes::default();
             let server = mesh.choose_server(&tangle.0, &mut homes);
             let peer_connection = mesh.get_connection(server).expect("only connected relays are chosen").id;
-            Subscription { server, peer_connection, homes, followers: Vec::new(), full_time: Duration::ZERO }
+            Subscription { server, peer_connection, homes, followers: Vec::new(), flood_end_time: Duration::ZERO }
         });
         let subscription = &mut self.subscriptions[subscription_index];
         let peer_connection = subscription.peer_connection;
@@ -230,8 +225,7 @@ impl RouteTable {
         for tangle in tangles {
             let Some(subscription) = self.subscriptions.get_mut(&tangle) else { continue };
             // A flood would slow the next home down as much, and all followers would have to catch up.
-            let is_flooding =
-                subscription.full_time > now + Duration::from_secs(LIVE_BURST_BYTES as u64) / LIVE_BYTES_PER_SECOND / 2;
+            let is_flooding = subscription.flood_end_time > now;
             let is_home = mesh.get_homes(&tangle.0, &mut subscription.homes).contains(&subscription.server);
             // No flood delays a relay's timers.
             let is_starved = mesh.get_health(subscription.server).slow_resource == Some(SlowResource::Cpu);

@@ -139,6 +139,15 @@ impl Admission {
         if authors.is_empty() {
             return self.charge_upload(store, policy, uploader, upload);
         }
+        // A parked read could not be repeated once the evidence is taken.
+        measure_upload(store, &uploader.identity, upload, true).map_err(convert_store_error)?;
+        let prefetch = |graph: &_| {
+            upload
+                .posts
+                .chunks(1)
+                .for_each(|post| _ = UploadSize::measure(graph, &uploader.identity, post, &BTreeSet::new()))
+        };
+        store.read_uncommitted_graph(tangle, prefetch).map_err(convert_store_error)?;
         let mut admitted = self.evidence.take_receipted_posts(&uploader.key, upload);
         let new_posts = store.read_uncommitted_graph(tangle, |graph| {
             Vec::from_iter(graph.list_new_posts(upload.posts).into_iter().cloned())

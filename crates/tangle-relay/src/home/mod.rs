@@ -15,8 +15,10 @@ mod receipts;
 mod storage_quota;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
+use tangle_core::TangleId;
 use tangle_store::{Source, StoreEvent};
 use tangle_sync::{ConnectionId, send_relay_message};
 
@@ -66,6 +68,8 @@ pub(crate) struct Home {
     authenticator: Authenticator,
     receipts: ReceiptIssuer,
     mailboxes: Mailboxes,
+    /// The committed entries for which `apply_control_posts` waits for a load.
+    parked_commits: BTreeMap<TangleId, Range<u32>>,
     start_time: Option<Duration>,
 }
 
@@ -123,25 +127,34 @@ impl Home {
             StoreEvent::Committed { tangle, range, .. } => {
                 self.receipts.check_requests(context, tangle, range.clone());
                 self.authenticator.answer_clients(context, replication, tangle);
-                // Replication takes such a copy to the identity's homes, which the revoking device may never reach.
-                let store = context.engine.get_store_mut();
-                let policy = (context.now, &context.options.limits);
-                if let Err(error) = self.admission.handle_commit(store, policy, tangle, range.clone()) {
-                    tracing::warn!(%tangle, %error, "cannot update the quotas and grace periods");
-                }
-                if let Err(error) = store.copy_linked_revocations(*tangle, range.clone(), HOME_SOURCE) {
-                    tracing::warn!(%tangle, %error, "cannot copy key revocations to their identity logs");
-                }
-            }
-            StoreEvent::BodiesCommitted { tangle, .. }
-            | StoreEvent::PartsCommitted { tangle, concerns_readers: true, .. } => {
-                self.receipts.check_loaded_tangle(context, tangle);
+                self.apply_control_posts(context, tangle, range.clone());
             }
             StoreEvent::Loaded { tangle } => {
+                for (tangle, range) in std::mem::take(&mut self.parked_commits) {
+                    self.apply_control_posts(context, &tangle, range);
+                }
                 self.receipts.check_loaded_tangle(context, tangle);
                 self.authenticator.answer_clients(context, replication, tangle);
             }
             _ => {}
+        }
+    }
+
+    /// Updates the quotas, the grace periods and the identity logs by the committed entries `range`.
+    fn apply_control_posts(&mut self, context: &mut Context, tangle: &TangleId, range: Range<u32>) {
+        if let Some(parked) = self.parked_commits.get_mut(tangle) {
+            return *parked = parked.start.min(range.start)..range.end;
+        }
+        let policy = (context.now, &context.options.limits);
+        let results = tangle_store::Store::try_step(context.engine.get_store_mut(), |store| {
+            let result = self.admission.handle_commit(store, policy, tangle, range.clone());
+            // Replication takes such a copy to the identity's homes, which the revoking device may never reach.
+            result.and(store.copy_linked_revocations(*tangle, range.clone(), HOME_SOURCE))
+        });
+        match results {
+            None => _ = self.parked_commits.insert(*tangle, range),
+            Some(Err(error)) => tracing::warn!(%tangle, %error, "cannot apply grants and key revocations"),
+            Some(Ok(())) => {}
         }
     }
 

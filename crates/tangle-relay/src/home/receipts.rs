@@ -151,18 +151,18 @@ impl ReceiptIssuer {
 
 /// Returns what a receipt for the durable `post` may cover, or `None` if it or its epoch lacks a body or a part.
 fn find_coverage(store: &mut Store, tangle: &TangleId, post: &PostId) -> tangle_store::Result<Option<Coverage>> {
-    if !store.may_lack_bodies(tangle) || store.find_newest_missing_body(tangle, u32::MAX)?.is_none() {
+    if !store.may_lack_bodies(tangle) || store.load_newest_missing_body(tangle, u32::MAX)?.is_none() {
         return Ok(Some(Coverage::CausalPast));
     }
     let Some(index) = store.read_graph(tangle, |graph| graph.get_index(post))? else { return Ok(None) };
-    if store.find_newest_missing_body(tangle, index + 1)?.is_none() {
+    if store.load_newest_missing_body(tangle, index + 1)?.is_none() {
         return Ok(Some(Coverage::CausalPast));
     }
     let epoch_position =
         store.read_payloads(tangle, index..index + 1, 1)?.pop().and_then(|(_, body)| body.get_epoch_position());
     let epoch_index = store.read_graph(tangle, |graph| graph.get_parents(index).get(epoch_position?).copied())?;
     for entry_index in epoch_index.into_iter().chain([index]) {
-        if store.find_newest_missing_body(tangle, entry_index + 1)? == Some(entry_index) {
+        if store.load_newest_missing_body(tangle, entry_index + 1)? == Some(entry_index) {
             // After a restore, nobody may have the bytes any more.
             return Ok(store.was_ever_erased(tangle, index)?.then_some(Coverage::NamedPosts));
         }

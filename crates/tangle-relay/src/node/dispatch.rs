@@ -148,8 +148,8 @@ impl Roles {
         frame: Frame,
     ) -> Result<(), Violation> {
         let payload = match frame {
-            Frame::Broadcast { tangle, origin, body } => {
-                self.gateway.handle_broadcast(context, peer_connection, &tangle, origin, &body);
+            Frame::Broadcast { tangle, origin, is_bulk, body } => {
+                self.gateway.handle_broadcast(context, peer_connection, &tangle, origin, is_bulk, &body);
                 return Ok(());
             }
             Frame::Channel { channel, body } => {

@@ -215,6 +215,7 @@ impl RelayNode {
 
 impl Node for RelayNode {
     fn handle_event(&mut self, now: Time, event: Event, io: &mut dyn Io) {
+        let _guard = Store::forbid_blocking();
         self.run_roles(now, io, |roles, context| match event {
             Event::Connected { connection, info } => roles.handle_connected(context, connection, info),
             Event::Frame { connection, frame } => roles.handle_frame(context, connection, &frame),
@@ -229,6 +230,7 @@ impl Node for RelayNode {
     }
 
     fn flush(&mut self, now: Time, io: &mut dyn Io) {
+        let _guard = Store::forbid_blocking();
         self.shards.update_placement(now, io, self.options.uses_shards, self.options.limits.max_send_queue_bytes);
         for event in self.shards.receive_events(now, io) {
             self.handle_event(now, event, io);

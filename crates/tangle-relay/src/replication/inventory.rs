@@ -122,7 +122,11 @@ impl Replication {
         kind: OfferKind,
     ) -> Option<Offer> {
         let store = context.engine.get_store_mut();
-        let Some(checkpoint) = store.get_durable_checkpoint(tangle).ok().filter(|found| found.count > 0) else {
+        // The offer stays unconfirmed while its checkpoint is being loaded.
+        let std::task::Poll::Ready(result) = store.try_read(|store| store.get_durable_checkpoint(tangle)) else {
+            return None;
+        };
+        let Some(checkpoint) = result.ok().filter(|found| found.count > 0) else {
             self.tangles.find_state_mut(tangle)?.unconfirmed.retain(|other| *other != relay);
             return None;
         };
@@ -134,7 +138,7 @@ impl Replication {
         };
         // An idle tangle's heads are not worth a read from the disk: its digests almost always match.
         let is_active = self.tangles.find_state(tangle).is_some_and(|state| !state.activity_time.is_zero());
-        let heads = if is_active { read_without_waiting(store, tangle, list_heads).flatten() } else { None };
+        let heads = if is_active { store.read_graph(tangle, list_heads).ok().flatten() } else { None };
         Some(Offer {
             tangle: *tangle,
             kind,
@@ -145,14 +149,6 @@ impl Replication {
             is_current: self.is_copy_current(context.mesh, tangle),
         })
     }
-}
-
-/// Returns `None` if `read` needs the disk. A job then loads what it needs, and `StoreEvent::Loaded` follows.
-fn read_without_waiting<T>(store: &mut Store, tangle: &TangleId, read: impl FnOnce(&Graph) -> T) -> Option<T> {
-    let was_parking = store.set_parking(true);
-    let result = store.read_graph(tangle, read);
-    store.set_parking(was_parking);
-    result.ok()
 }
 
 /// Tells whether the offered set is the committed log here or, as far as that is cheap to see, a part of it.
@@ -166,7 +162,7 @@ fn has_offered_posts(store: &mut Store, offer: &Offer) -> bool {
     }
     let has_heads =
         |graph: &Graph| offer.heads.iter().all(|id| graph.get_index(id).is_some_and(|index| index < graph.len()));
-    read_without_waiting(store, &offer.tangle, has_heads) == Some(true)
+    store.read_graph(&offer.tangle, has_heads).ok() == Some(true)
 }
 
 /// Tells whether the first `count` committed entries are known to have `digest`.
@@ -175,7 +171,7 @@ pub(super) fn has_prefix(store: &mut Store, tangle: &TangleId, count: u32, diges
         _ if count == 0 => return true,
         Ordering::Greater => None,
         Ordering::Equal => store.get_durable_checkpoint(tangle).ok(),
-        Ordering::Less => read_without_waiting(store, tangle, |graph| graph.get_checkpoint(count.min(graph.len()))),
+        Ordering::Less => store.read_graph(tangle, |graph| graph.get_checkpoint(count.min(graph.len()))).ok(),
     };
     checkpoint.is_some_and(|checkpoint| checkpoint.digest == *digest)
 }

@@ -34,10 +34,6 @@ impl crate::Store {
     pub fn allow_blocking() -> BlockingGuard {
         BlockingGuard { previous: MAY_BLOCK.replace(true), thread: PhantomData }
     }
-
-    pub fn set_parking(&mut self, is_parking: bool) -> bool {
-        !MAY_BLOCK.replace(!is_parking)
-    }
 }
 
 pub(crate) fn may_block() -> bool {

@@ -26,6 +26,7 @@ pub(super) struct IngestQueue {
 pub(super) struct Submission {
     id: SubmissionId,
     pub source: Source,
+    priority: Priority,
     pub report: IngestReport,
     pub has_held_post: bool,
     /// The posts that it has caused to be held. Some may have been released since.
@@ -59,20 +60,15 @@ impl Submission {
 
     /// The size limit ends a submission that a steady stream would otherwise keep open. Deferred posts enter the
     /// graph last, so no later post may join them.
-    fn can_merge(&self, source: Source, post_count: usize) -> bool {
-        self.source == source
+    fn can_merge(&self, source: Source, priority: Priority, post_count: usize) -> bool {
+        (self.source, self.priority) == (source, priority)
             && self.post_count + post_count <= CHUNK_POSTS
             && self.deferred.is_empty()
             && self.applied_chunk_count == 0
     }
 
-    fn queue_verification(
-        &mut self,
-        tangle: TangleId,
-        mut posts: Vec<Post>,
-        priority: Priority,
-        queue: &mut VerificationQueue,
-    ) {
+    fn queue_verification(&mut self, tangle: TangleId, mut posts: Vec<Post>, queue: &mut VerificationQueue) {
+        let priority = self.priority;
         let (submission, position) = (self.id, self.applied_chunk_count + self.chunks.len());
         if let Some(position) = position.checked_sub(1) {
             queue.extend_chunk(priority, ChunkKey { tangle, submission, position }, &mut posts);
@@ -143,9 +139,10 @@ impl Store {
         if self.is_damaged(&tangle) && !self.is_graph_open(&tangle) {
             return Err(StoreError::Damaged { tangle });
         }
-        let new_submission = self.start_submission(source);
+        let new_submission = self.start_submission(source, priority);
         let mut queue = self.tangles.entry(tangle).or_default().ingest.take().unwrap_or_default();
-        let is_merged = may_merge && queue.submissions.back().is_some_and(|last| last.can_merge(source, posts.len()));
+        let is_merged =
+            may_merge && queue.submissions.back().is_some_and(|last| last.can_merge(source, priority, posts.len()));
         if !is_merged {
             queue.submissions.push_back(new_submission);
         }
@@ -163,7 +160,7 @@ impl Store {
             is_first_copy
         });
         let needs_verification = !posts.is_empty();
-        submission.queue_verification(tangle, posts, priority, &mut self.verification);
+        submission.queue_verification(tangle, posts, &mut self.verification);
         self.submitted_bytes += submission.bytes - previous_bytes;
         self.tangles.entry(tangle).or_default().ingest = Some(queue);
         if !needs_verification {
@@ -211,7 +208,9 @@ impl Store {
         source: Source,
     ) -> Result<SubmissionId> {
         self.prepare_insertion(tangle, &posts)?;
-        let mut submission = self.start_submission(source);
+        // These posts come from no socket, so they get their priority here.
+        let priority = if posts.len() <= CHUNK_POSTS { Priority::Live } else { Priority::Bulk };
+        let mut submission = self.start_submission(source, priority);
         let (id, root_copy) = (submission.id, self.prepare_root_copy(tangle, &posts));
         let result = self.insert_posts(&tangle, &mut posts, &mut submission, &mut { u64::MAX }, true);
         if let Some(step) = &mut self.steps.current {
@@ -252,6 +251,15 @@ impl Store {
         })
     }
 
+    /// Returns the priority with which the recent entry `index` arrived. It is bulk too if a later entry's is.
+    pub fn get_priority(&self, tangle: &TangleId, index: u32) -> Priority {
+        if self.loads.bulk_end_indexes.get(tangle).is_some_and(|end| index < *end) {
+            Priority::Bulk
+        } else {
+            Priority::Live
+        }
+    }
+
     pub(super) fn get_pending_bytes(&self) -> usize {
         self.submitted_bytes + self.commits.get_pending_bytes()
     }
@@ -266,11 +274,12 @@ impl Store {
         Err(StoreError::Busy { pending_bytes, limit })
     }
 
-    fn start_submission(&mut self, source: Source) -> Submission {
+    fn start_submission(&mut self, source: Source, priority: Priority) -> Submission {
         self.submission_count += 1;
         Submission {
             id: SubmissionId(self.submission_count),
             source,
+            priority,
             report: IngestReport::default(),
             has_held_post: false,
             held_ids: HashSet::default(),
@@ -339,7 +348,7 @@ impl Store {
             if submission.chunks.is_empty() && !submission.deferred.is_empty() {
                 let mut posts = std::mem::take(&mut submission.deferred);
                 self.remove_known_posts(tangle, &mut posts, submission, &HashSet::default());
-                submission.queue_verification(*tangle, posts, Priority::Bulk, &mut self.verification);
+                submission.queue_verification(*tangle, posts, &mut self.verification);
             }
             let Some(submission) = queue.submissions.pop_front_if(|submission| submission.chunks.is_empty()) else {
                 break;
@@ -380,6 +389,9 @@ impl Store {
             if own_ids.as_ref().is_none_or(is_own) { source } else { Source::NONE }
         });
         if let Some(TangleState { loaded: Some(loaded), last_commit, .. }) = self.tangles.get_mut(tangle) {
+            if submission.priority == Priority::Bulk && submission.report.accepted_count > 0 {
+                self.loads.bulk_end_indexes.insert(*tangle, loaded.graph.len());
+            }
             self.graph_cache.record_append(loaded, *last_commit != previous_commit);
         }
         submission.report.rejected.extend(outcome.rejected.iter().cloned());

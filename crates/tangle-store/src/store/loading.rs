@@ -72,6 +72,8 @@ pub(super) struct Loads {
     parked_tangles: HashSet<TangleId>,
     /// No commit starts until the next load has ended.
     pub delays_commit: bool,
+    /// By tangle, the end of the last entries that arrived as bulk posts.
+    pub bulk_end_indexes: HashMap<TangleId, u32>,
     /// The turns until the prefetched reads are discarded.
     prefetch_turn_count: u64,
 }
@@ -85,6 +87,7 @@ impl Loads {
     pub fn cancel_opening(&mut self, tangle: &TangleId) {
         self.openings.remove(tangle).inspect(|pages| pages.close());
         self.errors.remove(tangle);
+        self.bulk_end_indexes.remove(tangle);
     }
 }
 

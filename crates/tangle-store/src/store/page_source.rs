@@ -136,7 +136,7 @@ impl PageSource for RowPages {
                         reader.without_blocking().get_row(&row_key)
                     }
                 };
-                if self.max_inline_reads == 0 && result.is_ok() {
+                if self.max_inline_reads == 0 && matches!(result, Ok(Some(_))) {
                     // With that option, every page counts as being on the disk.
                     assert_may_block();
                 }

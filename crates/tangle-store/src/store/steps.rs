@@ -9,7 +9,7 @@ use super::Store;
 
 #[derive(Default)]
 pub(super) struct Step {
-    used_tangles: BTreeSet<TangleId>,
+    used_tangles: smallvec::SmallVec<[TangleId; 2]>,
     /// The tangle of the first parked call.
     pub awaited_tangle: Option<TangleId>,
     /// A step that has inserted posts cannot be repeated.
@@ -26,8 +26,8 @@ pub(super) struct Steps {
 
 impl Steps {
     pub fn record_use(&mut self, tangle: &TangleId) {
-        if let Some(step) = &mut self.current {
-            step.used_tangles.insert(*tangle);
+        if let Some(step) = self.current.as_mut().filter(|step| step.used_tangles.last() != Some(tangle)) {
+            step.used_tangles.push(*tangle);
         }
     }
 
@@ -47,6 +47,17 @@ impl AsMut<Store> for Store {
 }
 
 impl Store {
+    /// Like [`Store::try_step`](Self::try_step), but a parked step fails with [`StoreError::Loading`](crate::StoreError::Loading).
+    pub fn run_step<T>(&mut self, step: impl FnOnce(&mut Self) -> T) -> crate::Result<T> {
+        let mut awaited_tangle = None;
+        let output = Self::try_step(self, |store| {
+            let output = step(store);
+            awaited_tangle = store.steps.current.as_ref().and_then(|step| step.awaited_tangle);
+            output
+        });
+        output.ok_or_else(|| crate::StoreError::Loading { tangle: awaited_tangle.expect("the step was parked") })
+    }
+
     /// Runs `step`, and returns `None` if any of its calls on the store was parked, even one whose error it ignored. The
     /// caller repeats it after the next [`StoreEvent::Loaded`](crate::StoreEvent::Loaded).
     ///
@@ -61,8 +72,8 @@ impl Store {
             outer.has_inserted_posts |= step.has_inserted_posts;
         }
         let Some(awaited_tangle) = step.awaited_tangle else { return Some(output) };
-        step.used_tangles.remove(&awaited_tangle);
-        steps.retained_tangles.entry(awaited_tangle).or_default().append(&mut step.used_tangles);
+        step.used_tangles.retain(|tangle| *tangle != awaited_tangle);
+        steps.retained_tangles.entry(awaited_tangle).or_default().extend(step.used_tangles);
         None
     }
 }

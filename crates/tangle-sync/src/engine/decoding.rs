@@ -111,6 +111,7 @@ pub(super) struct DecodingQueue {
     byte_count: usize,
     /// The chunks that were decoded on the event loop since the last flush.
     inline_count: usize,
+    pub live_rates: crate::live_rates::LiveRates,
 }
 
 impl DecodingQueue {

@@ -26,12 +26,14 @@ impl Engine {
         let Self { store, channels, connections, decoding, readers, refills, scan_budget, events, .. } = self;
         let Some(channel) = channels.expand(key) else { return };
         let (id, tangle, was_delivered) = (channel.id, channel.tangle, channel.is_delivered());
-        let (connection, was_parking) = (connections.get_or_insert(id.connection), store.set_parking(true));
+        let (connection, _guard) = (connections.get_or_insert(id.connection), tangle_store::Store::forbid_blocking());
         let context = &mut Context { io, store, connection, decoding, readers, refills, scan_budget, events };
         let result = action(channel, context).and_then(|()| channel.advance(context));
-        store.set_parking(was_parking);
+
         match result {
-            Err(error) if error.is_loading() => drop(self.parked_channels.insert((tangle, key))),
+            Err(ChannelError::Store(tangle_store::StoreError::Loading { tangle })) => {
+                self.parked_channels.insert((tangle, key));
+            }
             Err(ChannelError::StoreBusy) => drop(self.blocked_channels.insert(key)),
             Err(error) => return self.fail_channel(io, key, error),
             Ok(()) if channel.is_scheduled => {}
@@ -112,6 +114,7 @@ impl Engine {
                 StoreEvent::Committed { tangle, range, source, .. } => {
                     self.readers.remove_if_rewritten(tangle, range.start);
                     if self.has_channels(tangle) {
+                        self.decoding.live_rates.record_commit(tangle, self.store.get_stored_bytes(tangle));
                         self.forward_commit(io, tangle, range, ChannelKey::from_source(*source));
                     }
                 }
@@ -156,13 +159,14 @@ impl Engine {
     }
 
     fn forward_commit(&mut self, io: &mut dyn Io, tangle: &TangleId, range: &Range<u32>, source: ChannelKey) {
-        let was_parking = self.store.set_parking(true);
+        let priority = self.store.get_priority(tangle, range.start);
+        let _guard = tangle_store::Store::forbid_blocking();
         let inspect = |graph: &Graph| {
             let has_control_post = graph.iterate_control_posts(range.clone()).next().is_some();
             (has_control_post, has_control_post.then(|| find_long_run(graph, range.clone())).flatten())
         };
         let (has_control_post, linked_identity) = self.store.read_graph(tangle, inspect).unwrap_or((true, None));
-        self.store.set_parking(was_parking);
+
         if !has_control_post {
             self.readers.skip_content(tangle, range);
         }
@@ -172,13 +176,15 @@ impl Engine {
         let uploader = self.channels.get_active(source).filter(|channel| channel.delivery == Delivery::Broadcast);
         for group in self.subscribers.iterate_groups(tangle) {
             let had_work = group.has_work();
-            group.handle_commit(range, uploader.map(|channel| channel.id), has_control_post);
+            group.handle_commit(range, uploader.map(|channel| channel.id), has_control_post, priority);
             if !had_work && group.has_work() {
                 self.connections.schedule_group(group.connection, *tangle);
             }
         }
         for key in self.subscribers.list_ungrouped(tangle) {
-            self.update_channel(io, key, |channel, _| channel.handle_commit(range, key == source, has_control_post));
+            self.update_channel(io, key, |channel, _| {
+                channel.handle_commit(range, key == source, has_control_post, priority)
+            });
         }
         if !matches!(self.store.try_read(|store| store.apply_changes(tangle)), std::task::Poll::Ready(Ok(()))) {
             // A restore among the new entries may make any earlier one missing.
@@ -263,13 +269,13 @@ impl Engine {
         cache: &mut BroadcastCache,
     ) -> Result {
         let Some(group) = self.subscribers.get_group(tangle, connection) else { return Ok(()) };
-        let was_parking = self.store.set_parking(true);
+        let _guard = tangle_store::Store::forbid_blocking();
         let result =
             group.find_denied_member(&mut self.store, tangle, &self.channels).and_then(|denied| match denied {
                 Some(_) => Ok((denied, 0)),
                 None => Ok((None, group.send_chunk(io, &mut self.store, tangle, &self.channels, cache)?)),
             });
-        self.store.set_parking(was_parking);
+
         let (denied, post_count) = result?;
         self.connections.get_or_insert(connection).statistics.posts_sent += u64::from(post_count);
         if group.has_work() {

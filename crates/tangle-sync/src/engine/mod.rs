@@ -200,6 +200,7 @@ impl Engine {
     /// Sends what is due, starts the store's jobs and closes stalled channels.
     pub fn flush(&mut self, now: Time, io: &mut dyn Io) {
         self.scan_budget.set_time(now.monotonic);
+        self.decoding.live_rates.set_time(now.monotonic);
         loop {
             self.handle_store_events(io);
             self.advance_refills(now, io);

@@ -7,7 +7,7 @@ use std::ops::Range;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use tangle_core::{Post, ReadAccess, TangleId, encode_posts};
-use tangle_store::{Audience, Store};
+use tangle_store::{Audience, Priority, Store};
 
 use super::ChannelError;
 use super::channel::{CarriedParts, ChannelKey, Result, count_fitting_entries, get_read_access};
@@ -50,6 +50,8 @@ pub(super) struct BroadcastGroup {
     first_unchecked: Option<ChannelKey>,
     /// Consecutive log ranges to send, each with the number of the member that uploaded it.
     queue: VecDeque<(Range<u32>, Option<u64>)>,
+    /// The end of the last bulk posts.
+    bulk_end_index: u32,
 }
 
 impl Subscribers {
@@ -102,8 +104,13 @@ impl Subscribers {
     pub fn try_join_group(&mut self, tangle: &TangleId, connection: ConnectionId, key: ChannelKey) -> bool {
         let Some(subscribers) = self.0.get_mut(tangle) else { return false };
         let index = subscribers.find_group(connection).unwrap_or_else(|index| {
-            let group =
-                BroadcastGroup { connection, members: SmallVec::new(), first_unchecked: None, queue: VecDeque::new() };
+            let group = BroadcastGroup {
+                connection,
+                members: SmallVec::new(),
+                first_unchecked: None,
+                bulk_end_index: 0,
+                queue: VecDeque::new(),
+            };
             subscribers.groups.reserve_exact(1);
             subscribers.groups.insert(index, group);
             index
@@ -128,7 +135,16 @@ impl BroadcastGroup {
     }
 
     /// Queues the committed entries `range`. `uploader` is the channel that brought them, if it is in a group.
-    pub fn handle_commit(&mut self, range: &Range<u32>, uploader: Option<ChannelId>, has_control_post: bool) {
+    pub fn handle_commit(
+        &mut self,
+        range: &Range<u32>,
+        uploader: Option<ChannelId>,
+        has_control_post: bool,
+        priority: Priority,
+    ) {
+        if priority == Priority::Bulk {
+            self.bulk_end_index = range.end;
+        }
         if has_control_post {
             self.first_unchecked = Some(ChannelKey::FIRST);
         }
@@ -176,7 +192,9 @@ impl BroadcastGroup {
             Entry::Vacant(entry) => entry.insert(encode_broadcast(store, tangle, range.clone())?),
         };
         match broadcast {
-            Broadcast::Message(message) => send_broadcast(io, self.connection, tangle, *origin, message),
+            Broadcast::Message(message) => {
+                send_broadcast(io, self.connection, tangle, *origin, range.start < self.bulk_end_index, message)
+            }
             Broadcast::Posts(posts) => {
                 let mut deliveries = Vec::new();
                 for &key in &self.members {

@@ -68,7 +68,8 @@ pub struct Upload<'a> {
     pub is_revocation_upload: bool,
 }
 
-/// Decides whether an upload goes to the store. A refusal ends the uploads of that channel.
+/// Decides whether an upload goes to the store. A refusal ends the uploads of that channel. If a read
+/// is parked, the call is repeated, so it reads before it changes anything. For bodies it must not read.
 pub type Admission<'a> = dyn FnMut(&mut Store, &mut Upload) -> Result<(), Refusal> + 'a;
 
 /// The [`Admission`] of a device, which takes every valid post.

@@ -12,6 +12,7 @@ const OPENER_TAG: u8 = 2;
 const ACCEPTOR_TAG: u8 = 3;
 const BROADCAST_TAG: u8 = 4;
 const RELAY_TAG: u8 = 5;
+const BULK_BROADCAST_TAG: u8 = 6;
 
 /// A frame that no honest peer of this protocol version sends.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,6 +46,8 @@ pub enum Frame {
     Broadcast {
         tangle: TangleId,
         origin: Option<u64>,
+        /// The priority that the posts got when they reached the home.
+        is_bulk: bool,
         body: Bytes,
     },
     /// A message between relays, or between an operator and a relay, which the relay crate defines.
@@ -66,9 +69,9 @@ impl Frame {
                 let channel = ChannelId { connection, is_opener: tag == ACCEPTOR_TAG, number };
                 Ok(Self::Channel { channel, body: frame.slice_ref(body) })
             }
-            BROADCAST_TAG => {
+            tag @ (BROADCAST_TAG | BULK_BROADCAST_TAG) => {
                 let ((tangle, origin), body) = postcard::take_from_bytes(payload)?;
-                Ok(Self::Broadcast { tangle, origin, body: frame.slice_ref(body) })
+                Ok(Self::Broadcast { tangle, origin, is_bulk: tag == BULK_BROADCAST_TAG, body: frame.slice_ref(body) })
             }
             RELAY_TAG => Ok(Self::Relay(frame.slice(1..))),
             _ => Ok(Self::Unknown),
@@ -109,7 +112,9 @@ pub(crate) fn send_broadcast(
     connection: ConnectionId,
     tangle: &TangleId,
     origin: Option<u64>,
+    is_bulk: bool,
     body: &[u8],
 ) {
-    io.send(connection, &[&encode_value(&(BROADCAST_TAG, tangle, origin)), body]);
+    let tag = if is_bulk { BULK_BROADCAST_TAG } else { BROADCAST_TAG };
+    io.send(connection, &[&encode_value(&(tag, tangle, origin)), body]);
 }

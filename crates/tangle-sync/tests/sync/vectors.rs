@@ -181,6 +181,8 @@ fn encoding_and_a_session_reproduce_the_fixture() {
 #[test]
 fn broadcast_frame_has_its_tangle_and_the_channel_to_skip_before_the_message() {
     let frame = Bytes::from([&[4][..], &ID.0, &[1, 200, 1], DATA].concat());
-    let Ok(Frame::Broadcast { tangle, origin, body }) = Frame::decode(CONNECTION, &frame) else { panic!() };
+    let Ok(Frame::Broadcast { tangle, origin, is_bulk: false, body }) = Frame::decode(CONNECTION, &frame) else {
+        panic!()
+    };
     assert_eq!((tangle, origin, &body[..]), (ID, Some(200), DATA));
 }

@@ -15,6 +15,7 @@ use crate::history::{CommunityFeed, DAY_MS, Draft};
 
 /// The history that is generated at a time.
 const SLICE_MS: u64 = DAY_MS / 8;
+const MAX_COMMIT_RECORDS: usize = 64;
 /// The writer waits for a maintenance job after this many commits, so that it cannot outrun compaction.
 const COMMITS_PER_MAINTENANCE_JOB: u32 = 12;
 
@@ -88,7 +89,7 @@ fn write_store(mut store: Store, receiver: mpsc::Receiver<Arrivals>) -> Result<(
     let (mut uncommitted_tangles, mut commits_during_maintenance) = (HashSet::new(), None);
     for arrivals in receiver {
         for (tangle, posts) in arrivals.iter() {
-            if uncommitted_tangles.contains(tangle) {
+            if uncommitted_tangles.contains(tangle) || uncommitted_tangles.len() == MAX_COMMIT_RECORDS {
                 uncommitted_tangles.clear();
                 commits_during_maintenance = commits_during_maintenance.map(|count| count + 1);
                 let must_wait = commits_during_maintenance > Some(COMMITS_PER_MAINTENANCE_JOB);

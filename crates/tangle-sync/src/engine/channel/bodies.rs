@@ -361,10 +361,7 @@ impl Channel {
                 is_last: true,
                 is_revocation_upload: false,
             };
-            let was_parking = store.set_parking(false);
-            let result = admission(store, &mut upload);
-            store.set_parking(was_parking);
-            match result {
+            match admission(store, &mut upload) {
                 Ok(()) => fetch.uncommitted.extend(store.put_supply(supply, self.key.to_source()).then_some(answer)),
                 Err(refusal) => self.refuse_uploads(context, refusal),
             }

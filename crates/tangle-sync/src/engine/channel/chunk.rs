@@ -105,9 +105,7 @@ impl Channel {
         let estimate_size = |(_, body): &(_, PostBody)| POST_OVERHEAD_BYTES + body.bytes_or_empty().len();
         let mut data = Vec::with_capacity(payloads.iter().map(estimate_size).sum::<usize>() + 512);
         let is_first = sender.encoder.is_none();
-        let encoder = sender.encoder.get_or_insert_default();
-        // The encoder cannot repeat a chunk, so it waits for any page that has left the cache again.
-        let was_parking = store.set_parking(false);
+        let (has_started_stream, encoder) = (sender.encoder.is_some(), sender.encoder.get_or_insert_default());
         let is_identity_log = store.read_graph(&self.tangle, |graph| {
             if has_references {
                 encoder.encode_references(graph, indexes.iter().copied(), is_shared, &mut data);
@@ -120,7 +118,15 @@ impl Channel {
             }
             graph.is_identity_log()
         });
-        store.set_parking(was_parking);
+        if is_identity_log.is_err() {
+            // The chunk has pushed a value out of the window, and that value's page is on the disk. The encoder
+            // cannot repeat a chunk, so a new stream follows.
+            sender.encoder = None;
+            if has_started_stream {
+                self.send_message(context, &ChannelMessage::Posts { is_last: true, data: &[] });
+            }
+            return Ok(is_identity_log.map(drop)?);
+        }
         if !is_identity_log? {
             context.connection.statistics.posts_sent += entry_count as u64;
         }

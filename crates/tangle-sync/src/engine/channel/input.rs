@@ -9,7 +9,7 @@ use tangle_store::{IngestReport, Priority};
 use super::answers::PeerRequest;
 use super::opening::Phase;
 use super::receiver::{ReceiveState, SubmittedInput};
-use super::{Channel, Context, Delivery, Result, check_store_capacity, get_read_access};
+use super::{Channel, Context, Delivery, Result, check_store_capacity};
 use crate::engine::decoding::{DecodedInput, DecodedPosts, Inbox, Input, InputSize, Stream, Turn};
 use crate::engine::{Admission, ChannelError, EngineEvent, Upload};
 use crate::limits::MAX_FETCH_IDS;
@@ -228,7 +228,11 @@ impl Channel {
     }
 
     fn push_posts(&mut self, context: &mut Context, data: Bytes, size: InputSize, stream: Stream) -> Result {
-        let priority = self.receiver.assign_priority(size, !matches!(stream, Stream::Channel { is_last: false, .. }));
+        let priority = self.receiver.assign_priority(
+            size,
+            !matches!(stream, Stream::Channel { is_last: false, .. })
+                && context.decoding.live_rates.has_room(&self.tangle),
+        );
         self.push_input(context, Input::Posts { data, size, priority, stream })
     }
 
@@ -256,17 +260,6 @@ impl Channel {
     }
 
     fn submit_decoded(&mut self, context: &mut Context, admission: &mut Admission) -> Result {
-        if self.receiver.decoded.iter().any(|input| matches!(input, DecodedInput::Posts(_))) {
-            // The admission cannot be repeated, so the uploader's rights and the first posts' IDs are loaded beforehand.
-            context.store.read_uncommitted_graph(&self.tangle, |graph| {
-                get_read_access(graph, &self.reader);
-                if let Some(DecodedInput::Posts(input)) =
-                    self.receiver.decoded.front().filter(|_| graph.get_stored_count() > 0)
-                {
-                    graph.list_new_posts(&input.posts);
-                }
-            })?;
-        }
         loop {
             if let Some(DecodedInput::Posts(DecodedPosts { priority, .. })) = self.receiver.decoded.front()
                 && (*priority == Priority::Bulk || !self.receiver.submitted.is_empty())
@@ -303,9 +296,13 @@ impl Channel {
             is_last,
             is_revocation_upload,
         };
-        let was_parking = store.set_parking(false);
-        let result = admission(store, &mut upload);
-        store.set_parking(was_parking);
+        let result = match store.run_step(|store| admission(store, &mut upload)) {
+            Ok(result) => result,
+            Err(error) => {
+                self.receiver.decoded.push_front(DecodedInput::Posts(DecodedPosts { posts, is_last, size, priority }));
+                return Err(error.into());
+            }
+        };
         if let Err(refusal) = result {
             self.refuse_uploads(context, refusal);
             return Ok(());

@@ -155,10 +155,9 @@ impl Channel {
             return Err(Violation::TooManyRequests.into());
         }
         let mut prefixes = self.list_held_links(context.store)?;
-        // Only a load of the channel's own tangle resumes a parked message.
-        let was_parking = context.store.set_parking(false);
-        let result = (offer_count < MAX_LINK_OFFERS).then(|| self.copy_offered_posts(context.store, offer));
-        context.store.set_parking(was_parking);
+        let result = (offer_count < MAX_LINK_OFFERS)
+            .then(|| context.store.run_step(|store| self.copy_offered_posts(store, offer))?);
+
         let (posts, known_ids) = result.transpose()?.unwrap_or_default();
         prefixes.extend(known_ids.iter().map(PostId::get_prefix));
         let size = InputSize { total_bytes: 0, window_bytes: 0 };

@@ -18,13 +18,13 @@ pub(super) const CURRENT_STATUS: SyncStatus = SyncStatus { access: Access::Full,
 
 impl Channel {
     /// Queues the committed entries `range`, unless this channel brought them.
-    pub fn handle_commit(&mut self, range: &Range<u32>, is_source: bool, has_control_post: bool) {
+    pub fn handle_commit(&mut self, range: &Range<u32>, is_source: bool, has_control_post: bool, priority: Priority) {
         if has_control_post {
             self.sender.invalidate_access();
         }
         if self.phase.has_snapshot() && range.end > self.sender.cursor {
             let start = if is_source { range.end } else { range.start.max(self.sender.cursor) };
-            self.sender.queue_suffix(start..range.end);
+            self.sender.queue_commit(start..range.end, priority);
         }
     }
 
@@ -58,7 +58,7 @@ impl Channel {
                 AccessCheck::Fresh(_) => self.get_due_status().is_some(),
                 AccessCheck::Stale(_) => self.phase.is_streaming(),
             };
-        let is_live = sender.has_finished() && sender.encoder.is_none() && !self.bodies.has_output();
+        let is_live = !sender.has_bulk_entries() && !self.bodies.has_output();
         has_work.then_some(if is_live { Priority::Live } else { Priority::Bulk })
     }
 

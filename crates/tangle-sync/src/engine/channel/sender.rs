@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use tangle_core::{PostEncoder, ReadAccess};
+use tangle_store::Priority;
 
 use super::links::Links;
 use super::ranges::RangeQueue;
@@ -76,6 +77,8 @@ pub(super) struct Sender {
     synced_index: u32,
     /// The `content` entries below this index are sent without their bodies.
     pub first_full_index: u32,
+    /// The queued entries below this index are bulk: a difference, or posts that arrived as such.
+    bulk_end_index: u32,
     pub access: AccessCheck,
     pub announcement: Announcement,
     /// `None` between streams.
@@ -87,11 +90,24 @@ pub(super) struct Sender {
 impl Sender {
     /// Queues `range`, which ends the log.
     pub fn queue_suffix(&mut self, range: Range<u32>) {
+        self.queue_commit(range, Priority::Bulk);
+    }
+
+    pub fn has_bulk_entries(&self) -> bool {
+        self.queue.get_front().is_some_and(|range| range.start < self.bulk_end_index)
+    }
+
+    /// Like `queue_suffix`, for posts that have kept `priority` since their arrival.
+    pub fn queue_commit(&mut self, range: Range<u32>, priority: Priority) {
+        if priority == Priority::Bulk {
+            self.bulk_end_index = range.end;
+        }
         self.cursor = range.end;
         self.queue.push(range);
     }
 
     pub fn queue_ranges(&mut self, ranges: impl IntoIterator<Item = Range<u32>>) {
+        self.bulk_end_index = self.cursor;
         self.queue = std::mem::take(&mut self.queue).union(ranges.into_iter().collect());
     }
 
