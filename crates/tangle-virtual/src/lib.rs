@@ -193,6 +193,11 @@ impl Network {
         self.transport.get_access_link(host).bytes_per_second = Some(bytes_per_second);
     }
 
+    /// Makes the busy connections between `side` and the other hosts share `bytes_per_second` in each direction.
+    pub fn set_uplink_bandwidth(&mut self, side: &[HostId], bytes_per_second: u64) {
+        self.transport.uplink = Some((side.to_vec(), bytes_per_second));
+    }
+
     /// Replaces [`NetworkOptions::queue_scale`].
     pub fn set_queue_scale(&mut self, queue_scale: usize) {
         self.transport.options.queue_scale = queue_scale;

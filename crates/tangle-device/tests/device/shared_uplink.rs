@@ -46,6 +46,11 @@ fn cut_uplink(world: &mut World, hosts: &[HostId]) {
         .cut_links(hosts.iter().flat_map(|&host| relays.iter().flat_map(move |&relay| [(host, relay), (relay, host)])));
 }
 
+/// Makes the uplink ten times slower than the local network.
+fn limit_uplink(world: &mut World) {
+    world.network.set_uplink_bandwidth(&world.relays, 1_250_000);
+}
+
 /// Checks promise 5, and returns the bytes that crossed the uplink since the traffic was last taken, in posts.
 #[track_caller]
 fn wait_until_settled(world: &mut World, hosts: &[HostId], feed: TangleId, post_count: u64) -> u64 {
@@ -76,14 +81,16 @@ fn each_backlog_crosses_a_returning_uplink_about_once() {
 }
 
 #[test]
-fn a_backlog_from_a_courier_without_a_relay_is_not_uploaded_by_every_member() {
-    let (Lan { mut world, hosts, .. }, feed) = start_building(21);
-    world.set_online(hosts[0], false);
-    (0..5).for_each(|_| publish_posts(&mut world, &hosts[..1], feed, 1000));
-    world.network.run_for(TIMEOUT);
-    world.network.take_traffic();
-    world.network.enable_discovery(hosts[0]);
-    assert!(wait_until_settled(&mut world, &hosts[1..], feed, 5000) < 10_000);
+fn the_backlog_of_a_courier_or_of_a_member_is_not_uploaded_by_every_member() {
+    for author_index in [0, 1] {
+        let (Lan { mut world, hosts, .. }, feed) = start_building(21);
+        world.set_online(hosts[0], false);
+        limit_uplink(&mut world);
+        world.network.take_traffic();
+        (0..5).for_each(|_| publish_posts(&mut world, &[hosts[author_index]], feed, 1000));
+        world.network.enable_discovery(hosts[0]);
+        assert!(wait_until_settled(&mut world, &hosts[1..], feed, 5000) < 10_000);
+    }
 }
 
 #[test]
@@ -135,7 +142,7 @@ fn a_new_device_takes_its_history_from_its_inviter_or_another_member_nearby() {
         let (Lan { mut world, hosts, .. }, feed) = start_building(2);
         (0..10).for_each(|_| publish_posts(&mut world, &hosts[..1], feed, 1000));
         wait_until_settled(&mut world, &hosts, feed, 10_000);
-        world.relays.clone().into_iter().for_each(|relay| world.network.set_bandwidth(relay, 1_250_000));
+        limit_uplink(&mut world);
         let laptop = if is_inviter_nearby {
             let ticket =
                 world.call(hosts[0], |node, now| node.invite_device(now, KeyLevel::Standard, Vec::new(), None));

@@ -345,7 +345,14 @@ impl Transport {
             let busy = self.endpoints.iter().filter(|(id, endpoint)| **id == receiver || !endpoint.inbox.is_empty());
             Some(limit / busy.filter(|(_, endpoint)| get_ends(endpoint)[index] == host).count() as u64)
         });
-        shares.fold(self.options.bytes_per_second, u64::min).max(1)
+        let uplink_share = self.uplink.as_ref().and_then(|(side, limit)| {
+            let get_sides =
+                |endpoint: &Endpoint| get_ends(endpoint).map(|host| host.is_some_and(|host| side.contains(&host)));
+            let sides = Some(get_sides(&self.endpoints[&receiver])).filter(|sides| sides[0] != sides[1])?;
+            let busy = self.endpoints.iter().filter(|(id, endpoint)| **id == receiver || !endpoint.inbox.is_empty());
+            Some(limit / busy.filter(|(_, endpoint)| get_sides(endpoint) == sides).count() as u64)
+        });
+        shares.chain(uplink_share).fold(self.options.bytes_per_second, u64::min).max(1)
     }
 
     /// Speeds up the packets that were sent before an impairment of their link ended.

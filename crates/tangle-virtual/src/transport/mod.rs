@@ -40,6 +40,8 @@ pub(crate) struct Transport {
     pub schedule: Schedule,
     pub options: NetworkOptions,
     pub traffic: Traffic,
+    /// The hosts on one side of a shared link, and its bytes per second.
+    pub uplink: Option<(Vec<HostId>, u64)>,
     rng: ChaCha8Rng,
     /// Is separate, so that a change to the number of maintenance jobs leaves the rest of a run as it was.
     maintenance_rng: ChaCha8Rng,
@@ -55,6 +57,7 @@ impl Transport {
         Self {
             schedule: Schedule::default(),
             options,
+            uplink: None,
             traffic: Traffic::default(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             maintenance_rng: ChaCha8Rng::seed_from_u64(!seed),

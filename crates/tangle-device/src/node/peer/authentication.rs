@@ -79,8 +79,8 @@ impl Peers {
 
     /// Applies a commit to `tangle`, a feed or a peer's identity log, to the peers' rights and reports. `is_local` says
     /// that this device signed the posts.
-    pub fn handle_commit(&mut self, scope: &mut Scope, tangle: &TangleId, entry_count: usize, is_local: bool) {
-        self.handle_overlay_commit(scope, tangle, entry_count);
+    pub fn handle_commit(&mut self, scope: &mut Scope, tangle: &TangleId, _entry_count: usize, is_local: bool) {
+        self.handle_overlay_commit(scope, tangle);
         if self.connections.is_empty() {
             return;
         }

@@ -208,6 +208,7 @@ impl Peers {
         if live.selection.iter().map(|(tangle, selection)| (tangle, &selection.purpose)).eq(&purposes) {
             return;
         }
+        tracing::debug!(peer = ?peer.key, ?purposes, "selecting tangles");
         let tags =
             purposes.iter().map(|(tangle, purpose)| (compute_tag(tangle, &peer.salt, peer.is_outbound), *purpose));
         send_peer_message(scope.io, connection, &PeerMessage::Selection(tags.collect()));

@@ -142,13 +142,10 @@ impl Peers {
         }
     }
 
-    pub(super) fn handle_overlay_commit(&mut self, scope: &mut Scope, tangle: &TangleId, entry_count: usize) {
+    pub(super) fn handle_overlay_commit(&mut self, scope: &mut Scope, tangle: &TangleId) {
         let Some(tree) = self.overlay.trees.get_mut(tangle) else { return };
-        let gateway = scope.gateway.get_trusted_connection();
-        let gateway_post_count =
-            gateway.map_or(0, |gateway| scope.context.engine.get_statistics(gateway).posts_received);
         let (now, store) = (scope.now, scope.context.get_store_mut());
-        tree.ingest.record_commit(now.monotonic, entry_count, store.get_stored_bytes(tangle), gateway_post_count);
+        tree.ingest.record_commit(now.monotonic, store.get_stored_bytes(tangle));
         self.uplink.changed_tangles.insert(*tangle);
         for key in self.overlay.neighbors.take_new_readers(store, tangle) {
             self.addresses.schedule_probes(now, Some(key));

@@ -10,10 +10,6 @@ use super::uplink::TreeUplink;
 
 /// A tangle that grows by this much within the interval is receiving a backlog.
 const BACKLOG_BYTES: u64 = 8 << 10;
-/// This many entries within the interval are too many for every member to upload. Each post from the gateway discounts
-/// several, since the tree and the gateway race to deliver what the relays already have.
-const BURST_ENTRY_COUNT: u64 = 128;
-const GATEWAY_POST_WEIGHT: u64 = 4;
 const BACKLOG_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Tree {
@@ -41,24 +37,19 @@ pub(super) struct IngestMeter {
     stored_bytes: u64,
     interval_end_time: Duration,
     interval_bytes: u64,
-    interval_entry_count: u64,
-    /// The count of posts from the gateway at the start of the interval.
-    gateway_post_count: u64,
-    /// Set by each commit of a burst, until the device has acted on it.
-    pub has_burst: bool,
     /// When the tangle last grew at the rate of a backlog.
     pub backlog_time: Duration,
 }
 
 impl IngestMeter {
-    pub fn record_commit(&mut self, now: Duration, entry_count: usize, stored_bytes: u64, gateway_post_count: u64) {
+    pub fn is_receiving_backlog(&self, now: Duration) -> bool {
+        now < self.interval_end_time && self.interval_bytes >= BACKLOG_BYTES
+    }
+
+    pub fn record_commit(&mut self, now: Duration, stored_bytes: u64) {
         if now >= self.interval_end_time {
-            self.gateway_post_count = gateway_post_count;
-            (self.interval_end_time, self.interval_bytes, self.interval_entry_count) = (now + BACKLOG_INTERVAL, 0, 0);
+            (self.interval_end_time, self.interval_bytes) = (now + BACKLOG_INTERVAL, 0);
         }
-        self.interval_entry_count += entry_count as u64;
-        let discount = GATEWAY_POST_WEIGHT * gateway_post_count.saturating_sub(self.gateway_post_count);
-        self.has_burst = self.interval_entry_count >= BURST_ENTRY_COUNT + discount;
         self.interval_bytes += stored_bytes.saturating_sub(std::mem::replace(&mut self.stored_bytes, stored_bytes));
         if self.interval_bytes >= BACKLOG_BYTES {
             self.backlog_time = now;

@@ -18,8 +18,6 @@ pub(super) const MIN_GROUP_SIZE: usize = 3;
 pub(super) const BACKLOG_ENTRY_COUNT: u32 = 256;
 /// The tree has this long to continue the delivery of a backlog.
 const DELIVERY_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A backlog of unknown length has ended after a pause of this long.
-const BACKLOG_END_DELAY: Duration = Duration::from_millis(500);
 /// The first turn starts after this long per member, up to the maximum, so that simultaneous arrivals know of each other.
 /// The others follow as long after the last turn, so that all homes have its posts.
 const ELECTION_DELAY_PER_MEMBER: Duration = Duration::from_millis(10);
@@ -76,6 +74,12 @@ impl Group<'_> {
         other.entry_count.saturating_sub(self.entry_count) >= BACKLOG_ENTRY_COUNT
     }
 
+    /// Tells whether a member has a backlog that the relays may lack, and that every synced member would upload.
+    pub fn has_unsynced_backlog(&self) -> bool {
+        self.others.len() + 1 >= MIN_GROUP_SIZE
+            && self.others.iter().any(|other| other.uplink != Uplink::Synced && self.is_far_ahead(other))
+    }
+
     /// Tells whether a device without a relay should leave the tangle out of its next first flight.
     pub fn may_need_to_wait(&self) -> bool {
         self.others.iter().any(|other| self.is_far_ahead(other))
@@ -87,8 +91,6 @@ impl Group<'_> {
 pub(super) struct Turns {
     start_time: Duration,
     start_entry_count: u32,
-    /// Whether the device was synced when the tree began to bring a backlog, whose end it awaits.
-    is_receiving_backlog: bool,
     /// Since when a member has had entries that this device lacks, and whether waiting for them has timed out.
     lag_time: Option<Duration>,
     has_delivery_failed: bool,
@@ -101,11 +103,10 @@ pub(super) struct Turns {
 }
 
 impl Turns {
-    pub fn new(now: Duration, entry_count: u32, is_receiving_backlog: bool) -> Self {
+    pub fn new(now: Duration, entry_count: u32) -> Self {
         Self {
             start_time: now,
             start_entry_count: entry_count,
-            is_receiving_backlog,
             lag_time: None,
             has_delivery_failed: false,
             leader: (None, now),
@@ -119,15 +120,7 @@ impl Turns {
         let max_wait = MAX_WAIT_BASE
             + MAX_WAIT_PER_MEMBER * group.others.len() as u32
             + MAX_WAIT_PER_ENTRY * group.entry_count.saturating_sub(self.start_entry_count);
-        let backlog_end_time = group.backlog_time + BACKLOG_END_DELAY;
-        self.is_receiving_backlog &= now < backlog_end_time;
-        let deadline = match self.is_receiving_backlog {
-            true => {
-                self.leader.1 = backlog_end_time;
-                Some(backlog_end_time)
-            }
-            false => self.find_delivery_deadline(now, group).max(self.find_turn_deadline(now, group)),
-        };
+        let deadline = self.find_delivery_deadline(now, group).max(self.find_turn_deadline(now, group));
         let deadline = deadline.map(|deadline| deadline.min(self.start_time + max_wait)).filter(|time| *time > now);
         let next_turn =
             group.others.iter().filter_map(|other| get_turn(other)).max().map(|turn| turn.saturating_add(1));

@@ -7,7 +7,7 @@ use tangle_core::TangleId;
 use tangle_sync::ConnectionId;
 
 use super::tree::Tree;
-use super::turns::{BACKLOG_ENTRY_COUNT, Group, MAX_WAIT_PER_ENTRY, MIN_GROUP_SIZE, Turns, Uplink};
+use super::turns::{BACKLOG_ENTRY_COUNT, Group, MAX_WAIT_PER_ENTRY, Turns, Uplink};
 use super::{Mode, PeerEvent, Peers, Scope, SyncId};
 
 /// A member that has not synced advertises a longer log at most this often.
@@ -130,30 +130,28 @@ fn update_uplink(
     let (own, backlog_time) = (tree.topology.get_own_advertisement(), tree.ingest.backlog_time);
     let create_group =
         || Group { tangle, own, others: tree.topology.list_connected_members(), entry_count, backlog_time };
-    // Every member that is synced would upload a backlog that the tree brings.
-    let is_receiving_backlog = own.uplink == Uplink::Synced
-        && std::mem::take(&mut tree.ingest.has_burst)
-        && !scope.outbox.has_unsaved_posts(&tangle)
-        && !scope.subscriptions.is_delivered(&scope.context.engine, &tangle)
-        && create_group().others.len() + 1 >= MIN_GROUP_SIZE;
+    let is_delivered = scope.subscriptions.is_delivered(&scope.context.engine, &tangle);
     let is_synced = scope.subscriptions.is_synced(&tangle)
         && match own.uplink {
-            Uplink::Synced => !is_receiving_backlog,
+            Uplink::Synced => {
+                is_delivered || !tree.ingest.is_receiving_backlog(now) || !create_group().has_unsynced_backlog()
+            }
             Uplink::Waiting => false,
-            _ => scope.subscriptions.is_delivered(&scope.context.engine, &tangle),
+            _ => is_delivered,
         };
+    let has_own_backlog = !is_delivered && scope.outbox.get_tangle_unsaved_count(&tangle) >= BACKLOG_ENTRY_COUNT.into();
     let turns = tree.uplink.turns.take();
     let (state, deferral) = if gateway.is_none() {
         (Uplink::Absent, (uses_uplink(scope) && create_group().may_need_to_wait()).then_some(None))
     } else if scope.subscriptions.get_refusal(&tangle).is_some() {
         (Uplink::Absent, None)
+    } else if own.uplink == Uplink::Synced && has_own_backlog {
+        (Uplink::Syncing { turn: 0 }, None)
     } else if is_synced {
         (Uplink::Synced, None)
     } else {
-        let turns =
-            tree.uplink.turns.insert(turns.unwrap_or_else(|| Turns::new(now, entry_count, is_receiving_backlog)));
+        let turns = tree.uplink.turns.insert(turns.unwrap_or_else(|| Turns::new(now, entry_count)));
         let (state, deadline) = turns.decide_state(now, &create_group());
-        tree.ingest.has_burst = false;
         (state, deadline.map(Some))
     };
     let is_count_due = state != own.uplink
