@@ -87,6 +87,15 @@ impl World {
     pub fn may_refuse_upload(&self, host: HostId, tangle: TangleId, id: &PostId, fleet_ids: &History) -> bool {
         let (machine, model) = (&self.machines[host.0], &self.ledger.model);
         let (Some(person), Some(key)) = (machine.person, &machine.secret_key) else { return false };
+        // An identity post enters a feed only with a post that has it in its past.
+        if model.get_valid_post(id).is_some_and(|post| post.tangle() != tangle) {
+            let is_carrier = |other: &&PostId| {
+                model.get_valid_post(other).is_some_and(|post| post.tangle() == tangle) && model.is_ancestor(id, other)
+            };
+            let mut carriers = self.ledger.get_ids(host, &tangle).iter().filter(is_carrier).peekable();
+            return carriers.peek().is_some()
+                && carriers.all(|post| self.may_refuse_upload(host, tangle, post, fleet_ids));
+        }
         let is_expired = |missing: &PostId| {
             let mut periods = self.list_grace_periods(missing).into_iter();
             (missing == id || model.is_ancestor(missing, id))
