@@ -74,7 +74,7 @@ test("two people with three devices share a feed, and one device is revoked", as
   await publishPost(neighbor, "太好了，我带两个篮子来。");
   await findPost(owner, "篮子").getByRole("button", { name: "Wu Lin: The tomatoes" }).waitFor();
 
-  // A second device is linked with one code.
+  // A second device is paired with one code.
   await clickButton(owner, "Devices");
   await clickButton(owner, "Link a device");
   await owner.keyboard.type("Old laptop\n");

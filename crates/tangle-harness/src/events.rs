@@ -46,7 +46,7 @@ impl EventStream {
     }
 
     /// Returns the events that have arrived, without blocking.
-    pub fn drain_events(&self) -> Vec<Event> {
+    pub fn take_events(&self) -> Vec<Event> {
         self.receiver.try_iter().collect()
     }
 }

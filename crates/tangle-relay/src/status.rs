@@ -28,7 +28,8 @@ pub struct RelayStatus {
     /// Whether the unreachable relays can be all homes of a tangle. No relay could count such a tangle.
     pub may_have_unreachable_tangles: bool,
     /// The relays of the roster that this one has a peer connection to, including itself.
-    pub linked_relay_count: u64,
+    #[serde(rename = "linked_relay_count")]
+    pub connected_relay_count: u64,
     pub roster_relay_count: u64,
     pub connection_count: u64,
     pub subscription_count: u64,

@@ -1,4 +1,4 @@
-// The dialog of the person's devices: linking one, and revoking a stolen one.
+// The dialog of the person's devices: pairing one, and revoking a stolen one.
 
 /** @import { DeviceKey, KeyRevocation, Status } from "./types.js" */
 import { callApi } from "./api.js";

@@ -108,7 +108,7 @@ impl Roles {
             may_have_unreachable_tangles: can_hold_all_copies(&mesh.get_roster().roster, |relay| {
                 mesh.find_listed_relay(&relay.key).is_none_or(|id| mesh.get_connection(id).is_none())
             }),
-            linked_relay_count: mesh.get_connected_count() as u64,
+            connected_relay_count: mesh.get_connected_count() as u64,
             roster_relay_count: mesh.get_relay_count() as u64,
             connection_count: self.gateway.get_session_count() as u64,
             subscription_count: self.gateway.get_subscription_count() as u64,

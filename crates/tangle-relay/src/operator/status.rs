@@ -70,7 +70,7 @@ impl NetworkStatus {
                 let is_ready = status.problem.is_none() && (status.is_store_complete || reachable_count < relays.len());
                 (is_ready || report.relay.is_draining)
                     && !status.has_overdue_commit()
-                    && status.linked_relay_count == reachable_count as u64
+                    && status.connected_relay_count == reachable_count as u64
             })
         };
         // A relay with a new disk cannot count the tangles that only it and the unreachable relays had.

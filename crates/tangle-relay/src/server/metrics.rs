@@ -72,7 +72,7 @@ fn format_metrics(status: &RelayStatus, traffic: &TrafficCounters) -> String {
         ("ready", "1 if /readyz succeeds", u64::from(status.problem.is_none())),
         ("roster_version", "Version of the roster in use", status.roster_version),
         ("roster_relays", "Relays in the roster", status.roster_relay_count),
-        ("linked_relays", "Reachable relays, including this one", status.linked_relay_count),
+        ("linked_relays", "Reachable relays, including this one", status.connected_relay_count),
         ("connections", "Connected devices", status.connection_count),
         ("sharded_connections", "Connected devices that other threads than the main one serve", status.sharded_connection_count),
         ("subscriptions", "Device channels that the gateway proxies", status.subscription_count),

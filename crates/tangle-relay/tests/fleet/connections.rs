@@ -35,7 +35,7 @@ fn a_relay_that_is_paused_during_a_handshake_connects_again() {
             fleet.network.run_for(Duration::from_secs(5));
             fleet.network.set_paused(fleet.hosts[index], false);
             fleet.network.run_for(CONVERGENCE_TIMEOUT);
-            assert!((0..3).all(|index| fleet.get_status(index).linked_relay_count == 3));
+            assert!((0..3).all(|index| fleet.get_status(index).connected_relay_count == 3));
         },
     );
 }

@@ -105,9 +105,9 @@ fn a_relay_heals_in_time_while_more_relays_are_silent_than_it_dials_at_once() {
     (30..80).for_each(|index| fleet.network.set_paused(fleet.hosts[index], true));
     fleet.partition_relays(&[0]);
     fleet.network.run_for(MINUTE);
-    assert_eq!(fleet.get_status(0).linked_relay_count, 1);
+    assert_eq!(fleet.get_status(0).connected_relay_count, 1);
     fleet.network.heal_links();
-    fleet.wait_until(|fleet| fleet.get_status(0).linked_relay_count == 30);
+    fleet.wait_until(|fleet| fleet.get_status(0).connected_relay_count == 30);
 }
 
 #[test]

@@ -164,7 +164,7 @@ fn full_disk_reports_nothing_as_durable_and_recovers() {
     store.submit(feed.id, feed.get_posts(5..10), SOURCE).unwrap();
     let error = store.run_until_idle().unwrap_err();
     assert!(error.to_string().contains("free disk space"), "{error}");
-    assert!(matches!(drain_events(&mut store)[..], [StoreEvent::WriteFailed { .. }]));
+    assert!(matches!(take_events(&mut store)[..], [StoreEvent::WriteFailed { .. }]));
     assert!(store.poll_job().is_none());
     assert!(matches!(store.insert_verified(feed.id, feed.posts.clone(), SOURCE), Err(StoreError::WriteFailed { .. })));
     assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..5));

@@ -44,7 +44,7 @@ fn nothing_is_reported_or_served_before_its_commit() {
     assert_eq!(read_all_posts(&mut store, feed.id), []);
 
     store.complete_job(commit.run());
-    let events = drain_events(&mut store);
+    let events = take_events(&mut store);
     assert_eq!(events[0], StoreEvent::Committed { tangle: feed.id, range: 0..5, source: SOURCE, first_sequence: 1 });
     let counts: Vec<_> =
         list_reports(events).iter().map(|report| (report.accepted_count, report.duplicate_count)).collect();

@@ -124,7 +124,7 @@ pub fn read_all_posts(store: &mut Store, tangle: TangleId) -> Vec<Post> {
     store.read_posts(&tangle, 0..u32::MAX, usize::MAX).unwrap()
 }
 
-pub fn drain_events(store: &mut Store) -> Vec<StoreEvent> {
+pub fn take_events(store: &mut Store) -> Vec<StoreEvent> {
     std::iter::from_fn(|| store.poll_event()).collect()
 }
 

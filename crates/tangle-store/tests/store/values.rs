@@ -26,7 +26,7 @@ fn listing_merges_durable_and_pending_values() {
 fn barrier_waits_for_exactly_the_earlier_writes() {
     let mut store = open_store(&create_disk());
     let barrier = store.request_barrier();
-    assert_eq!(drain_events(&mut store), [StoreEvent::BarrierReached { barrier }]);
+    assert_eq!(take_events(&mut store), [StoreEvent::BarrierReached { barrier }]);
 
     store.put_value(b"key", vec![1]);
     let commit = store.poll_job().unwrap();
@@ -35,7 +35,7 @@ fn barrier_waits_for_exactly_the_earlier_writes() {
     let second_barrier = store.request_barrier();
     assert_eq!(store.poll_event(), None);
     store.complete_job(commit.run());
-    assert_eq!(drain_events(&mut store), [StoreEvent::BarrierReached { barrier: first_barrier }]);
+    assert_eq!(take_events(&mut store), [StoreEvent::BarrierReached { barrier: first_barrier }]);
     assert_eq!(store.get_value(b"key"), Some(&[2][..]));
     assert_eq!(store.run_until_idle().unwrap(), [StoreEvent::BarrierReached { barrier: second_barrier }]);
 }

@@ -56,7 +56,7 @@ impl<'a> DeliveryLog<'a> {
         history: &HistoryRecorder<'_>,
         measurements: &mut Measurements,
     ) {
-        for event in stream.drain_events() {
+        for event in stream.take_events() {
             if let Err(error) = self.read_event(&event, device, clock, history, measurements) {
                 measurements.record_failure("wrong_post", format_args!("device {}: {error}", self.device));
             }

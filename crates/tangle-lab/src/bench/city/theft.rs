@@ -120,7 +120,7 @@ impl Theft<'_> {
             revocation.join().expect("the revoking thread panicked").and(outcome)
         })?;
         self.clock.sleep_until(self.plan.workload.duration_s.into());
-        for event in events.drain_events() {
+        for event in events.take_events() {
             let planned = event.parse_post()?.and_then(|post| find_planned_post(&post, self.laptop, self.plan).ok());
             let times_s = planned.map(|index| self.plan.posts[index as usize].time_s - revocation_s);
             outcome.last_read_s = times_s.into_iter().chain(outcome.last_read_s).reduce(f64::max);

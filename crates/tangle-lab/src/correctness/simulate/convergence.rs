@@ -51,7 +51,7 @@ impl World {
                 false => status.problem.is_none() && is_store_complete,
             };
             ensure!(
-                is_ready && under_replicated_count == 0 && status.linked_relay_count == hosts.len() as u64,
+                is_ready && under_replicated_count == 0 && status.connected_relay_count == hosts.len() as u64,
                 "{address} has problem {:?}, is_store_complete {is_store_complete}, {under_replicated_count} under-replicated \
                  tangles, {substitute_count} substitute copies and {channel_count} channels",
                 status.problem

@@ -183,7 +183,7 @@ impl World {
         Some(host)
     }
 
-    /// A wiped relay keeps its configuration. A wiped device loses its key, and may be linked or recovered later.
+    /// A wiped relay keeps its configuration. A wiped device loses its key, and may be paired or recovered later.
     fn wipe_disk(&mut self) -> Result<()> {
         let Some(host) = self.choose_loss("wipe", |machine, _| machine.secret_key.is_some()) else { return Ok(()) };
         self.replace_disk(host, MemoryDisk::new());
