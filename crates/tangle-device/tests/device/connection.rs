@@ -65,7 +65,7 @@ fn a_frozen_relay_costs_a_reconnect_one_stagger_and_its_own_devices_under_5_s() 
     };
     let slowest = (0..6).map(reconnect).max().unwrap();
     eprintln!("failover: {failover:?}; slowest reconnect beside a frozen relay: {slowest:?}");
-    assert!((Duration::from_millis(250)..Duration::from_millis(500)).contains(&slowest), "{slowest:?}");
+    assert!((Duration::from_millis(150)..Duration::from_millis(350)).contains(&slowest), "{slowest:?}");
 }
 
 #[test]

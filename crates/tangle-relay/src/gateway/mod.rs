@@ -44,6 +44,7 @@ pub(crate) struct Gateway {
     start_timeout: Option<Duration>,
     changes: FleetChanges,
     is_shedding: bool,
+    connections_to_reset: Vec<ConnectionId>,
     /// The sessions that may lack the newest roster.
     roster_recipients: Vec<ConnectionId>,
     rate_limiter: RateLimiter,

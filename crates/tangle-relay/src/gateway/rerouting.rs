@@ -6,7 +6,7 @@ use tangle_sync::{CloseReason, ConnectionId, ControlMessage, Refusal, RefusalCod
 
 use super::Gateway;
 use crate::context::Context;
-use crate::limits::MIN_SLOW_HOLD_TIME;
+use crate::limits::{MIN_SLOW_HOLD_TIME, TICK_INTERVAL};
 use crate::placement::RelayId;
 use crate::slowness::SlowResource;
 
@@ -55,15 +55,20 @@ impl Gateway {
     /// Sends all devices to other relays when this one becomes slow.
     pub(super) fn update_shedding(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.is_shedding, context.mesh.should_shed_devices()) && self.is_shedding {
-            let is_network_slow = context.mesh.get_health(RelayId::LOCAL).slow_resource == Some(SlowResource::Network);
-            for connection in self.list_sessions() {
-                self.shed_session(context, connection);
-                // The request to leave would wait for seconds behind queued or lost posts.
-                if is_network_slow {
-                    context.io.reset(connection);
-                    self.close_session(context, connection);
-                }
+            let connections = self.list_sessions();
+            connections.iter().for_each(|&connection| self.shed_session(context, connection));
+            if context.mesh.get_health(RelayId::LOCAL).slow_resource == Some(SlowResource::Network) {
+                self.connections_to_reset = connections;
             }
+            // A reset is not retransmitted, so the request to leave gets one tick if it can arrive in that time.
+            if context.mesh.get_typical_round_trip() < 2 * TICK_INTERVAL {
+                return;
+            }
+        }
+        // The request may wait for seconds behind queued or lost posts.
+        for connection in std::mem::take(&mut self.connections_to_reset) {
+            context.io.reset(connection);
+            self.close_session(context, connection);
         }
     }
 

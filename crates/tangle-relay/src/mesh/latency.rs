@@ -18,7 +18,10 @@ use crate::slowness::{SlownessDetector, is_delayed};
 pub(super) struct PeerLatency {
     /// The send times of the unanswered probes. Answers come in order.
     probe_times: VecDeque<Duration>,
+    /// The last one, or the age of an unanswered probe if that is more.
     round_trip: Option<Duration>,
+    /// The typical round trip in the peer's last answer.
+    peer_round_trip: Option<Duration>,
     /// Until when the last answer counts as recent, and the last one that was late by the peer's own standard.
     answer_expiry_time: Duration,
     delay_expiry_time: Duration,
@@ -39,15 +42,23 @@ impl Mesh {
     pub fn probe_relays(&mut self, now: Duration, io: &mut dyn Io) {
         let relays: Vec<_> = self.list_peers().filter(|&relay| self.get_connection(relay).is_some()).collect();
         let offset = self.incarnation.wrapping_add(now.as_secs() * PROBES_PER_TICK as u64) % relays.len().max(1) as u64;
+        let (mut probed_count, mut overdue_count) = (0, 0);
         for (index, &relay) in relays.iter().enumerate() {
             let latency = &mut self.peers[relay.to_index()].latency;
-            if latency.probe_times.front().is_some_and(|time| is_delayed(now - *time, self.latency.typical_round_trip))
-            {
+            let age = latency.probe_times.front().map(|time| now - *time);
+            if age.is_some_and(|age| is_delayed(age, self.latency.typical_round_trip)) {
                 latency.detector.record_delay(now);
             }
+            latency.round_trip = latency.round_trip.max(age);
+            probed_count += usize::from(age.is_some() || now < latency.answer_expiry_time);
+            overdue_count += usize::from(age.is_some_and(|age| is_delayed(age, latency.peer_round_trip)));
             if (index + offset as usize) % relays.len() < PROBES_PER_TICK {
                 self.send_probe(now, io, relay);
             }
+        }
+        // Behind a full queue the answers take seconds. Lost relays do not answer either, so most must be overdue.
+        if overdue_count > 2 && 3 * overdue_count > 2 * probed_count {
+            self.latency.detector.record_delay(now);
         }
     }
 
@@ -85,6 +96,7 @@ impl Mesh {
         let latency = &mut self.peers[relay.to_index()].latency;
         let Some(round_trip) = latency.probe_times.pop_front().map(|time| now - time) else { return };
         (latency.round_trip, latency.answer_expiry_time) = (Some(round_trip), now + MAX_DELAY_GAP);
+        latency.peer_round_trip = typical_round_trip;
         if is_delayed(round_trip, self.latency.typical_round_trip) {
             latency.detector.record_delay(now);
         }
@@ -98,6 +110,10 @@ impl Mesh {
         if late_count >= 2 && 3 * late_count > peers().filter(|latency| now < latency.answer_expiry_time).count() {
             self.latency.detector.record_delay(now);
         }
+    }
+
+    pub fn get_typical_round_trip(&self) -> Duration {
+        self.latency.typical_round_trip.unwrap_or_default()
     }
 
     pub fn is_network_slow(&self, now: Duration) -> bool {

@@ -10,6 +10,8 @@ use tangle_sync::{ConnectionId, DisconnectReason, Io, Time};
 /// The next attempt starts this long after the first, twice this long after the second, and so on up to
 /// `MAX_STAGGER_STEPS`. It is what a frozen relay costs, and exceeds a handshake over a 100 ms round trip.
 const STAGGER: Duration = Duration::from_millis(250);
+/// After the address that last worked, the second attempt waits for two of its round trips, and at least this long.
+const MIN_STAGGER: Duration = Duration::from_millis(60);
 const MAX_STAGGER_STEPS: u32 = 3;
 /// An address gets no second attempt for this long, so that a busy relay is not given more handshakes.
 const PARALLEL_ATTEMPT_INTERVAL: Duration = Duration::from_millis(1500);
@@ -55,6 +57,8 @@ pub(in crate::node) struct Dialer {
     refusal_count: usize,
     /// The address that is dialled first, and until when.
     preference: Option<(String, Duration)>,
+    /// The handshake time of the last connection.
+    pub round_trip: Option<Duration>,
 }
 
 impl Dialer {
@@ -170,7 +174,12 @@ impl Dialer {
         self.attempts.insert(connect(&candidate.address), candidate.address.clone());
         self.next_index = if fallback.is_some() { self.next_index } else { index + 1 };
         self.attempt_count += 1;
-        self.next_attempt_time = Some(now.monotonic + STAGGER * self.attempt_count.min(MAX_STAGGER_STEPS));
+        let is_preferred = self.preference.as_ref().is_some_and(|(address, _)| *address == candidate.address);
+        let delay = match self.round_trip.filter(|_| is_preferred && self.attempt_count == 1) {
+            Some(round_trip) => (2 * round_trip).clamp(MIN_STAGGER, STAGGER),
+            None => STAGGER * self.attempt_count.min(MAX_STAGGER_STEPS),
+        };
+        self.next_attempt_time = Some(now.monotonic + delay);
     }
 
     /// Abandons all attempts.

@@ -39,6 +39,7 @@ impl Gateway {
         info: &ConnectionInfo,
     ) -> bool {
         let Some(address) = self.dialer.handle_connected(io, connection) else { return false };
+        self.dialer.round_trip = Some(info.handshake_time);
         let timeouts = Timeouts::from_round_trip(info.handshake_time);
         let is_early = self.is_session(connection);
         if !is_early {
