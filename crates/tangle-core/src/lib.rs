@@ -1,5 +1,6 @@
 //! Post format, signatures, graph index, authorization and display order, without I/O.
 
+mod attachment;
 mod authorization;
 mod base32;
 mod change;
@@ -21,6 +22,9 @@ mod serialize;
 mod ticket;
 mod verify;
 
+pub use attachment::{
+    Attachment, AttachmentError, AttachmentManifest, EncryptedAttachments, NewAttachment, encode_with_attachments,
+};
 pub use authorization::{Action, Rejection};
 pub use base32::ParseError;
 pub use change::{

@@ -20,6 +20,12 @@ pub const MAX_ADDRESSED_PARTS: usize = 65_536;
 pub const MAX_ON_DEMAND_PARTS: usize = 2048;
 /// Maximum size of a post's common part. It holds the largest body with an encryption's overhead.
 pub const MAX_PART_BYTES: usize = MAX_BODY_BYTES + 1024;
+/// Maximum number of files that are attached to one message.
+pub const MAX_ATTACHMENTS: usize = 32;
+/// Maximum total size of those files.
+pub const MAX_ATTACHMENT_BYTES: usize = 100 << 20;
+/// Maximum size of an attachment's name, and of its media type.
+pub const MAX_ATTACHMENT_NAME_BYTES: usize = 255;
 /// Maximum size of the extra parts in one slice.
 pub const MAX_SLICE_DATA_BYTES: usize = 256 * 1024;
 

@@ -1,4 +1,5 @@
-//! One session on a virtual network: an owner invites a member to a feed, pairs a device, and syncs directly.
+//! One session on a virtual network: an owner invites a member to a feed, pairs a device, syncs directly, and
+//! edits, deletes and restores a post.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 use tangle_core::{KeyLevel, NetworkTicket, Post, RelayInfo, Roster, SecretKey, SignedRoster, TangleId};
 use tangle_device::body::Body;
+use tangle_device::view::{PageCursor, PostChange};
 use tangle_device::{DeviceNode, EnrollmentNode, InviteOptions, NodeOptions, PublishRequest, RecoveryPhrase};
 use tangle_relay::{RelayNode, RelayOptions};
 use tangle_store::{MemoryDisk, Store, StoreOptions};
@@ -48,7 +50,7 @@ pub struct Session {
     pub relay_recordings: Vec<Recording>,
     /// Of the owner, the member and the paired device.
     pub device_recordings: Vec<Recording>,
-    /// Of the owner and the member, at the end.
+    /// Of the owner and the member, before an erasure compacts their files.
     pub disks: [Arc<MemoryDisk>; 2],
 }
 
@@ -128,7 +130,7 @@ fn start_recorder(
 impl Session {
     fn record() -> Self {
         let network = &mut Network::new(1, NetworkOptions::default());
-        let disks: [Arc<MemoryDisk>; 2] = Default::default();
+        let mut disks: [Arc<MemoryDisk>; 2] = Default::default();
         let (owner, invites) = create_owner(disks[0].clone());
         let member = create_member(disks[1].clone(), &invites);
         let pairing_node = create_pairing_node(&invites.device_invite).unwrap();
@@ -146,6 +148,16 @@ impl Session {
             });
         }
         network.run_for(PHASE_DURATION);
+        for change in [PostChange::Edit { text: "edited".into() }, PostChange::Delete, PostChange::Restore] {
+            if matches!(change, PostChange::Delete) {
+                disks = disks.map(|disk| Arc::new(disk.copy_contents()));
+            }
+            network.call_node(devices[0].0, |Recorder { node, .. }: &mut Recorder<DeviceNode>, now, _| {
+                let target = node.list_posts(invites.feed, PageCursor::After(None), 1).unwrap().posts[0].id;
+                node.change_post(now, invites.feed, target, change, None).unwrap();
+            });
+            network.run_for(PHASE_DURATION / 4);
+        }
         let take_recordings =
             |hosts: &[(HostId, Rc<RefCell<Recording>>)]| hosts.iter().map(|host| host.1.take()).collect();
         Self {
@@ -162,7 +174,7 @@ impl Session {
         let tangles: Vec<TangleId> = store.list_tangles().into_iter().collect();
         tangles
             .into_iter()
-            .map(|tangle| (tangle, store.read_posts(&tangle, 0..u32::MAX, usize::MAX).unwrap()))
+            .map(|tangle| (tangle, store.read_posts_with_slices(&tangle, 0..u32::MAX, usize::MAX).unwrap()))
             .collect()
     }
 }

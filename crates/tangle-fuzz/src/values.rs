@@ -22,7 +22,7 @@ pub fn check_posts(input: &[u8]) -> bool {
     assert_eq!(decoded.len(), posts.len());
     for (actual, expected) in decoded.iter().zip(&posts) {
         assert_eq!((actual.id(), actual.header(), actual.body()), (expected.id(), expected.header(), expected.body()));
-        assert_eq!(actual.signature(), expected.signature());
+        assert_eq!((actual.signature(), actual.slices()), (expected.signature(), expected.slices()));
     }
     posts.iter().for_each(|post| drop(tangle_device::profile::decode_name(post)));
     is_accepted

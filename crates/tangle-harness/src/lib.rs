@@ -40,3 +40,11 @@ pub use port::ReservedPort;
 pub use process::{CommandOutput, Invocation, Process};
 pub use proxy::{Direction, Proxy};
 pub use responses::{DeviceEntry, Feed, FeedEntry, Member, Post, PostPage, Status, SyncReport};
+
+/// Tells whether the file at `path`, or any file below it, contains `text`.
+pub fn has_text_on_disk(path: &std::path::Path, text: &str) -> bool {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flatten().any(|entry| has_text_on_disk(&entry.path(), text)),
+        Err(_) => std::fs::read(path).is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains(text)),
+    }
+}

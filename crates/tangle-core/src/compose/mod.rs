@@ -37,10 +37,14 @@ pub struct Composition {
 }
 
 impl Composition {
-    /// Gives the slices of `parts` to the post that names them, so that the store commits both together.
+    /// Gives the slices of `parts` to the last post that names and lacks them, so that the store commits both together.
     #[must_use]
     pub fn with_parts(mut self, parts: crate::PostParts) -> Self {
-        if let Some(post) = self.posts.iter_mut().rfind(|post| post.body().get_parts_root() == Some(parts.root)) {
+        if let Some(post) = self
+            .posts
+            .iter_mut()
+            .rfind(|post| post.slices().is_empty() && post.body().get_parts_root() == Some(parts.root))
+        {
             *post = post.with_slices(parts.slices);
         }
         self
@@ -187,6 +191,17 @@ impl<'a> Composer<'a> {
         drafts: Vec<(Kind, Bytes)>,
         required: RequiredAncestors,
     ) -> Result<Composition, ComposeError> {
+        self.compose_with_parents(feed, drafts, &[], required)
+    }
+
+    /// Like [`compose_sequence`](Self::compose_sequence), but each post also has its entries of `post_parents` as parents.
+    pub fn compose_with_parents(
+        &mut self,
+        feed: &Graph,
+        drafts: Vec<(Kind, Bytes)>,
+        post_parents: &[Vec<u32>],
+        required: RequiredAncestors,
+    ) -> Result<Composition, ComposeError> {
         let identity_log = feed.merge_identity_log(self.identity_log);
         let Some(mut signer) = self.authorize_drafts(feed, &identity_log, &drafts)? else {
             return Ok(Composition { tangle: feed.tangle(), posts: Vec::new(), ids: Vec::new() });
@@ -207,7 +222,10 @@ impl<'a> Composer<'a> {
         let (mut parents, mut links) = (ancestors.parents, ancestors.links);
         let epochs = Vec::from_iter(parents.drain(..required.epochs.len()));
         let mut spare_heads = spare_heads.into_iter().map(|head| feed.get_id(head)).filter(|id| !epochs.contains(id));
-        for (kind, body) in drafts {
+        for (index, (kind, body)) in drafts.into_iter().enumerate() {
+            for id in post_parents.get(index).into_iter().flatten().map(|&parent| feed.get_id(parent)) {
+                parents.extend(Some(id).filter(|id| !parents.contains(id) && !epochs.contains(id)));
+            }
             let id = signer.sign_with_merges(kind, body, &epochs, parents, std::mem::take(&mut links))?;
             parents = [id].into_iter().chain(spare_heads.by_ref().take(heads_per_post)).collect();
         }

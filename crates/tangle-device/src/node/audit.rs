@@ -60,6 +60,8 @@ pub(super) struct Audit {
     deletion_candidates: BTreeMap<TangleId, u32>,
     deadline: Option<Duration>,
     uploading: BTreeSet<TangleId>,
+    /// The tangles of which a home has fetched all that it lacked, since the audit last started again.
+    uploaded: BTreeSet<TangleId>,
 }
 
 impl Audit {
@@ -71,6 +73,7 @@ impl Audit {
         self.requests.retain(|_, request| request.tangle != tangle);
         self.due.remove(&tangle);
         self.uploading.remove(&tangle);
+        self.uploaded.remove(&tangle);
         self.deletion_candidates.remove(&tangle);
         if let Some(goal) = goal {
             self.goals.insert(tangle, goal);
@@ -80,6 +83,7 @@ impl Audit {
 
     /// Audits every tangle again.
     pub fn restart(&mut self) {
+        self.uploaded.clear();
         self.due = self.goals.keys().filter(|tangle| !self.uploading.contains(tangle)).copied().collect();
     }
 
@@ -101,6 +105,7 @@ impl Audit {
     pub fn finish_upload(&mut self, tangle: TangleId) -> bool {
         let was_uploading = self.uploading.remove(&tangle);
         if was_uploading {
+            self.uploaded.insert(tangle);
             self.due.insert(tangle);
         }
         was_uploading
@@ -116,11 +121,13 @@ impl Audit {
 
     /// Takes a verified receipt of a relay of the roster.
     pub fn handle_receipt(&mut self, receipt: &Receipt) {
-        let lacks_bodies =
-            !self.deletion_candidates.is_empty() && receipt.verify_coverage() != Some(Coverage::CausalPast);
+        let lacks_bodies = receipt.verify_coverage() != Some(Coverage::CausalPast);
         for id in &receipt.post_ids {
             let Some(request) = self.requests.get_mut(id) else { continue };
-            request.relays.insert(receipt.relay_key);
+            // The bodies that such a receipt leaves out may be those of earlier own posts.
+            if !lacks_bodies || self.uploaded.contains(&request.tangle) {
+                request.relays.insert(receipt.relay_key);
+            }
             if lacks_bodies {
                 self.deletion_candidates.remove(&request.tangle);
             }
@@ -201,6 +208,23 @@ mod tests {
     use tangle_core::SecretKey;
 
     use super::*;
+
+    #[test]
+    fn receipts_that_omit_earlier_bodies_count_only_after_an_upload() {
+        let (mut context, mut audit) = (Context::create_for_test(1), Audit::default());
+        let feed = context.identity.personal_feed.unwrap();
+        audit.set_goal(feed, Some(Goal::KeepOwnPostsSaved));
+        for is_uploaded in [false, true] {
+            audit.add_requests(&mut context, feed).unwrap();
+            let (ids, mut findings) = (Vec::from_iter(audit.requests.keys().copied()), Vec::new());
+            for relay_key in [1, 2, 3].map(|seed| SecretKey::from_bytes([seed; 32])) {
+                audit.handle_receipt(&Receipt::sign_with_coverage(ids.clone(), Coverage::NamedPosts, &relay_key));
+            }
+            audit.end_batch(&mut context, &mut findings);
+            assert_eq!(matches!(findings[..], [Finding::LacksOwnPosts(_)]), !is_uploaded);
+            audit.finish_upload(feed);
+        }
+    }
 
     #[test]
     fn a_post_that_arrives_during_the_audit_prevents_the_deletion() {

@@ -110,6 +110,9 @@ impl Index {
                 if value.is_some() && key.starts_with(ERASURE_PREFIX) {
                     self.force_removal_of_stale_posts();
                 }
+                if let Some(sequence) = key.strip_prefix(LATE_ARRIVAL_PREFIX).and_then(|suffix| suffix.first_chunk()) {
+                    self.header.last_sequence = self.header.last_sequence.max(u64::from_be_bytes(*sequence));
+                }
                 match value {
                     Some(value) => self.values.insert(key.clone(), value),
                     None => self.values.remove(&key),

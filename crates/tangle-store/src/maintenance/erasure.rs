@@ -19,54 +19,68 @@ const MIN_FREED_BYTES: u32 = 8 << 10;
 /// An erasure that is committed and not yet carried out.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Erasure {
-    Body { index: u32 },
-    Parts { post: PostId },
+    Body {
+        index: u32,
+    },
+    Parts {
+        post: PostId,
+    },
+    /// All parts but the common one.
+    OnDemandParts {
+        post: PostId,
+    },
 }
 
 /// The bodies, by log index, and the parts, by post, that are erased but may still be on the disk.
 #[derive(Clone, Default)]
 pub(crate) struct PendingErasures {
     pub indexes: BTreeSet<u32>,
-    pub posts: BTreeSet<PostId>,
+    /// Each with the ID of its first erased slice.
+    pub posts: BTreeMap<PostId, u32>,
 }
 
-/// The blobs of one table whose bytes were erased.
-pub(crate) struct ErasedBlobs {
-    pub table: Table,
-    pub blobs: Vec<(u32, Blob)>,
+#[derive(Default)]
+pub(crate) struct Erased {
+    /// The blobs whose bytes were erased.
+    pub tables: BTreeMap<Table, Vec<(u32, Blob)>>,
+    /// The slots that have become garbage.
+    pub slots: Vec<(LogFile, Slot)>,
 }
 
 /// Durably zeroes the bytes of `erasures`. No compaction may be in progress.
-pub(crate) fn erase_in_place(reader: &TangleReader, erasures: &[Erasure]) -> io::Result<Vec<ErasedBlobs>> {
-    let (mut slots, mut erased) = (Vec::new(), Vec::new());
+pub(crate) fn erase_in_place(reader: &TangleReader, erasures: &[Erasure]) -> io::Result<Erased> {
+    let (Erased { mut tables, mut slots }, mut superseded_slots) = (Erased::default(), Vec::new());
     for &erasure in erasures {
         match erasure {
-            Erasure::Parts { post } => {
-                let blobs = Table::Parts(post).scan_rows(&reader.tree.pin_version(), reader.number, 0);
-                erased.push(ErasedBlobs { table: Table::Parts(post), blobs: blobs.collect::<io::Result<_>>()? });
+            Erasure::OnDemandParts { post } if tables.contains_key(&Table::Parts(post)) => {}
+            Erasure::Parts { post } | Erasure::OnDemandParts { post } => {
+                let first_id = matches!(erasure, Erasure::OnDemandParts { .. }).into();
+                let blobs = Table::Parts(post).scan_rows(&reader.tree.pin_version(), reader.number, first_id);
+                tables.insert(Table::Parts(post), blobs.collect::<io::Result<_>>()?);
             }
             // After a truncation, the index belongs to another post.
             Erasure::Body { index } if reader.find_blob(Table::Erased, index)?.is_none() => {}
             Erasure::Body { index } => {
+                let blob = reader.find_blob(Table::Bodies, index)?;
+                let slots = if blob.is_some() { &mut superseded_slots } else { &mut slots };
                 reader.visit_records(index..index + 1, ReadMode::Metadata, |extent, record| {
                     slots.extend(record.and_then(|record| find_slot(extent, &record, index)));
                     Ok(false)
                 })?;
-                let blob = reader.find_blob(Table::Bodies, index)?;
-                erased.extend(blob.map(|blob| ErasedBlobs { table: Table::Bodies, blobs: vec![(index, blob)] }));
+                tables.entry(Table::Bodies).or_default().extend(blob.map(|blob| (index, blob)));
             }
         }
     }
-    slots.extend(erased.iter().flat_map(|erased| &erased.blobs).map(|(_, blob)| (blob.file, blob.slot)));
-    let disk = &reader.tree.get_disk().disk;
-    slots
-        .iter()
-        .try_for_each(|(file, slot)| disk.erase_range(file.get_name(), slot.offset.into(), slot.length.into()))?;
-    let files: BTreeSet<_> = slots.iter().map(|(file, _)| file.get_name()).collect();
+    slots.extend(tables.values().flatten().map(|(_, blob)| (blob.file, blob.slot)));
+    let (disk, mut files) = (&reader.tree.get_disk().disk, BTreeSet::new());
+    for (file, slot) in slots.iter().chain(&superseded_slots) {
+        disk.erase_range(file.get_name(), slot.offset.into(), slot.length.into())?;
+        files.insert(file.get_name());
+    }
     files.into_iter().try_for_each(|name| disk.sync_file(name))?;
     // Makes the removal of compacted files durable.
     disk.sync_directory()?;
-    Ok(erased)
+    Ok(Erased { tables, slots })
 }
 
 fn find_slot(extent: &Extent, record: &Record, index: u32) -> Option<(LogFile, Slot)> {

@@ -20,7 +20,10 @@ impl Store {
     /// Returns false for a number that this store never issued, such as one from before it was restored from a backup.
     /// Each process that tracks arrivals skips a random count of numbers before its first.
     pub fn is_known_sequence(&self, sequence: u64) -> Result<bool> {
-        if sequence <= self.index.header.migrated_sequence || sequence == self.get_last_sequence() {
+        if sequence <= self.index.header.migrated_sequence
+            || sequence == self.get_last_sequence()
+            || self.is_late_sequence(sequence)
+        {
             return Ok(true);
         }
         let (runs, _) = self.read_arrival_bucket(sequence)?.unwrap_or_default();

@@ -94,6 +94,11 @@ impl CommitQueue {
         self.request_commit();
     }
 
+    pub fn allocate_sequences(&mut self, count: u64) -> Range<u64> {
+        self.last_sequence += count + std::mem::take(&mut self.sequence_gap);
+        self.last_sequence + 1 - count..self.last_sequence + 1
+    }
+
     /// Adds `operation` to the next commit that has another cause.
     pub fn push_deferred_operation(&mut self, operation: Operation) {
         self.operations.push(operation);
@@ -245,10 +250,7 @@ impl Store {
         for (index, post) in range.zip(posts) {
             posts_with_parts.extend(post.body().get_parts_root().map(|_| (index, post.clone())));
             let source = get_source(&post);
-            let sequence = former_sequences.next().flatten().unwrap_or_else(|| {
-                commits.last_sequence += 1 + std::mem::take(&mut commits.sequence_gap);
-                commits.last_sequence
-            });
+            let sequence = former_sequences.next().flatten().unwrap_or_else(|| commits.allocate_sequences(1).start);
             commits.open.bytes += estimate_post_bytes(&post);
             match commits.open.events.last_mut() {
                 Some(StoreEvent::Committed { tangle: last_tangle, range, source: last_source, first_sequence })

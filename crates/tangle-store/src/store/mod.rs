@@ -191,6 +191,7 @@ impl Store {
         if let Some(number) = state.number {
             self.commits.push_operation(Operation::Bare(RecordKind::DropTangle { tangle: number }), 0);
             self.forget_lost_posts(number);
+            self.forget_watched_range(tangle);
             self.unsynced.delete_root_copy(number);
         }
         self.remove_tangle_state(tangle);

@@ -278,7 +278,7 @@ pub struct Timeline {
     pub ids: Vec<String>,
     /// The posts with `concurrent_with_revocation`.
     pub labelled_ids: Vec<String>,
-    /// The posts without text.
+    /// The posts without text, except the `missing` ones.
     #[serde(default)]
     pub deleted_ids: Vec<String>,
 }

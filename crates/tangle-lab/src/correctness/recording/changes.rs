@@ -1,11 +1,17 @@
 //! Batches, deletions, grants and revocations.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use serde_json::Value;
+use tangle_harness::has_text_on_disk;
 
 use super::client::EVENT_IDLE_TIMEOUT;
 use super::{RecordingClient, get_unix_time_us};
 use crate::correctness::check::record::{Operation, abbreviate_id};
+
+/// The promised time within which a deleted text leaves the disk of the device that deleted it.
+const ERASURE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl RecordingClient {
     /// A batch with an unknown outcome is not repeated, so that a part of it would stay visible.
@@ -61,6 +67,27 @@ impl RecordingClient {
         for (id, text) in &self.deleted_posts {
             let (id, route) = (id.clone(), "/v1/events".to_owned());
             self.record(start_us, Operation::TextSearch { id, route, is_found: data.contains(text) });
+        }
+        Ok(())
+    }
+
+    /// Searches a new export, and the device's files once their time is up, for the texts that this client has deleted.
+    pub(super) fn search_stored_texts(&mut self) -> Result<()> {
+        if self.deleted_posts.is_empty() {
+            return Ok(());
+        }
+        let (start_us, deadline) = (get_unix_time_us(), Instant::now() + ERASURE_TIMEOUT);
+        let export = String::from_utf8_lossy(&self.call(|api| api.get_bytes("/v1/export"))?).into_owned();
+        for (id, text) in &self.deleted_posts {
+            while has_text_on_disk(&self.data_directory, text) && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_secs(1));
+            }
+            for (route, is_found) in [
+                ("/v1/export", export.contains(text)),
+                ("the data directory", has_text_on_disk(&self.data_directory, text)),
+            ] {
+                self.record(start_us, Operation::TextSearch { id: id.clone(), route: route.to_owned(), is_found });
+            }
         }
         Ok(())
     }

@@ -22,7 +22,7 @@ const MAX_POLLED_POST_COUNT: usize = 8;
 pub struct RecordingClient {
     pub name: String,
     pub(super) recorder: Arc<Recorder>,
-    data_directory: PathBuf,
+    pub(super) data_directory: PathBuf,
     api: Option<ApiClient>,
     events: Option<EventStream>,
     event_cursor: Option<String>,
@@ -164,7 +164,11 @@ impl RecordingClient {
             self.call(|api| Ok((api.get_feed(feed)?, api.list_posts(feed)?, api.get_feed(feed)?)))?;
         let labelled_posts = posts.iter().filter(|post| post.concurrent_with_revocation);
         let labelled_ids = labelled_posts.map(|post| abbreviate_id(&post.id)).collect();
-        let deleted_posts = posts.iter().filter(|post| post.text.as_ref().is_none_or(String::is_empty));
+        // A home withholds a deleted text also from a former member, who never gets the deletion. That post is `missing`.
+        let deleted_posts = posts.iter().filter(|post| {
+            post.text.as_ref().is_none_or(String::is_empty)
+                && post.extra.get("state").is_none_or(|state| state != "missing")
+        });
         let deleted_ids = deleted_posts.map(|post| abbreviate_id(&post.id)).collect();
         let ids = posts.into_iter().map(|post| self.recorder.record_content(&self.name, post)).collect();
         let (is_stable, summary) = (before.digest == after.digest, create_summary(before));
@@ -284,6 +288,7 @@ impl RecordingClient {
             self.read_timeline(feed, false)?;
         }
         self.search_replayed_events()?;
+        self.search_stored_texts()?;
         self.read_events(true)
     }
 }

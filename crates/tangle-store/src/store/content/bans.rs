@@ -131,6 +131,12 @@ impl Store {
         self.put_value(OWN_KEY_KEY, key.0.to_vec());
     }
 
+    /// Tells whether anything of `tangle` awaits its commit, or a committed change has yet to take effect on its bytes.
+    pub fn has_pending_content(&self, tangle: &TangleId) -> bool {
+        self.tangles.get(tangle).is_some_and(|state| !self.commits.is_durable(state.last_commit))
+            || self.find_unapplied_range(tangle).is_some()
+    }
+
     /// Has the tangle's committed changes applied in the background, if no read does that first.
     pub(in crate::store) fn schedule_changes(&mut self, tangle: &TangleId) {
         if self.find_unapplied_range(tangle).is_some() && self.bans.due_tangles.front() != Some(tangle) {
@@ -309,7 +315,8 @@ impl Store {
                         if !state.is_banned() || missing.contains(&index) {
                             bans.push((index, encode_value(&message_index).into()));
                         }
-                        fulfilled.extend(state.demand.is_some().then_some(index));
+                        // The demand for an evicted body outlasts its arrival, and would count as a lifted ban.
+                        fulfilled.extend((!state.is_banned()).then_some(index));
                     }
                     if !is_retained && state.has_erasable_bytes() {
                         erased.push(state);

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tangle_core::TangleId;
 
-use crate::Store;
 use crate::index::schema::{Blob, Table};
 use crate::limits::TARGET_RECORD_BYTES;
 use crate::log::record::TangleNumber;
 use crate::operation::Operation;
 use crate::reader::TangleReader;
+use crate::{Store, StoreEvent};
 
 /// A tangle's blobs, or `None` for their deletions, each with the number of the commit that it awaits.
 pub(crate) type TangleBlobs = BTreeMap<(Table, u32), (Option<Bytes>, u64)>;
@@ -124,7 +124,14 @@ impl Store {
     }
 
     /// Emits `event` once everything that is queued now is durable.
-    pub(super) fn emit_after_commit(&mut self, event: crate::StoreEvent) {
+    pub(super) fn emit_after_commit(&mut self, event: StoreEvent) {
+        match &event {
+            StoreEvent::BodiesCommitted { tangle, indexes, .. } => self.record_watched_arrivals(tangle, indexes),
+            StoreEvent::PartsCommitted { tangle, index, concerns_readers: true, .. } => {
+                self.record_watched_arrivals(tangle, &[*index])
+            }
+            _ => {}
+        }
         self.commits.emit_when_durable(self.commits.get_last_needed_number(), event, &mut self.events);
     }
 }

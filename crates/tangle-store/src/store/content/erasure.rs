@@ -1,6 +1,6 @@
 //! Removes bodies and parts from the disk. `bans` and `retention` decide which.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tangle_core::TangleId;
 
@@ -8,7 +8,7 @@ use super::state::EntryState;
 use crate::entry::encode_payload;
 use crate::index::schema::{ERASURE_PREFIX, Table};
 use crate::log::record::TangleNumber;
-use crate::maintenance::erasure::{ErasedBlobs, Erasure, PendingErasures, erase_in_place};
+use crate::maintenance::erasure::{Erased, Erasure, PendingErasures, erase_in_place};
 use crate::reader::TangleReader;
 use crate::serialization::encode_value;
 use crate::store::maintenance::{MaintenanceTask, create_task};
@@ -42,14 +42,28 @@ impl Store {
         if self.is_damaged(tangle) {
             return Err(StoreError::Damaged { tangle: *tangle });
         }
-        let indexes: Vec<u32> = self.read_graph(tangle, |graph| {
-            indexes.iter().copied().filter(|&index| index < graph.len() && graph.is_content(index)).collect()
-        })?;
-        let states = self.read_states(tangle, indexes, usize::MAX)?;
+        let states = self.read_message_states(tangle, indexes)?;
         self.erase_entries(tangle, &states);
         let with_parts = states.into_iter().filter(|state| state.root.is_some() && !state.is_banned());
         self.put_demands(tangle, with_parts.map(|state| (state.index, state.demand.unwrap_or_default())));
         Ok(())
+    }
+
+    pub(super) fn read_message_states(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<Vec<EntryState>> {
+        let indexes: Vec<u32> = self.read_graph(tangle, |graph| {
+            indexes.iter().copied().filter(|&index| index < graph.len() && graph.is_content(index)).collect()
+        })?;
+        self.read_states(tangle, indexes, usize::MAX)
+    }
+
+    /// Tells whether erased or evicted bytes have yet to leave the disk.
+    pub fn is_erasing(&self) -> bool {
+        self.iterate_erasures(ERASURE_PREFIX).next().is_some()
+    }
+
+    pub(super) fn queue_erasure(&mut self, tangle: &TangleId, erasure: Erasure) {
+        let key = build_erasure_key(self.begin_write(tangle), erasure);
+        self.put_value(&key, Vec::new());
     }
 
     /// The caller has just read `states`, so the tangle's graph is open.
@@ -60,8 +74,7 @@ impl Store {
         }
         let mut blobs = Vec::new();
         for state in states.iter().filter(|state| state.root.is_some() || state.is_body_detachable()) {
-            let key = build_erasure_key(self.begin_write(tangle), get_erasure(state));
-            self.put_value(&key, Vec::new());
+            self.queue_erasure(tangle, get_erasure(state));
             if state.root.is_none() {
                 let mut blob = Vec::new();
                 encode_payload(&state.signature, &state.body.to_detached(), &mut blob);
@@ -73,8 +86,11 @@ impl Store {
 
     /// Fails while bytes of the entry are being erased, because that would take new ones with it.
     pub(super) fn check_not_erasing(&self, tangle: &TangleId, state: &EntryState) -> Result<()> {
-        let key = self.tangles[tangle].number.map(|number| build_erasure_key(number, get_erasure(state)));
-        match key.is_some_and(|key| self.iterate_erasures(&key).next().is_some()) {
+        let is_pending = |erasure| {
+            let key = self.tangles[tangle].number.map(|number| build_erasure_key(number, erasure));
+            key.is_some_and(|key| self.iterate_erasures(&key).next().is_some())
+        };
+        match is_pending(get_erasure(state)) || is_pending(Erasure::OnDemandParts { post: state.id }) {
             true => Err(StoreError::TangleInUse { tangle: *tangle }),
             false => Ok(()),
         }
@@ -88,11 +104,12 @@ impl Store {
     }
 
     pub(in crate::store) fn list_pending_erasures(&self, tangle: TangleNumber) -> PendingErasures {
-        let (mut indexes, mut posts) = (BTreeSet::new(), BTreeSet::new());
+        let (mut indexes, mut posts) = (BTreeSet::new(), BTreeMap::new());
         for erasure in self.iterate_erasures(&build_erasure_prefix(tangle)) {
             match erasure {
-                Erasure::Body { index } => indexes.insert(index),
-                Erasure::Parts { post } => posts.insert(post),
+                Erasure::Body { index } => drop(indexes.insert(index)),
+                Erasure::Parts { post } => drop(posts.insert(post, 0)),
+                Erasure::OnDemandParts { post } => _ = posts.entry(post).or_insert(1),
             };
         }
         PendingErasures { indexes, posts }
@@ -117,11 +134,17 @@ impl Store {
             .map(|(_, erasure)| erasure)
             .collect();
         let reader = self.create_reader(number);
-        let work = move || (reader.map_or(Ok(Vec::new()), |reader| erase_in_place(&reader, &erasures)), erasures);
+        let work =
+            move || (reader.map_or(Ok(Erased::default()), |reader| erase_in_place(&reader, &erasures)), erasures);
         Some(create_task(work, move |store, (erased, erasures)| {
-            store.discard_prefetched_reads();
-            for ErasedBlobs { table, blobs } in erased? {
-                blobs.iter().for_each(|(_, blob)| store.index.add_garbage(blob.file, blob.slot.length));
+            let Erased { tables, slots } = erased?;
+            slots.iter().for_each(|(file, slot)| store.index.add_garbage(*file, slot.length));
+            if store.index.tangles.contains_key(&number) {
+                let indexed = store.index.change_tangle(number);
+                indexed.stored_bytes =
+                    indexed.stored_bytes.saturating_sub(slots.iter().map(|(_, slot)| u64::from(slot.length)).sum());
+            }
+            for (table, blobs) in tables {
                 if let Some(tangle) = store.find_tangle_id(number) {
                     store.delete_blobs(&tangle, table, blobs.iter().map(|(index, _)| *index).collect());
                 }

@@ -13,6 +13,8 @@ mod blobs;
 mod bodies;
 mod changes;
 mod erasure;
+mod eviction;
+mod late_arrivals;
 mod parts;
 mod retention;
 mod state;

@@ -118,9 +118,9 @@ impl TangleReader {
     }
 
     pub(super) fn list_slices(&self, post: &PostId) -> io::Result<BTreeSet<u32>> {
-        match self.erasures.posts.contains(post) {
-            true => Ok(BTreeSet::new()),
-            false => self.list_latest_blobs(Table::Parts(*post), 0..=u32::MAX),
+        match self.erasures.posts.get(post) {
+            Some(0) => Ok(BTreeSet::new()),
+            end_id => self.list_latest_blobs(Table::Parts(*post), 0..=end_id.map_or(u32::MAX, |id| id - 1)),
         }
     }
 
@@ -133,8 +133,9 @@ impl TangleReader {
     ) -> io::Result<Option<PartSlice>> {
         let group = root.get_group(id.get_first_index());
         let is_valid = id == group || id == root.get_smallest_slice(id.get_first_index());
-        for stored_id in
-            BTreeSet::from([id, group]).into_iter().filter(|_| is_valid && !self.erasures.posts.contains(post))
+        for stored_id in BTreeSet::from([id, group])
+            .into_iter()
+            .filter(|id| is_valid && self.erasures.posts.get(post).is_none_or(|end_id| id.0 < *end_id))
         {
             match self.read_latest_blob(Table::Parts(*post), stored_id.0)? {
                 Some(Some(encoded)) => return Ok(PartSlice::from_trusted_storage(stored_id, encoded).extract_slice(id)),

@@ -1,0 +1,98 @@
+//! Gives an entry a second arrival sequence number when its bytes come after a reader has seen it without them.
+
+use std::ops::{Bound, Range};
+
+use serde::{Deserialize, Serialize};
+use tangle_core::TangleId;
+
+use crate::index::schema::{LATE_ARRIVAL_PREFIX, WATCHED_RANGE_PREFIX};
+use crate::log::record::TangleNumber;
+use crate::serialization::encode_value;
+use crate::{Arrival, Store};
+
+/// The runs of late arrivals that are kept. A reader that is further behind sees those entries only as they are now.
+const MAX_LATE_RUNS: usize = 16_384;
+
+/// The value under the sequence number of its last entry.
+#[derive(Serialize, Deserialize)]
+struct LateRun {
+    first_sequence: u64,
+    tangle: TangleNumber,
+    epoch: u32,
+    range: Range<u32>,
+}
+
+fn build_run_key(last_sequence: u64) -> Vec<u8> {
+    [LATE_ARRIVAL_PREFIX, &last_sequence.to_be_bytes()].concat()
+}
+
+fn build_watch_key(tangle: &TangleId) -> Vec<u8> {
+    [WATCHED_RANGE_PREFIX, &tangle.0].concat()
+}
+
+impl Store {
+    /// Records that a reader has seen entry `index` without its bytes, so that their commit counts as a late arrival.
+    pub fn watch_missing_entry(&mut self, tangle: &TangleId, index: u32) {
+        let range = self.get_watched_range(tangle).unwrap_or(index..index);
+        self.put_value(&build_watch_key(tangle), encode_value(&(range.start.min(index)..range.end.max(index + 1))));
+    }
+
+    /// Makes the committed entries `indexes`, which ascend, late arrivals of the next commit.
+    pub fn record_late_arrivals(&mut self, tangle: &TangleId, indexes: &[u32]) {
+        let Some(number) = self.tangles.get(tangle).and_then(|state| state.number).filter(|_| !indexes.is_empty())
+        else {
+            return;
+        };
+        for run in indexes.chunk_by(|previous, next| previous + 1 == *next) {
+            let (sequences, range) =
+                (self.commits.allocate_sequences(run.len() as u64), run[0]..run[0] + run.len() as u32);
+            let run =
+                LateRun { first_sequence: sequences.start, tangle: number, epoch: self.index.get_epoch(number), range };
+            self.put_value(&build_run_key(sequences.end - 1), encode_value(&run));
+        }
+        let oldest = self.list_values(LATE_ARRIVAL_PREFIX).into_iter().rev().skip(MAX_LATE_RUNS);
+        Vec::from_iter(oldest.map(|(key, _)| key.to_vec())).iter().for_each(|key| self.delete_value(key));
+    }
+
+    /// Returns the first durable run of late arrivals above `after_sequence`.
+    pub fn find_next_late_arrival(&self, after_sequence: u64) -> Option<Arrival> {
+        self.iterate_late_runs(after_sequence).find_map(|run| {
+            let first_sequence = run.first_sequence.max(after_sequence + 1);
+            let end = run.range.end.min(self.index.tangles.get(&run.tangle)?.truncations.get_limit(run.epoch));
+            let range = run.range.start + (first_sequence - run.first_sequence) as u32..end;
+            Some(Arrival {
+                first_sequence,
+                tangle: self.find_tangle_id(run.tangle).filter(|_| !range.is_empty())?,
+                range,
+            })
+        })
+    }
+
+    pub(in crate::store) fn is_late_sequence(&self, sequence: u64) -> bool {
+        self.iterate_late_runs(sequence.saturating_sub(1)).next().is_some_and(|run| run.first_sequence <= sequence)
+    }
+
+    /// Records those of the ascending entries `indexes` that a reader has seen without their bytes.
+    pub(super) fn record_watched_arrivals(&mut self, tangle: &TangleId, indexes: &[u32]) {
+        let range = self.get_watched_range(tangle).unwrap_or_default();
+        self.record_late_arrivals(
+            tangle,
+            &Vec::from_iter(indexes.iter().copied().filter(|index| range.contains(index))),
+        );
+    }
+
+    pub(in crate::store) fn forget_watched_range(&mut self, tangle: &TangleId) {
+        self.delete_value(&build_watch_key(tangle));
+    }
+
+    fn get_watched_range(&self, tangle: &TangleId) -> Option<Range<u32>> {
+        postcard::from_bytes(self.get_value(&build_watch_key(tangle))?).ok()
+    }
+
+    fn iterate_late_runs(&self, after_sequence: u64) -> impl Iterator<Item = LateRun> {
+        let values = self.index.values.range((Bound::Excluded(build_run_key(after_sequence)), Bound::Unbounded));
+        values
+            .take_while(|(key, _)| key.starts_with(LATE_ARRIVAL_PREFIX))
+            .filter_map(|(_, value)| postcard::from_bytes(value).ok())
+    }
+}
