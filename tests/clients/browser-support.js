@@ -100,6 +100,11 @@ export class Phone {
     return page;
   }
 
+  /** @param {NodeJS.Signals} signal It goes to every process of the browser. */
+  sendSignal(signal) {
+    if (this.#process?.pid) process.kill(-this.#process.pid, signal);
+  }
+
   /** Kills every process of the browser, and keeps its profile. */
   async kill() {
     if (this.#process) await stopProcess(this.#process, "SIGKILL");
