@@ -26,6 +26,7 @@ const FILES: &[(&str, &str)] = include_files![
     "js/devices.js",
     "js/dialog.js",
     "js/dom.js",
+    "js/drafts.js",
     "js/errors-zh.js",
     "js/feed.js",
     "js/i18n.js",

@@ -98,6 +98,7 @@ fn describe_feed(node: &mut DeviceNode, feed: TangleId) -> tangle_device::Result
         held_count: node.get_store_mut().get_held_count(&feed)? as u64,
         missing_count: node.count_missing_texts(feed)?,
         backlog_count: node.get_backlog_count(&feed),
+        last_arrival: node.get_store().get_last_arrival(&feed),
         head_count: overview.head_count,
         digest: overview.digest,
         is_current: node.is_tangle_current(&feed),

@@ -41,6 +41,8 @@ pub struct Feed {
     pub missing_count: u64,
     /// About how many posts of a long download are still to come.
     pub backlog_count: u64,
+    /// Greater for the feed that got a post more recently on this device.
+    pub last_arrival: u64,
     pub head_count: u64,
     /// Equal on two peers exactly when they have the same valid posts.
     pub digest: String,

@@ -1,24 +1,21 @@
 // The form that publishes a post, a reply or an edit.
 
+/** @import { Mode, PendingPost } from "./drafts.js" */
 /** @import { Post } from "./types.js" */
 import { callApi } from "./api.js";
 import { describeError } from "./dialog.js";
 import { html, renderButton, setChildren } from "./dom.js";
+import { getDraft, saveDraft } from "./drafts.js";
 import { messages } from "./i18n.js";
 
-/** @type {Map<string, string>} The unsent text of each feed. */
-const drafts = new Map();
-
 export class Composer {
-  /** @type {{replyTo?: string, editedId?: string}} */
-  #mode = {};
-  /** Stays the same until the text changes, so that sending again after a lost response makes no second post. */
-  #idempotencyKey = generateKey();
+  #draft;
   #isSending = false;
   #feedId;
   #onPublished;
 
   #modeLine = html("div", { class: "row muted", hidden: true });
+  #pendingList = html("div", { class: "stack" });
   #errorText = html("p", { class: "error", role: "alert" });
   #input = html("textarea", {
     class: "grow",
@@ -28,12 +25,13 @@ export class Composer {
     oninput: () => this.#recordInput(),
     onkeydown: (event) => this.#handleKey(event),
   });
-  #button = renderButton(messages.send, () => this.#send(), "primary");
+  #button = renderButton(messages.send, () => this.#queuePost(), "primary");
   element = html(
     "div",
     { class: "composer" },
-    this.#modeLine,
+    this.#pendingList,
     this.#errorText,
+    this.#modeLine,
     html("div", { class: "row input" }, this.#input, this.#button),
   );
 
@@ -44,7 +42,8 @@ export class Composer {
   constructor(feedId, onPublished) {
     this.#feedId = feedId;
     this.#onPublished = onPublished;
-    this.#input.value = drafts.get(feedId) ?? "";
+    this.#draft = getDraft(feedId);
+    void this.#sendPendingPosts();
   }
 
   /** @param {boolean} canWrite */
@@ -55,31 +54,59 @@ export class Composer {
 
   /** @param {Post} post */
   startReply(post) {
-    this.#setMode({ replyTo: post.id }, messages.replyingTo(post.author_name));
+    this.#setMode({ replyTo: post.id, repliedName: post.author_name });
   }
 
   /** @param {Post} post */
   startEdit(post) {
-    this.#setMode({ editedId: post.id }, messages.editing);
-    this.#input.value = post.text;
+    this.#setMode({ editedId: post.id }, post.text);
   }
 
-  /** @type {(mode: {replyTo?: string, editedId?: string}, label?: string) => void} */
-  #setMode(mode, label) {
-    this.#mode = mode;
-    this.#idempotencyKey = generateKey();
-    this.#input.value = drafts.get(this.#feedId) ?? "";
+  /** @param {Mode} mode */
+  #setMode(mode, editedText = "") {
+    Object.assign(this.#draft, { mode, editedText });
+    this.#showDraft();
+    this.#input.focus();
+  }
+
+  #showDraft() {
+    const { mode, text, editedText, pendingPosts } = this.#draft;
+    saveDraft(this.#feedId);
+    const value = mode.editedId ? editedText : text;
+    // An assignment would end an input method's composition.
+    if (this.#input.value !== value) this.#input.value = value;
+    const label = mode.editedId ? messages.editing : mode.replyTo && messages.replyingTo(mode.repliedName ?? "");
     this.#modeLine.hidden = !label;
     setChildren(this.#modeLine, [
       html("span", { class: "grow truncate" }, label),
       renderButton(messages.cancel, () => this.#setMode({}), "quiet"),
     ]);
-    this.#input.focus();
+    setChildren(
+      this.#pendingList,
+      pendingPosts.map((post) => this.#renderPendingPost(post)),
+    );
+  }
+
+  /** @param {PendingPost} post */
+  #renderPendingPost(post) {
+    const returnToInput = () => {
+      const { replyTo, repliedName, editedId, text } = post;
+      this.#removePendingPost(post);
+      if (!editedId) this.#draft.text = [text, this.#draft.text].filter(Boolean).join("\n");
+      this.#setMode({ replyTo, repliedName, editedId }, editedId && text);
+    };
+    return html(
+      "div",
+      { class: "row muted pending" },
+      html("bdi", { class: "grow truncate" }, post.text),
+      this.#isSending ? messages.sending : renderButton(messages.sendAgain, () => this.#sendPendingPosts(), "quiet"),
+      !this.#isSending && renderButton(messages.edit, returnToInput, "quiet"),
+    );
   }
 
   #recordInput() {
-    this.#idempotencyKey = generateKey();
-    if (!this.#mode.editedId) drafts.set(this.#feedId, this.#input.value);
+    this.#draft[this.#draft.mode.editedId ? "editedText" : "text"] = this.#input.value;
+    saveDraft(this.#feedId);
   }
 
   /** @param {KeyboardEvent} event */
@@ -89,36 +116,49 @@ export class Composer {
     if (event.key === "Escape") this.#setMode({});
     if (event.key === "Enter" && !event.shiftKey) {
       event.preventDefault();
-      void this.#send();
+      this.#queuePost();
     }
   }
 
-  async #send() {
-    const text = this.#input.value;
-    const { editedId, replyTo } = this.#mode;
-    if (this.#isSending || !text.trim()) return;
+  #queuePost() {
+    const [text, { mode }] = [this.#input.value, this.#draft];
+    if (!text.trim()) return;
+    this.#draft.pendingPosts.push({ ...mode, text, key: generateKey() });
+    if (!mode.editedId) this.#draft.text = "";
+    this.#setMode({});
+    void this.#sendPendingPosts();
+  }
+
+  /** Sends them in order, up to the first failure. */
+  async #sendPendingPosts() {
+    if (this.#isSending) return;
     this.#isSending = true;
     try {
-      if (editedId) {
-        await callApi("PATCH", `/posts/${editedId}`, { text });
-      } else {
-        await callApi(
-          "POST",
-          `/feeds/${this.#feedId}/posts`,
-          { text, reply_to: replyTo },
-          { "Idempotency-Key": this.#idempotencyKey },
-        );
-        // Text that was typed during the request stays.
-        const currentText = this.#input.value;
-        drafts.set(this.#feedId, currentText.startsWith(text) ? currentText.slice(text.length) : currentText);
-        this.#onPublished();
+      for (let post; (post = this.#draft.pendingPosts[0]);) {
+        const { text, editedId, replyTo, key } = post;
+        this.#showDraft();
+        if (editedId) await callApi("PATCH", `/posts/${editedId}`, { text });
+        else
+          await callApi(
+            "POST",
+            `/feeds/${this.#feedId}/posts`,
+            { text, reply_to: replyTo },
+            { "Idempotency-Key": key },
+          );
+        this.#removePendingPost(post);
+        if (!editedId) this.#onPublished();
       }
-      this.#errorText.textContent = "";
-      this.#setMode({});
     } catch (error) {
       this.#errorText.textContent = describeError(error);
     }
     this.#isSending = false;
+    this.#showDraft();
+  }
+
+  /** @param {PendingPost} post */
+  #removePendingPost(post) {
+    this.#draft.pendingPosts = this.#draft.pendingPosts.filter((other) => other !== post);
+    this.#errorText.textContent = "";
   }
 }
 

@@ -39,12 +39,15 @@ export function openDialog(title, ...children) {
 export function renderLiveSection(load, render) {
   const section = html("div", { class: "stack" });
   const refresh = async () => {
+    if (!section.isConnected) return void refreshers.delete(refresh);
     const data = await load();
-    if (section.isConnected) renderIfChanged(section, data, () => render(data));
-    else refreshers.delete(refresh);
+    renderIfChanged(section, data, () => render(data));
   };
-  refreshers.add(refresh);
-  void requestRefresh();
+  // The caller has yet to attach it.
+  queueMicrotask(() => {
+    refreshers.add(refresh);
+    void requestRefresh();
+  });
   return section;
 }
 

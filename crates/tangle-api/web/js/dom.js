@@ -38,7 +38,8 @@ export function svg(tag, attributes = {}, ...children) {
 const renderedData = new WeakMap();
 
 /**
- * Replaces the children of `container` only if `data` has changed, and keeps the focus at the same position.
+ * Replaces the children of `container` only if `data` has changed, and keeps the focus on the same control. The
+ * controls of a list's row are told apart by the row's `data-key`.
  * @param {Element} container
  * @param {unknown} data Everything that `render` depends on.
  * @param {() => Child[]} render
@@ -47,7 +48,11 @@ export function renderIfChanged(container, data, render) {
   const json = JSON.stringify(data);
   if (renderedData.get(container) === json) return;
   renderedData.set(container, json);
-  const listControls = () => [...container.querySelectorAll("a, button, select")];
+  /** @param {Element | null} control */
+  const getRowKey = (control) => control?.closest("[data-key]")?.getAttribute("data-key");
+  const focusedKey = getRowKey(document.activeElement);
+  const listControls = () =>
+    [...container.querySelectorAll("a, button, select")].filter((control) => getRowKey(control) === focusedKey);
   const focusIndex = listControls().findIndex((control) => control === document.activeElement);
   setChildren(container, render());
   const control = listControls()[focusIndex];

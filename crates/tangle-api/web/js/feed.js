@@ -22,14 +22,25 @@ export class FeedPane {
       startReply: (post) => this.#composer.startReply(post),
       startEdit: (post) => this.#composer.startEdit(post),
     });
-    this.elements = [this.#header, this.#timeline.element, this.#timeline.newestButton, this.#composer.element];
+    this.elements = [
+      this.#header,
+      this.#timeline.element,
+      html("div", { class: "newest-anchor" }, this.#timeline.newestButton),
+      this.#composer.element,
+    ];
   }
 
   /** @type {(feed: Feed, status: Status) => Promise<boolean>} Returns whether the feed's posts were marked as read. */
   async refresh(feed, status) {
     const role = status.is_revoked ? null : feed.role;
     const rights = { identity: status.identity, canWrite: role !== null && role !== "reader", canHide: isAdmin(role) };
-    const subtitle = [messages.postCount(feed.post_count), role && messages.levels[role]].filter(Boolean).join(" · ");
+    const subtitle = [
+      messages.postCount(feed.post_count),
+      feed.backlog_count > 0 && messages.backlogCount(feed.backlog_count),
+      role && messages.levels[role],
+    ]
+      .filter(Boolean)
+      .join(" · ");
     renderIfChanged(this.#header, [feed.name, subtitle], () => [
       html("a", { class: "back", href: "#", "aria-label": messages.feeds }, "‹"),
       html(

@@ -21,16 +21,31 @@ export async function openInspector(id) {
   ]);
   openDialog(
     messages.inspect,
-    html("p", {}, messages.verdicts[explanation.verdict]),
     explanation.verdict === "valid" &&
       explanation.revocations.length > 0 &&
-      html("p", { class: "banner" }, messages.lateDescription),
-    renderChain(messages.revocation, explanation.revocations),
-    html("h3", {}, messages.drawing),
-    html("div", { class: "drawing", tabindex: 0 }, renderDrawing(posts, id)),
-    renderChain(messages.roleChain, explanation.role_chain),
-    renderChain(messages.keyChain, explanation.key_chain),
-    html("code", { class: "muted" }, id),
+      html(
+        "p",
+        { class: "banner" },
+        explanation.revocations.some(({ kind }) => kind !== "revoke")
+          ? messages.stolenDevicePost
+          : messages.lateDescription,
+      ),
+    html(
+      "details",
+      {},
+      html("summary", {}, messages.technicalDetails),
+      html(
+        "div",
+        { class: "stack" },
+        html("p", {}, messages.verdicts[explanation.verdict]),
+        renderChain(messages.revocation, explanation.revocations),
+        html("h3", {}, messages.drawing),
+        html("div", { class: "drawing", tabindex: 0 }, renderDrawing(posts, id)),
+        renderChain(messages.roleChain, explanation.role_chain),
+        renderChain(messages.keyChain, explanation.key_chain),
+        html("code", { class: "muted" }, id),
+      ),
+    ),
   );
 }
 

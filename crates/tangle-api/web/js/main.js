@@ -10,7 +10,7 @@ import { formatTime, language, messages } from "./i18n.js";
 import { renderJoinBanner } from "./invites.js";
 import { refreshers, requestRefresh, setRefreshOutcomeHandler } from "./refresh.js";
 import { renderSetup } from "./setup.js";
-import { openJoinForm, renderSidebar, sidebar } from "./sidebar.js";
+import { getDistinctName, openJoinForm, renderSidebar, sidebar } from "./sidebar.js";
 import { findLinkedTicket, removeLinkedTicket } from "./ticket.js";
 import { renderAccessWarning } from "./warnings.js";
 
@@ -60,7 +60,7 @@ async function refreshPage() {
     ...shownJoins.map(renderJoinBanner),
     ...status.access_warnings.map((warning) => renderAccessWarning(warning, status, feeds)),
   ]);
-  if (feed && (await pane?.refresh(feed, status))) feed.unread_count = 0;
+  if (feed && (await pane?.refresh({ ...feed, name: getDistinctName(feed, feeds) }, status))) feed.unread_count = 0;
   renderSidebar(status, feeds, feed?.id);
   const unreadCount = feeds.reduce((sum, { unread_count }) => sum + unread_count, 0);
   document.title = unreadCount > 0 ? `(${unreadCount}) tangle` : "tangle";

@@ -4,7 +4,13 @@
 import { callApi } from "./api.js";
 import { confirmAction, openDialog, renderLiveSection, runAction } from "./dialog.js";
 import { html, renderAvatar, renderButton } from "./dom.js";
-import { messages } from "./i18n.js";
+import { language, messages } from "./i18n.js";
+import { requestRefresh } from "./refresh.js";
+
+const MAX_SHOWN_MEMBERS = 50;
+const collator = new Intl.Collator(language, { numeric: true });
+/** @param {string} text */
+const foldText = (text) => text.normalize("NFKC").toLowerCase();
 
 /** @type {Role[]} */
 const GRANTABLE_ROLES = ["reader", "writer", "admin"];
@@ -24,8 +30,22 @@ export function renderRoleOptions(selectedRole) {
 /** @type {(feed: Feed, ownIdentity: string) => void} */
 export function openMembers(feed, ownIdentity) {
   const path = `/feeds/${feed.id}`;
-  /** @type {() => Promise<Member[]>} */
-  const listMembers = async () => (await callApi("GET", `${path}/members`)).members;
+  const search = html("input", {
+    type: "search",
+    placeholder: messages.findMember,
+    "aria-label": messages.findMember,
+    oninput: requestRefresh,
+  });
+  const listMembers = async () => {
+    /** @type {Member[]} */
+    const members = (await callApi("GET", `${path}/members`)).members;
+    const matches = members.filter(({ name }) => foldText(name).includes(foldText(search.value.trim())));
+    matches.sort(
+      (left, right) =>
+        Number(isAdmin(right.role)) - Number(isAdmin(left.role)) || collator.compare(left.name, right.name),
+    );
+    return { memberCount: members.length, shownMembers: matches.slice(0, MAX_SHOWN_MEMBERS) };
+  };
   /** @type {() => Promise<LapsedMember[]>} */
   const listLapsedMembers = async () => (await callApi("GET", `${path}/lapsed-members`)).members;
   /** @type {(member: Member) => HTMLElement} */
@@ -40,13 +60,18 @@ export function openMembers(feed, ownIdentity) {
   };
   const dialog = openDialog(
     messages.members,
-    renderLiveSection(listMembers, (members) => members.map(renderPresentMember)),
+    search,
+    renderLiveSection(listMembers, ({ memberCount, shownMembers }) => [
+      html("p", { class: "muted" }, messages.memberCount(shownMembers.length, memberCount)),
+      ...shownMembers.map(renderPresentMember),
+    ]),
     isAdmin(feed.role) &&
       renderLiveSection(listLapsedMembers, (members) => [
         members.length > 0 && html("h3", {}, messages.lapsedMembers),
         ...members.map((member) => renderLapsedMember(path, member)),
       ]),
-    feed.role !== "owner" &&
+    feed.role &&
+      feed.role !== "owner" &&
       renderButton(messages.leave, () => confirmAction(messages.leave, messages.leaveWarning, leaveFeed), "danger"),
   );
 }
@@ -55,7 +80,7 @@ export function openMembers(feed, ownIdentity) {
 function renderMember(member, ...controls) {
   return html(
     "div",
-    { class: "row entry" },
+    { class: "row entry", "data-key": member.identity },
     renderAvatar(member.identity, member.name),
     html("bdi", { class: "grow" }, member.name),
     ...controls,
@@ -94,11 +119,14 @@ function renderRoleControls(path, member) {
   /** @type {HTMLSelectElement} */
   const select = html(
     "select",
-    { "aria-label": messages.roleOf(member.name), onchange: () => runAction(grantRole) },
+    { "aria-label": messages.roleOf(member.name), onchange: () => (saveButton.hidden = select.value === member.role) },
     ...renderRoleOptions(member.role),
   );
+  const saveButton = renderButton(messages.save, () => runAction(grantRole), "primary");
+  saveButton.hidden = true;
   return [
     select,
+    saveButton,
     renderButton(
       messages.remove,
       () => confirmAction(messages.remove, messages.removeWarning(member.name), removeMember),

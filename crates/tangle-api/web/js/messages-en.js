@@ -87,6 +87,16 @@ export const english = {
   jumpToNewest: "Jump to newest",
   writePost: "Write a post",
   send: "Send",
+  sending: "Sending…",
+  sendAgain: "Send again",
+  findMember: "Find a member",
+  technicalDetails: "Technical details",
+  stolenDevicePost: "This post was written on a device that its owner has reported stolen. Do not trust it.",
+  /** @type {(shownCount: number, count: number) => string} */
+  memberCount: (shownCount, count) =>
+    (shownCount < count ? `${shownCount} of ` : "") + `${count} ${count === 1 ? "member" : "members"}`,
+  /** @type {(count: number) => string} */
+  backlogCount: (count) => `${count.toLocaleString("en")} more to download`,
   cannotWrite: "You cannot post in this feed.",
   reply: "Reply",
   edit: "Edit",

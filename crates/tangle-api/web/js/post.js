@@ -37,12 +37,24 @@ export function renderPost(post, repliedPost, rights, actions) {
     post.concurrent_with_revocation &&
       html("span", { class: "badge warning", title: messages.lateDescription }, messages.late),
   );
-  const text = html("p", { class: placeholder ? "text absent" : "text", dir: "auto" }, placeholder ?? post.text);
+  const text = html(
+    "p",
+    { class: placeholder ? "text absent" : "text", dir: "auto" },
+    ...(placeholder ? [placeholder] : renderLinks(post.text)),
+  );
   return [
     renderAvatar(post.identity, post.author_name),
     html("div", { class: "grow" }, header, post.reply_to && renderQuote(post.reply_to, repliedPost, actions), text),
     html("div", { class: "actions" }, ...renderActions(post, rights, actions)),
   ];
+}
+
+/** @param {string} text A link shows its own address, which ends before punctuation and any character beyond ASCII. */
+function renderLinks(text) {
+  const parts = text.split(/(https?:\/\/[\w#$%&+,./:;=?@~!*-]*[\w#/=-])/);
+  return parts.map((part, index) =>
+    index % 2 ? html("a", { href: part, target: "_blank", rel: "noreferrer", dir: "ltr" }, part) : part,
+  );
 }
 
 /** @param {Post} post */

@@ -20,12 +20,10 @@ export async function requestRefresh() {
   isRunning = true;
   while (isRequested) {
     isRequested = false;
-    try {
-      for (const refresh of refreshers) await refresh();
-      reportOutcome(null);
-    } catch (error) {
-      reportOutcome(error);
-    }
+    /** @type {unknown} */
+    let firstError = null;
+    for (const refresh of refreshers) await refresh().catch((error) => (firstError ??= error));
+    reportOutcome(firstError);
   }
   isRunning = false;
 }

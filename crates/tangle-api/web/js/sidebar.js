@@ -36,11 +36,15 @@ export const sidebar = html(
 
 /** @type {(status: Status, feeds: Feed[], selectedId: string | undefined) => void} */
 export function renderSidebar(status, feeds, selectedId) {
-  const entries = feeds.map(({ id, name, unread_count }) => ({ id, name, unread_count }));
+  const entries = feeds
+    .toSorted(
+      (left, right) =>
+        Math.sign(right.unread_count) - Math.sign(left.unread_count) || right.last_arrival - left.last_arrival,
+    )
+    .map((feed) => ({ id: feed.id, name: getDistinctName(feed, feeds), unread_count: feed.unread_count }));
   renderIfChanged(feedList, [entries, selectedId], () =>
-    feeds.map((feed) => renderFeedLink(feed, feed.id === selectedId)),
+    entries.map((feed) => renderFeedLink(feed, feed.id === selectedId)),
   );
-
   const connection = describeConnection(status);
   const toggleOnline = () => callApi("PUT", "/network", { is_online: !status.is_online });
   renderIfChanged(footer, [status.name, status.level, status.is_online, connection], () => [
@@ -69,6 +73,12 @@ export function renderSidebar(status, feeds, selectedId) {
   ]);
 }
 
+/** @type {(feed: Feed, feeds: Feed[]) => string} Feeds with one name are numbered in the order of their IDs. */
+export function getDistinctName(feed, feeds) {
+  const namesakes = feeds.filter(({ name }) => name && name === feed.name);
+  return namesakes.length > 1 ? `${feed.name} (${namesakes.filter(({ id }) => id <= feed.id).length})` : feed.name;
+}
+
 /** @param {Status} status */
 function describeConnection(status) {
   if (status.is_revoked) return messages.connections.revoked;
@@ -80,7 +90,7 @@ function describeConnection(status) {
     : messages.catchingUp(status.current_feed_count, status.feed_count);
 }
 
-/** @type {(feed: Feed, isSelected: boolean) => HTMLElement} */
+/** @type {(feed: Pick<Feed, "id" | "name" | "unread_count">, isSelected: boolean) => HTMLElement} */
 function renderFeedLink(feed, isSelected) {
   const count = feed.unread_count;
   const link = html(
@@ -94,7 +104,7 @@ function renderFeedLink(feed, isSelected) {
         count.toLocaleString(),
       ),
   );
-  return html("li", {}, link);
+  return html("li", { "data-key": feed.id }, link);
 }
 
 function openFeedForm() {

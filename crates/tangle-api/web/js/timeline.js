@@ -1,7 +1,7 @@
 // A window of posts that slides over a feed. Its cost does not depend on the feed's size.
 
 /** @import { PostActions, Rights } from "./post.js" */
-/** @import { PostPage } from "./types.js" */
+/** @import { Post, PostPage } from "./types.js" */
 import { callApi } from "./api.js";
 import { html, renderButton, renderIfChanged } from "./dom.js";
 import { messages } from "./i18n.js";
@@ -22,6 +22,9 @@ export class Timeline {
   #articles = new Map();
   /** @type {string | null} A post ID or `end`, to scroll to in the next refresh. */
   #target = "end";
+  /** Whether the view stays at the bottom. Only scrolling up ends that, and no change of size. */
+  #isPinned = true;
+  #scrollTop = 0;
   #feedId;
   #actions;
 
@@ -35,6 +38,7 @@ export class Timeline {
       tabindex: 0,
       "aria-label": messages.timeline,
       onscroll: () => this.#handleScroll(),
+      onclick: (event) => this.#selectArticle(event.target.closest("article")),
       onkeydown: (event) => this.#handleKey(event),
     },
     this.#emptyNotice,
@@ -49,10 +53,12 @@ export class Timeline {
     this.#feedId = feedId;
     this.#actions = { ...actions, showPost: (/** @type {string} */ id) => this.#showPost(id) };
     this.newestButton.hidden = true;
+    const observer = new ResizeObserver(() => this.isAtNewest() && this.#scrollToEnd());
+    [this.element, this.#list].forEach((element) => observer.observe(element));
   }
 
   isAtNewest() {
-    return this.#anchor === "end" && this.#getDistanceToBottom() < END_MARGIN_PX;
+    return this.#anchor === "end" && this.#isPinned;
   }
 
   showNewest() {
@@ -67,12 +73,13 @@ export class Timeline {
     const scrollTop = this.element.scrollTop;
     this.#anchor = await this.#chooseAnchor(target);
     this.#page = await this.#fetchPage(`before=${this.#anchor}&limit=${WINDOW_POST_COUNT}`);
-    const hasScrolledUp = this.element.scrollTop < scrollTop;
+    const repliedPosts = await this.#fetchRepliedPosts();
+    const hasScrolledUp = this.element.scrollTop < scrollTop && this.#getDistanceToBottom() >= END_MARGIN_PX;
 
     const reference = [...this.#list.children].find((article) => article.getBoundingClientRect().top >= 0);
     const referenceTop = reference?.getBoundingClientRect().top ?? 0;
-    this.#renderPosts(rights);
-    if (target === "end" && !hasScrolledUp) this.element.scrollTop = this.element.scrollHeight;
+    this.#renderPosts(rights, repliedPosts);
+    if (target === "end" && !hasScrolledUp) this.#scrollToEnd();
     else if (target && target !== "end") this.#articles.get(target)?.focus();
     else if (reference?.isConnected) this.element.scrollTop += reference.getBoundingClientRect().top - referenceTop;
     this.newestButton.hidden = this.isAtNewest();
@@ -112,8 +119,18 @@ export class Timeline {
     this.#target = id;
   }
 
-  /** @param {Rights} rights Articles that stay are not moved, so they keep the focus and the selection. */
-  #renderPosts(rights) {
+  /** Returns the posts outside the window that its posts reply to, as far as this feed has them. */
+  async #fetchRepliedPosts() {
+    const ids = new Set(this.#page.posts.flatMap((post) => post.reply_to ?? []));
+    for (const { id } of this.#page.posts) ids.delete(id);
+    const results = await Promise.allSettled([...ids].map((id) => callApi("GET", `/posts/${id}`)));
+    return results.flatMap((result) =>
+      result.status === "fulfilled" && result.value.feed === this.#feedId ? result.value : [],
+    );
+  }
+
+  /** @type {(rights: Rights, repliedPosts: Post[]) => void} Articles that stay keep the focus and the selection. */
+  #renderPosts(rights, repliedPosts) {
     const posts = new Map(this.#page.posts.map((post) => [post.id, post]));
     for (const [id, article] of this.#articles) {
       if (posts.has(id)) continue;
@@ -123,8 +140,10 @@ export class Timeline {
     this.#page.posts.forEach((post, index) => {
       const article = this.#articles.get(post.id) ?? html("article", { class: "post", tabindex: -1 });
       this.#articles.set(post.id, article);
-      const repliedPost = posts.get(post.reply_to ?? "");
-      renderIfChanged(article, [post, repliedPost, rights], () => renderPost(post, repliedPost, rights, this.#actions));
+      const repliedPost = posts.get(post.reply_to ?? "") ?? repliedPosts.find(({ id }) => id === post.reply_to);
+      renderIfChanged(article, [post, repliedPost, rights, new Date().toDateString()], () =>
+        renderPost(post, repliedPost, rights, this.#actions),
+      );
       const occupant = this.#list.children.item(index);
       if (occupant !== article) this.#list.insertBefore(article, occupant);
     });
@@ -135,11 +154,24 @@ export class Timeline {
     return this.element.scrollHeight - this.element.scrollTop - this.element.clientHeight;
   }
 
+  #scrollToEnd() {
+    this.element.scrollTop = this.element.scrollHeight;
+    [this.#isPinned, this.#scrollTop] = [true, this.element.scrollTop];
+  }
+
   #handleScroll() {
+    const { scrollTop } = this.element;
+    this.#isPinned = this.#getDistanceToBottom() < END_MARGIN_PX || (this.#isPinned && scrollTop >= this.#scrollTop);
+    this.#scrollTop = scrollTop;
     const needsOlder = this.#page.previous && this.element.scrollTop < LOAD_MARGIN_PX;
     const needsNewer = !this.newestButton.hidden && this.#getDistanceToBottom() < LOAD_MARGIN_PX;
     if (needsOlder || needsNewer) void requestRefresh();
     if (!this.isAtNewest()) this.newestButton.hidden = false;
+  }
+
+  /** @param {Element | null} article Its actions appear only now, so that the tap that shows them presses none. */
+  #selectArticle(article) {
+    for (const other of this.#articles.values()) other.classList.toggle("selected", other === article);
   }
 
   /** @param {KeyboardEvent} event */
