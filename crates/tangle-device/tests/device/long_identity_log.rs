@@ -128,6 +128,21 @@ fn an_interrupted_upload_of_many_identity_logs_resumes() {
 }
 
 #[test]
+fn uploaded_identity_logs_are_not_sent_back() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feed = world.call(phone, |node, now| node.create_feed(now, "feed", true)).unwrap();
+    world.wait_until_settled(phone);
+    world.network.take_traffic();
+    world.network.set_bandwidth(phone, 100_000);
+    world.call(phone, |node, now| node.grant_role(now, feed, create_contacts(1, 1000), Role::Reader)).unwrap();
+    world.network.run_for(TIMEOUT);
+    // The roots take 98 kB, and the grant 42 kB.
+    let byte_count = world.network.take_traffic().count_crossing_bytes(&world.relays);
+    assert!((130_000..180_000).contains(&byte_count), "{byte_count}");
+}
+
+#[test]
 fn the_homes_of_a_feed_get_the_identity_log_without_the_owners_narrow_connection() {
     let mut world = World::start_with_relays(12);
     let phone = world.add_person();

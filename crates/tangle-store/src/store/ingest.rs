@@ -384,6 +384,7 @@ impl Store {
         let (source, previous_commit) = (submission.source, self.tangles[tangle].last_commit);
         submission.report.accepted_count += outcome.appended.len() as u32;
         submission.report.duplicate_count += outcome.duplicate_count as u32;
+        let own_ids = own_ids.map(|ids| add_linked_posts(ids, tangle, &outcome.appended));
         self.queue_entries(tangle, outcome.appended, |post| {
             let is_own = |ids: &HashSet<PostId>| ids.contains(&post.id()) || submission.held_ids.contains(&post.id());
             if own_ids.as_ref().is_none_or(is_own) { source } else { Source::NONE }
@@ -416,4 +417,14 @@ impl Store {
             self.remove_tangle_state(tangle);
         }
     }
+}
+
+/// Adds to `ids` the identity posts that entered the log with one of them, since a post's sender has its ancestors.
+fn add_linked_posts(mut ids: HashSet<PostId>, tangle: &TangleId, appended: &[VerifiedPost]) -> HashSet<PostId> {
+    for group in appended.split_inclusive(|post| post.tangle() == *tangle).filter(|group| group.len() > 1) {
+        if group.last().is_some_and(|post| ids.contains(&post.id())) {
+            ids.extend(group.iter().map(|post| post.id()));
+        }
+    }
+    ids
 }
