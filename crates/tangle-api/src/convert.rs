@@ -30,7 +30,7 @@ convert_enum!(tangle_core::KeyLevel => KeyLevel: App, Standard, Manage, Recovery
 convert_enum!(tangle_core::LapseCause => LapseCause: IssuerRevoked, RevokerRevoked, RemovedEarlier);
 convert_enum!(KeyLevel => tangle_core::KeyLevel: App, Standard, Manage, Recovery);
 convert_enum!(tangle_device::body::ChangeKind => ChangeKind: Edit, Restore, Delete, Show, Hide, Remove);
-convert_enum!(TextState => PostState: Original, Edited, Deleted, Hidden, Unsupported, Missing);
+convert_enum!(TextState => PostState: Original, Edited, Deleted, Hidden, Unsupported, Missing, AwaitingKey);
 
 impl From<tangle_core::PostId> for IdResponse {
     fn from(id: tangle_core::PostId) -> Self {

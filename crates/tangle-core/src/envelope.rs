@@ -3,14 +3,12 @@
 
 use std::convert::Infallible;
 
-use curve25519_dalek::edwards::CompressedEdwardsY;
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
 use hpke::rand_core::{TryCryptoRng, TryRng};
 use hpke::{Deserializable, OpModeR, OpModeS, Serializable};
 use rand::CryptoRng;
-use sha2::{Digest, Sha512};
 use zeroize::Zeroizing;
 
 use crate::{PublicKey, SecretKey};
@@ -33,15 +31,12 @@ pub(crate) fn seal_with_ephemeral_seed(
     plaintext: &[u8],
     seed: &[u8; 32],
 ) -> Option<Vec<u8>> {
-    let point = CompressedEdwardsY(recipient.0).decompress()?.to_montgomery();
-    seal_to_x25519_key(point.as_bytes(), (info, &[]), plaintext, seed)
+    seal_to_x25519_key(&recipient.to_x25519()?, (info, &[]), plaintext, seed)
 }
 
 /// Returns `None` unless `envelope` was sealed to `recipient` with the same `info`. It does not identify the sender.
 pub fn open_envelope(recipient: &SecretKey, info: &[u8], envelope: &[u8]) -> Option<Vec<u8>> {
-    // Ed25519 and X25519 clamp the first half of this hash to the same scalar.
-    let expanded_seed = Zeroizing::new(<[u8; 64]>::from(Sha512::digest(Zeroizing::new(recipient.to_bytes()))));
-    open_with_x25519_key(&expanded_seed[..32], (info, &[]), envelope)
+    open_with_x25519_key(&*recipient.to_x25519(), (info, &[]), envelope)
 }
 
 fn seal_to_x25519_key(

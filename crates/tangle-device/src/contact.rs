@@ -70,10 +70,19 @@ impl FromStr for Contact {
 
 /// Encodes the first [`EXCERPT_PREFIX_BYTES`] of `identity_log`, and then the rest of the key proof of `key`.
 pub(crate) fn encode_excerpt(identity_log: &Graph, key: &PublicKey) -> Bytes {
+    encode_prefix_and_proof(identity_log, EXCERPT_PREFIX_BYTES, key)
+}
+
+/// Encodes the shortest excerpt. Unlike a [`KeyProof`], it has the bodies, without which its posts cannot be stored.
+pub(crate) fn encode_key_proof(identity_log: &Graph, key: &PublicKey) -> Bytes {
+    encode_prefix_and_proof(identity_log, 0, key)
+}
+
+fn encode_prefix_and_proof(identity_log: &Graph, prefix_bytes: usize, key: &PublicKey) -> Bytes {
     let (mut encoder, mut output, mut posts) = (PostEncoder::new(), Vec::new(), Vec::new());
     for post in identity_log.iterate_control_posts(0..identity_log.len()) {
         encoder.encode(post, &mut output);
-        if output.len() > EXCERPT_PREFIX_BYTES {
+        if output.len() > prefix_bytes {
             break;
         }
         posts.push(Post::clone(post));

@@ -72,3 +72,17 @@ pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long pairing and recovery wait for the inviter or a relay.
 pub(crate) const SETUP_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The envelopes in one post of an identity log.
+pub(crate) const MAX_IDENTITY_POST_ENVELOPES: usize = 1000;
+/// The feed epochs whose secrets stay in memory.
+pub(crate) const MAX_CACHED_EPOCH_SECRETS: usize = 1024;
+/// This device's latest epochs of a feed that outlast damage to their announcements.
+pub(crate) const MAX_KEPT_OWN_EPOCHS: usize = 8;
+/// The authors of a gap have between this time and twice as long to repair it, before it is requested.
+pub(crate) const KEY_REQUEST_DELAY: Duration = Duration::from_secs(1);
+/// The longest that a device waits for another to answer a request for an epoch.
+pub(crate) const MAX_KEY_ANSWER_DELAY: Duration = Duration::from_secs(4);
+pub(crate) const MAX_KEY_REQUESTS_PER_ROUND: usize = 4;
+/// For one member of one feed.
+pub(crate) const MAX_KEY_ANSWERS_PER_HOUR: u32 = 32;

@@ -2,9 +2,11 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tangle_core::encryption::KeyRecord;
 use tangle_core::{Graph, IdentityId, Kind, Post, Signature, TangleId};
 
-/// The JSON body of an `add_key` or `identity_merge`. Unknown fields are ignored, so that later versions can add some.
+/// The JSON in the body of an `add_key` or `identity_merge`, after any [`KeyRecord`]. Unknown fields are ignored, so that
+/// later versions can add some.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ProfileRecord {
     /// In an `identity_merge`, the person's display name; in an `add_key`, the name of the device or application.
@@ -27,7 +29,7 @@ impl ProfileRecord {
 
     /// Returns an empty record for a body that is not one.
     pub fn decode(post: &Post) -> Self {
-        serde_json::from_slice(post.body().bytes_or_empty()).unwrap_or_default()
+        serde_json::from_slice(KeyRecord::split_body(post.body().bytes_or_empty()).1).unwrap_or_default()
     }
 
     pub fn encode(&self) -> Bytes {

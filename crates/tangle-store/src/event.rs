@@ -35,6 +35,8 @@ pub enum StoreEvent {
     BodiesCommitted { tangle: TangleId, indexes: Vec<u32>, source: Source },
     /// More parts of entry `index` are durable. They concern every reader if they include the common or the last one.
     PartsCommitted { tangle: TangleId, index: u32, source: Source, concerns_readers: bool },
+    /// A relay or a direct peer has asked for addressed parts of entry `index` that the store lacks.
+    PartsRequested { tangle: TangleId, index: u32 },
     /// The committed entries `indexes`, which ascend, have begun to lack their bodies or some parts.
     BodiesNeeded { tangle: TangleId, indexes: Vec<u32> },
     /// Everything that was inserted, put or deleted before the barrier was requested is durable.

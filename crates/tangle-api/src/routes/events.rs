@@ -18,8 +18,8 @@ use crate::server::ApiState;
 use crate::types::*;
 
 /// Streams posts in arrival order. Event `post` carries a shown post, and `post_update` one that was edited, deleted
-/// or hidden. `revocation` carries a `revoke` or `key_notice`, which can label earlier posts of its feed. An event's ID
-/// resumes the stream after it, also across restarts.
+/// or hidden. `revocation` carries a `revoke` or `key_notice`, which can label earlier posts of its feed. `key` carries a
+/// post that brought a key which earlier ones were awaiting. An event's ID resumes the stream after it, also across restarts.
 #[utoipa::path(
     get,
     path = "/v1/events",
@@ -90,6 +90,7 @@ fn create_post_events(posts: PostStream, caller: Caller) -> impl Stream<Item = R
             EventKind::Post => "post",
             EventKind::Update => "post_update",
             EventKind::Revocation => "revocation",
+            EventKind::Key => "key",
         };
         Event::default().id(sequence.to_string()).event(name).json_data(Post::from(post))
     })

@@ -45,6 +45,8 @@ pub enum PostState {
     Unsupported,
     /// The text has not arrived yet.
     Missing,
+    /// The text is encrypted, and its key has not reached this device yet.
+    AwaitingKey,
 }
 
 /// The body of `POST /v1/feeds/{feed}/posts`, which returns [`Post`].

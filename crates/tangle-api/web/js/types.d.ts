@@ -46,7 +46,7 @@ export interface Post {
   author_name: string;
   timestamp: number;
   text: string;
-  state: "original" | "edited" | "deleted" | "hidden" | "unsupported" | "missing";
+  state: "original" | "edited" | "deleted" | "hidden" | "unsupported" | "missing" | "awaiting_key";
   reply_to: string | null;
   concurrent_with_revocation: boolean;
   has_peer_copy?: boolean;

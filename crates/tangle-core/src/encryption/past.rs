@@ -56,6 +56,13 @@ impl CausalPast<'_> {
         !controls.into_iter().rev().any(|control| authority.is_revocation(control))
     }
 
+    /// Returns the log indexes of the control posts in this past that are not in the past of entry `index`.
+    pub fn list_controls_outside(&self, index: u32) -> Vec<u32> {
+        let authority = &self.graph.authority;
+        let controls = authority.sets.list_members(self.history, self.graph.get_history(index), 0);
+        controls.into_iter().map(|control| authority.get_control(control).log_index).collect()
+    }
+
     /// Returns the last in display order of the identity's epochs that have all revocations of its log in their past.
     pub fn find_identity_epoch(&self, identity: &IdentityId) -> Option<IdentityEpoch> {
         self.select_identity_epoch(&self.list_identity_controls(identity))

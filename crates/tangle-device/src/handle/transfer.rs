@@ -12,7 +12,7 @@ use tangle_core::{Graph, Post, PostId, TangleId};
 
 use super::driver::run_blocking;
 use super::{Device, check_writes};
-use crate::error::{ArchiveError, DiskError};
+use crate::error::{ArchiveError, DiskError, log_failure};
 use crate::export_file::{CHUNK_BYTES, ExportReader, ExportWriter};
 use crate::{DeviceNode, Error, ExportReport, ImportId, ImportReport, Result};
 
@@ -48,6 +48,8 @@ impl Device {
         let counts = self.call(move |node, _| {
             feeds.iter().try_for_each(|feed| node.check_followed(feed))?;
             let feeds = BTreeSet::from_iter(if feeds.is_empty() { node.list_followed_feeds() } else { feeds });
+            // On a full disk the export has only the stored envelopes.
+            feeds.iter().for_each(|&feed| _ = log_failure("rebuild envelopes", node.context.rebuild_key_parts(feed)));
             Ok(feeds.into_iter().map(|feed| (feed, node.get_store().get_durable_count(&feed))).collect::<Vec<_>>())
         });
         let (counts, device, runtime) = (counts.await?, self.clone(), tokio::runtime::Handle::current());

@@ -122,6 +122,7 @@ impl DeviceNode {
             self.outbox.handle_append(&mut self.context, tangle, range);
         }
         self.outbox.close(&mut self.context);
+        self.key_repair.close(self.context.get_store_mut());
         log_failure("store the overviews", self.store_overviews());
         Ok(self.into_store().close()?)
     }

@@ -1,4 +1,4 @@
-//! What every component may use: the store, the identity, the clock and signing.
+//! What every component may use: the store, the identity, the clock, signing and encryption.
 
 use std::collections::BTreeSet;
 
@@ -6,8 +6,8 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use tangle_core::{
-    ComposeError, Composer, Composition, Graph, IdentityId, Kind, PostId, PublicKey, Role, SecretKey, TangleId,
-    prefetch_composition,
+    ComposeError, Composer, Composition, Graph, IdentityId, KeyLevel, Kind, PostId, PublicKey, Role, SecretKey,
+    TangleId, prefetch_composition,
 };
 use tangle_store::{BarrierId, Store};
 use tangle_sync::{Engine, Time};
@@ -15,6 +15,7 @@ use tangle_sync::{Engine, Time};
 use super::LOCAL_SOURCE;
 use super::clock::Clock;
 use super::identity::IdentityState;
+use super::keyring::Keyring;
 use crate::Result;
 use crate::error::{ErrorKind, FeedError};
 
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     /// The application keys that sign on this device, and the device keys that its recoveries replaced.
     pub other_local_keys: BTreeSet<PublicKey>,
     pub identity: IdentityState,
+    pub keyring: Keyring,
     pub clock: Clock,
     pub rng: ChaCha20Rng,
     pub(super) identity_change: Option<IdentityChange>,
@@ -49,6 +51,7 @@ impl Context {
         let log = store.read_uncommitted_graph(&identity, Graph::clone)?;
         Ok(Self {
             identity: IdentityState::new(log, &key),
+            keyring: Keyring::default(),
             clock: Clock::load(&store),
             engine: Engine::new(store),
             secret_key,
@@ -180,8 +183,23 @@ impl Context {
     }
 
     pub fn post_to_identity_log(&mut self, now: Time, kind: Kind, body: Bytes) -> Result<PostId> {
+        self.sign_identity_post(now, None, kind, body)
+    }
+
+    /// The `add_key` of a device also seals the person's epochs to it.
+    pub fn sign_identity_post(
+        &mut self,
+        now: Time,
+        signer: Option<&SecretKey>,
+        kind: Kind,
+        body: Bytes,
+    ) -> Result<PostId> {
+        let body = match kind {
+            Kind::AddKey { key, level, .. } if level > KeyLevel::App => self.build_add_key_body(key, &body),
+            _ => body,
+        };
         let ids =
-            self.sign_posts(now, self.identity.id, None, |composer, _| composer.compose_identity_post(kind, body))?;
+            self.sign_posts(now, self.identity.id, signer, |composer, _| composer.compose_identity_post(kind, body))?;
         Ok(ids[0])
     }
 

@@ -1,13 +1,23 @@
-//! A stored copy of each feed's name, so that finding a feed by its name opens no other feed's graph.
+//! Feeds' names. The root of a members-only feed has only a commitment to its name, which follows in an encrypted post.
 
-use tangle_core::TangleId;
+use bytes::Bytes;
+use rand::Rng;
+use tangle_core::{Composition, Graph, TangleId};
 use tangle_store::Store;
+use tangle_sync::Time;
 
-use super::DeviceNode;
 use super::values::Table;
+use super::{Context, DeviceNode};
 use crate::Result;
+use crate::body::{decode_feed_name, encode_feed_name};
 
-/// A feed's name never changes.
+/// The first byte of a root's body that has a commitment.
+const COMMITMENT_TAG: u8 = 0x12;
+const SALT_BYTES: usize = 16;
+/// The log entries after the root that are searched for the name. An honest feed has it in the second.
+const SEARCHED_ENTRY_COUNT: usize = 64;
+
+/// A feed's name never changes. With this copy, finding a feed by its name opens no other feed's graph.
 const NAMES: Table<Option<String>> = Table::new("feed-name/1/");
 /// The names and counts that release 0.1 stored.
 const OVERVIEWS: Table<()> = Table::new("overview/1/");
@@ -16,15 +26,82 @@ pub(super) fn delete_overviews(store: &mut Store) {
     OVERVIEWS.list(store).into_iter().for_each(|(feed, ())| OVERVIEWS.delete(store, &feed));
 }
 
+/// A new members-only feed, whose root is not stored yet.
+pub(super) struct UnnamedFeed {
+    pub root: Composition,
+    /// A salt, and the body that a public feed's root would have.
+    salted_name: Vec<u8>,
+}
+
+impl UnnamedFeed {
+    pub fn create(context: &mut Context, now: Time, name: &str) -> Result<Self> {
+        let salted_name = [&context.rng.random::<[u8; SALT_BYTES]>()[..], &encode_feed_name(name)].concat();
+        Ok(Self { root: compose_root(context, now, false, commit_to_name(&salted_name))?, salted_name })
+    }
+
+    pub fn post_name(self, context: &mut Context, now: Time) -> Result<TangleId> {
+        let feed = context.start_encrypted_feed(now, self.root, &self.salted_name)?;
+        NAMES.put(context.get_store_mut(), &feed.0, &decode_feed_name(&self.salted_name[SALT_BYTES..]));
+        Ok(feed)
+    }
+}
+
+pub(super) fn create_named_feed(context: &mut Context, now: Time, name: &str, is_public: bool) -> Result<TangleId> {
+    if !is_public {
+        return UnnamedFeed::create(context, now, name)?.post_name(context, now);
+    }
+    let root = compose_root(context, now, true, encode_feed_name(name))?;
+    Ok(context.insert_composition(root)?[0])
+}
+
+fn compose_root(context: &mut Context, now: Time, is_public: bool, body: Bytes) -> Result<Composition> {
+    context.compose_posts(now, context.identity.id, None, |composer, _| composer.compose_feed_root(is_public, body))
+}
+
+fn commit_to_name(salted_name: &[u8]) -> Bytes {
+    [&[COMMITMENT_TAG][..], &blake3::derive_key("tangle v1 feed name commitment", salted_name)].concat().into()
+}
+
+/// Returns the body of the root, and the `merge` posts that may have the name.
+fn find_name_posts(graph: &Graph) -> Option<(Bytes, Vec<u32>)> {
+    let body = graph.get_root().filter(|_| graph.is_feed())?.body().bytes_or_empty().clone();
+    if body.first() != Some(&COMMITMENT_TAG) {
+        return Some((body, Vec::new()));
+    }
+    let indexes = graph.iterate_non_content_indexes(graph.get_index(&graph.tangle())?..graph.len());
+    Some((body, indexes.take(SEARCHED_ENTRY_COUNT).filter(|&index| !graph.is_control(index)).collect()))
+}
+
 impl DeviceNode {
     pub fn get_feed_name(&mut self, feed: TangleId) -> Result<Option<String>> {
         if let Some(name) = NAMES.get(self.get_store(), &feed.0) {
             return Ok(name);
         }
-        let status = self.get_feed(feed)?;
-        if status.owner.is_some() {
-            NAMES.put(self.get_store_mut(), &feed.0, &status.name);
+        self.check_followed(&feed)?;
+        let name = self.find_feed_name(feed)?;
+        if name.is_some() {
+            NAMES.put(self.get_store_mut(), &feed.0, &name);
         }
-        Ok(status.name)
+        Ok(name.or_else(|| self.invites.get_invited_feed_name(&feed)))
+    }
+
+    /// Returns the name that the committed posts of `feed` give it.
+    pub(super) fn find_feed_name(&mut self, feed: TangleId) -> Result<Option<String>> {
+        if let Some(name) = NAMES.get(self.get_store(), &feed.0) {
+            return Ok(name);
+        }
+        let Some((root_body, indexes)) = self.get_store_mut().read_graph(&feed, find_name_posts)? else {
+            return Ok(None);
+        };
+        for indexes in indexes.chunks(2) {
+            for post in self.get_store_mut().read_posts_at(&feed, indexes)? {
+                if let Some(plaintext) = self.decrypt_body(&post)?.into_bytes()
+                    && commit_to_name(&plaintext) == root_body
+                {
+                    return Ok(plaintext.get(SALT_BYTES..).and_then(decode_feed_name));
+                }
+            }
+        }
+        Ok(decode_feed_name(&root_body))
     }
 }

@@ -21,6 +21,8 @@ mod gateway;
 mod idempotency;
 mod identity;
 mod invite;
+mod key_repair;
+mod keyring;
 mod outbox;
 mod parked_read;
 mod peer;
@@ -46,6 +48,7 @@ pub use self::commit::ImportId;
 pub(crate) use self::context::Context;
 pub use self::enrollment::{Enrollment, EnrollmentNode, RecoveryRequest};
 pub use self::invite::{PairingGrant, get_invite_network};
+pub use self::keyring::Plaintext;
 pub use self::parked_read::ParkedRead;
 pub use self::peer::SyncId;
 
@@ -79,6 +82,7 @@ pub struct DeviceNode {
     damage_log: damage::DamageLog,
     idempotency: idempotency::IdempotencyKeys,
     access: access::Access,
+    key_repair: key_repair::KeyRepair,
     rename: rename::Rename,
     gateway: gateway::Gateway,
     peers: peer::Peers,

@@ -1,10 +1,11 @@
 //! Publishing content and creating feeds.
 
 use bytes::Bytes;
+use tangle_core::encryption::ENCRYPTION_OVERHEAD_BYTES;
 use tangle_core::limits::MAX_BODY_BYTES;
 use tangle_core::{
-    ChangeBody, ChangeKind, ComposeError, Composer, Composition, Graph, Kind, PostId, PublicKey, SecretKey, TangleId,
-    encode_edit,
+    ChangeBody, ChangeKind, ClearBody, ComposeError, Composer, Composition, Graph, Kind, PostId, PublicKey,
+    RequiredAncestors, SecretKey, TangleId, encode_edit,
 };
 use tangle_sync::{KeyStatus, Time};
 
@@ -13,13 +14,14 @@ use super::idempotency::IdempotentRequest;
 use crate::error::FeedError;
 use crate::limits::{MAX_NAME_BYTES, MAX_PUBLISH_POSTS};
 use crate::view::ChangeDraft;
-use crate::{PublishRequest, Result, body};
+use crate::{PublishRequest, Result};
 
 impl DeviceNode {
     /// Signs one post for each body of `request`, and returns their IDs.
     pub fn publish(&mut self, now: Time, feed: TangleId, request: PublishRequest) -> Result<Vec<PostId>> {
         self.check_followed(&feed)?;
-        check_bodies(&request)?;
+        let is_public = self.get_store_mut().read_uncommitted_graph(&feed, Graph::is_public)?;
+        check_bodies(&request, MAX_BODY_BYTES - if is_public { 0 } else { ENCRYPTION_OVERHEAD_BYTES })?;
         let idempotent_request = IdempotentRequest::new(&feed, &request);
         if let Some(request) = &idempotent_request
             && let Some(ids) = request.find_result(self.get_store())?
@@ -27,11 +29,19 @@ impl DeviceNode {
             return Ok(ids);
         }
         let app_key = request.app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?;
-        let PublishRequest { mut bodies, is_merge, .. } = request;
-        let ids = self.sign_posts(now, feed, app_key.as_ref(), |composer, graph| match is_merge {
-            true => composer.compose_feed_post(graph, Kind::Merge, bodies.remove(0)),
-            false => composer.compose_content(graph, bodies),
-        })?;
+        let (PublishRequest { mut bodies, is_merge, .. }, signer) = (request, app_key.as_ref());
+        self.check_key_status()?;
+        let is_for_relays =
+            |body: &[u8]| body.is_empty() || ClearBody::decode(body).is_some() || ChangeBody::decode(body).is_some();
+        let result = match is_merge {
+            true if is_for_relays(&bodies[0]) => self
+                .context
+                .sign_posts(now, feed, signer, |composer, graph| composer.compose_merge(graph, bodies.remove(0), &[])),
+            true => self.context.publish_bodies(now, feed, signer, Kind::Merge, bodies),
+            false => self.context.publish_bodies(now, feed, signer, Kind::Content, bodies),
+        };
+        self.propagate_changes(now);
+        let ids = result?;
         if let Some(request) = idempotent_request {
             self.idempotency.record_result(self.context.engine.get_store_mut(), request, &ids);
         }
@@ -47,31 +57,46 @@ impl DeviceNode {
     ) -> Result<()> {
         self.feed_list.check_followed(&feed)?;
         let signer = app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?;
-        let ChangeDraft { kind, target, content, parents } = draft;
-        let compose = |composer: &mut Composer, graph: &Graph| match kind {
-            ChangeKind::Edit => {
-                let (body, parts) = encode_edit(target, content)?;
-                Ok(composer.compose_merge(graph, body, &parents)?.with_parts(parts))
-            }
-            _ => composer.compose_merge(graph, ChangeBody { kind, target, legacy_text: None }.encode(), &parents),
-        };
-        self.sign_posts(now, feed, signer.as_ref(), compose).map(drop)
+        self.sign_change(now, feed, draft, signer.as_ref()).map(drop)
+    }
+
+    pub(super) fn sign_change(
+        &mut self,
+        now: Time,
+        feed: TangleId,
+        draft: ChangeDraft,
+        signer: Option<&SecretKey>,
+    ) -> Result<Vec<PostId>> {
+        let ChangeDraft { kind, target, mut content, parents } = draft;
+        if kind != ChangeKind::Edit {
+            let body = ChangeBody { kind, target, legacy_text: None }.encode();
+            return self.sign_posts(now, feed, signer, |composer, graph| composer.compose_merge(graph, body, &parents));
+        }
+        self.check_key_status()?;
+        let epoch = self.context.encrypt_bodies(now, feed, signer, &Kind::Merge, std::slice::from_mut(&mut content))?;
+        let required = RequiredAncestors { epochs: epoch.as_slice(), parents: &parents, identity_logs: &[] };
+        self.sign_posts(now, feed, signer, |composer, graph| {
+            let (body, parts) = encode_edit(target, content)?;
+            Ok(composer.compose_sequence(graph, vec![(Kind::Merge, body)], required)?.with_parts(parts))
+        })
     }
 
     /// Creates a feed and follows it.
     pub fn create_feed(&mut self, now: Time, name: &str, is_public: bool) -> Result<TangleId> {
-        let body = body::encode_feed_name(check_name("feed name", name)?);
+        let name = check_name("feed name", name)?;
         self.feed_list.check_capacity()?;
-        let feed = self.post_feed_root(now, is_public, body)?;
+        self.check_key_status()?;
+        let feed = super::feed_names::create_named_feed(&mut self.context, now, name, is_public)?;
         self.follow_feed(now, feed)?;
         Ok(feed)
     }
 
-    pub(super) fn post_feed_root(&mut self, now: Time, is_public: bool, body: Bytes) -> Result<TangleId> {
-        let ids = self.sign_posts(now, self.context.identity.id, None, |composer, _| {
-            composer.compose_feed_root(is_public, body)
-        })?;
-        Ok(ids[0])
+    fn check_key_status(&self) -> Result<()> {
+        // The gateway reports a revocation a round trip before the identity log proves or refutes it.
+        if self.gateway.get_key_status() == Some(KeyStatus::Revoked) && !self.is_tangle_synced(&self.get_identity()) {
+            return Err(FeedError::KeyRevoked { key: self.get_key() }.into());
+        }
+        Ok(())
     }
 
     /// Composes posts on the graph of `tangle` with `signer` or the device's key, and puts them in the store and the
@@ -83,24 +108,19 @@ impl DeviceNode {
         signer: Option<&SecretKey>,
         build: impl FnOnce(&mut Composer, &Graph) -> Result<Composition, ComposeError>,
     ) -> Result<Vec<PostId>> {
-        // The gateway reports a revocation a round trip before the identity log proves or refutes it.
-        if self.gateway.get_key_status() == Some(KeyStatus::Revoked) && !self.is_tangle_synced(&self.get_identity()) {
-            return Err(FeedError::KeyRevoked { key: self.get_key() }.into());
-        }
+        self.check_key_status()?;
         let result = self.context.sign_posts(now, tangle, signer, build);
         self.propagate_changes(now);
         result
     }
 }
 
-fn check_bodies(request: &PublishRequest) -> Result<(), FeedError> {
+fn check_bodies(request: &PublishRequest, max_bytes: usize) -> Result<(), FeedError> {
     let (post_count, limit) = (request.bodies.len(), if request.is_merge { 1 } else { MAX_PUBLISH_POSTS });
     match request.bodies.iter().map(Bytes::len).max() {
         None => Err(FeedError::NoPosts),
         Some(_) if post_count > limit => Err(FeedError::TooManyPosts { post_count, limit }),
-        Some(byte_count) if byte_count > MAX_BODY_BYTES => {
-            Err(FeedError::BodyTooLarge { byte_count, limit: MAX_BODY_BYTES })
-        }
+        Some(byte_count) if byte_count > max_bytes => Err(FeedError::BodyTooLarge { byte_count, limit: max_bytes }),
         Some(_) => Ok(()),
     }
 }

@@ -5,14 +5,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tangle_core::{
-    ChangeBody, ClearBody, Composition, Graph, Kind, PostBody, PostId, PostParts, PublicKey, TangleId, VerifiedPost,
-};
+use tangle_core::encryption::{EncryptedBody, KeyPost};
+use tangle_core::{COMMON_PART, ChangeBody, Graph, Kind, PostBody, PostId, PublicKey, TangleId, VerifiedPost};
 use tangle_sync::Time;
 
 use super::DeviceNode;
 use crate::body::Body;
 use crate::error::DiskError;
+use crate::view::ChangeDraft;
 use crate::{RepairReport, Result};
 
 /// An own post that cannot enter the log.
@@ -61,37 +61,55 @@ impl DeviceNode {
         new_ids: &mut BTreeMap<PostId, Option<PostId>>,
         report: &mut RepairReport,
     ) -> Result<()> {
-        for StrandedPost { id, key, kind, body } in self.list_stranded_posts(feed)? {
-            let Some(body) = body.filter(|_| !kind.is_control()) else {
-                report.lost_actions.extend(kind.is_control().then(|| (feed, kind.name().to_owned())));
-                new_ids.insert(id, None);
-                continue;
-            };
-            let body = if self.is_feed_list(&feed) { body } else { replace_references(body, new_ids) };
-            let app_key = self.apps.get_secret_key(&key).ok();
-            let parts = match PostBody::from(body.clone()).get_parts_root() {
-                Some(root) => {
-                    Some(PostParts { root, slices: self.get_store_mut().read_stranded_slices(&feed, id, root)? })
-                }
-                None => None,
-            };
-            let has_lost_target =
-                ChangeBody::decode(&body).is_some_and(|change| new_ids.get(&change.target) == Some(&None));
-            if has_lost_target || parts.as_ref().is_some_and(|parts| parts.slices.is_empty()) {
-                new_ids.insert(id, None);
-                continue;
-            }
-            let ids = self.sign_posts(now, feed, app_key.as_ref(), |composer, graph| {
-                let composition = match kind {
-                    Kind::Merge => composer.compose_feed_post(graph, kind, body),
-                    _ => composer.compose_content(graph, vec![body]),
-                };
-                Ok(parts.into_iter().fold(composition?, Composition::with_parts))
-            })?;
-            new_ids.insert(id, Some(ids[0]));
-            report.reposted_count += 1;
+        for post in self.list_stranded_posts(feed)? {
+            report.lost_actions.extend(post.kind.is_control().then(|| (feed, post.kind.name().to_owned())));
+            let (id, new_id) = (post.id, self.repost(now, feed, post, new_ids)?.pop());
+            new_ids.insert(id, new_id);
+            report.reposted_count += u64::from(new_id.is_some());
         }
         Ok(())
+    }
+
+    /// Returns the ID of the replacement, if there is one. Epochs are announced and shared again as they are needed.
+    fn repost(
+        &mut self,
+        now: Time,
+        feed: TangleId,
+        StrandedPost { id, key, kind, body }: StrandedPost,
+        new_ids: &BTreeMap<PostId, Option<PostId>>,
+    ) -> Result<Vec<PostId>> {
+        let Some(body) = body.filter(|body| !kind.is_control() && KeyPost::decode(body).is_none()) else {
+            return Ok(Vec::new());
+        };
+        let content = match PostBody::from(body.clone()).get_parts_root() {
+            Some(root) => {
+                let slices = self.get_store_mut().read_stranded_slices(&feed, id, root)?;
+                slices.iter().find_map(|slice| slice.get_part(COMMON_PART))
+            }
+            None => Some(body.clone()),
+        };
+        let decrypt = |content| self.context.decrypt_stranded_body(feed, key, content);
+        let Some(content) = content.map(decrypt).transpose()?.flatten() else { return Ok(Vec::new()) };
+        let app_key = self.apps.get_secret_key(&key).ok();
+        if let Some(ChangeBody { kind, target, legacy_text }) =
+            ChangeBody::decode(&body).filter(|_| kind == Kind::Merge)
+        {
+            let Some(target) = new_ids.get(&target).copied().unwrap_or(Some(target)) else { return Ok(Vec::new()) };
+            let parents =
+                self.get_store_mut().read_uncommitted_graph(&feed, |graph| Vec::from_iter(graph.get_index(&target)))?;
+            let content = legacy_text.map_or(content, |text| Body::from_text(text).encode());
+            return self.sign_change(now, feed, ChangeDraft { kind, target, content, parents }, app_key.as_ref());
+        }
+        if kind == Kind::Merge && EncryptedBody::decode(&body).is_none() {
+            return self
+                .sign_posts(now, feed, app_key.as_ref(), |composer, graph| composer.compose_merge(graph, body, &[]));
+        }
+        let content = if self.is_feed_list(&feed) || kind == Kind::Merge {
+            content
+        } else {
+            replace_reply_target(content, new_ids)
+        };
+        self.context.publish_bodies(now, feed, app_key.as_ref(), kind, vec![content])
     }
 
     /// Ancestors come first.
@@ -132,16 +150,8 @@ fn sort_topologically(posts: Vec<VerifiedPost>) -> Vec<VerifiedPost> {
     sorted
 }
 
-/// Points a reply or a change at the replacement of its target.
-fn replace_references(body: Bytes, new_ids: &BTreeMap<PostId, Option<PostId>>) -> Bytes {
-    let find_new_id = |id: PostId| *new_ids.get(&id)?;
-    let replace_target = || match (ClearBody::decode(&body), ChangeBody::decode(&body), Body::decode(&body)) {
-        (Some(clear), ..) => Some(ClearBody { target: Some(find_new_id(clear.target?)?), ..clear }.encode()),
-        (_, Some(change), _) => Some(ChangeBody { target: find_new_id(change.target)?, ..change }.encode()),
-        (.., Some(Body::Text { text, reply_to })) => {
-            Some(Body::Text { text, reply_to: Some(find_new_id(reply_to?)?) }.encode())
-        }
-        _ => None,
-    };
-    replace_target().unwrap_or(body)
+/// Points a reply at the replacement of its target.
+fn replace_reply_target(body: Bytes, new_ids: &BTreeMap<PostId, Option<PostId>>) -> Bytes {
+    let Some(Body::Text { text, reply_to: Some(target) }) = Body::decode(&body) else { return body };
+    Body::Text { text, reply_to: new_ids.get(&target).copied().flatten().or(Some(target)) }.encode()
 }

@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{
-    Composer, Graph, IdentityId, KeyLevel, Kind, NetworkTicket, PublicKey, SecretKey, SignedRoster, VerifiedPost,
+    Graph, IdentityId, KeyLevel, Kind, NetworkTicket, PublicKey, SecretKey, SignedRoster, VerifiedPost,
     create_identity_root, sign_consent,
 };
 use tangle_store::{Store, StoreError};
 use tangle_sync::Time;
 
+use super::feed_names::UnnamedFeed;
 use super::publish::check_name;
 use super::values::Setting;
 use super::{Context, DeviceNode, IMPORT_SOURCE, NodeOptions, PairingGrant, apps, damage, gateway, invite, peer};
@@ -137,6 +138,7 @@ impl DeviceNode {
             damage_log: damage::DamageLog::new(context.get_store()),
             idempotency: Default::default(),
             access: super::access::Access::load(context.get_store()),
+            key_repair: super::key_repair::KeyRepair::load(context.get_store()),
             rename: super::rename::Rename::load(context.get_store()),
             gateway: gateway::Gateway::load(&mut context, options.is_online),
             peers: peer::Peers::load(&context, options.listen_addresses),
@@ -218,20 +220,23 @@ impl DeviceNode {
     /// Creates the feed list, and with `name` the personal feed. A recovery has no `name`: the identity has its own.
     pub(super) fn create_first_feeds(&mut self, now: Time, recovery_key: &SecretKey, name: Option<&str>) -> Result<()> {
         let feed_list = super::feed_list::create_feed_list(&mut self.context, now)?;
-        let personal_feed =
-            name.map(|name| self.post_feed_root(now, false, crate::body::encode_feed_name(name))).transpose()?;
+        let unnamed_feed = name.map(|name| UnnamedFeed::create(&mut self.context, now, name)).transpose()?;
+        let personal_feed = unnamed_feed.as_ref().map(|feed| feed.root.tangle);
         let record = ProfileRecord {
             feed_list: Some(feed_list.id()),
             feed_list_signature: Some(feed_list.signature()),
             personal_feed,
             ..ProfileRecord::with_name(name)
         };
-        self.post_as_recovery_key(now, recovery_key, Kind::IdentityMerge, record.encode())?;
+        let body = self.context.build_announcement_body(recovery_key.public_key(), &record.encode());
+        self.post_as_recovery_key(now, recovery_key, Kind::IdentityMerge, body)?;
+        unnamed_feed.map(|feed| feed.post_name(&mut self.context, now)).transpose()?;
         personal_feed.map_or(Ok(()), |feed| self.follow_feed(now, feed))
     }
 
     fn post_as_recovery_key(&mut self, now: Time, recovery_key: &SecretKey, kind: Kind, body: Bytes) -> Result<()> {
-        let build = |composer: &mut Composer, _: &Graph| composer.compose_identity_post(kind, body);
-        self.sign_posts(now, self.context.identity.id, Some(recovery_key), build).map(drop)
+        let result = self.context.sign_identity_post(now, Some(recovery_key), kind, body);
+        self.propagate_changes(now);
+        result.map(drop)
     }
 }

@@ -4,7 +4,7 @@ use tangle_core::{PostId, TangleId};
 use tangle_sync::KeyStatus;
 
 use super::DeviceNode;
-use crate::{DeliveryProblem, DeliveryProblemCause, FeedStatus, Result, Status, body};
+use crate::{AccessWarning, DeliveryProblem, DeliveryProblemCause, FeedStatus, Result, Status};
 
 impl DeviceNode {
     /// The node has no sockets, so it leaves `bytes_sent` and `bytes_received` at 0.
@@ -14,6 +14,10 @@ impl DeviceNode {
             .subscriptions
             .get_stale_count()
             .saturating_sub(own_tangles.filter(|tangle| !self.is_tangle_current(tangle)).count());
+        let mut access_warnings = self.access.list_warnings(&self.context, &self.feed_list);
+        if self.key_repair.needs_phrase() && !access_warnings.contains(&AccessWarning::IncompleteRecovery) {
+            access_warnings.push(AccessWarning::IncompleteRecovery);
+        }
         Status {
             identity: self.context.identity.id,
             key: self.context.key,
@@ -37,7 +41,7 @@ impl DeviceNode {
             received_post_count: self.commits.received_post_count,
             unsaved_count: self.outbox.get_unsaved_count(),
             peer_copy_count: self.outbox.get_peer_copy_count(),
-            access_warnings: self.access.list_warnings(&self.context, &self.feed_list),
+            access_warnings,
             delivery_problem: self.find_delivery_problem(),
             clock_offset_ms: self.context.clock.get_offset_ms(),
             bytes_sent: 0,
@@ -69,12 +73,13 @@ impl DeviceNode {
         self.check_followed(&feed)?;
         let (identity, is_current) = (self.context.identity.id, self.subscriptions.is_current(&feed));
         let unsaved_count = self.outbox.get_tangle_unsaved_count(&feed);
+        let name = self.find_feed_name(feed)?.or_else(|| self.invites.get_invited_feed_name(&feed));
         let status = self.get_store_mut().read_graph(&feed, |graph| {
             let (root, role) = (graph.get_root().filter(|_| graph.is_feed()), graph.get_role(&identity));
             let revocation = graph.find_role_revocation(&identity).filter(|_| role.is_none());
             FeedStatus {
                 id: feed,
-                name: root.and_then(|root| body::decode_feed_name(root.body().bytes_or_empty())),
+                name,
                 is_public: root.map(|_| graph.is_public()),
                 owner: root.map(|root| root.identity()),
                 role,
@@ -87,7 +92,7 @@ impl DeviceNode {
                 unsaved_count,
             }
         })?;
-        Ok(FeedStatus { name: status.name.or_else(|| self.invites.get_invited_feed_name(&feed)), ..status })
+        Ok(status)
     }
 
     fn find_delivery_problem(&self) -> Option<DeliveryProblem> {

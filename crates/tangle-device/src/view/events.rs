@@ -1,5 +1,6 @@
 //! Messages in arrival order.
 
+use tangle_core::encryption::KeyPost;
 use tangle_core::{Change, Kind, TangleId};
 use tangle_store::Arrival;
 
@@ -28,7 +29,8 @@ impl DeviceNode {
                 let previous_count = batch.events.len();
                 self.read_feed(arrival.tangle, |reader| reader.append_events(&arrival, &mut batch.events))?;
                 let mut new_events = batch.events[previous_count..].iter();
-                if let Some(offset) = new_events.position(|event| event.post.state == TextState::Missing)
+                if let Some(offset) =
+                    new_events.position(|event| matches!(event.post.state, TextState::Missing | TextState::AwaitingKey))
                     && self.expects_bodies(&arrival.tangle)
                 {
                     let sequence = batch.events[previous_count + offset].sequence - 1;
@@ -45,12 +47,12 @@ impl DeviceNode {
         Ok(batch)
     }
 
-    /// Tells whether the missing bodies of `feed` are yet to be asked for at a home.
+    /// Tells whether the missing bodies of `feed` are yet to be asked for at a home, or its keys are on their way.
     pub(super) fn expects_bodies(&self, feed: &TangleId) -> bool {
+        let has_missing_body = || matches!(self.get_store().find_newest_missing_body(feed, u32::MAX), Ok(Some(_)));
         self.uses_relays()
             && self.is_feed_followed(feed)
-            && !self.is_tangle_synced(feed)
-            && matches!(self.get_store().find_newest_missing_body(feed, u32::MAX), Ok(Some(_)))
+            && (self.expects_keys(feed) || !self.is_tangle_synced(feed) && has_missing_body())
     }
 
     fn has_messages(&mut self, tangle: &TangleId) -> Result<bool> {
@@ -91,8 +93,11 @@ impl FeedReader<'_> {
         if let Some(is_revocation) = is_revocation {
             return Ok(is_revocation.then_some((EventKind::Revocation, index)));
         }
-        let Some((_, target)) = Change::decode(index, self.read_posts(&[index])?[0].body().bytes_or_empty()) else {
-            return Ok(None);
+        let post = self.read_posts(&[index])?.remove(0);
+        let Some((_, target)) = Change::decode(index, post.body().bytes_or_empty()) else {
+            let is_key_post = KeyPost::decode(post.body().bytes_or_empty()).is_some();
+            let is_awaited = is_key_post && self.node.context.is_awaited_key_post(self.feed, index)?;
+            return Ok(is_awaited.then_some((EventKind::Key, index)));
         };
         let target_index = self.read_graph(|graph| {
             graph.get_index(&target).filter(|&target| target < index && graph.is_content(target))

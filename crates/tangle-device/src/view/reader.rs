@@ -6,7 +6,7 @@ use tangle_core::{COMMON_PART, ChangeBody, ClearBody, Graph, Post, PostId, Tangl
 use super::{ChangeHistory, RenderedPost, TextState};
 use crate::body::{Body, ChangeKind, ChangedValue};
 use crate::error::ViewError;
-use crate::{DeviceNode, Result};
+use crate::{DeviceNode, Plaintext, Result};
 
 /// A tangle whose rows cover its committed log.
 pub(super) struct FeedReader<'a> {
@@ -48,8 +48,8 @@ impl<'a> FeedReader<'a> {
         Ok(posts)
     }
 
-    /// Returns the text of the message or edit at `index`, also if it is only retained, or `None` if the device lacks it.
-    /// The text is empty if this version cannot decode it.
+    /// Returns the text of the message or edit at `index`, also if it is only retained, or `None` if the device lacks it
+    /// or its key. The text is empty if this version cannot decode it.
     pub fn read_text(&mut self, index: u32) -> Result<Option<String>> {
         let store = self.node.get_store_mut();
         let Some((_, mut content)) = store.read_retained_bodies(&self.feed, &[index], usize::MAX, None)?.pop() else {
@@ -59,15 +59,25 @@ impl<'a> FeedReader<'a> {
             let Some(part) = store.read_retained_part(&self.feed, index, COMMON_PART)? else { return Ok(None) };
             content = part;
         }
-        Ok(Some(decode_edit(&self.read_posts(&[index])?[0], &content)))
+        let post = self.read_posts(&[index])?.remove(0);
+        Ok(self.decrypt_content(&post, content)?.ok().map(|content| decode_edit(&post, &content)))
     }
 
-    /// Returns the body of `post`, which is entry `index`, or its common part if it has parts.
-    fn read_content(&mut self, post: &Post, index: u32) -> Result<Option<Bytes>> {
-        match post.body().get_parts_root() {
-            Some(_) => Ok(self.node.get_store_mut().read_part(&self.feed, index, COMMON_PART)?),
-            None => Ok(post.body().bytes().cloned()),
-        }
+    /// Returns the body of `post`, which is entry `index`, or its common part if it has parts. Without it, returns why.
+    fn read_content(&mut self, post: &Post, index: u32) -> Result<Result<Bytes, TextState>> {
+        let content = match post.body().get_parts_root() {
+            Some(_) => self.node.get_store_mut().read_part(&self.feed, index, COMMON_PART)?,
+            None => post.body().bytes().cloned(),
+        };
+        content.map_or(Ok(Err(TextState::Missing)), |content| self.decrypt_content(post, content))
+    }
+
+    /// A malformed ciphertext gives no bytes.
+    fn decrypt_content(&mut self, post: &Post, content: Bytes) -> Result<Result<Bytes, TextState>> {
+        Ok(match self.node.context.decrypt_body(post, content)? {
+            Plaintext::AwaitingKey => Err(TextState::AwaitingKey),
+            plaintext => Ok(plaintext.into_bytes().unwrap_or_default()),
+        })
     }
 
     /// Renders entries, in the order of `indexes`.
@@ -107,11 +117,11 @@ impl<'a> FeedReader<'a> {
         rendered.is_concurrent_with_revocation =
             outcome.has_labelled_change || self.read_graph(|graph| graph.is_concurrent_with_revocation(index))?;
         match self.read_content(post, index)?.map(|content| decode_text(&content)) {
-            Some(Some((text, reply_to))) => {
+            Ok(Some((text, reply_to))) => {
                 (rendered.state, rendered.text, rendered.reply_to) = (TextState::Original, text, reply_to)
             }
-            Some(None) => {}
-            None => rendered.state = TextState::Missing,
+            Ok(None) => {}
+            Err(state) => rendered.state = state,
         }
         if outcome.is_deleted() {
             (rendered.state, rendered.text) = (TextState::Deleted, String::new());
@@ -120,8 +130,8 @@ impl<'a> FeedReader<'a> {
         } else if let Some(edit) = outcome.get_winner(ChangedValue::Text) {
             let edit_post = self.read_posts(&[edit.index])?.remove(0);
             (rendered.state, rendered.text) = match self.read_content(&edit_post, edit.index)? {
-                Some(content) => (TextState::Edited, decode_edit(&edit_post, &content)),
-                None => (TextState::Missing, String::new()),
+                Ok(content) => (TextState::Edited, decode_edit(&edit_post, &content)),
+                Err(state) => (state, String::new()),
             };
         }
         // What the user sees is only as saved as the least saved of the own posts that produce it.

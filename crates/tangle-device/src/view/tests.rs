@@ -138,6 +138,8 @@ async fn every_arrival_order_renders_alike() {
     assert!(expected_posts[0].author_name.starts_with("WU LIN #"), "{}", expected_posts[0].author_name);
     for seed in 0..8 {
         let follower = Peer::create("Follower", Some(owner.feed)).await;
+        let contact = follower.device.get_status().await.unwrap().contact.parse().unwrap();
+        owner.device.grant_role(owner.feed, vec![contact], Role::Reader).await.unwrap();
         let mut posts = owner.read_log().await;
         posts.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
         for chunk in posts.chunks(3) {

@@ -35,6 +35,8 @@ pub enum TextState {
     Unsupported,
     /// Only the signed header has arrived so far.
     Missing,
+    /// The text is encrypted under an epoch that has not been sealed to this device yet.
+    AwaitingKey,
 }
 
 /// Where a page starts and in which direction it extends.
@@ -65,6 +67,8 @@ pub enum EventKind {
     Update,
     /// A `revoke` or `key_notice`, which is the event's post. It can label earlier messages.
     Revocation,
+    /// The event's post brought a key for which earlier messages were waiting.
+    Key,
 }
 
 /// A message that became visible or changed, or a revocation.

@@ -234,11 +234,14 @@ fn a_feed_survives_the_destruction_of_its_unsaved_root() {
     let feed = world.create_feed(phone);
     world.network.run_for(SECOND);
     let root = world.get_node(phone).get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap().pop().unwrap();
+    let list = world.get_node(phone).get_feed_list_id().unwrap();
+    let entry =
+        world.get_node(phone).get_store_mut().read_posts(&list, 0..u32::MAX, usize::MAX).unwrap().pop().unwrap();
     let ids = publish_and_kill(&mut world, phone, feed, 20);
     let disk = world.devices[&phone].1.clone();
     let log = disk.read_to_end(SEGMENT, 0).unwrap();
     let start = log.windows(32).position(|window| window == feed.as_bytes()).unwrap();
-    let end = log.windows(64).rposition(|window| window == root.signature().0).unwrap() + 96;
+    let end = log.windows(32).position(|window| entry.body().bytes_or_empty().ends_with(window)).unwrap() + 32;
     disk.write_at(SEGMENT, start as u64, &vec![0; end - start]).unwrap();
     let is_derived = |name: &FileName| matches!(name, FileName::Manifest(_) | FileName::Run(..));
     disk.list_files().unwrap().into_iter().filter(is_derived).for_each(|name| disk.remove_file(name).unwrap());

@@ -9,6 +9,7 @@ mod bodies;
 mod clocks;
 mod connection;
 mod damage;
+mod encryption;
 mod feed_list;
 mod invites;
 mod keys;

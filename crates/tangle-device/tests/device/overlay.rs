@@ -129,7 +129,10 @@ fn check_overlay(member_count: usize) {
     let packet_count = 2 * (heartbeat_count + idle.frame_count) + 12 * idle.dial_count;
     let packet_rate = packet_count as f64 / 60.0 / hosts.len() as f64;
     println!("idle: {} connections, {packet_rate:.1} packets a second from each device", endpoint_count / 2);
-    assert!(delivery_bytes < 500, "a delivery took {delivery_bytes} bytes");
+    assert!(
+        delivery_bytes < 500 + tangle_core::encryption::ENCRYPTION_OVERHEAD_BYTES as u64,
+        "a delivery took {delivery_bytes} bytes"
+    );
     assert!(packet_rate < 10.0, "an idle device sends {packet_rate} packets a second");
 }
 

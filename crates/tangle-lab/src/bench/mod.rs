@@ -14,6 +14,7 @@ pub mod lan;
 pub mod large;
 pub mod outage;
 pub mod reconnect;
+pub mod rotation;
 pub mod share;
 pub mod transport;
 mod verification;
@@ -62,6 +63,8 @@ pub enum Benchmark {
     Format(format::Args),
     /// Sync of a large feed with many open branches, beside negentropy.
     Frontier(frontier::Args),
+    /// A new epoch in a feed of 2,000 people: its writer's time and each follower's bytes.
+    Rotation(rotation::Args),
     /// The transport alone: handshakes, idle connections and small frames.
     Transport(transport::Args),
 }
@@ -88,6 +91,7 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
         Benchmark::DiskUse(args) => large::disk_use::run(args, output),
         Benchmark::Format(args) => format::run(args, output),
         Benchmark::Frontier(args) => frontier::run(args, output),
+        Benchmark::Rotation(args) => rotation::run(args, output),
         Benchmark::Transport(args) => transport::run(args, output),
     }
 }

@@ -17,7 +17,9 @@ impl Store {
         if !self.options.copies_roots || self.contains_tangle(&tangle) || !posts.iter().any(is_own_root) {
             return None;
         }
-        let posts = Vec::from_iter(posts.iter().filter(|post| post.kind().is_control()).cloned().map(Post::from));
+        let posts = Vec::from_iter(
+            posts.iter().filter(|post| *post.kind() != tangle_core::Kind::Content).cloned().map(Post::from),
+        );
         Some(RootCopy { tangle, entry_count: posts.len() as u32, posts: encode_posts(&posts).into() })
     }
 

@@ -148,6 +148,10 @@ async fn print_arrivals(session: &Session, feed: &Feed, mut start: FollowStart) 
             if event.name == "post_update" || !start.printed_ids.remove(&post.id) {
                 crate::output::write_line(&format_entry(&post, session.output)?)?;
             }
+        } else if event.name == "key" {
+            session
+                .output
+                .print_note("A key has arrived. `tangle log` shows the texts above that were waiting for it.");
         } else if event.name == "revocation" {
             session
                 .output
@@ -176,6 +180,7 @@ fn format_post(post: &Post, palette: Palette) -> String {
         }
         PostState::Deleted => palette.paint_dim("(deleted by its author)"),
         PostState::Hidden => palette.paint_dim("(hidden by an admin)"),
+        PostState::AwaitingKey => palette.paint_dim("(the key for this text has not arrived yet)"),
         PostState::Missing => palette.paint_dim("(the text has not arrived yet)"),
         PostState::Unsupported => palette.paint_dim("(this version of tangle cannot show this post)"),
     };

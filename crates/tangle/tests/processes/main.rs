@@ -11,6 +11,7 @@ mod commands;
 mod device_answers;
 mod device_disk;
 mod device_faults;
+mod encryption;
 mod fleet;
 mod formats;
 mod invites;

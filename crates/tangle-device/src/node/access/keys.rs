@@ -9,7 +9,7 @@ use tangle_sync::Time;
 
 use super::members::{convert_members, select_removable};
 use super::{AccessReport, Membership};
-use crate::error::AccessError;
+use crate::error::{AccessError, log_failure};
 use crate::node::Context;
 use crate::node::feed_list::FeedList;
 use crate::profile::ProfileRecord;
@@ -90,6 +90,10 @@ pub(super) fn sign_key_revocations(
     for keys in keys.chunks(MAX_SUBJECTS) {
         let composition = compose_revocation(context, keys)?;
         first_id.get_or_insert(context.insert_composition(composition)?[0]);
+    }
+    // The key notices link the new epoch, so that other members can seal to it.
+    if first_id.is_some() {
+        log_failure("announce an identity epoch", context.ensure_identity_epoch(now));
     }
     Ok(first_id)
 }

@@ -44,6 +44,7 @@ impl DeviceNode {
             self.outbox.handle_deletion(&mut self.context, feed);
             self.invites.handle_damage(&mut self.context, feed);
             self.delete_read_marker(&feed);
+            self.context.delete_own_epochs(&feed);
             self.view = Default::default();
             self.update_subscription(feed);
         }

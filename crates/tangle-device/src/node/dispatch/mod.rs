@@ -1,6 +1,7 @@
 //! Routes the driver's events to the components, and each component's outputs to those that depend on them.
 
 mod gateway;
+mod keys;
 mod store;
 
 use std::time::Duration;
@@ -57,6 +58,7 @@ impl Node for DeviceNode {
         loop {
             self.commits.retry_failed_writes(self.context.get_store_mut(), now);
             self.damage_log.flush(&mut self.context, now);
+            self.flush_keys(now);
             self.feed_list.flush(&mut self.context, now);
             self.flush_access(now);
             self.rename.link_next_batch(&mut self.context, now, &self.feed_list.followed);
@@ -84,6 +86,7 @@ impl Node for DeviceNode {
             self.commits.get_next_timeout(),
             self.feed_list.get_next_timeout(),
             self.access.get_next_timeout(),
+            self.key_repair.get_next_timeout(),
             self.gateway.get_next_timeout(),
             self.subscriptions.get_next_timeout(),
             self.outbox.get_next_timeout(),
@@ -120,6 +123,10 @@ impl DeviceNode {
                 log_failure("update the invites", self.invites.handle_append(&mut self.context, tangle, range.clone()));
                 self.outbox.handle_append(&mut self.context, tangle, range.clone());
                 log_failure("track revocations", self.access.handle_append(&mut self.context, tangle, range.clone()));
+                log_failure(
+                    "share a feed's keys",
+                    self.key_repair.handle_append(&mut self.context, now, tangle, range.clone()),
+                );
                 let result = self.get_store_mut().copy_linked_revocations(tangle, range, IMPORT_SOURCE);
                 log_failure("copy key revocations", result.map_err(Error::from));
             }

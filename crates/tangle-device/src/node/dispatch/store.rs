@@ -13,6 +13,7 @@ use crate::node::{DeviceNode, IMPORT_SOURCE, LOCAL_SOURCE};
 
 impl DeviceNode {
     pub(in crate::node) fn handle_store_event(&mut self, now: Time, event: StoreEvent) {
+        self.handle_key_posts(&event);
         match event {
             StoreEvent::Committed { tangle, range, source, first_sequence } => {
                 self.subscriptions.record_activity(now, tangle, first_sequence, source == LOCAL_SOURCE);

@@ -38,7 +38,9 @@ impl RecoveryRequest {
         let Some(replaced_key) = self.replaced_key.clone() else { return Err(error) };
         let rng_seed = blake3::derive_key("tangle v2 replaced device seed", &rng_seed);
         let node = DeviceNode::open(store, replaced_key, NodeOptions { rng_seed, ..Default::default() })?;
-        let needs_recovery = node.context.identity.principal.is_err() || node.access.recovery.is_incomplete();
+        let needs_recovery = node.context.identity.get_level() < Some(KeyLevel::Manage)
+            || node.access.recovery.is_incomplete()
+            || node.key_repair.needs_phrase();
         if !needs_recovery || node.get_identity() != derive_identity_id(&self.phrase.derive_recovery_key().public_key())
         {
             return Err(error);
@@ -142,11 +144,13 @@ impl RecoveryPlan {
         let mut node = DeviceNode::initialize_or_replace(store, secret_key, posts, network, roster, options)?;
         // A long log fills the write queue. After a crash here the new key is not live, so the recovery can be repeated.
         node.commit_blocking(now)?;
+        node.context.keyring.set_recovery_key(Some(recovery_key.clone()));
         node.access.recovery.revoke_earlier_keys(&mut node.context, now, &recovery_key, &kept_keys, is_log_current)?;
         node.add_own_key(now, &recovery_key)?;
         if node.context.identity.feed_lists.is_empty() {
             node.create_first_feeds(now, &recovery_key, None)?;
         }
+        node.context.ensure_identity_epoch(now)?;
         node.commit_blocking(now)?;
         node.access.notices.schedule_all_feeds(&node.context, now, &node.feed_list, true);
         Ok(node)

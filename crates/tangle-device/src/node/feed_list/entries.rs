@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{Graph, PostId, TangleId};
+use tangle_core::{Graph, Post, PostId, TangleId};
 use tangle_store::Store;
 
 use crate::Result;
 use crate::node::values::Table;
+use crate::node::{Context, Plaintext};
 
 const SNAPSHOTS: Table<ListEntries> = Table::new("feed-list/1/");
 /// A start reads at most this many posts of a list, and one more for each eight of its feeds.
@@ -68,6 +69,9 @@ pub(super) struct ListEntries {
     /// The feeds whose last entry is a leave.
     left_feeds: BTreeSet<TangleId>,
     snapshot_count: u32,
+    /// By epoch, one of the entries that were skipped for lack of it.
+    #[serde(skip)]
+    locked_posts: BTreeMap<PostId, Post>,
 }
 
 impl ListEntries {
@@ -84,6 +88,10 @@ impl ListEntries {
         self.follows.get(feed).map(|follows| !follows.is_empty())
     }
 
+    pub fn has_locked_entries(&self) -> bool {
+        !self.locked_posts.is_empty()
+    }
+
     pub fn is_left(&self, feed: &TangleId) -> bool {
         self.left_feeds.contains(feed)
     }
@@ -96,17 +104,28 @@ impl ListEntries {
     }
 
     /// Reads the newly committed entries, and adds the feeds that they may have changed to `changed_feeds`.
-    pub fn catch_up(&mut self, store: &mut Store, list: &TangleId, changed_feeds: &mut Vec<TangleId>) -> Result<()> {
-        let (end, is_outdated) = store.read_graph(list, |graph| (graph.len(), self.is_outdated(graph)))?;
+    pub fn catch_up(
+        &mut self,
+        context: &mut Context,
+        list: &TangleId,
+        changed_feeds: &mut Vec<TangleId>,
+    ) -> Result<()> {
+        let (end, mut is_outdated) =
+            context.get_store_mut().read_graph(list, |graph| (graph.len(), self.is_outdated(graph)))?;
+        for post in self.locked_posts.values() {
+            is_outdated |= context.decrypt_body(post, post.body().bytes_or_empty().clone())? != Plaintext::AwaitingKey;
+        }
         if is_outdated {
             let mut entries = Self::default();
-            entries.read_entries(store, list, end, changed_feeds)?;
+            entries.read_entries(context, list, end, changed_feeds)?;
             *self = entries;
         }
-        self.read_entries(store, list, end, changed_feeds)?;
-        if self.count - self.snapshot_count > MAX_SNAPSHOT_LAG + self.follows.len() as u32 / 8 {
+        self.read_entries(context, list, end, changed_feeds)?;
+        if !self.has_locked_entries()
+            && self.count - self.snapshot_count > MAX_SNAPSHOT_LAG + self.follows.len() as u32 / 8
+        {
             self.snapshot_count = self.count;
-            SNAPSHOTS.put(store, &list.0, self);
+            SNAPSHOTS.put(context.get_store_mut(), &list.0, self);
         }
         Ok(())
     }
@@ -122,15 +141,26 @@ impl ListEntries {
         })
     }
 
-    fn read_entries(&mut self, store: &mut Store, list: &TangleId, end: u32, feeds: &mut Vec<TangleId>) -> Result<()> {
+    fn read_entries(
+        &mut self,
+        context: &mut Context,
+        list: &TangleId,
+        end: u32,
+        feeds: &mut Vec<TangleId>,
+    ) -> Result<()> {
         while self.count < end {
             let range = self.count..end.min(self.count + BATCH_SIZE);
-            let (indexes, anchor) = store.read_graph(list, |graph| {
+            let (indexes, anchor) = context.get_store_mut().read_graph(list, |graph| {
                 (Vec::from_iter(range.clone().filter(|&index| graph.is_content(index))), graph.get_id(range.end - 1))
             })?;
-            for (index, body) in indexes.iter().zip(store.read_bodies(list, &indexes)?) {
-                let Some(entry) = Entry::decode(&body) else { continue };
-                let (follows, id) = store
+            for (index, post) in indexes.iter().zip(context.get_store_mut().read_posts_at(list, &indexes)?) {
+                let plaintext = context.decrypt_body(&post, post.body().bytes_or_empty().clone())?;
+                if plaintext == Plaintext::AwaitingKey {
+                    self.locked_posts.entry(post.header().parents[0]).or_insert_with(|| post.detach());
+                }
+                let Some(entry) = plaintext.into_bytes().and_then(|body| Entry::decode(&body)) else { continue };
+                let (follows, id) = context
+                    .get_store_mut()
                     .read_graph(list, |graph| (self.evaluate_entry(graph, *index, entry), graph.get_id(*index)))?;
                 match follows {
                     Some(follows) => {

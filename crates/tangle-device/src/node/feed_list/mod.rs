@@ -9,7 +9,7 @@ mod root;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tangle_core::{Graph, KeyLevel, PrincipalError, PublicKey, TangleId};
+use tangle_core::{Graph, KeyLevel, Kind, PrincipalError, PublicKey, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
@@ -71,6 +71,10 @@ impl FeedList {
             && self.find_deciding_list(feed).is_some_and(|(list, _)| self.entries[&list].is_left(feed))
     }
 
+    pub fn has_locked_entries(&self) -> bool {
+        self.entries.values().any(ListEntries::has_locked_entries)
+    }
+
     pub fn is_list(&self, tangle: &TangleId) -> bool {
         self.lists.contains(tangle)
     }
@@ -128,7 +132,7 @@ impl FeedList {
         self.read_identity(context, &mut feeds);
         let results = Vec::from_iter(self.entries.iter_mut().map(|(list, entries)| {
             root::restore_root(context, *list)?;
-            entries.catch_up(context.get_store_mut(), list, &mut feeds)
+            entries.catch_up(context, list, &mut feeds)
         }));
         feeds.extend(self.local_changes.keys());
         let is_read = |(list, count)| self.entries.get(&list).is_none_or(|entries| entries.get_count() >= count);
@@ -207,9 +211,7 @@ impl FeedList {
         let list = (self.find_deciding_list(&entry.feed).map(|(list, _)| list))
             .or_else(|| self.lists.iter().copied().find(|list| context.get_store().contains_tangle(list)));
         let Some(list) = list.filter(|_| context.identity.is_live_device()) else { return Ok(None) };
-        match context
-            .sign_posts(now, list, None, |composer, graph| composer.compose_content(graph, vec![entry.encode()]))
-        {
+        match context.publish_bodies(now, list, None, Kind::Content, vec![entry.encode()]) {
             Ok(_) => Ok(Some((list, context.get_store_mut().read_uncommitted_graph(&list, Graph::len)?))),
             Err(error) if error.get_kind() == ErrorKind::Forbidden => Ok(None),
             Err(error) => Err(error),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use tangle_core::{Graph, KeyProof, PostId, Role, SecretKey, TangleId};
+use tangle_core::{Graph, PostId, Role, SecretKey, TangleId};
 use tangle_store::Store;
 use tangle_sync::{ConnectionId, ControlMessage, Io, MailboxId, Time, send_control_message};
 
@@ -347,11 +347,11 @@ impl Attempt {
         }
         let excerpt = &context.identity.encoded_log;
         let is_too_large = excerpt.len() > MAX_RELAYED_EXCERPT_BYTES && gateway.is_some();
-        let proof = is_too_large.then(|| KeyProof::from_log(&context.identity.log, &context.key)).flatten();
+        let proof = is_too_large.then(|| crate::contact::encode_key_proof(&context.identity.log, &context.key));
         let request = JoinRequest {
             feed: join.ticket.offer.feed,
             key: context.key,
-            identity_excerpt: proof.map_or_else(|| excerpt.clone(), |proof| proof.encode()),
+            identity_excerpt: proof.unwrap_or_else(|| excerpt.clone()),
             identity_post_count: context.identity.log.len(),
             departures: self.departures.iter().copied().collect(),
             reply_key: join.reply_key.public_key(),

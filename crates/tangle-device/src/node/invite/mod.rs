@@ -145,7 +145,9 @@ impl Invites {
             return Ok(());
         }
         let signers: BTreeSet<_> = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
-            graph.iterate_control_posts(range).map(|post| post.header().key).collect()
+            let posts =
+                graph.iterate_control_posts(range).filter(|post| *post.kind() != tangle_core::Kind::IdentityMerge);
+            posts.map(|post| post.header().key).collect()
         })?;
         if !signers.is_empty() {
             feeds.into_iter().for_each(|feed| self.sharing.schedule_feed(feed, signers.contains(&context.key)));

@@ -50,6 +50,7 @@ fn an_invite_admits_up_to_its_use_count_across_reloads() {
     let ticket = FeedTicket { offer, answer_key: answer_key.public_key() };
     let record = InviteRecord::from_ticket(context, ticket.clone(), answer_key, 1);
     Invites::load(context).ledger.announce_invite(context, Time::default(), record).unwrap();
+    context.commit_for_test();
     let acceptances = [2, 2].map(|seed| (seed, (Answer::Accepted, Some(Role::Writer))));
     for (seed, expected) in acceptances.into_iter().chain(once((3, (JoinRefusal::UsedUp.into(), None)))) {
         assert_eq!(request_role(&mut Invites::load(context), context, &ticket, seed), expected);

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use tangle_device::DeviceOptions;
 use tangle_harness::{EventStream, Harness};
 
-use super::founder::{Founder, derive_device_seed};
+use super::founder::{Founder, derive_device_seed, derive_member_identity};
 use super::history::Sample;
 use super::measurements::Measurements;
 use super::network_switch::NetworkSwitch;
@@ -132,6 +132,8 @@ async fn create_data_directory(
     let (seed, network) = (derive_device_seed(&plan.workload, index), Some(network.create_ticket(index)));
     let (directory, options) = (&daemon.data_directory, DeviceOptions::offline());
     let (device, _) = tangle_device::Device::create_from_seed(directory, seed, &daemon.name, network, options).await?;
+    let posts = founder.get_member_log(index).1.iter().cloned().map(tangle_core::Post::from);
+    device.import_posts(derive_member_identity(&plan.workload, index), posts.collect()).await?;
     let mut ids = BTreeMap::new();
     for &feed in feeds {
         let (id, posts) = founder.create_setup_posts(feed);

@@ -12,6 +12,7 @@ use super::revocations::RevocationChecker;
 use super::{Promise, Report};
 use crate::correctness::reference::ReferenceModel;
 use crate::correctness::reference::changes::list_labelled_posts;
+use crate::correctness::reference::encryption::find_violation;
 
 /// The recorded posts of one feed, with the identity posts that it links, and their reference verdicts.
 pub struct ReferenceFeed {
@@ -152,6 +153,13 @@ impl ReferenceFeed {
         });
     }
 
+    fn check_encryption(&self, record: &Record, id: &str, report: &mut Report) {
+        let violation = self.posts.get(id).and_then(|post| find_violation(&self.model, post));
+        report.assert(Promise::Encryption, record, violation.is_none(), || {
+            format!("post {id} of feed {} {}", self.feed, violation.unwrap_or_default())
+        });
+    }
+
     fn check_state(&self, record: &Record, id: &str, verdict: Verdict, parents: &[String], report: &mut Report) {
         let Some(post) = self.posts.get(id) else { return };
         if verdict == Verdict::Rejected {
@@ -192,12 +200,15 @@ pub fn check_graphs(history: &History, shown: &ShownPosts, report: &mut Report) 
         count_posts(&reference, report);
         let shown = shown_by_feed.remove(feed).unwrap_or_default();
         revocation_checker.check_feed(&reference, &shown, report);
+        let mut exported_ids = HashSet::new();
         let mut exports: HashMap<&str, (&Record, &[String])> = HashMap::new();
         let (mut previous_timelines, mut member_lists) = (HashMap::new(), HashMap::new());
         for (record, operation) in history.iterate_feed_operations(feed) {
             match operation {
                 Operation::Export { ids, .. } => {
                     exports.insert(&record.device, (record, ids));
+                    let new_ids = ids.iter().filter(|id| exported_ids.insert(*id));
+                    new_ids.for_each(|id| reference.check_encryption(record, id, report));
                 }
                 Operation::Members { identities, .. } => {
                     member_lists.insert(&record.device, identities);

@@ -46,6 +46,7 @@ pub enum Promise {
     DamagedArchives,
     JoinsAreAnswered,
     RemovalsPassQuotas,
+    Encryption,
 }
 
 #[derive(Debug, Serialize)]

@@ -3,6 +3,7 @@
 //! It shares no logic with the product's graph. It has a bit for each pair of posts, so it suits some ten thousand.
 
 pub mod changes;
+pub mod encryption;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -290,7 +290,7 @@ impl World {
         self.enroll_device("pair_device", host, ENROLLMENT_TIMEOUT, start).map(drop)
     }
 
-    fn recover_device(&mut self) -> Result<()> {
+    pub fn recover_device(&mut self) -> Result<()> {
         let person = self.rng.random_range(0..self.people.len());
         let Some(host) = self.find_blank_device(person) else { return Ok(()) };
         self.recover_identity(host, person, ENROLLMENT_TIMEOUT).map(drop)

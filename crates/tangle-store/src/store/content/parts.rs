@@ -240,7 +240,11 @@ impl Store {
         let Some(&last_id) = ids.last().filter(|_| !is_incomplete_epoch && !is_denied) else {
             return Ok(SliceAnswer::default());
         };
+        let requested_count = ids.len();
         ids.retain(|&id| contains_slice(&state.slice_ids, &root, id));
+        if root.is_addressed && self.own_identity.is_some() && ids.len() < requested_count {
+            self.events.push_back(StoreEvent::PartsRequested { tangle: *tangle, index });
+        }
         let (post, stored_ids) = (PostWithParts { index, id, root }, ids.clone());
         let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &stored_ids, max_bytes))?;
         let is_lost = !found.damaged_ids.is_empty() || !state.list_missing_slices(self.own_identity).is_empty();

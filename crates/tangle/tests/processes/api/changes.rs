@@ -24,7 +24,8 @@ fn no_route_returns_deleted_text() -> Result<()> {
     for _ in 0..2 {
         let neighborhood: Value = owner.api.get(&format!("{path}/neighborhood"))?;
         let neighbors = neighborhood["posts"].as_array().unwrap();
-        assert_eq!(neighbors.iter().filter(|post| post["kind"] == "merge").count(), 2);
+        // The feed's first epoch and its name, the edit and the deletion.
+        assert_eq!(neighbors.iter().filter(|post| post["kind"] == "merge").count(), 4);
         let mut outputs = vec![neighborhood.to_string(), owner.api.get::<Value>("/v1/feeds/Garden/posts")?.to_string()];
         for post in neighbors {
             outputs.push(owner.api.get_post(post["id"].as_str().unwrap())?.to_string());

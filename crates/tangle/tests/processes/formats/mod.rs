@@ -152,9 +152,14 @@ fn device_directory_of_version_1_opens_whole() -> Result<()> {
     let fixture = Fixture::copy()?;
     let mut device = fixture.create_device();
     device.start_with(&["--offline"])?;
-    assert_eq!(describe_device(&device)?, fixture.expected["device"]);
+    let mut expected = fixture.expected["device"].clone();
+    // The device announces the person's first identity epoch.
+    expected["unsaved_count"] = json!(expected["unsaved_count"].as_u64().unwrap() + 1);
+    assert_eq!(describe_device(&device)?, expected);
     assert_eq!(publish_once(&device.api, fixture.get_feed())?, fixture.expected["idempotent_post"]);
-    device.api.publish(fixture.get_feed(), "new")?;
+    let text = "a feed of version 0.1 continues encrypted";
+    assert_eq!(device.api.publish(fixture.get_feed(), text)?.text.as_deref(), Some(text));
+    assert!(!device.api.get_bytes("/v1/export")?.windows(text.len()).any(|window| window == text.as_bytes()));
     device.process.terminate()?;
     let log = device.process.read_log()?;
     assert!(!log.contains("ERROR"), "{log}");

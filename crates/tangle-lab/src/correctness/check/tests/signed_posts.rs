@@ -173,3 +173,14 @@ fn detects_a_member_list_that_differs_from_the_reference_rules() {
     observe(&[&owner, &member]).assert_violations(&[Promise::Members]);
     observe(&[]).assert_violations(&[Promise::Members]);
 }
+
+#[test]
+fn detects_plaintext_in_a_members_only_feed() {
+    let owner = Person::generate(1, &mut ChaCha8Rng::seed_from_u64(0));
+    for (is_public, expected) in [(true, &[][..]), (false, &[Promise::Encryption])] {
+        let root = owner.draft_feed_root(is_public, Bytes::new());
+        let (author, body) = (owner.devices[0].with_role(root.id(), root.id()), Bytes::from_static(b"\x01text"));
+        let post = author.draft_post(Kind::Content, START_TIME_MS + 1, vec![root.id()], Vec::new(), body);
+        create_export(&root, [&post, &root].into_iter().chain(&owner.log)).assert_violations(expected);
+    }
+}

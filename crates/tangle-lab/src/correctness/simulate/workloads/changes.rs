@@ -97,10 +97,10 @@ fn check_commit(world: &mut World, host: HostId, entries: &[Entry]) -> Result<()
         // The call fails for a feed that is not followed, and with an injected disk fault.
         let Ok(page) = node.list_posts(feed, PageCursor::After(None), PAGE_POST_COUNT) else { continue };
         check_labels(world, host, feed, &page.posts)?;
-        // Convergence requires the bodies that have yet to arrive.
+        // Convergence requires the bodies and keys that have yet to arrive.
         page.posts
             .iter()
-            .filter(|post| post.state != TextState::Missing)
+            .filter(|post| !matches!(post.state, TextState::Missing | TextState::AwaitingKey))
             .try_for_each(|post| check_rendering(world, host, feed, post))?;
     }
     Ok(())
@@ -120,14 +120,14 @@ fn check_labels(world: &World, host: HostId, feed: TangleId, posts: &[RenderedPo
 }
 
 fn check_rendering(world: &mut World, host: HostId, feed: TangleId, rendered: &RenderedPost) -> Result<()> {
+    let body = world.ledger.model.get_valid_post(&rendered.id).cloned().and_then(|post| world.decrypt_body(&post));
     let (state, model, ids) = (&mut world.state.changes, &world.ledger.model, world.ledger.get_ids(host, &feed));
     let Some(target) = model.get_valid_post(&rendered.id).filter(|_| ids.contains(&rendered.id)) else {
         anyhow::bail!("post {} is shown before it is on disk", rendered.id);
     };
     let changes = state.changes.get(&rendered.id).into_iter().flatten();
     let changes: Vec<_> = changes.filter(|(id, _)| ids.contains(id)).map(|(_, change)| change).collect();
-    let (Some(Body::Text { text, .. }), false) =
-        (target.body().bytes().and_then(|bytes| Body::decode(bytes)), changes.is_empty())
+    let (Some(Body::Text { text, .. }), false) = (body.and_then(|bytes| Body::decode(&bytes)), changes.is_empty())
     else {
         return Ok(());
     };

@@ -7,6 +7,7 @@ mod changes;
 mod clocks;
 mod degradation;
 mod device_damage;
+mod encryption;
 mod events;
 mod identity_flood;
 mod invites;
@@ -30,6 +31,8 @@ use super::ledger::Entry;
 use super::world::World;
 
 const WORKLOADS: &[&Workload] = &[
+    // It comes first, because other checks decrypt with what it records.
+    &encryption::CHECKS,
     &absent_relays::WORKLOAD,
     &app_keys::WORKLOAD,
     &changes::WORKLOAD,
@@ -38,6 +41,7 @@ const WORKLOADS: &[&Workload] = &[
     &degradation::SLOW_RELAYS,
     &degradation::STALLED_DISKS,
     &device_damage::WORKLOAD,
+    &encryption::ROTATIONS,
     &events::WORKLOAD,
     &identity_flood::WORKLOAD,
     &invites::WORKLOAD,
@@ -100,6 +104,7 @@ pub struct WorkloadState {
     changes: changes::State,
     clocks: clocks::State,
     device_damage: device_damage::State,
+    encryption: encryption::State,
     events: events::State,
     identity_flood: identity_flood::State,
     invites: invites::State,

@@ -1,0 +1,60 @@
+//! Routes commits and timers to the repair of gaps.
+
+use tangle_core::TangleId;
+use tangle_store::{Source, StoreEvent};
+use tangle_sync::Time;
+
+use crate::error::log_failure;
+use crate::node::{DeviceNode, IMPORT_SOURCE, LOCAL_SOURCE};
+
+impl DeviceNode {
+    pub(super) fn flush_keys(&mut self, now: Time) {
+        let (is_relay_expected, subscriptions) = (self.is_relay_expected(), &self.subscriptions);
+        let has_caught_up = |tangle: &TangleId| !is_relay_expected || subscriptions.is_synced(tangle);
+        if self.key_repair.flush(&mut self.context, now, &has_caught_up) && self.feed_list.has_locked_entries() {
+            log_failure("read the feed list", self.feed_list.refresh(&mut self.context));
+        }
+        if self.context.keyring.has_recovery_key() {
+            self.propagate_changes(now);
+            if self.is_current() {
+                self.context.keyring.set_recovery_key(None);
+            }
+        }
+    }
+
+    /// Tells whether a relay is about to send more of `feed`, or of the identity log that opens its envelopes.
+    pub(crate) fn expects_keys(&self, feed: &TangleId) -> bool {
+        let is_pending = |tangle| !self.is_tangle_synced(tangle) && self.subscriptions.get_refusal(tangle).is_none();
+        self.is_relay_expected() && !self.is_revoked() && [feed, &self.context.identity.id].into_iter().any(is_pending)
+    }
+
+    pub(super) fn handle_key_posts(&mut self, event: &StoreEvent) {
+        let store = self.context.get_store_mut();
+        match *event {
+            StoreEvent::Committed { tangle, ref range, source, .. }
+                if self.key_repair.handle_commit(store, tangle, range.clone()) =>
+            {
+                self.complete_key_parts(tangle, source);
+            }
+            StoreEvent::PartsCommitted { tangle, index, source, concerns_readers: true } if source != LOCAL_SOURCE => {
+                self.key_repair.schedule_check(store, tangle);
+                log_failure("read a key post", self.context.rescan_key_post(tangle, index));
+                self.complete_key_parts(tangle, source);
+            }
+            StoreEvent::PartsRequested { tangle, index } => {
+                log_failure("rebuild envelopes", self.context.rebuild_requested_parts(tangle, index));
+            }
+            StoreEvent::Damaged { tangle } => self.context.keyring.handle_renumbering(&tangle),
+            _ => {}
+        }
+    }
+
+    /// A direct peer needs all envelopes, and only a home is known to have had all when it sent one.
+    fn complete_key_parts(&mut self, feed: TangleId, source: Source) {
+        let mut channels = self.context.engine.list_channels(&feed).into_iter();
+        let has_peer = channels.any(|channel| !self.gateway.is_session(channel.connection));
+        if source != LOCAL_SOURCE && (has_peer || source == IMPORT_SOURCE || !self.gateway.is_connected()) {
+            log_failure("rebuild envelopes", self.context.rebuild_key_parts(feed));
+        }
+    }
+}

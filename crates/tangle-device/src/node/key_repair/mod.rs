@@ -1,0 +1,172 @@
+//! Closes gaps: the epochs that a member's live key cannot open.
+//!
+//! The author of an epoch and the author of a concurrent grant repair theirs at once. Any other gap is requested by the
+//! device that has it, and answered by one member.
+
+mod duties;
+mod identity;
+mod requests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use tangle_core::{Graph, Kind, TangleId};
+use tangle_store::Store;
+use tangle_sync::Time;
+
+use self::identity::IdentityRepair;
+use self::requests::Requests;
+use super::Context;
+use super::values::Table;
+use crate::Result;
+use crate::error::log_failure;
+use crate::limits::READ_RETRY_INTERVAL;
+
+/// The feeds to check at the next start, each with whether it has a gap that needs the recovery phrase.
+const UNSETTLED_FEEDS: Table<bool> = Table::new("key-repair/1/");
+
+#[derive(Default)]
+pub(super) struct KeyRepair {
+    identity: IdentityRepair,
+    key_generation: u64,
+    /// The feeds in `UNSETTLED_FEEDS`.
+    feeds: BTreeMap<TangleId, FeedState>,
+    /// When each feed is checked next.
+    check_times: BTreeMap<TangleId, Duration>,
+    /// The feeds whose requests and answers wait until they have caught up.
+    unsynced_feeds: BTreeSet<TangleId>,
+    /// The feeds with a gap that only the recovery phrase may open.
+    feeds_needing_phrase: BTreeSet<TangleId>,
+}
+
+#[derive(Default)]
+struct FeedState {
+    /// Whether the last check found no gap and no open request.
+    is_settled: bool,
+    requests: Requests,
+}
+
+impl KeyRepair {
+    pub fn load(store: &Store) -> Self {
+        let mut repair = Self::default();
+        for (feed, needs_phrase) in UNSETTLED_FEEDS.list(store) {
+            let feed = TangleId::from_bytes(feed);
+            repair.feeds.insert(feed, FeedState::default());
+            repair.unsynced_feeds.insert(feed);
+            repair.feeds_needing_phrase.extend(needs_phrase.then_some(feed));
+        }
+        repair
+    }
+
+    pub fn close(&self, store: &mut Store) {
+        let settled =
+            self.feeds.iter().filter(|(feed, state)| state.is_settled && !self.check_times.contains_key(feed));
+        settled.for_each(|(feed, _)| UNSETTLED_FEEDS.delete(store, &feed.0));
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.check_times.values().copied().chain(self.identity.get_next_timeout()).min()
+    }
+
+    /// Tells whether a recovery ended before it had opened the recovery key's envelopes in every feed.
+    pub fn needs_phrase(&self) -> bool {
+        !self.feeds_needing_phrase.is_empty()
+    }
+
+    /// Seals the history to the subjects of this device's new grants and app keys, in their commit.
+    pub fn handle_append(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        tangle: TangleId,
+        range: Range<u32>,
+    ) -> Result<()> {
+        let (is_own_log, own_key) = (tangle == context.identity.id, context.key);
+        let (has_key_posts, feeds) = context.read_own_posts(&tangle, |graph, is_local_key| {
+            let has_key_posts = may_have_key_posts(graph, range.clone());
+            let posts = graph.iterate_control_posts(if has_key_posts || is_own_log { range } else { 0..0 });
+            let feeds = posts.filter(|post| post.header().key == own_key).flat_map(|post| match post.kind() {
+                Kind::Grant { .. } => vec![tangle],
+                Kind::AddKey { key, scope, .. } if is_own_log && !is_local_key(key) => scope.clone(),
+                _ => Vec::new(),
+            });
+            (has_key_posts, BTreeSet::from_iter(feeds))
+        })?;
+        for &feed in feeds.iter().chain(has_key_posts.then_some(&tangle)) {
+            self.mark_unsettled(context.get_store_mut(), feed);
+        }
+        let result = feeds.iter().try_for_each(|&feed| duties::share_due_epochs(context, now, feed).map(drop));
+        result.inspect_err(|_| self.check_times.extend(feeds.iter().map(|feed| (*feed, Duration::ZERO))))
+    }
+
+    /// Returns whether the committed entries `range` may include a key post.
+    pub fn handle_commit(&mut self, store: &mut Store, tangle: TangleId, range: Range<u32>) -> bool {
+        let has_key_posts = store.read_graph(&tangle, |graph| may_have_key_posts(graph, range)).unwrap_or(true);
+        if has_key_posts {
+            self.schedule_check(store, tangle);
+        }
+        has_key_posts
+    }
+
+    pub fn schedule_check(&mut self, store: &mut Store, feed: TangleId) {
+        self.mark_unsettled(store, feed);
+        self.check_times.insert(feed, Duration::ZERO);
+    }
+
+    /// `has_caught_up` tells whether no relay is about to send more of a tangle. Returns whether it checked a feed.
+    pub fn flush(&mut self, context: &mut Context, now: Time, has_caught_up: &dyn Fn(&TangleId) -> bool) -> bool {
+        self.identity.flush(context, now, has_caught_up(&context.identity.id));
+        let key_generation = context.get_key_generation();
+        if std::mem::replace(&mut self.key_generation, key_generation) != key_generation {
+            let unsettled =
+                self.feeds.iter().filter(|(feed, state)| !state.is_settled && !self.unsynced_feeds.contains(feed));
+            self.check_times.extend(unsettled.map(|(feed, _)| (*feed, Duration::ZERO)));
+        }
+        let due_feeds = self.check_times.extract_if(.., |_, time| *time <= now.monotonic).map(|(feed, _)| feed);
+        let feeds = BTreeSet::from_iter(due_feeds.chain(self.unsynced_feeds.extract_if(.., has_caught_up)));
+        for &feed in &feeds {
+            let result = self.check_feed(context, now, feed, has_caught_up(&feed));
+            if log_failure("repair a feed's keys", result).is_none() {
+                self.check_times.insert(feed, now.monotonic + READ_RETRY_INTERVAL);
+            }
+        }
+        !feeds.is_empty()
+    }
+
+    fn mark_unsettled(&mut self, store: &mut Store, feed: TangleId) {
+        let create_state = || {
+            UNSETTLED_FEEDS.put(store, &feed.0, &false);
+            FeedState::default()
+        };
+        self.feeds.entry(feed).or_insert_with(create_state).is_settled = false;
+    }
+
+    fn check_feed(&mut self, context: &mut Context, now: Time, feed: TangleId, has_caught_up: bool) -> Result<()> {
+        let state = self.feeds.entry(feed).or_default();
+        let (gaps, requests) = match duties::share_due_epochs(context, now, feed)? {
+            true => (context.get_key_rows(feed).list_gaps()?, context.get_key_rows(feed).list_requests()?),
+            false => Default::default(),
+        };
+        state.is_settled = gaps.is_empty() && requests.is_empty();
+        let needs_phrase = gaps.iter().any(|gap| gap.needs_phrase == Some(true));
+        if if needs_phrase { self.feeds_needing_phrase.insert(feed) } else { self.feeds_needing_phrase.remove(&feed) } {
+            UNSETTLED_FEEDS.put(context.get_store_mut(), &feed.0, &needs_phrase);
+            context.record_change();
+        }
+        if has_caught_up || state.is_settled {
+            let times = [
+                state.requests.request_gaps(context, now, gaps)?,
+                state.requests.answer_requests(context, now, feed, requests)?,
+            ];
+            self.check_times.extend(times.into_iter().flatten().min().map(|time| (feed, time)));
+        } else {
+            self.unsynced_feeds.insert(feed);
+        }
+        Ok(())
+    }
+}
+
+fn may_have_key_posts(graph: &Graph, range: Range<u32>) -> bool {
+    graph.is_feed() && !graph.is_public() && graph.iterate_non_content_indexes(range).next().is_some()
+}

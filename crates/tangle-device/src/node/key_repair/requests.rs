@@ -1,0 +1,128 @@
+//! When a device requests the gaps of one feed, and when it answers the requests of others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::Rng;
+use tangle_core::encryption::Audience;
+use tangle_core::{Graph, IdentityId, PostId, TangleId};
+use tangle_sync::Time;
+
+use crate::Result;
+use crate::limits::{KEY_REQUEST_DELAY, MAX_KEY_ANSWER_DELAY, MAX_KEY_ANSWERS_PER_HOUR, MAX_KEY_REQUESTS_PER_ROUND};
+use crate::node::Context;
+use crate::node::keyring::{EpochRow, RequestRow};
+
+const HOUR: Duration = Duration::from_hours(1);
+/// The number of devices that a member is assumed to have.
+const DEVICES_PER_MEMBER: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Requests {
+    round_time: Option<Duration>,
+    /// The rounds since the number of gaps last fell. Each doubles the delay of the next.
+    round_count: u32,
+    gap_count: usize,
+    /// By request.
+    answer_times: BTreeMap<PostId, Duration>,
+    /// The answers that each member has got until `quota_end_time`. Requests must not use up this device's own quotas.
+    answer_counts: BTreeMap<IdentityId, u32>,
+    quota_end_time: Duration,
+}
+
+impl Requests {
+    /// Requests the newest `gaps`, which usually open the others. Returns when to call it again.
+    ///
+    /// One request at a time is open for each author's epochs, so epochs that nobody holds cost few posts.
+    pub fn request_gaps(&mut self, context: &mut Context, now: Time, gaps: Vec<EpochRow>) -> Result<Option<Duration>> {
+        if gaps.len() < std::mem::replace(&mut self.gap_count, gaps.len()) {
+            (self.round_count, self.round_time) = (0, None);
+        }
+        let mut authors = BTreeSet::new();
+        for gap in &gaps {
+            if let Some((id, answer_count)) = gap.own_request
+                && (answer_count == u8::MAX
+                    || context.get_key_rows(gap.epoch.origin.tangle).get_request(gap.index, &id)?.is_some())
+            {
+                authors.insert(gap.epoch.origin.identity);
+            }
+        }
+        let due_gaps = gaps.into_iter().rev().filter(|gap| authors.insert(gap.epoch.origin.identity));
+        let due_gaps = Vec::from_iter(due_gaps.take(MAX_KEY_REQUESTS_PER_ROUND));
+        if due_gaps.is_empty() {
+            (self.round_count, self.round_time) = (0, None);
+            return Ok(None);
+        }
+        if self.round_time.take_if(|time| *time <= now.monotonic).is_some() {
+            self.round_count += 1;
+            due_gaps.into_iter().try_for_each(|gap| context.request_epoch(now, gap))?;
+        }
+        // The answer to one device's request serves the person's other devices, which therefore wait for different times.
+        let delay = HOUR.min(KEY_REQUEST_DELAY * 2u32.saturating_pow(self.round_count));
+        Ok(Some(*self.round_time.get_or_insert_with(|| now.monotonic + context.rng.random_range(delay..2 * delay))))
+    }
+
+    /// Answers those of `requests` that no other member has answered within this device's delay. Returns when to call
+    /// it again.
+    pub fn answer_requests(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        feed: TangleId,
+        requests: Vec<RequestRow>,
+    ) -> Result<Option<Duration>> {
+        if now.monotonic >= self.quota_end_time {
+            (self.answer_counts, self.quota_end_time) = (BTreeMap::new(), now.monotonic + HOUR);
+        }
+        let (previous_times, own_identity) = (std::mem::take(&mut self.answer_times), context.identity.id);
+        for request in requests.into_iter().filter(|request| !request.answerers.contains(&own_identity)) {
+            let row = context.get_key_rows(feed).get_epoch(request.epoch_index)?;
+            let Some(row) = row.filter(|row| row.secret.is_some()) else { continue };
+            let read = |graph: &Graph| (graph.get_author(request.index), graph.get_member_count());
+            let ((identity, key), member_count) = context.get_store_mut().read_uncommitted_graph(&feed, read)?;
+            let answer_count = self.answer_counts.entry(identity).or_default();
+            let time = match previous_times.get(&request.id) {
+                _ if *answer_count >= MAX_KEY_ANSWERS_PER_HOUR => self.quota_end_time,
+                Some(time) => *time,
+                None => now.monotonic + draw_answer_delay(&mut context.rng, member_count * DEVICES_PER_MEMBER),
+            };
+            if time > now.monotonic {
+                self.answer_times.insert(request.id, time);
+            } else if context.share_epoch(now, &row, Some(request.id), &Audience::Key(identity, key))? {
+                *answer_count += 1;
+            } else {
+                context.get_key_rows(feed).put_request(&RequestRow { answer_count: 0, ..request });
+            }
+        }
+        Ok(self.answer_times.values().copied().min())
+    }
+}
+
+/// Returns a delay in one of several slots, each twice as likely as the one before. However many of `device_count`
+/// devices are online, the first slot that any of them draws has only a few, and their answer cancels the others.
+fn draw_answer_delay(rng: &mut impl Rng, device_count: u32) -> Duration {
+    let slot_count = device_count.max(1).ilog2() + 1;
+    let (slot, slot_length) = (rng.random_range(1..1u64 << slot_count).ilog2(), MAX_KEY_ANSWER_DELAY / slot_count);
+    slot_length * slot + rng.random_range(Duration::ZERO..slot_length)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn few_devices_answer_before_the_first_answer_reaches_them() {
+        let (rng, latency) = (&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), Duration::from_millis(120));
+        for online_count in [1, 10, 500, 8000] {
+            let count_answers = |_| {
+                let delays = Vec::from_iter((0..online_count).map(|_| draw_answer_delay(rng, 8000)));
+                assert!(delays.iter().all(|delay| *delay < MAX_KEY_ANSWER_DELAY));
+                let first = *delays.iter().min().unwrap();
+                delays.iter().filter(|delay| **delay < first + latency).count()
+            };
+            assert!((0..50).map(count_answers).sum::<usize>() < 100);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The epochs that this device holds, and encryption with them. `docs/encryption.md` has the rules.
+//!
+//! Every secret can be opened again from the logs with the device's key, so the keyring is only a cache.
+
+mod bodies;
+mod identity;
+mod rebuild;
+mod rows;
+mod scan;
+mod sealing;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tangle_core::encryption::EpochSecret;
+use tangle_core::{PostId, SecretKey, TangleId};
+
+pub use self::bodies::Plaintext;
+use self::identity::IdentityKeys;
+pub(super) use self::rows::{EpochRow, KeyRows, RequestRow};
+use self::sealing::WritingEpoch;
+
+#[derive(Default)]
+pub(crate) struct Keyring {
+    identity: IdentityKeys,
+    /// After a recovery, until every feed has been read. It is never stored.
+    recovery_key: Option<SecretKey>,
+    /// By feed, the generation of `identity` with which its gaps were last tried in this run.
+    tried_generations: BTreeMap<TangleId, u64>,
+    writing_epochs: BTreeMap<TangleId, WritingEpoch>,
+    /// The entries whose parts were requested and could not be rebuilt, so that a repeated request costs nothing.
+    irregular_posts: BTreeSet<(TangleId, u32)>,
+    /// The feed epochs that were used last, by the IDs of their announcements.
+    recent_secrets: BTreeMap<PostId, EpochSecret>,
+}
+
+impl Keyring {
+    pub fn has_recovery_key(&self) -> bool {
+        self.recovery_key.is_some()
+    }
+
+    pub fn set_recovery_key(&mut self, recovery_key: Option<SecretKey>) {
+        if recovery_key.is_some() {
+            self.identity.invalidate();
+        }
+        self.recovery_key = recovery_key;
+    }
+
+    /// Forgets the log indexes of `tangle`, which has lost entries.
+    pub fn handle_renumbering(&mut self, tangle: &TangleId) {
+        self.tried_generations.remove(tangle);
+        self.writing_epochs.remove(tangle);
+        self.irregular_posts.retain(|(feed, _)| feed != tangle);
+    }
+}

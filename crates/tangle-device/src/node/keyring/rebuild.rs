@@ -1,0 +1,83 @@
+//! Rebuilds other members' envelopes, which a home does not send, for a direct peer, an export or a relay that lacks them.
+
+use tangle_core::encryption::{Audience, KeyPost, LINK_BYTES, build_key_parts};
+use tangle_core::{Graph, TangleId};
+
+use super::rows::EpochRow;
+use super::sealing::seal_links;
+use crate::Result;
+use crate::node::{Context, LOCAL_SOURCE};
+
+impl Context {
+    /// Stores all parts of the announcements and the shares of the epochs that no other opens. Those open the rest.
+    pub fn rebuild_key_parts(&mut self, feed: TangleId) -> Result<()> {
+        let count_entries = |graph: &Graph| (graph.is_feed() && !graph.is_public()).then(|| graph.len());
+        let Some(entry_count) = self.get_store_mut().read_graph(&feed, count_entries)? else { return Ok(()) };
+        self.scan_key_posts(feed)?;
+        for mut row in self.get_key_rows(feed).list_heads()? {
+            let mut indexes = self.get_key_rows(feed).list_sources(row.index)?;
+            indexes.push(row.index);
+            indexes.retain(|index| (row.rebuilt_count..entry_count).contains(index));
+            for &index in &indexes {
+                let is_complete =
+                    self.get_store_mut().has_all_parts(&feed, index)? || self.rebuild_post(&row, index)?;
+                if !is_complete && index == row.index {
+                    // No home may ever have all of its parts, and then none signs a receipt for a post under it.
+                    row.has_irregular_parts = true;
+                    self.keyring.writing_epochs.remove(&feed);
+                }
+            }
+            if !indexes.is_empty() {
+                self.get_key_rows(feed).put_epoch(&EpochRow { rebuilt_count: entry_count, ..row });
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores all parts of entry `index`, if it announces or shares a held epoch.
+    pub fn rebuild_requested_parts(&mut self, feed: TangleId, index: u32) -> Result<()> {
+        self.scan_key_posts(feed)?;
+        let epoch_index = match self.read_key_post(feed, index)? {
+            Some(KeyPost::Share { .. }) => {
+                self.get_store_mut().read_graph(&feed, |graph| graph.get_parents(index)[0])?
+            }
+            _ => index,
+        };
+        if let Some(row) = self.get_key_rows(feed).get_epoch(epoch_index)?.filter(|row| row.secret.is_some())
+            && !self.keyring.irregular_posts.contains(&(feed, index))
+            && !self.get_store_mut().has_all_parts(&feed, index)?
+            && !self.rebuild_post(&row, index)?
+        {
+            self.keyring.irregular_posts.insert((feed, index));
+        }
+        Ok(())
+    }
+
+    /// Returns false if entry `index` does not have the parts that the rules give for the epoch `row`.
+    fn rebuild_post(&mut self, row: &EpochRow, index: u32) -> Result<bool> {
+        let feed = row.epoch.origin.tangle;
+        let (Some(post), Some(secret)) = (self.read_key_post(feed, index)?, &row.secret) else { return Ok(false) };
+        let (KeyPost::Epoch { parts: root, .. } | KeyPost::Share { parts: root, .. }) = post else { return Ok(false) };
+        let (recipients, parents) = self.get_store_mut().read_graph(&feed, |graph| {
+            let audience = match post {
+                KeyPost::Share { target, .. } => {
+                    Audience::from_target(graph, target.and_then(|id| graph.get_index(&id)).unwrap_or(index))
+                }
+                _ => Audience::AllMembers,
+            };
+            let past = graph.get_past(index);
+            let list_keys =
+                |member| past.list_recipient_keys(&feed, &member, &audience).into_iter().map(move |key| (member, key));
+            let recipients = past.list_audience_members(&audience).into_iter().flat_map(list_keys).collect();
+            (recipients, graph.get_parents(index).to_vec())
+        })?;
+        let mut earlier = Vec::new();
+        for parent in parents.into_iter().take(root.common_bytes as usize / LINK_BYTES) {
+            earlier.extend(self.get_key_rows(feed).get_epoch(parent)?);
+        }
+        let parts = build_key_parts((&row.epoch, secret), seal_links(&earlier, secret), recipients);
+        let Some(parts) = parts.ok().filter(|parts| parts.root == root) else { return Ok(false) };
+        self.get_store_mut().put_parts(&feed, index, &parts.slices, LOCAL_SOURCE)?;
+        Ok(true)
+    }
+}

@@ -1,0 +1,179 @@
+//! Reads a feed's committed key posts, and opens the epochs that this device can.
+//!
+//! Each step can be repeated. A run first retries a feed's gaps, so a failure or a crash loses no secret.
+
+use std::collections::BTreeSet;
+
+use tangle_core::encryption::{Epoch, EpochOrigin, KeyPost, LINK_BYTES, list_envelopes};
+use tangle_core::{COMMON_PART, Graph, KeyLevel, PartsRoot, TangleId};
+
+use super::rows::{EpochRow, RequestRow};
+use crate::Result;
+use crate::node::Context;
+
+/// The `merge` posts whose bodies are in memory at a time.
+const BATCH_SIZE: usize = 128;
+
+impl Context {
+    /// Brings the key rows of `feed` up to date. It waits for the disk even in a parked call, because a long history is
+    /// opened by a chain of dependent reads.
+    pub fn scan_key_posts(&mut self, feed: TangleId) -> Result<()> {
+        self.run_scan(feed, None)
+    }
+
+    /// Like [`scan_key_posts`](Self::scan_key_posts), after more parts of entry `index` have arrived.
+    pub fn rescan_key_post(&mut self, feed: TangleId, index: u32) -> Result<()> {
+        self.run_scan(feed, Some(index))
+    }
+
+    /// Tells whether entry `index` brought a key while posts were shown as awaiting one.
+    pub fn is_awaited_key_post(&mut self, feed: TangleId, index: u32) -> Result<bool> {
+        self.scan_key_posts(feed)?;
+        self.get_key_rows(feed).is_unlock(index)
+    }
+
+    pub(super) fn read_key_post(&mut self, feed: TangleId, index: u32) -> Result<Option<KeyPost>> {
+        Ok(self.get_store_mut().read_bodies(&feed, &[index])?.first().and_then(|body| KeyPost::decode(body)))
+    }
+
+    fn run_scan(&mut self, feed: TangleId, changed_index: Option<u32>) -> Result<()> {
+        let _guard = tangle_store::Store::allow_blocking();
+        let (generation, scanned_count) = (self.get_key_generation(), self.get_key_rows(feed).get_scanned_count()?);
+        let has_new_keys = self.keyring.tried_generations.remove(&feed) != Some(generation);
+        let changed_index = changed_index.filter(|index| *index < scanned_count);
+        let result = Scan { context: self, feed }.run(has_new_keys, changed_index, scanned_count);
+        result.map(|()| _ = self.keyring.tried_generations.insert(feed, generation))
+    }
+}
+
+struct Scan<'a> {
+    context: &'a mut Context,
+    feed: TangleId,
+}
+
+impl Scan<'_> {
+    fn run(&mut self, has_new_keys: bool, changed_index: Option<u32>, mut scanned_count: u32) -> Result<()> {
+        let (feed, mut retried_indexes) = (self.feed, BTreeSet::from_iter(changed_index));
+        if has_new_keys && scanned_count > 0 {
+            for gap in self.get_rows().list_gaps()? {
+                retried_indexes.extend(self.get_rows().list_sources(gap.index)?.into_iter().chain([gap.index]));
+            }
+        }
+        for indexes in Vec::from_iter(retried_indexes).chunks(BATCH_SIZE) {
+            self.apply_posts(indexes)?;
+        }
+        loop {
+            let (indexes, end) = self.context.get_store_mut().read_graph(&feed, |graph| {
+                let mut indexes = graph.iterate_non_content_indexes(scanned_count.min(graph.len())..graph.len());
+                let mut end = scanned_count;
+                let merges =
+                    indexes.by_ref().inspect(|index| end = index + 1).filter(|&index| !graph.is_control(index));
+                (Vec::from_iter(merges.take(BATCH_SIZE)), end)
+            })?;
+            if end == scanned_count {
+                return Ok(());
+            }
+            self.apply_posts(&indexes)?;
+            scanned_count = end;
+            self.get_rows().set_scanned_count(end);
+        }
+    }
+
+    fn get_rows(&mut self) -> super::KeyRows<'_> {
+        self.context.get_key_rows(self.feed)
+    }
+
+    fn read_graph<T>(&mut self, read: impl FnOnce(&Graph) -> T) -> Result<T> {
+        Ok(self.context.get_store_mut().read_graph(&self.feed, read)?)
+    }
+
+    fn apply_posts(&mut self, indexes: &[u32]) -> Result<()> {
+        let bodies = self.context.get_store_mut().read_bodies(&self.feed, indexes)?;
+        let mut posts = indexes.iter().zip(bodies).filter_map(|(index, body)| Some((*index, KeyPost::decode(&body)?)));
+        posts.try_for_each(|(index, post)| self.apply_post(index, post))
+    }
+
+    fn apply_post(&mut self, index: u32, post: KeyPost) -> Result<()> {
+        let (id, (identity, key), parents) =
+            self.read_graph(|graph| (graph.get_id(index), graph.get_author(index), graph.get_parents(index).to_vec()))?;
+        let epoch_index = if matches!(post, KeyPost::Epoch { .. }) { index } else { parents[0] };
+        match (post, self.get_rows().get_epoch(epoch_index)?) {
+            (KeyPost::Epoch { commitment, parts }, row) => {
+                for &parent in parents.iter().take(parts.common_bytes as usize / LINK_BYTES) {
+                    self.get_rows().put_source(parent, None, index);
+                }
+                let epoch = Epoch { origin: EpochOrigin { tangle: self.feed, identity, key }, commitment };
+                self.open_envelopes(row.unwrap_or_else(|| EpochRow::new(index, id, epoch)), index, parts)
+            }
+            (KeyPost::Share { target, parts }, Some(row)) => {
+                self.get_rows().put_source(epoch_index, target, index);
+                if let Some(target) = target {
+                    self.context.record_answer(self.feed, (epoch_index, target), identity)?;
+                }
+                if row.secret.is_none() || row.needs_reseal { self.open_envelopes(row, index, parts) } else { Ok(()) }
+            }
+            (KeyPost::Request { answer_count }, Some(row)) => {
+                if self.get_rows().get_request(epoch_index, &id)?.is_none() {
+                    let answerers = Vec::new();
+                    self.get_rows().put_request(&RequestRow { epoch_index, index, id, answer_count, answerers });
+                }
+                if key == self.context.key && row.own_request.is_none_or(|(_, count)| count < answer_count) {
+                    self.get_rows().put_epoch(&EpochRow { own_request: Some((id, answer_count)), ..row });
+                }
+                Ok(())
+            }
+            (_, None) => Ok(()),
+        }
+    }
+
+    /// Tries the envelopes that entry `index` has for the epoch `row`, and stores `row`.
+    fn open_envelopes(&mut self, mut row: EpochRow, index: u32, parts: PartsRoot) -> Result<()> {
+        let was_held = row.secret.is_some();
+        if let Some(part_index) = parts.get_addressed_index(&self.context.identity.id)
+            && (!was_held || row.needs_reseal)
+            && let Some(envelopes) = self.context.get_store_mut().read_part(&self.feed, index, part_index)?
+        {
+            self.try_keys(&mut row, &envelopes);
+        }
+        self.get_rows().put_epoch(&row);
+        let is_opened = !was_held && row.secret.is_some();
+        if self.open_links(row)? || is_opened { self.get_rows().record_unlock(index) } else { Ok(()) }
+    }
+
+    fn try_keys(&self, row: &mut EpochRow, envelopes: &[u8]) {
+        let (Context { keyring, identity, secret_key, .. }, epoch) = (&*self.context, row.epoch);
+        let open = |key| epoch.open_envelopes(key, envelopes);
+        if let Some(secret) = keyring.identity.iterate_keys().find_map(open) {
+            (row.secret, row.needs_reseal) = (Some(secret), false);
+        } else if let Some(secret) = [secret_key].into_iter().chain(&keyring.recovery_key).find_map(open) {
+            (row.secret, row.needs_reseal) = (Some(secret), identity.get_level() != Some(KeyLevel::App));
+        } else if keyring.has_recovery_key() {
+            row.needs_phrase = Some(false);
+        } else if let Some(recovery_key) = &identity.local_recovery_key {
+            let mut keys = keyring.identity.unopened_keys.iter().chain([recovery_key]);
+            let has_envelope = keys.any(|key| list_envelopes(envelopes, key).next().is_some());
+            row.needs_phrase = row.needs_phrase.or(has_envelope.then_some(true));
+        }
+    }
+
+    /// Opens the epochs that `row` encrypts, transitively. Returns whether one of them was a gap.
+    fn open_links(&mut self, row: EpochRow) -> Result<bool> {
+        let (mut stack, mut has_closed_gap) = (vec![row], false);
+        while let Some(EpochRow { index, secret: Some(secret), .. }) = stack.pop() {
+            let links = self.context.get_store_mut().read_part(&self.feed, index, COMMON_PART)?.unwrap_or_default();
+            let parents = self.read_graph(|graph| graph.get_parents(index).to_vec())?;
+            for (parent, link) in parents.into_iter().zip(links.chunks_exact(LINK_BYTES)) {
+                if let Some(mut earlier) = self.get_rows().get_epoch(parent)?.filter(|earlier| !earlier.is_linked)
+                    && let Some(earlier_secret) = earlier.epoch.open_link(&secret, link)
+                {
+                    let was_gap = earlier.secret.replace(earlier_secret).is_none();
+                    earlier.is_linked = true;
+                    self.get_rows().put_epoch(&earlier);
+                    stack.extend(was_gap.then_some(earlier));
+                    has_closed_gap |= was_gap;
+                }
+            }
+        }
+        Ok(has_closed_gap)
+    }
+}

@@ -1,0 +1,244 @@
+//! Epochs that a member's key cannot open, and their repair.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use tangle_core::encryption::{
+    Audience, BodyKey, Epoch, EpochOrigin, EpochSecret, KeyPost, KeyRecord, build_key_parts,
+};
+use tangle_core::{Composer, Graph, Kind, Post, PostId, PostParts, RequiredAncestors, Role, TangleId};
+use tangle_device::view::EventKind;
+use tangle_device::{AccessWarning, Contact};
+use tangle_virtual::{HostId, Stop};
+
+use super::{HISTORY, list_texts};
+use crate::support::World;
+
+const EXTENDED_HISTORY: [&str; 4] = ["first", "second", "third", "fourth"];
+const INCOMPLETE_HISTORY: [&str; 4] = ["first", "second", "third", "AwaitingKey"];
+/// Less than any device waits before a request.
+const IMMEDIATE: Duration = Duration::from_millis(900);
+
+/// Signs with the key of a stopped device, on copies of its graphs.
+struct ModifiedClient {
+    host: HostId,
+    log: Graph,
+    feed: Graph,
+}
+
+impl ModifiedClient {
+    fn replace_device(world: &mut World, host: HostId, feed: TangleId) -> Self {
+        let node = world.get_node(host);
+        let [log, feed] = [node.get_identity(), feed]
+            .map(|id| node.get_store_mut().read_uncommitted_graph(&id, Graph::clone).unwrap());
+        world.network.stop_node(host, Stop::Kill);
+        Self { host, log, feed }
+    }
+
+    fn create_epoch(&self, world: &World, tangle: TangleId) -> (Epoch, EpochSecret) {
+        let (secret, key) = (EpochSecret::from_bytes([7; 32]), world.get_secret_key(self.host).public_key());
+        (Epoch::from_secret(EpochOrigin { tangle, identity: self.log.tangle(), key }, &secret), secret)
+    }
+
+    /// Signs a post, and has `courier` import it.
+    fn send_post(
+        &mut self,
+        world: &mut World,
+        courier: HostId,
+        (kind, body): (Kind, Bytes),
+        epoch: Option<PostId>,
+        parts: Option<PostParts>,
+    ) -> PostId {
+        let (secret_key, rng) = (&world.get_secret_key(self.host), &mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
+        let timestamp = world.network.get_time(courier).unix_ms;
+        let mut composer = Composer { secret_key, identity_log: &self.log, timestamp, rng };
+        let epoch = epoch.and_then(|id| self.feed.get_index(&id));
+        let required = RequiredAncestors { epochs: epoch.as_slice(), ..Default::default() };
+        let composition = match kind.is_in_identity_log() {
+            true => composer.compose_identity_post(kind, body),
+            false => composer.compose_sequence(&self.feed, vec![(kind, body)], required),
+        };
+        let composition = parts.into_iter().fold(composition.unwrap(), tangle_core::Composition::with_parts);
+        self.feed.insert(composition.posts.clone());
+        let posts = composition.posts.into_iter().map(Post::from).collect();
+        world.call(courier, |node, _| node.start_import(composition.tangle, posts)).unwrap();
+        composition.ids[0]
+    }
+
+    /// Announces an epoch without an envelope for `victim`, and posts "fourth" under it.
+    fn rotate_without(&mut self, world: &mut World, courier: HostId, victim: HostId, withholds_parts: bool) -> PostId {
+        let (feed, victim, past) =
+            (self.feed.tangle(), world.get_node(victim).get_identity(), self.feed.get_next_past());
+        let (epoch, secret) = self.create_epoch(world, feed);
+        let members = past.list_audience_members(&Audience::AllMembers).into_iter().filter(|member| *member != victim);
+        let recipients = members.map(|member| (member, past.find_identity_epoch(&member).unwrap().public_key));
+        let mut parts = build_key_parts((&epoch, &secret), Bytes::new(), recipients.collect()).unwrap();
+        if withholds_parts {
+            let index = parts.root.get_addressed_index(&world.get_node(courier).get_identity()).unwrap();
+            parts.slices = vec![parts.slices[0].extract_slice(parts.root.get_smallest_slice(index)).unwrap()];
+        }
+        let body = KeyPost::Epoch { commitment: epoch.commitment, parts: parts.root }.encode();
+        let id = self.send_post(world, courier, (Kind::Merge, body), None, Some(parts));
+        let key = BodyKey::derive(&secret, &feed, &id, (epoch.origin.identity, epoch.origin.key));
+        let body = key.encrypt_body(b"\x01fourth", &mut rand_chacha::ChaCha8Rng::seed_from_u64(2));
+        self.send_post(world, courier, (Kind::Content, body), Some(id), None);
+        id
+    }
+}
+
+/// ```text
+/// third ── revoke ─┬─ epoch ── fourth      (the writer)
+///                  └─ grant ── share       (the owner)
+/// ```
+#[test]
+fn either_author_repairs_the_gap_of_a_concurrent_grant_at_once() {
+    for is_writer_last in [false, true] {
+        let mut world = World::start();
+        let [owner, writer, removed, newcomer] = [(); 4].map(|()| world.add_person());
+        let feed = world.create_rotated_feed(owner, &[writer, removed]);
+        world.revoke_role(owner, feed, removed);
+        world.network.run_for(Duration::from_secs(1));
+        let (first, last) = if is_writer_last { (owner, writer) } else { (writer, owner) };
+        world.set_online(last, false);
+        world.publish_text(writer, feed, "fourth");
+        world.add_member(owner, feed, newcomer, Role::Reader);
+        world.stop_when_settled(first);
+        world.restart_device(last, true);
+        assert!(world.wait_for_texts(newcomer, feed, &EXTENDED_HISTORY) < IMMEDIATE);
+        world.network.run_for(Duration::from_secs(15));
+        assert_eq!(world.count_key_posts(newcomer, feed), [5, 7, 0]);
+    }
+}
+
+/// ```text
+/// add_key(tablet) ─┬─ revoke_key(tablet) ── epoch      (the phone)
+///                  └─ add_key(newcomer)                (the laptop)
+/// ```
+#[test]
+fn either_author_repairs_the_gap_of_a_concurrently_added_device_at_once() {
+    for is_phone_last in [false, true] {
+        let mut world = World::start();
+        let phone = world.add_person();
+        let (laptop, tablet) = (world.link_device_with(phone, tangle_core::KeyLevel::Manage), world.link_device(phone));
+        let feed = world.create_rotated_feed(phone, &[]);
+        world.assert_reads_history(laptop, feed);
+        let (first, last) = if is_phone_last { (laptop, phone) } else { (phone, laptop) };
+        world.set_online(last, false);
+        let tablet_key = world.get_node(tablet).get_key();
+        world.call(phone, |node, now| node.revoke_keys(now, &[tablet_key])).unwrap();
+        world.publish_text(phone, feed, "fourth");
+        let newcomer = world.link_device(laptop);
+        world.set_online(newcomer, false);
+        world.stop_when_settled(first);
+        [newcomer, last].into_iter().for_each(|host| world.set_online(host, true));
+        assert!(world.wait_for_texts(newcomer, feed, &EXTENDED_HISTORY) < IMMEDIATE);
+    }
+}
+
+#[test]
+fn one_member_answers_the_request_after_a_dishonest_rotation_and_a_wrong_answer() {
+    let mut world = World::start();
+    let (owner, members) = (world.add_person(), [(); 10].map(|()| world.add_person()));
+    let (feed, victim) = (world.create_rotated_feed(owner, &members), members[1]);
+    let mut client = ModifiedClient::replace_device(&mut world, members[0], feed);
+    let epoch = client.rotate_without(&mut world, owner, victim, false);
+    world.wait_for_texts(victim, feed, &INCOMPLETE_HISTORY);
+    let sequence = world.get_node(victim).get_store().get_last_sequence();
+    world.set_online(victim, false);
+    world.network.run_for(Duration::from_secs(60));
+    assert_eq!(world.count_key_posts(victim, feed), [5, 13, 1]);
+
+    let request = world.read_feed(victim, feed).pop().unwrap();
+    client.feed.insert(tangle_core::verify_posts(vec![request.clone()]).0);
+    let envelopes = vec![(request.identity(), Bytes::from(vec![0; 84]))];
+    let parts = PostParts::build(Bytes::new(), tangle_core::ExtraParts::Addressed(envelopes)).unwrap();
+    let body = KeyPost::Share { target: Some(request.id()), parts: parts.root }.encode();
+    client.send_post(&mut world, victim, (Kind::Merge, body), Some(epoch), Some(parts));
+    world.set_online(victim, true);
+    world.wait_for_texts(victim, feed, &EXTENDED_HISTORY);
+    world.network.run_for(Duration::from_secs(60));
+    let [_, share_count, request_count] = world.count_key_posts(victim, feed);
+    assert!(request_count == 2 && (16..=18).contains(&share_count), "{request_count} requests, {share_count} shares");
+    let events = world.get_node(victim).list_events(sequence, None).unwrap().events;
+    assert_eq!(Vec::from_iter(events.iter().map(|event| event.kind)), [EventKind::Key]);
+}
+
+#[test]
+fn epoch_with_withheld_envelopes_holds_up_nobody() {
+    let mut world = World::start();
+    let (owner, members) = (world.add_person(), [(); 12].map(|()| world.add_person()));
+    let feed = world.create_rotated_feed(owner, &members);
+    ModifiedClient::replace_device(&mut world, members[0], feed).rotate_without(&mut world, owner, members[1], true);
+    world.wait_for_texts(owner, feed, &EXTENDED_HISTORY);
+    world.wait_for_texts(members[2], feed, &INCOMPLETE_HISTORY);
+    for (host, text) in [(owner, "fifth"), (members[2], "sixth")] {
+        world.publish_text(host, feed, text);
+        assert!(world.wait_until_settled(host) < IMMEDIATE);
+        let is_shown =
+            |node: &mut tangle_device::DeviceNode| list_texts(node, feed).last().unwrap() == text && node.is_current();
+        assert!(world.wait_until(members[1], is_shown) < IMMEDIATE);
+    }
+}
+
+#[test]
+fn device_repairs_a_wrong_envelope_for_the_recovery_key() {
+    let mut world = World::start();
+    let (phone, phrase) = world.add_person_with(Some(world.ticket.clone()));
+    let (laptop, personal_feed) = (world.link_device(phone), world.get_status(phone).personal_feed.unwrap());
+    world.wait_until_settled(laptop);
+    let mut client = ModifiedClient::replace_device(&mut world, laptop, personal_feed);
+    let (epoch, secret) = client.create_epoch(&world, client.log.tangle());
+    let envelopes = [
+        epoch.seal_envelopes(&EpochSecret::from_bytes([8; 32]), &[phrase.derive_recovery_key().public_key()]),
+        epoch.seal_envelopes(&secret, &[world.get_node(phone).get_key(), epoch.origin.key]),
+    ];
+    let announcement = Some((epoch.commitment, secret.derive_identity_key().public_key(), &envelopes.concat()[..]));
+    let body = KeyRecord { announcement, ..Default::default() }.build_body(&[]);
+    client.send_post(&mut world, phone, (Kind::IdentityMerge, body), None, None);
+    world.network.run_for(Duration::from_millis(100));
+    let feed = world.create_feed(phone);
+    HISTORY.into_iter().for_each(|text| _ = world.publish_text(phone, feed, text));
+    world.stop_when_settled(phone);
+    let recovered = world.recover_identity(&phrase, Some(world.ticket.clone()), &[]);
+    world.assert_reads_history(recovered, feed);
+}
+
+/// The grant links the member's log as release 0.1 wrote it, without an epoch.
+#[test]
+fn envelopes_for_single_keys_are_resealed_or_else_need_the_phrase() {
+    let mut world = World::start();
+    let owner = world.add_person();
+    let feed = world.create_rotated_feed(owner, &[]);
+    let people = [(); 3].map(|()| world.add_person_with(Some(world.ticket.clone())));
+    for &(member, _) in &people {
+        world.call(member, |node, now| node.follow_feed(now, feed)).unwrap();
+        world.wait_until(member, |node| node.get_unsaved_count() == 0);
+        world.set_online(member, false);
+        let mut contact: Contact = world.get_status(member).contact.parse().unwrap();
+        contact.posts.truncate(2);
+        world.call(owner, |node, now| node.grant_role(now, feed, vec![contact], Role::Reader)).unwrap();
+    }
+    world.stop_when_settled(owner);
+
+    world.set_online(people[0].0, true);
+    let recovered = world.recover_identity(&people[1].1, Some(world.ticket.clone()), &[]);
+    for host in [people[0].0, recovered] {
+        world.assert_reads_history(host, feed);
+        let laptop = world.link_device(host);
+        world.set_online(laptop, false);
+        world.stop_when_settled(host);
+        world.set_online(laptop, true);
+        world.assert_reads_history(laptop, feed);
+        world.stop_when_settled(laptop);
+    }
+
+    let interrupted = world.recover_identity(&people[2].1, Some(world.ticket.clone()), &[]);
+    world.restart_device(interrupted, true);
+    world.wait_for_texts(interrupted, feed, &["AwaitingKey"; 3]);
+    world
+        .wait_until(interrupted, |node| node.get_status().access_warnings.contains(&AccessWarning::IncompleteRecovery));
+    world.start_device(owner, true);
+    world.assert_reads_history(interrupted, feed);
+    world.wait_until(interrupted, |node| node.get_status().access_warnings.is_empty());
+}
