@@ -1,9 +1,12 @@
 // Steps on the page that several tests take.
 
-/** @import { Page } from "playwright-core" */
+/** @import { TestContext } from "node:test" */
+/** @import { BrowserContextOptions, Page } from "playwright-core" */
+/** @import { Device } from "./support.js" */
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { REPOSITORY } from "./support.js";
+import { chromium } from "playwright-core";
+import { REPOSITORY, TIMEOUT_MS, findChromium } from "./support.js";
 
 /** @type {(page: Page, name: string) => Promise<void>} */
 export const clickButton = (page, name) => page.getByRole("button", { name, exact: true }).last().click();
@@ -23,4 +26,32 @@ export async function publishPost(page, text) {
   await page.locator(".composer textarea").fill(text);
   await page.keyboard.press("Enter");
   await findPost(page, text).waitFor();
+}
+
+export const DESKTOP = { viewport: { width: 960, height: 600 }, locale: "en-GB" };
+
+/** @param {TestContext} context It fails on any script error, policy violation or request to another origin. */
+export async function startBrowser(context) {
+  const browser = await chromium.launch({ executablePath: findChromium() });
+  /** @type {string[]} */
+  const faults = [];
+  context.after(() => browser.close());
+  /** @type {(device: Device, options: BrowserContextOptions) => Promise<Page>} */
+  const openPage = async (device, options) => {
+    const page = await (await browser.newContext(options)).newPage();
+    const { url } = await device.runCommand("web");
+    page.setDefaultTimeout(TIMEOUT_MS);
+    page.on("pageerror", (error) => faults.push(error.stack ?? error.message));
+    page.on("console", (message) => /Security Policy|Trusted/.test(message.text()) && faults.push(message.text()));
+    page.on("request", (request) => request.url().startsWith(new URL(url).origin) || faults.push(request.url()));
+    await page.goto(url);
+    return page;
+  };
+  return { openPage, checkNoFaults: () => assert.deepEqual(faults, []) };
+}
+
+/** @type {(page: Page, text: string, action: string) => Promise<void>} */
+export async function clickPostAction(page, text, action) {
+  await findPost(page, text).locator(".avatar").click();
+  await findPost(page, text).getByRole("button", { name: action, exact: true }).click();
 }

@@ -1,43 +1,23 @@
 // The web page in headless Chromium. Screenshots go to target/screenshots.
 
-/** @import { TestContext } from "node:test" */
-/** @import { BrowserContextOptions, Page } from "playwright-core" */
+/** @import { Page } from "playwright-core" */
 /** @import { Device } from "./support.js" */
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
-import { chromium } from "playwright-core";
-import { clickButton, findPost, listTexts, publishPost, takeScreenshot } from "./page-support.js";
-import { Harness, TIMEOUT_MS, findChromium, waitUntil } from "./support.js";
+import {
+  DESKTOP,
+  clickButton,
+  clickPostAction,
+  findPost,
+  listTexts,
+  publishPost,
+  startBrowser,
+  takeScreenshot,
+} from "./page-support.js";
+import { Harness, waitUntil } from "./support.js";
 
-const DESKTOP = { viewport: { width: 960, height: 600 }, locale: "en-GB" };
 const CHINESE_PHONE = { viewport: { width: 360, height: 680 }, locale: "zh-CN", hasTouch: true, isMobile: true };
-
-/** @param {TestContext} context It fails on any script error, policy violation or request to another origin. */
-async function startBrowser(context) {
-  const browser = await chromium.launch({ executablePath: findChromium() });
-  /** @type {string[]} */
-  const faults = [];
-  context.after(() => browser.close());
-  /** @type {(device: Device, options: BrowserContextOptions) => Promise<Page>} */
-  const openPage = async (device, options) => {
-    const page = await (await browser.newContext(options)).newPage();
-    const { url } = await device.runCommand("web");
-    page.setDefaultTimeout(TIMEOUT_MS);
-    page.on("pageerror", (error) => faults.push(error.stack ?? error.message));
-    page.on("console", (message) => /Security Policy|Trusted/.test(message.text()) && faults.push(message.text()));
-    page.on("request", (request) => request.url().startsWith(new URL(url).origin) || faults.push(request.url()));
-    await page.goto(url);
-    return page;
-  };
-  return { openPage, checkNoFaults: () => assert.deepEqual(faults, []) };
-}
-
-/** @type {(page: Page, text: string, action: string) => Promise<void>} */
-async function clickPostAction(page, text, action) {
-  await findPost(page, text).hover();
-  await findPost(page, text).getByRole("button", { name: action, exact: true }).click();
-}
 
 /** @param {Page} page */
 async function closeDialogs(page) {
@@ -128,6 +108,8 @@ test("two people with three devices share a feed, and one device is revoked", as
   await takeScreenshot(neighbor, "phone");
 
   await clickPostAction(owner, "gate code", "Details");
+  await owner.getByText("a device that its owner has reported stolen").waitFor();
+  await owner.getByText("Technical details").click();
   await owner.locator(".drawing .selected").scrollIntoViewIfNeeded();
   await owner.locator(".drawing").getByText("Wu Lin announced a revoked device").waitFor();
   await owner.locator(".chain").getByText("Wu Lin created the feed").waitFor();
@@ -136,6 +118,7 @@ test("two people with three devices share a feed, and one device is revoked", as
 
   await clickButton(owner, "Members");
   await owner.getByLabel("Role of 赵敏").selectOption("reader");
+  await clickButton(owner, "Save");
   await neighbor.getByPlaceholder("你不能在此频道发帖。").waitFor();
   await takeScreenshot(owner, "members");
   checkNoFaults();

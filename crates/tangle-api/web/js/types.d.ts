@@ -38,6 +38,8 @@ export interface Feed {
   is_removed: boolean;
   post_count: number;
   unread_count: number;
+  backlog_count: number;
+  last_arrival: number;
 }
 
 export interface Post {
