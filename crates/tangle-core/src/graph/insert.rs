@@ -83,7 +83,7 @@ impl Graph {
         (insertion.outcome, fault)
     }
 
-    /// Reads from the source every page that inserting `posts` needs and that is not in memory. It changes nothing.
+    /// Loads or reads from the source every page that inserting `posts` needs. It changes nothing.
     pub fn prefetch_insertion(&self, posts: &[VerifiedPost]) {
         let Some(first) = posts.first().filter(|_| self.get_stored_count() > 0) else { return };
         let continues_chain = |[parent, post]: &[VerifiedPost; 2]| {

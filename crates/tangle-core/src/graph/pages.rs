@@ -69,7 +69,7 @@ impl Graph {
         Self { pager: Some(pager), ..self }
     }
 
-    /// Returns a copy that reads the pages that are not in memory from the same source, and so must not outlive a write.
+    /// Returns a copy that reads its pages from the same source, and so must not outlive a write.
     pub(super) fn fork(&self) -> Self {
         let Some(pager) = &self.pager else { return self.clone() };
         pager.run_fork(|| self.clone()).with_source(pager.source.clone())

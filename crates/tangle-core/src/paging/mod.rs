@@ -90,7 +90,7 @@ impl Pager {
         self.cached_bytes.load(Relaxed)
     }
 
-    /// Runs `clone` in the mode in which a table's clone has only the pages that are in memory.
+    /// Runs `clone` in the mode in which a table's clone has no page in memory.
     pub fn run_fork<T>(&self, clone: impl FnOnce() -> T) -> T {
         self.is_forking.store(true, Relaxed);
         let output = clone();

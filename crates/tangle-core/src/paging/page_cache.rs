@@ -174,9 +174,10 @@ impl<P: Page> CachedPages for PageCache<P> {
 /// The source's pages change with the original, so a clone has all pages in memory and no source.
 impl<P: Page> Clone for PageCache<P> {
     fn clone(&self) -> Self {
-        if self.pager.as_ref().is_none_or(|pager| !pager.is_forking.load(Relaxed)) {
-            self.load_all_pages();
+        if self.pager.as_ref().is_some_and(|pager| pager.is_forking.load(Relaxed)) {
+            return Self::new(self.page_count);
         }
+        self.load_all_pages();
         Self { groups: self.groups.clone(), pager: None, ..*self }
     }
 }

@@ -200,7 +200,7 @@ impl Store {
 
     /// Inserts posts that need no verification, such as the device's own. They are in the graph when this returns,
     /// ahead of pending submissions. Unless this fails, a [`StoreEvent::Ingested`] follows.
-    /// A failed or parked call inserts none.
+    /// On a node's thread, a failed or parked call inserts none.
     pub fn insert_verified(
         &mut self,
         tangle: TangleId,
@@ -237,7 +237,7 @@ impl Store {
             return Err(StoreError::Loading { tangle });
         } else if self.damaged_tangles.contains(&tangle) {
             return Err(StoreError::Damaged { tangle });
-        } else if !self.contains_tangle(&tangle) {
+        } else if !self.contains_tangle(&tangle) || super::blocking::may_block() {
             return Ok(());
         }
         self.open_graph(&tangle, self.may_wait())?;
