@@ -354,6 +354,7 @@ impl Subscriptions {
             let Some(state) = self.tangles.get_mut(&tangle) else { continue };
             state.session.was_deferred |= is_deferred;
             if is_deferred {
+                outbox.handle_deferred_channel(tangle);
                 continue;
             }
             if context.identity.is_revoked() || state.session.refusal.is_some() {

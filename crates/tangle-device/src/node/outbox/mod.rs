@@ -46,6 +46,8 @@ pub(super) struct Outbox {
     unread_tangles: BTreeMap<TangleId, UnreadTangle>,
     read_retry_time: Option<Duration>,
     due_tangles: BTreeSet<TangleId>,
+    /// The tangles whose channel waits for a peer. Requests for them would only take from the shared uplink.
+    deferred_tangles: BTreeSet<TangleId>,
     repeat_time: Option<Duration>,
     receipts: ReceiptWriter,
     /// The tangles for which the result of `has_unsaved_posts` may have changed.
@@ -122,7 +124,12 @@ impl Outbox {
         }
     }
 
+    pub fn handle_deferred_channel(&mut self, tangle: TangleId) {
+        self.deferred_tangles.insert(tangle);
+    }
+
     pub fn handle_new_channel(&mut self, tangle: TangleId) {
+        self.deferred_tangles.remove(&tangle);
         if let Some(outbox) = self.tangles.get_mut(&tangle) {
             outbox.handle_new_channel();
             self.due_tangles.insert(tangle);
@@ -218,7 +225,7 @@ impl Outbox {
         }
         self.repeat_time.get_or_insert(now.monotonic + RECEIPT_RETRY_INTERVAL);
         let mut requests = Vec::new();
-        for tangle in std::mem::take(&mut self.due_tangles) {
+        for &tangle in std::mem::take(&mut self.due_tangles).difference(&self.deferred_tangles) {
             let Some(outbox) = self.tangles.get_mut(&tangle) else { continue };
             let ids = outbox.select_requests(context.get_store().get_durable_count(&tangle), is_repeat);
             requests.extend(ids.into_iter().map(|id| (tangle, id)));
