@@ -8,10 +8,8 @@ use tangle_store::Store;
 use tangle_sync::{MailboxId, Time};
 
 use super::body::{InviteBody, InviteId};
-use super::message::AdminKeys;
 use super::policy::is_author_revoked;
 use super::record::InviteRecord;
-use super::ticket::truncate_bytes;
 use crate::error::log_failure;
 use crate::node::Context;
 use crate::node::values::Table;
@@ -20,12 +18,15 @@ use crate::{InviteState, Result};
 const RECORDS: Table<InviteRecord> = Table::new("feed-invite/1/");
 /// By feed: the first entry that may be an invite's post and has not been applied.
 const UNREAD_INDEXES: Table<u32> = Table::new("feed-invite-unread/1/");
+const MAX_UNOPENED_ENVELOPES: usize = 64;
 
 pub(super) struct Ledger {
     records: BTreeMap<InviteId, InviteRecord>,
     ids_by_feed: BTreeSet<(TangleId, InviteId)>,
     ids_by_mailbox: BTreeMap<MailboxId, InviteId>,
     unread_indexes: BTreeMap<TangleId, u32>,
+    /// The generation of the keys that the unopened envelopes were last tried with.
+    key_generation: Option<u64>,
     /// Whether a record has changed since the mailboxes were last updated.
     pub has_changed: bool,
 }
@@ -46,6 +47,7 @@ impl Ledger {
             ids_by_feed: BTreeSet::new(),
             ids_by_mailbox: BTreeMap::new(),
             unread_indexes: unread_indexes.map(|(feed, index)| (TangleId::from_bytes(feed), index)).collect(),
+            key_generation: None,
             has_changed: true,
         };
         Vec::from_iter(ledger.records.keys().copied()).into_iter().for_each(|id| ledger.index_record(id));
@@ -150,6 +152,16 @@ impl Ledger {
         unread_indexes.into_iter().filter_map(read_feed).collect()
     }
 
+    /// Tries the unopened envelopes again if the device has got further keys.
+    pub fn retry_envelopes(&mut self, context: &mut Context) {
+        let generation = (!self.records.is_empty()).then(|| context.get_key_generation());
+        if std::mem::replace(&mut self.key_generation, generation) != generation {
+            let keys = context.list_decryption_keys();
+            let ids = self.records.iter_mut().filter_map(|(id, record)| record.open_envelopes(&keys).then_some(*id));
+            Vec::from_iter(ids).into_iter().for_each(|id| self.save_record(context, id));
+        }
+    }
+
     fn mark_unread(&mut self, store: &mut Store, feed: TangleId, index: u32) {
         if self.unread_indexes.get(&feed).is_none_or(|first_index| index < *first_index) {
             self.unread_indexes.insert(feed, index);
@@ -214,12 +226,11 @@ impl Ledger {
             }
             InviteBody::Envelopes(id, envelopes) => {
                 let Some(record) = self.records.get_mut(&id) else { return };
-                for (recipient, envelope) in envelopes {
-                    record.recipients.insert(recipient);
-                    if record.keys.is_none() && recipient == truncate_bytes(&context.key.0) {
-                        record.keys =
-                            AdminKeys::open_envelope(&context.secret_key, &envelope, &record.terms.commitment);
-                    }
+                record.recipients.extend(envelopes.iter().map(|(recipient, _)| recipient));
+                if record.keys.is_none() {
+                    record.unopened_envelopes.extend(envelopes);
+                    record.open_envelopes(&context.list_decryption_keys());
+                    record.unopened_envelopes.truncate(MAX_UNOPENED_ENVELOPES);
                 }
                 self.save_record(context, id);
             }

@@ -211,6 +211,7 @@ impl Invites {
         feed_list: &mut FeedList,
     ) {
         self.ledger.read_posts(context).into_iter().for_each(|feed| self.sharing.schedule_feed(feed, false));
+        self.ledger.retry_envelopes(context);
         self.answerer.discard_requests(|id| {
             self.ledger.get_record(id).is_none_or(|record| !feed_list.is_followed(&record.feed))
         });

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{IdentityId, Kind, PostId, PrincipalError, PublicKey, Role, SecretKey, TangleId};
 use tangle_store::Store;
@@ -9,7 +10,7 @@ use tangle_store::Store;
 use super::body::{Announcement, InviteBody, InviteId, KeyPrefix};
 use super::message::{AdminKeys, NoticeSecret};
 use super::policy::is_author_revoked;
-use super::ticket::FeedTicket;
+use super::ticket::{FeedTicket, truncate_bytes};
 use crate::node::Context;
 use crate::{FeedInvite, InviteState, JoinRefusal, Result};
 
@@ -27,6 +28,8 @@ pub(super) struct InviteRecord {
     pub recipients: BTreeSet<KeyPrefix>,
     /// On the devices of admins.
     pub keys: Option<AdminKeys>,
+    /// Without `keys`, the envelopes that an identity epoch may still open when it arrives.
+    pub unopened_envelopes: Vec<(KeyPrefix, Bytes)>,
     /// On the issuing device.
     pub ticket: Option<FeedTicket>,
     /// It only advances, and is never `Expired`, which depends on a clock.
@@ -50,6 +53,7 @@ impl InviteRecord {
             post: None,
             recipients: BTreeSet::new(),
             keys: None,
+            unopened_envelopes: Vec::new(),
             ticket: None,
             state: InviteState::Open,
             notice_time_ms: None,
@@ -117,6 +121,17 @@ impl InviteRecord {
             self.advance_state(InviteState::UsedUp);
         }
         Ok(())
+    }
+
+    /// Tries `secret_keys` on the unopened envelopes, and returns whether that gave the admin keys.
+    pub fn open_envelopes(&mut self, secret_keys: &[SecretKey]) -> bool {
+        let keys = self.unopened_envelopes.iter().find_map(|(recipient, envelope)| {
+            let key = secret_keys.iter().find(|key| truncate_bytes(&key.public_key().0) == *recipient)?;
+            AdminKeys::open_envelope(key, envelope, &self.terms.commitment)
+        });
+        let Some(keys) = keys else { return false };
+        (self.keys, self.unopened_envelopes) = (Some(keys), Vec::new());
+        true
     }
 
     pub fn advance_state(&mut self, state: InviteState) {

@@ -3,7 +3,7 @@
 //! The device that issues an invite, promotes an admin or adds a key seals the missing envelopes in the same commit.
 //! Any other device that has the keys does so if they are still missing after its standby delay.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -89,7 +89,7 @@ fn share_invite_keys(
     now: Time,
     ledger: &mut Ledger,
     id: InviteId,
-    admin_keys: &BTreeSet<PublicKey>,
+    admin_keys: &[PublicKey],
 ) -> Result<()> {
     let Some(record) = ledger.get_record(&id) else { return Ok(()) };
     let Some(keys) = &record.keys else { return link_own_key(context, now, record.feed) };
@@ -105,17 +105,20 @@ fn share_invite_keys(
     bodies.try_for_each(|body| ledger.post_body(context, now, id, body))
 }
 
-/// Lists the admins' device keys that the feed or a stored identity log adds, and that neither revokes.
-fn list_admin_keys(store: &mut Store, feed: TangleId) -> Result<BTreeSet<PublicKey>> {
-    let mut keys = Vec::new();
+/// Lists the keys of the admins' identity epochs, which their later devices get too, and then their live device keys.
+fn list_admin_keys(store: &mut Store, feed: TangleId) -> Result<Vec<PublicKey>> {
+    let (mut epoch_keys, mut device_keys) = (Vec::new(), Vec::new());
     for Member { identity: admin, .. } in store.read_uncommitted_graph(&feed, Graph::list_admins)? {
-        for tangle in [feed, admin] {
-            keys.extend(store.read_uncommitted_graph(&tangle, |graph| graph.list_keys(&admin))?);
+        let mut log = Graph::new(admin);
+        for tangle in [admin, feed] {
+            log.insert(store.read_uncommitted_graph(&tangle, |graph| graph.list_identity_posts(&admin))?);
         }
+        epoch_keys.extend(log.get_next_past().find_identity_epoch(&admin).map(|epoch| epoch.public_key));
+        let live_keys = log.list_keys(&admin).into_iter().filter(|info| info.revoked_by.is_none());
+        let devices = live_keys.filter(|info| matches!(info.level, KeyLevel::Standard | KeyLevel::Manage));
+        device_keys.extend(devices.map(|info| info.key));
     }
-    let revoked_keys: BTreeSet<_> = keys.iter().filter(|info| info.revoked_by.is_some()).map(|info| info.key).collect();
-    let device_keys = keys.iter().filter(|info| matches!(info.level, KeyLevel::Standard | KeyLevel::Manage));
-    Ok(device_keys.map(|info| info.key).filter(|key| !revoked_keys.contains(key)).collect())
+    Ok([epoch_keys, device_keys].concat())
 }
 
 /// Makes this device's key known in `feed`, so that other admins seal to it.

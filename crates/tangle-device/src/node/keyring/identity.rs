@@ -105,6 +105,12 @@ impl Context {
         self.keyring.identity.generation
     }
 
+    /// Lists the device's key, and the keys of the identity epochs that it holds.
+    pub fn list_decryption_keys(&mut self) -> Vec<SecretKey> {
+        self.refresh_identity_keys();
+        [&self.secret_key].into_iter().chain(self.keyring.identity.iterate_keys()).cloned().collect()
+    }
+
     /// Announces an identity epoch, unless this device holds the last usable one or cannot post in the log.
     pub fn ensure_identity_epoch(&mut self, now: Time) -> Result<()> {
         self.refresh_identity_keys();

@@ -175,3 +175,16 @@ fn an_issuer_that_is_restored_from_before_its_invite_answers_it() {
     start_laptop(&mut world);
     assert_eq!(add_newcomer(&mut world, &ticket).1, JOINED);
 }
+
+#[test]
+fn a_recovered_device_answers_earlier_invites_with_no_other_admin_device_left() {
+    let (mut world, owner, feed) = start_feed();
+    let (phone, phrase) = world.add_person_with(Some(world.ticket.clone()));
+    world.add_member(owner, feed, phone, Role::Admin);
+    world.network.run_for(TIMEOUT);
+    let tickets = [owner, phone].map(|issuer| issue_invite(&mut world, issuer, feed, 1));
+    [owner, phone].into_iter().for_each(|host| drop(world.network.stop_node(host, Stop::PowerLoss)));
+    world.recover_identity(&phrase, Some(world.ticket.clone()), &[]);
+    let states = tickets.map(|ticket| add_newcomer(&mut world, &ticket).1);
+    assert_eq!(states, [JOINED, create_refusal(JoinRefusal::IssuerRevoked)]);
+}
