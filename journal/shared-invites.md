@@ -41,3 +41,8 @@ refusing, so it replaced that version.
 
 Two admins who cannot reach each other can both admit the last use. Preventing that takes consensus, or undoing a valid
 grant. Both newcomers stay, and the count shows it.
+
+In 100,000 simulator seeds, 16 requests stayed pending. In most, the only admin device was newer than the invite, and every
+device with its keys was gone or revoked. The keys are now also sealed to each admin's identity epoch. Sealing to the recovery
+key would have missed paired devices. In the others, a request overtook its sender's departure, and the admin dropped it as a
+member's. An admin now keeps a request until it has the departures that the request names.
