@@ -120,6 +120,8 @@ impl DeviceNode {
         } else if !gateway.is_connected() {
             let error = self.get_relay_error()?;
             (RelaysUnreachable, format!("no relay is reachable ({error}); check the connection, or ask the operator"))
+        } else if gateway.is_provisional() {
+            (RelaysUnreachable, "only a provisional relay is reachable; it forwards posts, and cannot save them".into())
         } else if self.outbox.list_tangles_with_held_posts().any(|tangle| self.is_tangle_current(&tangle)) {
             (
                 StorageFailed,

@@ -134,6 +134,12 @@ fn check_overlay(member_count: usize) {
         "a delivery took {delivery_bytes} bytes"
     );
     assert!(packet_rate < 10.0, "an idle device sends {packet_rate} packets a second");
+    let mut measure_spread = |_| {
+        let start_time = lan.world.network.get_elapsed();
+        lan.assert_delivery(feed, &members, 1);
+        lan.world.network.get_elapsed() - start_time
+    };
+    println!("the slowest delivery of 20 posts: {:?}", (0..20).map(&mut measure_spread).max().unwrap());
 }
 
 #[test]
@@ -351,4 +357,20 @@ fn a_device_in_the_background_uses_the_local_network_only_without_a_relay() {
     lan.world.network.run_for(TIMEOUT);
     lan.world.relays.clone().into_iter().for_each(|relay| drop(lan.world.network.stop_node(relay, Stop::Kill)));
     lan.assert_delivery(feed, &hosts, 5);
+}
+
+#[test]
+fn a_standby_connection_still_repairs_after_a_moment_in_the_background() {
+    let mut lan = Lan::start(3);
+    let hosts = lan.list_hosts_by_key();
+    let (feed, phone, ticket) = (lan.create_feed(&hosts), hosts[1], lan.world.ticket.clone());
+    lan.world.call(phone, |node, _| node.set_network(ticket)).unwrap();
+    lan.announce_one_by_one(&hosts);
+    for (is_background, duration) in [(true, Duration::from_millis(300)), (false, Duration::from_secs(2))] {
+        lan.world.call(phone, |node, now| node.set_background(now, is_background));
+        lan.world.network.run_for(duration);
+    }
+    lan.world.network.start_withholding(hosts[0]);
+    lan.world.publish(hosts[2], feed, 1).unwrap();
+    lan.assert_convergence(feed, &[phone], 1);
 }

@@ -206,7 +206,7 @@ impl Building {
         self.clients[OWNER].read_members(&self.feed)?;
         (0..self.devices.len()).for_each(|host| self.detect_crash(host));
         let devices = self.devices.iter().map(|device| device.name.clone()).collect();
-        let load_average = std::fs::read_to_string("/proc/loadavg")?.split(' ').next().unwrap_or_default().parse()?;
+        let load_average = super::chaos::read_load_average()?;
         self.recorder.record("", start_us, Operation::Healed { devices, load_average, has_writes: false });
         Ok(())
     }

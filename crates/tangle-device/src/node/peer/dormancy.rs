@@ -20,7 +20,8 @@ impl Peers {
             self.overlay.unflooded_tangles.insert(*tangle);
         }
         self.flood_advertisements(scope);
-        self.overlay = Default::default();
+        self.overlay.trees.clear();
+        self.overlay.neighbors.0.values_mut().for_each(|neighbor| neighbor.common_tangles.clear());
         for connection in Vec::from_iter(self.connections.keys().copied()) {
             if let Some(Mode::Live(live)) = self.connections.get_mut(&connection).map(|peer| &mut peer.mode) {
                 live.invalidate_tags(scope.now);

@@ -147,6 +147,6 @@ fn copy_logs(source: &Path, destination: &Path) -> Result<()> {
     Ok(())
 }
 
-fn read_load_average() -> Result<f64> {
+pub(super) fn read_load_average() -> Result<f64> {
     Ok(std::fs::read_to_string("/proc/loadavg")?.split(' ').next().unwrap_or_default().parse()?)
 }

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tangle_harness::{Device, Invocation, ReservedPort, Result};
 
 use super::REPAIR_TIMEOUT;
-use crate::support::{CONVERGENCE_TIMEOUT, create_harness};
+use crate::support::{CONVERGENCE_TIMEOUT, assert_contains, create_harness};
 
 fn set_network(device: &Device, ticket: &Value) -> Result<()> {
     device.api.call::<Value>("PUT", "/v1/network", json!({ "is_online": true, "ticket": ticket })).map(drop)
@@ -58,6 +58,7 @@ fn a_provisional_relay_forwards_posts_and_later_joins_without_undoing_roster_cha
         std::thread::sleep(Duration::from_secs(2));
         let status = author.api.get_status()?;
         assert!(!status.is_current && !author.api.is_saved(&post.id)?);
+        assert_contains(&status.extra["delivery_problem"].to_string(), "provisional");
     }
     assert_eq!(outsider.api.get_feed(&feed)?.post_count, 0);
 
