@@ -86,8 +86,8 @@ fn format_detail(warning: &AccessWarning) -> String {
         Code::LapsedMembers => format!("A revocation also ended the roles of these members of {feed_name}: {names}."),
         Code::SuspectMembers => format!("A revoked device of yours gave roles in {feed_name} to {names}."),
         Code::IncompleteRecovery => {
-            "The recovery is incomplete: the recovery phrase has not revoked the keys that the \
-                                     relays know, so a stolen `manage` device could revoke this one."
+            "The recovery is incomplete: the recovery phrase was not used on all that the relays have. A stolen `manage` \
+             device may be able to revoke this one, and some texts may stay encrypted."
                 .to_owned()
         }
     }

@@ -35,7 +35,7 @@ pub enum AccessWarningCode {
     LapsedMembers,
     /// A revoked key of the person added `members`, and this device learned of it only after the revocation.
     SuspectMembers,
-    /// The recovery phrase has not revoked every earlier `manage` key.
+    /// The recovery phrase has not revoked every earlier `manage` key, or has not opened every feed.
     IncompleteRecovery,
 }
 

@@ -115,6 +115,7 @@ export const english = {
     deleted: "Deleted by its author",
     hidden: "Hidden by an admin",
     unsupported: "This version cannot show this post",
+    awaiting_key: "The key for this text has not arrived yet",
     missing: "The text has not arrived yet",
   },
   onDevice: "○ On this device",
@@ -170,7 +171,7 @@ export const english = {
     lapsed_members: (names, feed) => `A revocation also ended the roles of these members of ${feed}: ${names}.`,
     suspect_members: (names, feed) => `A revoked device of yours gave roles in ${feed} to ${names}.`,
     incomplete_recovery: () =>
-      "The recovery is incomplete, and a stolen device could revoke this one. Stop the daemon, and run `tangle init --recover --network TICKET`.",
+      "The recovery is incomplete: a stolen device may be able to revoke this one, and some texts may stay encrypted. Stop the daemon, and run `tangle init --recover --network TICKET`.",
   },
   invite: "Invite",
   createInvite: "Create an invite",

@@ -97,6 +97,7 @@ export const chinese = {
     deleted: "作者已删除",
     hidden: "管理员已隐藏",
     unsupported: "当前版本无法显示此帖子",
+    awaiting_key: "此正文的密钥尚未送达",
     missing: "正文尚未送达",
   },
   onDevice: "○ 仅在此设备",
@@ -143,7 +144,7 @@ export const chinese = {
     lapsed_members: (names, feed) => `一次撤销使 ${feed} 的这些成员也失去了角色：${names}。`,
     suspect_members: (names, feed) => `你的一台已撤销的设备在 ${feed} 中向 ${names} 授予了角色。`,
     incomplete_recovery: () =>
-      "恢复尚未完成，被盗的设备仍可能撤销此设备。请停止后台服务，并运行 `tangle init --recover --network TICKET`。",
+      "恢复尚未完成，被盗的设备仍可能撤销此设备，部分正文也可能无法解密。请停止后台服务，并运行 `tangle init --recover --network TICKET`。",
   },
   invite: "邀请",
   createInvite: "创建邀请",

@@ -105,7 +105,7 @@ fn check_keys(status: &Status, key_file: &Path) -> Finding {
         ),
         Ok(_) if status.access_warnings.contains(&AccessWarning::IncompleteRecovery) => create_failure_with_cause(
             "incomplete_recovery",
-            "the recovery phrase has not revoked the keys that the relays know",
+            "the recovery phrase was not used on all keys and feeds that the relays have",
             "repeat the recovery in this data directory, with a network",
         ),
         Ok(_) if status.access_warnings.iter().any(AccessWarning::is_pending_revocation) => create_failure_with_cause(

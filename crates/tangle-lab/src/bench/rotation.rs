@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use tangle_core::{KeyLevel, Post, Role, SecretKey, TangleId, encode_posts};
+use tangle_core::{KeyLevel, Post, PostEncoder, Role, SecretKey, TangleId, encode_posts};
 use tangle_device::body::Body;
 use tangle_device::{Contact, DeviceNode, NodeOptions, Plaintext, PublishRequest};
 use tangle_store::{Audience, MemoryDisk, PostWithParts, Store, StoreOptions};
@@ -36,7 +36,7 @@ struct Report {
     rotation_after_restart_ms: Vec<f64>,
     /// The announcement with all envelopes.
     upload_bytes: usize,
-    /// What a home sends a follower, without a stream's references to earlier posts.
+    /// What a home sends a follower who has all earlier posts, at the start of a stream.
     median_follower_bytes: usize,
     max_follower_bytes: usize,
     body_overhead_bytes: usize,
@@ -70,10 +70,17 @@ fn create_member(device_count: u8, rng: &mut ChaCha8Rng) -> Result<DeviceNode> {
 fn measure_follower_bytes(store: &mut Store, feed: &TangleId, index: u32, members: &[Contact]) -> Result<Vec<usize>> {
     let post = store.read_posts_at(feed, &[index])?.remove(0);
     let root = post.body().get_parts_root().context("the publish announced no epoch")?;
+    let post_bytes = store.read_graph(feed, |graph| {
+        let (mut encoder, mut chunk) = (PostEncoder::new(), Vec::new());
+        encoder.encode_references(graph, index..index + 1, |other| other < index, &mut chunk);
+        encoder.encode_entry(graph, index, &post.signature(), post.body(), &mut chunk);
+        chunk.len()
+    })?;
     let measure = |member: &Contact| {
         let audience = Audience::Reader(member.identity);
         let slices = store.read_carried_slices(feed, &[PostWithParts { index, id: post.id(), root }], audience)?;
-        Ok(encode_posts(&[post.with_slices(slices.concat())]).len())
+        Ok(post_bytes + encode_posts(&[post.with_slices(slices.concat())]).len()
+            - encode_posts(std::slice::from_ref(&post)).len())
     };
     members.iter().map(measure).collect()
 }

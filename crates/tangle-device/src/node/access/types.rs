@@ -111,8 +111,8 @@ pub enum AccessWarning {
     LapsedMembers { feed: TangleId, members: Subjects<IdentityId> },
     /// A revoked key of the person added `members`, and this device learned of it only after the revocation.
     SuspectMembers { feed: TangleId, members: Subjects<IdentityId> },
-    /// The recovery phrase has not revoked every earlier `manage` key, and such a key can revoke this device. Recovering
-    /// again, in the same store and with a network, ends that.
+    /// The recovery phrase has not revoked every earlier `manage` key, and such a key can revoke this device. Or it has
+    /// not opened every feed. Recovering again, in the same store and with a network, ends that.
     IncompleteRecovery,
 }
 
