@@ -60,8 +60,9 @@ three alternating runs.
 | 8916a1c | 781 (779-784) | 139 (139-147) | 142 (139-152) | 236 (231-236) |
 | 0e3e1fc, one codegen unit | 599 (592-624) | 92 (88-94) | 105 (101-105) | 199 (197-212) |
 
-- **Inline commits** were rejected earlier because a slow disk would stall the API. They now leave the thread after a
-  disk job of 50 ms, so only the first commit on a stalled disk does.
+- **Inline commits** were rejected earlier because a slow disk would stall the API. Here they left the thread after a
+  disk job of 50 ms, so only the first commit on a stalled disk did. 7c3e7ff removed them again, and gave up their gain,
+  so that a node's thread never waits for the disk.
 - **A wrong guess:** that the threads were most of the cost. Removing them gained 14%, and the compiler flags as much.
 - **The sync is the floor.** A 350-byte overwrite and its `fdatasync` cost 236 µs of CPU and three waits on ext4 without
   a journal, and 153 µs and two waits with one, on a loop device. `O_DSYNC` cost 239 and 166, and `O_DIRECT | O_DSYNC`

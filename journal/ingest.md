@@ -93,6 +93,21 @@ The postcard writer of our own was removed. Encoding an entry's ID and seven int
 93 ns each with it, and 56, 60 and 71 ns with `postcard::to_io` (alternating, on a busy machine, without link-time
 optimization).
 
+## With paged graphs
+
+Paged graphs made each visit of a tangle dearer. `bench ingest --core-counts 6`, Zipf, alternating on a noisy 8-vCPU VM.
+The variants were patches on 7c3e7ff, chosen by environment variables, and are in no commit.
+
+| Variant | Thousand posts/s, each run | Loop, µs a post | Verdict |
+| --- | --- | --- | --- |
+| 8faa72f | 108, 106 | 8.8, 9.0 | |
+| 7c3e7ff | 86, 77, 76 | 11.3, 12.7, 12.8 | |
+| 8 or 16 channels in a decoding job instead of 128 | 87, 88, 99 | 11.0, 10.9, 9.6 | Kept. The other inboxes fill meanwhile. |
+| rayon instead of our pool | 69, 66, 59 | 14.0, 14.5, 16.2 | Lost, so the pool stays. |
+| Passes that touch a batch's graphs ahead of their use | 53, 64, 60 | 18.4, 15.3, 16.4 | Lost |
+
+Huge pages, thin link-time optimization and a longer replay before a graph gets pages gained nothing beyond the noise.
+
 ## Not built
 
 - **Several event loops, sharded by tangle.** This is what 6 times on Zipf needs. Rendezvous placement already shards

@@ -20,13 +20,20 @@ Hints were not enough: compaction merges a parent and its children under one hea
 all. The simulator's device damage showed it. A checksum for each entry would cost 4 bytes and need a way to find the next
 entry. CRC-32 can locate one damaged byte for no bytes at all, and IDs and signatures check the result. Wider damage to a head still
 costs that record: two adjacent bad bytes took 100 unsaved posts that had been written one by one. Compaction therefore
-does not merge the records in the outbox's range. Posts that were committed together still share a head.
+does not merge the records in the outbox's range. Posts that were committed together still shared a head.
+
+A record with own posts now carries a second copy of its head (b849f54). Only those posts may exist nowhere else, so
+relays and received posts pay nothing. One record for each own post would also have confined the damage, but would
+still lose a post whose body is intact.
+
+A destroyed root cannot be signed again, since its ID is the feed's. An unsaved root therefore has a copy outside the log.
 
 ## The last commit
 
 Wider damage to a killed device's last commit looked like a torn write, and cost the whole commit. Keeping its intact posts
 would break atomicity after a real torn write: an idempotency key could name a lost post. A device now writes an empty frame
-after each commit's sync, without another sync. The price is one more dirty block for each commit.
+after each commit's sync, without another sync. The price is one more dirty block for each commit. A failed write could destroy that
+frame, after which damage to the commit before it again looked torn (simulator seed 6019664). The frame is now written again.
 
 ## Event numbers
 

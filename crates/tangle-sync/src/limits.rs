@@ -75,7 +75,7 @@ pub const MAX_DECODING_JOBS: usize = 2;
 
 /// The size of a decoding job, which bounds how long the event loop takes to admit its posts.
 pub const MAX_DECODING_JOB_BYTES: usize = 1 << 20;
-pub const MAX_DECODING_JOB_CHANNELS: usize = 128;
+pub const MAX_DECODING_JOB_CHANNELS: usize = 16;
 
 /// While this many bytes await decoding, a channel that adds to a backlog is closed. Live chunks get twice as much.
 pub const MAX_INBOX_BYTES: usize = 64 << 20;
