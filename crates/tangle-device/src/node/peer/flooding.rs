@@ -19,14 +19,23 @@ pub(super) struct Flooding {
 }
 
 impl Peers {
-    pub(super) fn handle_advertisements(&mut self, scope: &Scope, id: ChannelId, advertisements: Vec<Advertisement>) {
+    pub(super) fn handle_advertisements(
+        &mut self,
+        scope: &mut Scope,
+        id: ChannelId,
+        advertisements: Vec<Advertisement>,
+    ) {
         if let Some(tangle) = scope.context.engine.get_tangle(id)
             && let Some(Mode::Live(live)) = self.connections.get_mut(&id.connection).map(|peer| &mut peer.mode)
             && let Some(channel) = live.channels.get_mut(&tangle)
         {
+            let precedes_close = advertisements.iter().any(|advertisement| advertisement.uplink == Uplink::Dormant);
             channel.flooding.received.extend(advertisements);
             channel.flooding.received.truncate(2 * MAX_ADVERTISED_MEMBERS);
             self.overlay.unflooded_tangles.insert(tangle);
+            if precedes_close {
+                self.flood_advertisements(scope);
+            }
         }
     }
 
