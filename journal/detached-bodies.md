@@ -12,7 +12,8 @@ round trip.
 The receiver asks for bodies instead of the sender pushing them. A push needs no requests, but cannot resume on another relay,
 whose log has another order, and cannot serve the page that the user opens.
 
-Only `content` may be detached. Otherwise a peer could pass on a deletion without its body, and the receiver would show the post.
+A deletion is never detached ([parts-and-erasure.md](parts-and-erasure.md)). Otherwise a peer could pass it on without its body, and
+the receiver would show the post.
 
 ## Receipts
 

@@ -1,6 +1,6 @@
 //! Conversions between the device's types and the API's, which stay stable when the former change.
 
-use tangle_device::view::{self, TextState};
+use tangle_device::view::{self, CopyHolder as ViewCopyHolder, TextState};
 
 use crate::types::*;
 
@@ -30,7 +30,8 @@ convert_enum!(tangle_core::KeyLevel => KeyLevel: App, Standard, Manage, Recovery
 convert_enum!(tangle_core::LapseCause => LapseCause: IssuerRevoked, RevokerRevoked, RemovedEarlier);
 convert_enum!(KeyLevel => tangle_core::KeyLevel: App, Standard, Manage, Recovery);
 convert_enum!(tangle_device::body::ChangeKind => ChangeKind: Edit, Restore, Delete, Show, Hide, Remove);
-convert_enum!(TextState => PostState: Original, Edited, Deleted, Hidden, Unsupported, Missing, AwaitingKey);
+convert_enum!(ViewCopyHolder => CopyHolder: Relays, AuthorDevices, OfflineDevices, EarlierExports);
+convert_enum!(TextState => PostState: Original, Edited, Deleted, Hidden, Removed, Unsupported, Missing, AwaitingKey);
 
 impl From<tangle_core::PostId> for IdResponse {
     fn from(id: tangle_core::PostId) -> Self {

@@ -18,7 +18,7 @@ use crate::types::*;
 
 const CHUNK_BYTES: usize = 256 * 1024;
 
-/// Streams an archive of one feed or of all followed feeds. It holds the signed posts, deleted text included.
+/// Streams an archive of one feed or of all followed feeds. It holds the signed posts, without the text of deleted ones.
 #[utoipa::path(
     get,
     path = "/v1/export",

@@ -39,12 +39,33 @@ pub async fn list_revoked_changes(
     Ok(Json(RevokedChangeList { changes: convert_all(changes) }))
 }
 
-/// Undoes changes by signing new ones: all of them or none.
+/// Undoes changes by signing new ones: all of them or none, except the edits whose earlier texts are gone.
 #[utoipa::path(post, path = "/v1/reversals", request_body = ReversalRequest, responses((status = 200, body = Reversal)))]
 pub async fn undo_changes(caller: Caller, JsonBody(request): JsonBody<ReversalRequest>) -> ApiResult<Json<Reversal>> {
     let ids = request.ids.iter().map(|id| parse_id("ids", id)).collect::<ApiResult<Vec<_>>>()?;
-    let change_count = caller.device.call_and_commit(move |node, now| node.undo_changes(now, &ids)).await?;
-    Ok(Json(Reversal { change_count: change_count as u64 }))
+    let report = caller.device.undo_changes(ids).await?;
+    let restored_posts = report.restored_posts;
+    let count_missing = move |node: &mut tangle_device::DeviceNode| {
+        let is_missing = |&(feed, id): &_| Ok(u64::from(node.get_signed_text(feed, id)?.is_none()));
+        restored_posts.iter().map(is_missing).sum()
+    };
+    let missing_text_count = caller.device.read_committed(count_missing).await?;
+    Ok(Json(Reversal {
+        change_count: report.value_count as u64,
+        missing_text_count,
+        has_remaining_edits: !report.deferred_ids.is_empty(),
+    }))
+}
+
+/// Confirms the deletions and removals among the changes, whose texts are otherwise retained without a time limit.
+#[utoipa::path(post, path = "/v1/confirmations", request_body = ReversalRequest, responses((status = 200, body = Confirmation)))]
+pub async fn confirm_changes(
+    caller: Caller,
+    JsonBody(request): JsonBody<ReversalRequest>,
+) -> ApiResult<Json<Confirmation>> {
+    let ids = request.ids.iter().map(|id| parse_id("ids", id)).collect::<ApiResult<Vec<_>>>()?;
+    let change_count = caller.device.call_and_commit(move |node, now| node.confirm_changes(now, &ids)).await?;
+    Ok(Json(Confirmation { change_count: change_count as u64 }))
 }
 
 fn parse_id<T: FromStr<Err: Display>>(field: &str, text: &str) -> ApiResult<T> {

@@ -12,6 +12,7 @@ pub(crate) mod login;
 mod members;
 mod posts;
 mod status;
+mod storage;
 
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -63,8 +64,11 @@ pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(members::restore_members))
         .routes(routes!(members::dismiss_warnings))
         .routes(routes!(posts::set_visibility))
+        .routes(routes!(posts::remove_post))
         .routes(routes!(changes::list_revoked_changes))
         .routes(routes!(changes::undo_changes))
+        .routes(routes!(changes::confirm_changes))
+        .routes(routes!(storage::get_storage, storage::change_storage))
         .routes(routes!(invites::list_invites, invites::create_invite))
         .routes(routes!(invites::withdraw_invite))
         .routes(routes!(invites::list_joins, invites::join_feed))

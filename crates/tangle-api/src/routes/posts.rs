@@ -116,13 +116,19 @@ pub async fn edit_post(
     change_post(&caller, id, PostChange::Edit { text: request.text }).await
 }
 
-/// Stops showing the text of an own post.
-#[utoipa::path(delete, path = "/v1/posts/{id}", params(("id" = String, Path)), responses((status = 200, body = Post)))]
-pub async fn delete_post(caller: Caller, Path(id): Path<String>) -> ApiResult<Json<Post>> {
-    change_post(&caller, id, PostChange::Delete).await
+/// Erases the text, the edits and the attachments of an own post.
+#[utoipa::path(delete, path = "/v1/posts/{id}", params(("id" = String, Path)), responses((status = 200, body = ErasedPost)))]
+pub async fn delete_post(caller: Caller, Path(id): Path<String>) -> ApiResult<Json<ErasedPost>> {
+    erase_post(&caller, id, PostChange::Delete).await
 }
 
-/// Undoes the deletion of an own post.
+/// Erases any post. It requires the role `admin`. Setting the post's visibility to not hidden undoes it.
+#[utoipa::path(post, path = "/v1/posts/{id}/removals", params(("id" = String, Path)), responses((status = 200, body = ErasedPost)))]
+pub async fn remove_post(caller: Caller, Path(id): Path<String>) -> ApiResult<Json<ErasedPost>> {
+    erase_post(&caller, id, PostChange::Remove).await
+}
+
+/// Undoes the deletion of an own post. Its `state` is `missing` while no retained copy of its text is reachable.
 #[utoipa::path(post, path = "/v1/posts/{id}/restorations", params(("id" = String, Path)), responses((status = 200, body = Post)))]
 pub async fn restore_post(caller: Caller, Path(id): Path<String>) -> ApiResult<Json<Post>> {
     change_post(&caller, id, PostChange::Restore).await
@@ -176,9 +182,20 @@ async fn publish_posts(
 
 async fn change_post(caller: &Caller, id: String, change: PostChange) -> ApiResult<Json<Post>> {
     let (feed, id) = caller.resolve_post(id).await?;
-    let app_key = caller.get_app_key();
-    caller.device.call_and_commit(move |node, now| node.change_post(now, feed, id, change, app_key)).await?;
+    caller.device.change_post(feed, id, change, caller.get_app_key()).await?;
     Ok(Json(read_post(caller, feed, id).await?.post))
+}
+
+async fn erase_post(caller: &Caller, id: String, change: PostChange) -> ApiResult<Json<ErasedPost>> {
+    let copies = caller.device.call(|node, _| Ok(node.list_remaining_copies())).await?;
+    let remaining_copies = copies
+        .into_iter()
+        .map(|(holder, period)| RemainingCopy {
+            holder: holder.into(),
+            retention_s: period.map(|period| period.as_secs()),
+        })
+        .collect();
+    Ok(Json(ErasedPost { post: change_post(caller, id, change).await?.0, remaining_copies }))
 }
 
 async fn read_post(caller: &Caller, tangle: TangleId, id: PostId) -> ApiResult<PostDetail> {

@@ -51,11 +51,11 @@ pub enum ChangeKind {
     Remove,
 }
 
-/// The body of `POST /v1/reversals`.
+/// The body of `POST /v1/reversals` and of `POST /v1/confirmations`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ReversalRequest {
-    /// The whole IDs of the changes to undo.
+    /// The whole IDs of the changes.
     pub ids: Vec<String>,
 }
 
@@ -63,5 +63,16 @@ pub struct ReversalRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Reversal {
     /// The new changes that were signed: one for each text, deletion or visibility that was set back.
+    pub change_count: u64,
+    /// The restored posts of whose texts no retained copy was reachable. The device keeps asking for them.
+    pub missing_text_count: u64,
+    /// Whether some of the edits stay in effect, because the device lacks the earlier texts.
+    pub has_remaining_edits: bool,
+}
+
+/// The response of `POST /v1/confirmations`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Confirmation {
+    /// The deletions and removals that were signed again.
     pub change_count: u64,
 }

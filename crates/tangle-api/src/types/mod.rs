@@ -11,6 +11,7 @@ mod feed;
 mod invite;
 mod post;
 mod status;
+mod storage;
 
 pub use access::*;
 pub use change::*;
@@ -20,3 +21,4 @@ pub use feed::*;
 pub use invite::*;
 pub use post::*;
 pub use status::*;
+pub use storage::*;

@@ -40,10 +40,12 @@ pub enum PostState {
     Deleted,
     /// An admin hid the post.
     Hidden,
+    /// An admin removed the post, which erases it.
+    Removed,
     /// The post has no text that this version can decode.
     #[default]
     Unsupported,
-    /// The text has not arrived yet.
+    /// The text has not arrived yet, or was erased before the post was restored.
     Missing,
     /// The text is encrypted, and its key has not reached this device yet.
     AwaitingKey,
@@ -87,11 +89,41 @@ pub struct CreatePostBatchRequest {
     pub posts: Vec<CreatePostRequest>,
 }
 
-/// The body of `PATCH /v1/posts/{id}`. It and `DELETE /v1/posts/{id}` return the changed [`Post`].
+/// The body of `PATCH /v1/posts/{id}`. It returns the changed [`Post`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct EditPostRequest {
     pub text: String,
+}
+
+/// The response of `DELETE /v1/posts/{id}` and of `POST /v1/posts/{id}/removals`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ErasedPost {
+    #[serde(flatten)]
+    pub post: Post,
+    pub remaining_copies: Vec<RemainingCopy>,
+}
+
+/// Where the text of a deleted or removed post can still be.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RemainingCopy {
+    pub holder: CopyHolder,
+    /// The seconds after which it is erased there, or null if no period ends it.
+    pub retention_s: Option<u64>,
+}
+
+/// Who can still have the text of a deleted or removed post.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum CopyHolder {
+    /// The feed's homes keep it for a restore. Their operators may have set another period.
+    Relays,
+    /// The author's devices keep it for a restore, except one that deleted it. Each has its own setting.
+    AuthorDevices,
+    /// A member's device erases it when it receives the change, which that of a former member never does.
+    OfflineDevices,
+    /// Export files and backups from before the change.
+    EarlierExports,
 }
 
 /// The body of `PUT /v1/posts/{id}/visibility`, which returns the changed [`Post`].

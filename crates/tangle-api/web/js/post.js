@@ -76,12 +76,12 @@ function renderQuote(id, post, actions) {
 /** @type {(post: Post, rights: Rights, actions: PostActions) => Child[]} */
 function renderActions(post, rights, actions) {
   const path = `/posts/${post.id}`;
-  const [isOwn, isHidden, isDeleted] = [
-    post.identity === rights.identity,
-    post.state === "hidden",
-    post.state === "deleted",
-  ];
-  const toggleVisibility = () => callApi("PUT", `${path}/visibility`, { is_hidden: !isHidden });
+  const isOwn = post.identity === rights.identity;
+  const [isHidden, isRemoved, isDeleted] = ["hidden", "removed", "deleted"].map((state) => post.state === state);
+  const toggleVisibility = () => callApi("PUT", `${path}/visibility`, { is_hidden: !isHidden && !isRemoved });
+  const restorePost = isDeleted ? () => callApi("POST", `${path}/restorations`) : toggleVisibility;
+  const confirmRemoval = () =>
+    confirmAction(messages.removePost, messages.removePostWarning, () => callApi("POST", `${path}/removals`));
   const confirmDeletion = () => confirmAction(messages.delete, messages.deleteWarning, () => callApi("DELETE", path));
   return [
     rights.canWrite && renderButton(messages.reply, () => actions.startReply(post), "quiet"),
@@ -92,8 +92,12 @@ function renderActions(post, rights, actions) {
     isOwn && !isDeleted && renderButton(messages.delete, confirmDeletion, "quiet"),
     rights.canHide &&
       !isDeleted &&
+      !isRemoved &&
       (!isOwn || isHidden) &&
       renderButton(isHidden ? messages.unhide : messages.hide, () => runAction(toggleVisibility), "quiet"),
+    rights.canHide && !isOwn && !isDeleted && !isRemoved && renderButton(messages.removePost, confirmRemoval, "quiet"),
+    (isDeleted ? isOwn : isRemoved && rights.canHide) &&
+      renderButton(messages.restorePost, () => runAction(restorePost), "quiet"),
     renderButton(messages.inspect, () => runAction(() => openInspector(post.id)), "quiet"),
   ];
 }

@@ -48,7 +48,7 @@ export interface Post {
   author_name: string;
   timestamp: number;
   text: string;
-  state: "original" | "edited" | "deleted" | "hidden" | "unsupported" | "missing" | "awaiting_key";
+  state: "original" | "edited" | "deleted" | "hidden" | "removed" | "unsupported" | "missing" | "awaiting_key";
   reply_to: string | null;
   concurrent_with_revocation: boolean;
   has_peer_copy?: boolean;

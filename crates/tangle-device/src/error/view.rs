@@ -21,8 +21,8 @@ define_error! {
         TextTooLarge { byte_count: usize, limit: usize } => (TooLarge, "text_too_large"),
         #[error("post {id} has been deleted")]
         PostDeleted { id: PostId } => (Conflict, "post_deleted"),
-        #[error("the text of post {id} has not reached this device yet; retry once the device is current")]
-        TextMissing { id: PostId } => (Conflict, "text_missing"),
+        #[error("an admin has removed post {id}")]
+        PostRemoved { id: PostId } => (Conflict, "post_removed"),
         #[error("only its author can edit, delete or restore a post")]
         NotAuthor => (Forbidden, "not_author"),
         #[error("an app key can change only its own posts")]

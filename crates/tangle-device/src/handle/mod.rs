@@ -1,6 +1,7 @@
 //! The asynchronous handle of a running device.
 
 mod access;
+mod changes;
 #[cfg(unix)]
 mod checks;
 mod directory;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tangle_store::Store;
+use tangle_store::{ClockReading, Store};
 use tangle_sync::limits::CLOCK_TOLERANCE;
 use tangle_sync::{ClockBounds, NetworkTime, Time, is_clock_wrong};
 
@@ -38,6 +38,11 @@ impl Clock {
     /// Tells whether `unix_ms` has passed by the relays' time. What cannot be undone never rests on the wall clock alone.
     pub fn has_passed(&self, now: Time, unix_ms: u64) -> bool {
         self.network_time.is_some_and(|network_time| network_time.get_time_ms(now) >= unix_ms)
+    }
+
+    /// Returns the wall clock and the relays' time, if a relay has answered in this run.
+    pub fn read_both_clocks(&self, now: Time) -> Option<[ClockReading; 2]> {
+        Some([ClockBounds::from_time(now.unix_ms), self.network_time?.get_bounds(now)].map(ClockReading::from))
     }
 
     /// Returns the relays' time minus the wall clock, if a relay has answered in this run.

@@ -29,6 +29,7 @@ mod peer;
 mod publish;
 mod rename;
 mod repair;
+mod retention;
 mod setup;
 mod status;
 mod subscriptions;

@@ -48,37 +48,52 @@ impl DeviceNode {
         Ok(ids)
     }
 
-    pub(crate) fn publish_change(
+    /// Signs the changes in each feed, with `app_key` or else the device's key: all of them or none. Returns their IDs.
+    pub(crate) fn publish_changes(
         &mut self,
         now: Time,
-        feed: TangleId,
-        draft: ChangeDraft,
+        drafts_by_feed: Vec<(TangleId, Vec<ChangeDraft>)>,
         app_key: Option<PublicKey>,
-    ) -> Result<()> {
-        self.feed_list.check_followed(&feed)?;
-        let signer = app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?;
-        self.sign_change(now, feed, draft, signer.as_ref()).map(drop)
+    ) -> Result<Vec<PostId>> {
+        self.check_key_status()?;
+        let (signer, mut compositions) = (app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?, Vec::new());
+        for (feed, drafts) in drafts_by_feed {
+            self.feed_list.check_followed(&feed)?;
+            let composition = self.compose_changes(now, feed, drafts, signer.as_ref())?;
+            self.get_store_mut().prepare_insertion(feed, &composition.posts)?;
+            compositions.push(composition);
+        }
+        let ids: Result<Vec<_>> =
+            compositions.into_iter().map(|composition| self.context.insert_composition(composition)).collect();
+        self.propagate_changes(now);
+        Ok(ids?.concat())
     }
 
-    pub(super) fn sign_change(
+    pub(super) fn compose_changes(
         &mut self,
         now: Time,
         feed: TangleId,
-        draft: ChangeDraft,
+        drafts: Vec<ChangeDraft>,
         signer: Option<&SecretKey>,
-    ) -> Result<Vec<PostId>> {
-        let ChangeDraft { kind, target, mut content, parents } = draft;
-        if kind != ChangeKind::Edit {
-            let body = ChangeBody { kind, target, legacy_text: None }.encode();
-            return self.sign_posts(now, feed, signer, |composer, graph| composer.compose_merge(graph, body, &parents));
+    ) -> Result<Composition> {
+        let (mut bodies, mut post_parents, mut parts, mut epoch) = (Vec::new(), Vec::new(), Vec::new(), None);
+        for ChangeDraft { kind, target, mut content, parents } in drafts {
+            post_parents.push(parents);
+            if kind == ChangeKind::Edit {
+                epoch =
+                    self.context.encrypt_bodies(now, feed, signer, &Kind::Merge, std::slice::from_mut(&mut content))?;
+                let (body, edit_parts) = encode_edit(target, content).map_err(ComposeError::from)?;
+                bodies.push((Kind::Merge, body));
+                parts.push(edit_parts);
+            } else {
+                bodies.push((Kind::Merge, ChangeBody { kind, target, legacy_text: None }.encode()));
+            }
         }
-        self.check_key_status()?;
-        let epoch = self.context.encrypt_bodies(now, feed, signer, &Kind::Merge, std::slice::from_mut(&mut content))?;
-        let required = RequiredAncestors { epochs: epoch.as_slice(), parents: &parents, identity_logs: &[] };
-        self.sign_posts(now, feed, signer, |composer, graph| {
-            let (body, parts) = encode_edit(target, content)?;
-            Ok(composer.compose_sequence(graph, vec![(Kind::Merge, body)], required)?.with_parts(parts))
-        })
+        let required = RequiredAncestors { epochs: epoch.as_slice(), ..Default::default() };
+        let compose = |composer: &mut Composer, graph: &Graph| {
+            composer.compose_with_parents(graph, bodies, &post_parents, required)
+        };
+        Ok(parts.into_iter().rfold(self.context.compose_posts(now, feed, signer, compose)?, Composition::with_parts))
     }
 
     /// Creates a feed and follows it.

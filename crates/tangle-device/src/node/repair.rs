@@ -98,7 +98,13 @@ impl DeviceNode {
             let parents =
                 self.get_store_mut().read_uncommitted_graph(&feed, |graph| Vec::from_iter(graph.get_index(&target)))?;
             let content = legacy_text.map_or(content, |text| Body::from_text(text).encode());
-            return self.sign_change(now, feed, ChangeDraft { kind, target, content, parents }, app_key.as_ref());
+            let composition = self.compose_changes(
+                now,
+                feed,
+                vec![ChangeDraft { kind, target, content, parents }],
+                app_key.as_ref(),
+            )?;
+            return self.context.insert_composition(composition);
         }
         if kind == Kind::Merge && EncryptedBody::decode(&body).is_none() {
             return self

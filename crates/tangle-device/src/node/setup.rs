@@ -115,6 +115,7 @@ impl DeviceNode {
         store.track_appends();
         let record = load_device_record(&mut store, secret_key.public_key())?;
         store.set_own_identity(&record.identity);
+        super::retention::load_retention(&mut store);
         store.set_own_key(&secret_key.public_key());
         if let Err(StoreError::Damaged { .. } | StoreError::DamagedGraph { .. }) =
             store.read_uncommitted_graph(&record.identity, Graph::clone)

@@ -19,7 +19,7 @@ impl DeviceNode {
         self.get_store_mut().renumber_lost_posts(after_sequence);
         while remaining_count > 0
             && count_text_bytes(&batch) < MAX_EVENT_BATCH_TEXT_BYTES
-            && let Some(mut arrival) = self.get_store().find_next_arrival(batch.sequence)?
+            && let Some((mut arrival, is_late)) = self.find_next_arrival(batch.sequence)?
         {
             if feeds.is_none_or(|feeds| feeds.contains(&arrival.tangle)) && self.has_messages(&arrival.tangle)? {
                 // The texts' sizes are unknown before a read, so the reads start small.
@@ -27,7 +27,7 @@ impl DeviceNode {
                 arrival.range.end = arrival.range.end.min(arrival.range.start + read_count as u32);
                 remaining_count -= arrival.range.len();
                 let previous_count = batch.events.len();
-                self.read_feed(arrival.tangle, |reader| reader.append_events(&arrival, &mut batch.events))?;
+                self.read_feed(arrival.tangle, |reader| reader.append_events(&arrival, is_late, &mut batch.events))?;
                 let mut new_events = batch.events[previous_count..].iter();
                 if let Some(offset) =
                     new_events.position(|event| matches!(event.post.state, TextState::Missing | TextState::AwaitingKey))
@@ -47,6 +47,13 @@ impl DeviceNode {
         Ok(batch)
     }
 
+    /// Returns the next run of entries, and whether only their bodies or parts arrived then.
+    fn find_next_arrival(&self, after_sequence: u64) -> Result<Option<(Arrival, bool)>> {
+        let late_arrival = self.get_store().find_next_late_arrival(after_sequence).map(|arrival| (arrival, true));
+        let arrival = self.get_store().find_next_arrival(after_sequence)?.map(|arrival| (arrival, false));
+        Ok(arrival.into_iter().chain(late_arrival).min_by_key(|(arrival, _)| arrival.first_sequence))
+    }
+
     /// Tells whether the missing bodies of `feed` are yet to be asked for at a home, or its keys are on their way.
     pub(super) fn expects_bodies(&self, feed: &TangleId) -> bool {
         let has_missing_body = || matches!(self.get_store().find_newest_missing_body(feed, u32::MAX), Ok(Some(_)));
@@ -62,12 +69,12 @@ impl DeviceNode {
 }
 
 impl FeedReader<'_> {
-    fn append_events(&mut self, arrival: &Arrival, events: &mut Vec<PostEvent>) -> Result<()> {
+    fn append_events(&mut self, arrival: &Arrival, is_late: bool, events: &mut Vec<PostEvent>) -> Result<()> {
         let mut entries = Vec::new();
         let mut subject_indexes = Vec::new();
         for (sequence, index) in (arrival.first_sequence..).zip(arrival.range.clone()) {
             if let Some((kind, subject_index)) = self.classify_entry(index)? {
-                entries.push((sequence, kind));
+                entries.push((sequence, if is_late && kind == EventKind::Post { EventKind::Update } else { kind }));
                 subject_indexes.push(subject_index);
             }
         }

@@ -69,6 +69,9 @@ impl<'a> FeedReader<'a> {
             Some(_) => self.node.get_store_mut().read_part(&self.feed, index, COMMON_PART)?,
             None => post.body().bytes().cloned(),
         };
+        if content.is_none() && !self.node.expects_bodies(&self.feed) {
+            self.node.get_store_mut().watch_missing_entry(&self.feed, index);
+        }
         content.map_or(Ok(Err(TextState::Missing)), |content| self.decrypt_content(post, content))
     }
 
@@ -116,7 +119,10 @@ impl<'a> FeedReader<'a> {
         let outcome = self.get_outcome(index)?;
         rendered.is_concurrent_with_revocation =
             outcome.has_labelled_change || self.read_graph(|graph| graph.is_concurrent_with_revocation(index))?;
-        match self.read_content(post, index)?.map(|content| decode_text(&content)) {
+        let is_removed = outcome.get_kind(ChangedValue::Visibility) == ChangeKind::Remove;
+        let content =
+            if outcome.is_deleted() || is_removed { Err(TextState::Missing) } else { self.read_content(post, index)? };
+        match content.map(|content| decode_text(&content)) {
             Ok(Some((text, reply_to))) => {
                 (rendered.state, rendered.text, rendered.reply_to) = (TextState::Original, text, reply_to)
             }
@@ -124,8 +130,10 @@ impl<'a> FeedReader<'a> {
             Err(state) => rendered.state = state,
         }
         if outcome.is_deleted() {
-            (rendered.state, rendered.text) = (TextState::Deleted, String::new());
-        } else if outcome.get_kind(ChangedValue::Visibility) != ChangeKind::Show {
+            rendered.state = TextState::Deleted;
+        } else if is_removed {
+            rendered.state = TextState::Removed;
+        } else if outcome.get_kind(ChangedValue::Visibility) == ChangeKind::Hide {
             (rendered.state, rendered.text) = (TextState::Hidden, String::new());
         } else if let Some(edit) = outcome.get_winner(ChangedValue::Text) {
             let edit_post = self.read_posts(&[edit.index])?.remove(0);

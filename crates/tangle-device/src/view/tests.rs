@@ -172,7 +172,7 @@ async fn a_removed_admins_concurrent_changes_stay_until_the_owner_undoes_them() 
         let changes = node.list_revoked_changes(now, &super::ChangeFilter::default())?;
         node.undo_changes(now, &changes.iter().map(|change| change.id).collect::<Vec<_>>())
     };
-    assert_eq!(owner.device.call_and_commit(undo_changes).await, Ok(1));
+    assert_eq!(owner.device.call_and_commit(undo_changes).await.map(|report| report.value_count), Ok(1));
     assert_eq!(owner.get_text(hidden).await, (TextState::Original, "visible".to_owned()));
     assert_eq!(owner.get_text(edited).await, (TextState::Edited, "rewritten".to_owned()));
     assert_eq!(owner.get_text(deleted).await, (TextState::Deleted, String::new()));

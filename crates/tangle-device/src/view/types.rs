@@ -31,9 +31,11 @@ pub enum TextState {
     Edited,
     Deleted,
     Hidden,
+    /// An admin has removed the post, which erases it.
+    Removed,
     /// The post is held, is not a message, or has a body that this version cannot decode.
     Unsupported,
-    /// Only the signed header has arrived so far.
+    /// The text has not arrived so far, or was erased before the post was restored.
     Missing,
     /// The text is encrypted under an epoch that has not been sealed to this device yet.
     AwaitingKey,
@@ -63,7 +65,7 @@ pub struct Page {
 pub enum EventKind {
     /// The message itself.
     Post,
-    /// An edit, deletion or hiding of the message.
+    /// A change of the message, or the arrival of a text that was missing.
     Update,
     /// A `revoke` or `key_notice`, which is the event's post. It can label earlier messages.
     Revocation,
@@ -98,9 +100,13 @@ pub enum PostChange {
     Edit {
         text: String,
     },
+    /// Erases an own post. Repeating a revoked key's deletion confirms it.
     Delete,
     /// Undoes a deletion.
     Restore,
+    /// Erases any post, as an admin. Repeating a revoked admin's removal confirms it.
+    Remove,
+    /// Hides a post without erasing it, or shows a hidden or removed one again.
     SetHidden {
         is_hidden: bool,
     },
@@ -141,6 +147,30 @@ pub struct RevokedChange {
     pub key: PublicKey,
     pub timestamp: u64,
     pub is_concurrent_with_revocation: bool,
+}
+
+/// The result of [`DeviceNode::undo_changes`](crate::DeviceNode::undo_changes).
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct UndoReport {
+    /// The texts, deletions and visibilities that were set back.
+    pub value_count: usize,
+    /// The edits that stay in effect, because the device lacks the earlier text. Restoring their posts may fetch it.
+    pub deferred_ids: Vec<PostId>,
+    /// The posts whose deletions or removals were undone, with their feeds.
+    pub restored_posts: Vec<(TangleId, PostId)>,
+}
+
+/// Where the text of a deleted or removed post can still be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyHolder {
+    /// The feed's homes keep it for a restore. Their operators may have set another period than the default.
+    Relays,
+    /// The author's devices keep it for a restore, except one that deleted it. Each has its own setting.
+    AuthorDevices,
+    /// A member's device erases it when it receives the change, which that of a former member never does.
+    OfflineDevices,
+    /// Export files and backups from before the change keep it, though no peer takes it back from them.
+    EarlierExports,
 }
 
 /// A post of any kind and verdict.

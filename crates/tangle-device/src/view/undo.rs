@@ -8,10 +8,19 @@ use tangle_sync::Time;
 use super::ChangeDraft;
 use super::limits::CHANGE_REVIEW_PERIOD;
 use super::reader::FeedReader;
-use super::{ChangeFilter, RevokedChange};
+use super::{ChangeFilter, RevokedChange, UndoReport};
 use crate::body::{ChangeKind, ChangedValue};
 use crate::error::{ErrorKind, ViewError};
 use crate::{DeviceNode, Result};
+
+/// A winning change that a new one is to replace.
+struct Replacement<'a> {
+    target_index: u32,
+    winner: Change,
+    /// The target's changes that are not selected, and the IDs of those that are.
+    other_changes: &'a [Change],
+    selected_ids: &'a [PostId],
+}
 
 impl DeviceNode {
     /// Lists the changes by since-revoked keys and admins that are in effect and that this person may undo, together
@@ -35,21 +44,57 @@ impl DeviceNode {
     }
 
     /// Gives each value whose winning change is among `ids` the state that it would have without them. It signs nothing
-    /// unless it may change all of those. Returns the number of values.
-    pub fn undo_changes(&mut self, now: Time, ids: &[PostId]) -> Result<usize> {
-        let mut unmatched_ids: BTreeSet<PostId> = ids.iter().copied().collect();
-        let mut drafts_by_feed = Vec::new();
+    /// unless it may change all of those. [`Device::undo_changes`](crate::Device::undo_changes) also undoes the edits
+    /// that this defers.
+    pub fn undo_changes(&mut self, now: Time, ids: &[PostId]) -> Result<UndoReport> {
+        let mut report = UndoReport::default();
+        report.value_count = self.replace_changes(now, ids, |reader, replacement| {
+            let Replacement { target_index, winner, other_changes, selected_ids } = replacement;
+            let value = winner.kind.get_value();
+            let previous = reader.read_graph(|graph| select_winner(graph, other_changes, value))?;
+            let kind = previous.map_or(value.get_initial_kind(), |change| change.kind);
+            let text = match kind {
+                ChangeKind::Edit => reader.read_text(previous.map_or(target_index, |change| change.index))?,
+                _ => Some(String::new()),
+            };
+            let Some(text) = text else {
+                report.deferred_ids.extend(selected_ids);
+                return Ok(None);
+            };
+            let draft = reader.draft_change(target_index, kind, text)?;
+            report
+                .restored_posts
+                .extend((winner.kind.is_erasing() && !kind.is_erasing()).then_some((reader.feed, draft.target)));
+            Ok(Some(draft))
+        })?;
+        Ok(report)
+    }
+
+    /// Repeats the deletions and removals among `ids` that are in effect, so that their retention periods run again.
+    /// Returns their number.
+    pub fn confirm_changes(&mut self, now: Time, ids: &[PostId]) -> Result<usize> {
+        self.replace_changes(now, ids, |reader, Replacement { target_index, winner, .. }| {
+            winner.kind.is_erasing().then(|| reader.draft_change(target_index, winner.kind, String::new())).transpose()
+        })
+    }
+
+    /// Signs what `draft` returns for each winning change among `ids`: all of it or nothing. Returns the number.
+    fn replace_changes(
+        &mut self,
+        now: Time,
+        ids: &[PostId],
+        mut draft: impl FnMut(&mut FeedReader, Replacement) -> Result<Option<ChangeDraft>>,
+    ) -> Result<usize> {
+        let (mut unmatched_ids, mut drafts_by_feed) = (BTreeSet::from_iter(ids.iter().copied()), Vec::new());
         for feed in self.list_feeds_with_posts() {
-            drafts_by_feed.push((feed, self.read_feed(feed, |reader| reader.draft_undo(&mut unmatched_ids))?));
+            let drafts = self.read_feed(feed, |reader| reader.draft_replacements(&mut unmatched_ids, &mut draft))?;
+            drafts_by_feed.extend((!drafts.is_empty()).then_some((feed, drafts)));
         }
         if let Some(id) = unmatched_ids.pop_first() {
             return Err(ViewError::UnknownChange { id }.into());
         }
-        let value_count = drafts_by_feed.iter().map(|(_, drafts)| drafts.len()).sum();
-        for (feed, drafts) in drafts_by_feed {
-            drafts.into_iter().try_for_each(|draft| self.publish_change(now, feed, draft, None))?;
-        }
-        Ok(value_count)
+        let change_count = drafts_by_feed.iter().map(|(_, drafts)| drafts.len()).sum();
+        self.publish_changes(now, drafts_by_feed, None).map(|_| change_count)
     }
 
     fn list_feeds_with_posts(&self) -> Vec<TangleId> {
@@ -84,9 +129,9 @@ impl FeedReader<'_> {
         filter: &ChangeFilter,
     ) -> Result<Option<RevokedChange>> {
         let feed = self.feed;
-        let (mut description, is_signer_revoked) = self.read_graph(|graph| {
+        let mut description = self.read_graph(|graph| {
             let (identity, key) = graph.get_author(change.index);
-            let description = RevokedChange {
+            RevokedChange {
                 id: graph.get_id(change.index),
                 feed,
                 target: graph.get_id(target_index),
@@ -96,14 +141,9 @@ impl FeedReader<'_> {
                 key,
                 timestamp: graph.get_timestamp(change.index),
                 is_concurrent_with_revocation: change.is_labelled(graph),
-            };
-            (description, change.is_signer_revoked(graph, None))
+            }
         })?;
-        // Until a key notice is posted, only the identity log knows that an own key is revoked.
-        let is_own_key_revoked = description.identity == self.node.get_identity()
-            && self.node.context.identity.log.get_principal(&description.key)
-                == Err(tangle_core::PrincipalError::Revoked);
-        let is_selected = (is_signer_revoked || is_own_key_revoked)
+        let is_selected = self.is_signer_revoked(change)?
             && filter.key.is_none_or(|key| key == description.key)
             && filter.identity.is_none_or(|identity| identity == description.identity)
             && (description.is_concurrent_with_revocation || Some(description.timestamp) >= filter.since_ms);
@@ -114,29 +154,36 @@ impl FeedReader<'_> {
         Ok(Some(description))
     }
 
+    /// Tells whether the key of `change`, or its admin role, has been revoked.
+    pub fn is_signer_revoked(&mut self, change: Change) -> Result<bool> {
+        let ((identity, key), is_revoked) =
+            self.read_graph(|graph| (graph.get_author(change.index), change.is_signer_revoked(graph, None)))?;
+        // Until a key notice is posted, only the identity log knows that an own key is revoked.
+        Ok(is_revoked
+            || (identity == self.node.get_identity()
+                && self.node.context.identity.log.get_principal(&key) == Err(tangle_core::PrincipalError::Revoked)))
+    }
+
     /// Removes the changes of this feed from `unmatched_ids`.
-    fn draft_undo(&mut self, unmatched_ids: &mut BTreeSet<PostId>) -> Result<Vec<ChangeDraft>> {
+    fn draft_replacements(
+        &mut self,
+        unmatched_ids: &mut BTreeSet<PostId>,
+        draft: &mut impl FnMut(&mut FeedReader, Replacement) -> Result<Option<ChangeDraft>>,
+    ) -> Result<Vec<ChangeDraft>> {
         let mut drafts = Vec::new();
         for target_index in self.list_changed_messages()? {
-            let mut changes = self.list_changes(target_index)?;
-            let ids: Vec<_> =
-                self.read_graph(|graph| changes.iter().map(|change| graph.get_id(change.index)).collect())?;
-            let mut ids = ids.iter();
-            changes.retain(|_| !ids.next().is_some_and(|id| unmatched_ids.remove(id)));
+            let (changes, mut other_changes, mut selected_ids) =
+                (self.list_changes(target_index)?, Vec::new(), Vec::new());
+            let ids =
+                self.read_graph(|graph| Vec::from_iter(changes.iter().map(|change| graph.get_id(change.index))))?;
+            for (change, id) in changes.into_iter().zip(ids) {
+                if unmatched_ids.remove(&id) { selected_ids.push(id) } else { other_changes.push(change) }
+            }
             let winners = self.get_outcome(target_index)?.winners.into_iter().flatten();
-            for value in winners.filter(|winner| !changes.contains(winner)).map(|winner| winner.kind.get_value()) {
-                self.check_change(target_index, value, None)?;
-                let previous = self.read_graph(|graph| select_winner(graph, &changes, value))?;
-                let kind = previous.map_or(value.get_initial_kind(), |change| change.kind);
-                let text = match kind {
-                    ChangeKind::Edit => {
-                        let id = self.read_graph(|graph| graph.get_id(target_index))?;
-                        self.read_text(previous.map_or(target_index, |change| change.index))?
-                            .ok_or(ViewError::TextMissing { id })?
-                    }
-                    _ => String::new(),
-                };
-                drafts.push(self.draft_change(target_index, kind, text)?);
+            for winner in winners.filter(|winner| !other_changes.contains(winner)) {
+                self.check_change(target_index, winner.kind.get_value(), None)?;
+                let (other_changes, selected_ids) = (&other_changes[..], &selected_ids[..]);
+                drafts.extend(draft(self, Replacement { target_index, winner, other_changes, selected_ids })?);
             }
         }
         Ok(drafts)

@@ -53,6 +53,12 @@ impl FeedReader<'_> {
         })??)
     }
 
+    /// Tells whether the message at `index` has had a ban, and its text has not come back.
+    fn is_text_missing(&mut self, index: u32) -> Result<bool> {
+        Ok(self.get_outcome(index)?.winners[1..].iter().any(Option::is_some)
+            && self.render_posts(&[index])?[0].state == super::TextState::Missing)
+    }
+
     pub fn draft_change(&mut self, target_index: u32, kind: ChangeKind, text: String) -> Result<ChangeDraft> {
         let changes = self.list_relevant_changes(target_index)?;
         let (target, parents) = self.read_graph(|graph| {
@@ -83,6 +89,7 @@ impl DeviceNode {
             PostChange::Edit { text } => (ChangeKind::Edit, text),
             PostChange::Delete => (ChangeKind::Delete, String::new()),
             PostChange::Restore => (ChangeKind::Restore, String::new()),
+            PostChange::Remove => (ChangeKind::Remove, String::new()),
             PostChange::SetHidden { is_hidden: true } => (ChangeKind::Hide, String::new()),
             PostChange::SetHidden { is_hidden: false } => (ChangeKind::Show, String::new()),
         };
@@ -90,12 +97,23 @@ impl DeviceNode {
         let draft = self.read_feed(feed, |reader| {
             let index = reader.find_message(&target)?;
             reader.check_change(index, kind.get_value(), app_key)?;
-            match (reader.get_outcome(index)?.is_deleted(), kind) {
-                (true, ChangeKind::Delete) | (false, ChangeKind::Restore) => Ok(None),
-                (true, ChangeKind::Restore) | (false, _) => reader.draft_change(index, kind, text).map(Some),
-                (true, _) => Err(ViewError::PostDeleted { id: target }.into()),
-            }
+            let outcome = reader.get_outcome(index)?;
+            let (winner, is_removed) = (
+                outcome.get_winner(kind.get_value()),
+                outcome.get_kind(ChangedValue::Visibility) == ChangeKind::Remove,
+            );
+            let is_needed = match (kind, winner.filter(|winner| winner.kind == kind)) {
+                (ChangeKind::Delete | ChangeKind::Remove, Some(winner)) => reader.is_signer_revoked(winner)?,
+                (ChangeKind::Delete, None) => true,
+                (ChangeKind::Restore, _) => outcome.is_deleted() || reader.is_text_missing(index)?,
+                _ if outcome.is_deleted() => return Err(ViewError::PostDeleted { id: target }.into()),
+                (ChangeKind::Edit, _) if is_removed => return Err(ViewError::PostRemoved { id: target }.into()),
+                // It would lift the removal's ban.
+                (ChangeKind::Hide, _) => !is_removed,
+                _ => true,
+            };
+            is_needed.then(|| reader.draft_change(index, kind, text)).transpose()
         })?;
-        draft.map_or(Ok(()), |draft| self.publish_change(now, feed, draft, app_key))
+        draft.map_or(Ok(()), |draft| self.publish_changes(now, vec![(feed, vec![draft])], app_key).map(drop))
     }
 }

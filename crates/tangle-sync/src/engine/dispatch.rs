@@ -28,6 +28,7 @@ impl Engine {
         let (id, tangle, was_delivered) = (channel.id, channel.tangle, channel.is_delivered());
         let (connection, _guard) = (connections.get_or_insert(id.connection), tangle_store::Store::forbid_blocking());
         let context = &mut Context { io, store, connection, decoding, readers, refills, scan_budget, events };
+        let was_transferring = channel.is_transferring_bodies();
         let result = action(channel, context).and_then(|()| channel.advance(context));
 
         match result {
@@ -44,7 +45,8 @@ impl Engine {
                 }
             }
         }
-        if id.is_opener && !was_delivered && channel.is_delivered() {
+        let has_ended_transfer = was_transferring && !channel.is_transferring_bodies();
+        if id.is_opener && (!was_delivered || has_ended_transfer) && channel.is_delivered() {
             events.push_back(EngineEvent::Delivered { channel: id, tangle });
         }
         if channel.is_ack_due() || channel.is_fetching_bodies() {

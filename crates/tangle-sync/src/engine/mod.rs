@@ -264,6 +264,13 @@ impl Engine {
         }
     }
 
+    /// Tells whether bodies or parts of `tangle` are being requested, sent or committed, in either direction.
+    pub fn is_transferring_bodies(&self, tangle: &TangleId) -> bool {
+        let is_transferring = |key| self.channels.get_active(key).is_some_and(Channel::is_transferring_bodies);
+        self.store.has_pending_content(tangle)
+            || self.subscribers.list_ungrouped(tangle).into_iter().any(is_transferring)
+    }
+
     /// Makes channel `id` acknowledge every commit, which by default only an acceptor does.
     pub fn enable_commit_acks(&mut self, io: &mut dyn Io, id: ChannelId) {
         if let Some(key) = self.channels.find_key(id) {

@@ -85,7 +85,8 @@ pub enum EngineEvent {
     /// The peer sent `Synced`, and all posts before that message are on disk here. Repeated when `status` changes.
     Synced { channel: ChannelId, tangle: TangleId, status: SyncStatus },
     /// On a channel that this end opened: the difference is known, and the peer has committed all that was to be
-    /// sent. Repeated after later posts. See also [`Engine::is_delivered`](super::Engine::is_delivered).
+    /// sent. Repeated after later posts and bodies.
+    /// See also [`Engine::is_delivered`](super::Engine::is_delivered).
     Delivered { channel: ChannelId, tangle: TangleId },
     /// The peer takes no more posts on this channel. To try again, close it and open another.
     Refused { channel: ChannelId, tangle: TangleId, refusal: Refusal },

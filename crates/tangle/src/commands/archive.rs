@@ -28,7 +28,7 @@ const READ_BUFFER_BYTES: usize = 256 * 1024;
 
 /// Write feeds to a file that another device can import
 ///
-/// The file has no secret keys, but whoever has it can read its posts, deleted ones included.
+/// The file has no secret keys, but whoever has it can read its posts. Deleted posts are left out.
 #[derive(clap::Args)]
 #[command(after_help = EXPORT_EXAMPLES)]
 pub struct ExportArgs {

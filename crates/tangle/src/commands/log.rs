@@ -179,6 +179,7 @@ fn format_post(post: &Post, palette: Palette) -> String {
             escape_text(&post.text).trim_end_matches('\n').replace('\n', "\n    ")
         }
         PostState::Deleted => palette.paint_dim("(deleted by its author)"),
+        PostState::Removed => palette.paint_dim("(removed by an admin)"),
         PostState::Hidden => palette.paint_dim("(hidden by an admin)"),
         PostState::AwaitingKey => palette.paint_dim("(the key for this text has not arrived yet)"),
         PostState::Missing => palette.paint_dim("(the text has not arrived yet)"),

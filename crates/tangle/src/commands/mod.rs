@@ -17,6 +17,7 @@ mod post;
 mod profile;
 mod relay;
 mod status;
+mod storage;
 mod sync;
 mod ticket;
 mod undo;
@@ -32,6 +33,7 @@ pub enum Command {
     Log(log::Args),
     Edit(post::EditArgs),
     Delete(post::DeleteArgs),
+    Remove(post::RemoveArgs),
     Hide(post::HideArgs),
     Undo(undo::Args),
     Feed(feed::Args),
@@ -44,6 +46,7 @@ pub enum Command {
     Export(archive::ExportArgs),
     Import(archive::ImportArgs),
     Status(status::Args),
+    Storage(storage::Args),
     Explain(explain::Args),
     Doctor(doctor::Args),
     Web(web::Args),
@@ -68,6 +71,7 @@ impl Command {
             Self::Log(args) => log::run(args, context).await,
             Self::Edit(args) => post::run_edit(args, context).await,
             Self::Delete(args) => post::run_delete(args, context).await,
+            Self::Remove(args) => post::run_remove(args, context).await,
             Self::Hide(args) => post::run_hide(args, context).await,
             Self::Undo(args) => undo::run(args, context).await,
             Self::Feed(args) => feed::run(args, context).await,
@@ -80,6 +84,7 @@ impl Command {
             Self::Export(args) => archive::run_export(args, context).await,
             Self::Import(args) => archive::run_import(args, context).await,
             Self::Status(args) => status::run(args, context).await,
+            Self::Storage(args) => storage::run(args, context).await,
             Self::Explain(args) => explain::run(args, context).await,
             Self::Doctor(args) => doctor::run(args, context).await,
             Self::Web(args) => web::run(args, context).await,

@@ -1,16 +1,19 @@
-//! `tangle post`, `edit`, `delete` and `hide`.
+//! `tangle post`, `edit`, `delete`, `remove` and `hide`.
 
 use std::time::Duration;
 
 use axum::http::Method;
-use tangle_api::types::{CreatePostRequest, EditPostRequest, Post, PostDetail, Status, VisibilityRequest};
+use tangle_api::types::{
+    CopyHolder, CreatePostRequest, EditPostRequest, ErasedPost, Post, PostDetail, PostState, RemainingCopy, Status,
+    VisibilityRequest,
+};
 
 use super::log::format_own_state;
 use super::status::format_delivery_problem;
 use crate::context::Context;
 use crate::error::create_error;
 use crate::input::read_text;
-use crate::output::format::shorten_id;
+use crate::output::format::{format_period, shorten_id};
 use crate::session::{BRIEF_TIMEOUT, Session, encode_component};
 
 const POST_EXAMPLES: &str = "\
@@ -50,7 +53,7 @@ pub struct EditArgs {
 
 /// Delete one of your posts
 ///
-/// Devices stop showing and returning its text. The signed post stays on the disks of devices and relays.
+/// This erases its text, edits and attachments. The relays and your other devices keep them for 7 days, for --undo.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tangle delete k3f9x\n  tangle delete k3f9x --undo")]
 pub struct DeleteArgs {
@@ -61,7 +64,20 @@ pub struct DeleteArgs {
     undo: bool,
 }
 
-/// Hide a post from every member, as an admin
+/// Erase any post, as an admin
+///
+/// The relays and the author's devices keep it for 7 days, for --undo.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  tangle remove k3f9x\n  tangle remove k3f9x --undo")]
+pub struct RemoveArgs {
+    /// The post's ID prefix, as `tangle log` shows it
+    post: String,
+    /// Restore the removed post
+    #[arg(long)]
+    undo: bool,
+}
+
+/// Hide a post from every member without erasing it, as an admin
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tangle hide k3f9x\n  tangle hide k3f9x --undo")]
 pub struct HideArgs {
@@ -113,11 +129,67 @@ pub async fn run_edit(args: EditArgs, context: &Context) -> anyhow::Result<()> {
 
 pub async fn run_delete(args: DeleteArgs, context: &Context) -> anyhow::Result<()> {
     let path = format!("/v1/posts/{}", encode_component(&args.post));
-    let (method, path) = if args.undo { (Method::POST, path + "/restorations") } else { (Method::DELETE, path) };
-    run_change(context, if args.undo { "Restored" } else { "Deleted" }, async |session| {
-        session.client.call(method, &path).await
-    })
-    .await
+    if !args.undo {
+        return run_erasure(context, ("Deleted", "Your other devices"), Method::DELETE, &path).await;
+    }
+    run_change(context, "Restored", async |session| session.client.call(Method::POST, &(path + "/restorations")).await)
+        .await
+}
+
+pub async fn run_remove(args: RemoveArgs, context: &Context) -> anyhow::Result<()> {
+    let path = format!("/v1/posts/{}", encode_component(&args.post));
+    if !args.undo {
+        return run_erasure(context, ("Removed", "The author's devices"), Method::POST, &(path + "/removals")).await;
+    }
+    let (path, request) = (path + "/visibility", VisibilityRequest { is_hidden: false });
+    run_change(context, "Restored", async |session| session.client.call_with(Method::PUT, &path, &request).await).await
+}
+
+/// Deletes or removes a post, and says which copies of it remain.
+async fn run_erasure(
+    context: &Context,
+    (verb, author_devices): (&str, &str),
+    method: Method,
+    path: &str,
+) -> anyhow::Result<()> {
+    let run = async |session: &Session| {
+        session.catch_up().await?;
+        let mut erased: ErasedPost = session.client.call(method, path).await?;
+        let _ = wait_until_saved(session, &mut erased.post, BRIEF_TIMEOUT).await;
+        context.output.print_result(&erased, || {
+            let copies = erased.remaining_copies.iter().map(|copy| format_remaining_copy(copy, author_devices));
+            [format_change(context, verb, &erased.post)].into_iter().chain(copies).collect::<Vec<_>>().join("\n")
+        })
+    };
+    Session::open(context, None).await?.run(run).await
+}
+
+fn format_remaining_copy(copy: &RemainingCopy, author_devices: &str) -> String {
+    let period = format_period(copy.retention_s.unwrap_or(0));
+    match copy.holder {
+        CopyHolder::Relays => {
+            format!("The relays keep a copy for --undo for {period}, unless their operators set another period.")
+        }
+        CopyHolder::AuthorDevices => format!("{author_devices} keep a copy for --undo for {period}."),
+        CopyHolder::OfflineDevices => {
+            "Members' devices erase it as soon as they receive this change. Former members keep their copies."
+                .to_owned()
+        }
+        CopyHolder::EarlierExports => "Export files and backups from before now still contain it.".to_owned(),
+    }
+}
+
+fn format_change(context: &Context, verb: &str, post: &Post) -> String {
+    let line = match format_own_state(post, context.output.palette) {
+        Some(state) => format!("{verb} {}: {state}", shorten_id(&post.id)),
+        None => format!("{verb} {}.", shorten_id(&post.id)),
+    };
+    match post.state {
+        PostState::Missing => {
+            line + "\nIts text is missing. It returns once this device reaches a relay or an own device that still retains it."
+        }
+        _ => line,
+    }
 }
 
 pub async fn run_hide(args: HideArgs, context: &Context) -> anyhow::Result<()> {
@@ -140,10 +212,7 @@ async fn run_change(
         let mut post = change(session).await?;
         // The change is on disk, so a failure to wait is no failure of the command.
         let _ = wait_until_saved(session, &mut post, BRIEF_TIMEOUT).await;
-        context.output.print_result(&post, || match format_own_state(&post, context.output.palette) {
-            Some(state) => format!("{verb} {}: {state}", shorten_id(&post.id)),
-            None => format!("{verb} {}.", shorten_id(&post.id)),
-        })
+        context.output.print_result(&post, || format_change(context, verb, &post))
     };
     Session::open(context, None).await?.run(run).await
 }

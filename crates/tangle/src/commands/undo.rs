@@ -3,7 +3,7 @@
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::TimeZone;
-use tangle_api::types::{Reversal, ReversalRequest, RevokedChange, RevokedChangeList};
+use tangle_api::types::{ChangeKind, Confirmation, Reversal, ReversalRequest, RevokedChange, RevokedChangeList};
 
 use crate::context::Context;
 use crate::output::escape_line;
@@ -18,7 +18,8 @@ Examples:
 
 /// List and undo the edits, deletions and hidings of revoked devices and admins
 ///
-/// A revocation leaves these changes in effect. Without --yes, this command only lists them.
+/// A revocation leaves these changes in effect. Without --yes or --confirm, this command only lists them. The
+/// texts that a revoked key or admin erased are retained until you do one of the two.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -37,6 +38,9 @@ pub struct Args {
     /// Undo the listed changes
     #[arg(long)]
     yes: bool,
+    /// Keep the listed deletions and removals, so that their texts are erased after the retention period
+    #[arg(long, conflicts_with = "yes")]
+    confirm: bool,
 }
 
 fn parse_time_ms(text: &str) -> Result<u64, &'static str> {
@@ -55,14 +59,22 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         .iter()
         .filter_map(|(name, value)| Some(format!("{name}={}", encode_component(value.as_ref()?))))
         .collect();
-    let list = run_synced(context, async |session| {
+    let (list, outcome) = run_synced(context, async |session| {
         let list: RevokedChangeList =
             session.client.get(&format!("/v1/revoked-changes?{}", parameters.join("&"))).await?;
-        if args.yes {
-            let ids = list.changes.iter().map(|change| change.id.clone()).collect();
-            session.client.post::<Reversal>("/v1/reversals", &ReversalRequest { ids }).await?;
-        }
-        Ok(list)
+        let request = ReversalRequest { ids: list.changes.iter().map(|change| change.id.clone()).collect() };
+        let count = format_count(list.changes.len() as u64, "change");
+        let outcome = if args.yes {
+            format_reversal(&count, session.client.post("/v1/reversals", &request).await?)
+        } else if args.confirm {
+            let Confirmation { change_count } = session.client.post("/v1/confirmations", &request).await?;
+            format!("Confirmed {}.", format_count(change_count, "erasure"))
+        } else if list.changes.iter().any(|change| matches!(change.kind, ChangeKind::Delete | ChangeKind::Remove)) {
+            format!("To undo {count}, repeat this command with --yes. The erased texts are retained until then, or until --confirm.")
+        } else {
+            format!("To undo {count}, repeat this command with --yes.")
+        };
+        Ok((list, outcome))
     })
     .await?;
     context.output.print_result(&list, || {
@@ -70,12 +82,21 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
             return "No revoked device or admin has a change in effect that you can undo.".to_owned();
         }
         let table = format_table(["TIME", "CHANGE", "POST", "BY", "KEY"], list.changes.iter().map(format_change));
-        let count = format_count(list.changes.len() as u64, "change");
-        match args.yes {
-            true => format!("{table}\nUndid {count}."),
-            false => format!("{table}\nTo undo {count}, repeat this command with --yes."),
-        }
+        format!("{table}\n{outcome}")
     })
+}
+
+fn format_reversal(count: &str, reversal: Reversal) -> String {
+    let mut text = format!("Undid {count}.");
+    if reversal.missing_text_count > 0 {
+        let posts = format_count(reversal.missing_text_count, "restored post");
+        text +=
+            &format!("\nNo reachable relay or device retains the text of {posts}. This device keeps asking for it.");
+    }
+    if reversal.has_remaining_edits {
+        text += "\nSome edits stay in effect, because this device lacks the earlier texts. Repeat this command when it is online.";
+    }
+    text
 }
 
 fn format_change(change: &RevokedChange) -> [String; 5] {

@@ -57,6 +57,14 @@ pub fn quote_argument(text: &str) -> String {
     format!("'{}'", super::escape_line(text).replace('\'', r"'\''"))
 }
 
+/// Formats `seconds` in the largest unit that divides them, such as `7 days`.
+pub fn format_period(seconds: u64) -> String {
+    let is_divisor = |(unit_seconds, _): &(u64, &str)| seconds > 0 && seconds.is_multiple_of(*unit_seconds);
+    let (unit_seconds, unit) =
+        [(86_400, "day"), (3600, "hour"), (60, "minute")].into_iter().find(is_divisor).unwrap_or((1, "second"));
+    format_count(seconds / unit_seconds, unit)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

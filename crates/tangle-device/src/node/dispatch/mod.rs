@@ -73,6 +73,7 @@ impl Node for DeviceNode {
                 self.flush_gateway(now, io);
             }
             self.propagate_changes(now);
+            self.update_retention_clocks(now);
             self.context.engine.flush(now, io);
             if !self.handle_engine_events(now, io) && !self.advance_first_sync(now) {
                 break;

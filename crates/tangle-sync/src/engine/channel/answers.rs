@@ -103,6 +103,9 @@ impl Channel {
         })?;
         if !prefixes.is_empty() {
             self.send_message(context, &ChannelMessage::BodiesAvailable(prefixes));
+            if self.id.is_opener {
+                self.await_peer_reaction(context);
+            }
         }
         self.bodies.answers.notices.advance(indexes.len() as u32);
         Ok(())

@@ -1,199 +1,24 @@
 //! Fetching the bodies and parts that this end lacks, newest first. On-demand parts come last, and delay no `Synced`.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tangle_core::{IdPrefix, PartsRoot, SliceId, TangleId};
-use tangle_store::{MissingBody, Store, Supply};
+use tangle_core::{IdPrefix, SliceId};
+use tangle_store::Supply;
 
 use super::answers::{Answers, find_entries};
+use super::fetch::{BodyFetch, Request, Requested, StoredAnswer, Urgency};
 use super::ranges::RangeQueue;
 use super::receiver::ReceiveState;
 use super::{Channel, Context, Result, Scope, check_store_capacity};
 use crate::engine::connections::Connection;
 use crate::engine::{Admission, Upload};
-use crate::limits::{
-    MAX_BODY_REQUESTS, MAX_FETCH_IDS, MAX_FETCH_QUEUE_RANGES, MAX_UNCOMMITTED_BODY_BYTES, get_chunk_bytes,
-};
-use crate::message::{ChannelMessage, SyncStatus, Violation};
+use crate::limits::{MAX_BODY_REQUESTS, MAX_FETCH_QUEUE_RANGES, MAX_UNCOMMITTED_BODY_BYTES, get_chunk_bytes};
+use crate::message::{ChannelMessage, Violation};
 
 /// Each range costs a request, so more than these are fetched as the one range that covers them.
 const MAX_SEPARATE_RANGES: usize = 16;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Urgency {
-    Required,
-    OnDemand,
-}
-
-enum Requested {
-    Bodies(Vec<u32>),
-    Slices(u32, Vec<SliceId>),
-}
-
-struct Request {
-    content: Requested,
-    urgency: Urgency,
-    byte_count: u64,
-    send_time: Duration,
-    /// Whether it filled the window, so that its round trip includes the window's queue.
-    is_timed: bool,
-}
-
-/// An answer that awaits its commit.
-struct StoredAnswer {
-    urgency: Urgency,
-    byte_count: u64,
-    is_release: bool,
-}
-
-/// The post whose missing slices are being requested.
-struct SliceCursor {
-    post: MissingBody,
-    root: PartsRoot,
-    next_id: SliceId,
-}
-
-/// What is yet to be requested at one urgency.
-#[derive(Default)]
-struct FetchQueue {
-    cursor: Option<SliceCursor>,
-    /// Log ranges. The last index of the last range goes first.
-    ranges: Vec<Range<u32>>,
-}
-
-impl FetchQueue {
-    fn is_empty(&self) -> bool {
-        self.cursor.is_none() && self.ranges.is_empty()
-    }
-
-    fn push_range(&mut self, range: Range<u32>) {
-        let is_full = self.ranges.len() >= MAX_FETCH_QUEUE_RANGES;
-        match self.ranges.last_mut() {
-            Some(last) if is_full || (last.start <= range.end && range.start <= last.end) => {
-                *last = last.start.min(range.start)..last.end.max(range.end)
-            }
-            _ => self.ranges.push(range),
-        }
-    }
-}
-
-/// It exists while this end has bodies or parts to request, receive or commit.
-#[derive(Default)]
-pub(super) struct BodyFetch {
-    /// By urgency.
-    queues: [FetchQueue; 2],
-    requests: VecDeque<Request>,
-    requested_bytes: u64,
-    uncommitted: VecDeque<StoredAnswer>,
-    /// This fetch's part of the connection's `stream_weight`.
-    weight: u64,
-    /// The peer's status, which is reported once only on-demand parts are left.
-    pub delayed_status: Option<SyncStatus>,
-}
-
-/// A request that is ready to be sent, and the most bytes that its answer can have.
-type NextRequest = (Requested, ChannelMessage<'static>, u64);
-
-impl BodyFetch {
-    fn has_work(&self, urgency: Urgency) -> bool {
-        !self.queues[urgency as usize].is_empty()
-            || self.requests.iter().any(|request| request.urgency == urgency)
-            || self.uncommitted.iter().any(|answer| answer.urgency == urgency)
-    }
-
-    /// Advances the queue of `urgency` past its newest missing entries. Returns the request for them, if they are bodies.
-    fn advance_ranges(
-        &mut self,
-        (store, tangle): (&mut Store, &TangleId),
-        urgency: Urgency,
-        max_bytes: u64,
-    ) -> Result<Option<NextRequest>> {
-        let queue = &mut self.queues[urgency as usize];
-        let Some(range) = queue.ranges.last_mut() else { return Ok(None) };
-        let Some(newest) =
-            store.list_missing_bodies(tangle, range.end, 1)?.pop().filter(|body| body.index >= range.start)
-        else {
-            queue.ranges.pop();
-            return Ok(None);
-        };
-        if newest.parts.is_some() || urgency == Urgency::OnDemand {
-            range.end = newest.index;
-            queue.cursor = newest.parts.map(|root| SliceCursor { post: newest, root, next_id: SliceId::COMMON });
-            if urgency == Urgency::Required && newest.parts.is_some_and(|root| !root.get_on_demand_indexes().is_empty())
-            {
-                self.queues[Urgency::OnDemand as usize].push_range(newest.index..newest.index + 1);
-            }
-            return Ok(None);
-        }
-        let find_oldest_requested = |request: &Request| match &request.content {
-            Requested::Bodies(indexes) if indexes.binary_search_by(|index| newest.index.cmp(index)).is_ok() => indexes
-                .chunk_by(|newer, older| *newer == older + 1)
-                .filter_map(<[_]>::last)
-                .find(|oldest| **oldest <= newest.index)
-                .copied(),
-            _ => None,
-        };
-        if let Some(index) = self.requests.iter().find_map(find_oldest_requested) {
-            range.end = index;
-            return Ok(None);
-        }
-        // Listing an entry reads it, so this assumes typical bodies rather than the shortest.
-        let max_count = (max_bytes as usize / 192).min(range.len()).clamp(1, MAX_FETCH_IDS);
-        let (mut indexes, mut prefixes, mut byte_count) = (Vec::new(), Vec::new(), 0);
-        for body in store.list_missing_bodies(tangle, newest.index + 1, max_count)? {
-            let is_alike = body.parts.is_none() && body.is_restored_here == newest.is_restored_here;
-            if !is_alike || body.index < range.start || byte_count >= max_bytes {
-                break;
-            }
-            byte_count += u64::from(body.digest.length);
-            indexes.push(body.index);
-            prefixes.push(body.id.get_prefix());
-        }
-        range.end = indexes.last().copied().unwrap_or(newest.index);
-        let create_message =
-            if newest.is_restored_here { ChannelMessage::FetchRetainedBodies } else { ChannelMessage::FetchBodies };
-        Ok(Some((Requested::Bodies(indexes), create_message(prefixes), byte_count)))
-    }
-
-    /// Returns the request for the next slices at the cursor of `urgency`, or removes that cursor.
-    fn advance_cursor(
-        &mut self,
-        (store, tangle): (&mut Store, &TangleId),
-        urgency: Urgency,
-        max_bytes: u64,
-    ) -> Result<Option<NextRequest>> {
-        let cursor = &mut self.queues[urgency as usize].cursor;
-        let Some(SliceCursor { post, root, next_id }) = cursor else { return Ok(None) };
-        let is_requested = |id: &SliceId| {
-            let has_id = |request: &Request| matches!(&request.content, Requested::Slices(index, ids) if *index == post.index && ids.binary_search(id).is_ok());
-            self.requests.iter().any(has_id)
-        };
-        let is_due = |id: &SliceId| {
-            let is_on_demand = root.get_on_demand_indexes().contains(&id.get_first_index());
-            *id >= *next_id && is_on_demand == (urgency == Urgency::OnDemand) && !is_requested(id)
-        };
-        let (mut slices, mut byte_count) = (Vec::new(), 0);
-        for id in store.list_missing_slices(tangle, post.index)?.into_iter().filter(is_due).take(MAX_FETCH_IDS) {
-            if byte_count > 0 && byte_count + root.get_max_slice_bytes(id) > max_bytes {
-                break;
-            }
-            byte_count += root.get_max_slice_bytes(id);
-            slices.push(id);
-        }
-        let Some(last_id) = slices.last() else {
-            *cursor = None;
-            return Ok(None);
-        };
-        *next_id = SliceId(last_id.0 + 1);
-        let content = Requested::Slices(post.index, slices.clone());
-        let message =
-            ChannelMessage::FetchParts { post: post.id.get_prefix(), slices, includes_retained: post.is_restored_here };
-        Ok(Some((content, message, byte_count)))
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Bodies {
@@ -243,6 +68,21 @@ impl Channel {
         }
         if self.has_finished_receiving() || self.is_fetching_bodies() {
             self.fetch_bodies(range);
+        }
+    }
+
+    pub fn is_transferring_bodies(&self) -> bool {
+        !self.bodies.is_idle()
+    }
+
+    /// Sends an empty request. Its answer follows the acceptor's announcement of any fetch that earlier messages cause.
+    pub(super) fn await_peer_reaction(&mut self, context: &mut Context) {
+        let request_count = self.bodies.fetch.as_ref().map_or(0, |fetch| fetch.requests.len());
+        if self.may_fetch_bodies() && self.phase.is_streaming() && request_count < MAX_BODY_REQUESTS {
+            let (content, urgency) = (Requested::Bodies(Vec::new()), Urgency::OnDemand);
+            let request = Request { content, urgency, byte_count: 0, send_time: Duration::ZERO, is_timed: false };
+            self.bodies.fetch.get_or_insert_default().requests.push_back(request);
+            self.send_message(context, &ChannelMessage::FetchBodies(Vec::new()));
         }
     }
 
@@ -383,7 +223,10 @@ impl Channel {
             let indexes = context.store.read_graph(&self.tangle, |graph| find_entries(graph, prefixes))?;
             let ranges =
                 RangeQueue::default().union(indexes.into_iter().flatten().map(|index| index..index + 1).collect());
-            ranges.limit_range_count(MAX_SEPARATE_RANGES).into_ranges().for_each(|range| self.fetch_bodies(range));
+            ranges
+                .limit_range_count(MAX_SEPARATE_RANGES)
+                .into_ranges()
+                .for_each(|range| self.handle_new_demand(context, range));
         }
         Ok(())
     }

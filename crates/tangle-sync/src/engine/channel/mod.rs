@@ -8,6 +8,7 @@ mod answers;
 mod bodies;
 mod chunk;
 mod credit;
+mod fetch;
 mod idle;
 mod input;
 mod links;

@@ -42,7 +42,7 @@ pub const WORKLOAD: Workload = Workload {
 #[derive(Default)]
 pub struct State {
     /// By target, then by the change's ID.
-    changes: BTreeMap<PostId, BTreeMap<PostId, Change>>,
+    pub changes: BTreeMap<PostId, BTreeMap<PostId, Change>>,
     /// How any device has shown each target when it had exactly these changes of it.
     renderings: BTreeMap<(PostId, History), (TextState, String)>,
 }
@@ -57,16 +57,18 @@ fn publish_targets(world: &mut World) -> Result<()> {
 
 fn change_post(world: &mut World) -> Result<()> {
     let Some((host, feed)) = world.choose_device_and_feed() else { return Ok(()) };
-    let (name, change) = match world.rng.random_range(0..12) {
+    let (name, change) = match world.rng.random_range(0..13) {
         0..5 => ("edit", PostChange::Edit { text: world.draw_text() }),
         5 | 6 => ("delete", PostChange::Delete),
         7 | 8 => ("restore", PostChange::Restore),
+        9 => ("remove", PostChange::Remove),
         _ => ("set_visibility", PostChange::SetHidden { is_hidden: world.rng.random() }),
     };
     let identity = world.network.get_node::<DeviceNode>(host).get_identity();
     let posts = world.ledger.get_ids(host, &feed).iter().filter_map(|id| world.ledger.model.get_valid_post(id));
-    let is_target =
-        |post: &&Post| *post.kind() == Kind::Content && (name == "set_visibility" || post.identity() == identity);
+    let is_target = |post: &&Post| {
+        *post.kind() == Kind::Content && (["set_visibility", "remove"].contains(&name) || post.identity() == identity)
+    };
     let targets: Vec<_> = posts.filter(is_target).map(Post::id).take(TARGET_COUNT).collect();
     let Some(&target) = targets.choose(&mut world.rng) else { return Ok(()) };
     let app_key = app_keys::choose_app_key(world, host).filter(|_| world.rng.random_ratio(1, 4));
@@ -147,7 +149,8 @@ fn check_rendering(world: &mut World, host: HostId, feed: TangleId, rendered: &R
     let outcome = compute_outcome(model, target, &changes);
     let expected = match outcome.winning_edit {
         _ if outcome.is_deleted => (TextState::Deleted, String::new()),
-        _ if outcome.visibility != ChangeType::Show => (TextState::Hidden, String::new()),
+        _ if outcome.visibility == ChangeType::Remove => (TextState::Removed, String::new()),
+        _ if outcome.visibility == ChangeType::Hide => (TextState::Hidden, String::new()),
         Some(edit) => match world.network.get_node::<DeviceNode>(host).get_signed_text(feed, edit) {
             Ok(text) => (TextState::Edited, text.context("a post is shown without the text of its winning edit")?),
             // An injected disk fault.

@@ -1,0 +1,20 @@
+//! What the device keeps on its disk.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The response of `GET /v1/storage` and `PATCH /v1/storage`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Storage {
+    pub disk_bytes: u64,
+    /// The seconds for which this device keeps its person's posts after another device deleted or an admin removed them.
+    pub retention_s: u64,
+}
+
+/// The body of `PATCH /v1/storage`. An absent field keeps its value.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StorageRequest {
+    #[schema(format = Int64, maximum = 4_294_967_295_u32)]
+    pub retention_s: Option<u32>,
+}

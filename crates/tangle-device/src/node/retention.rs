@@ -1,0 +1,59 @@
+//! How long this device keeps the text of its person's deleted and removed posts.
+
+use std::time::Duration;
+
+use tangle_core::TangleId;
+use tangle_store::Store;
+use tangle_store::limits::DEFAULT_RETENTION;
+use tangle_sync::Time;
+
+use super::DeviceNode;
+use super::values::Setting;
+use crate::view::CopyHolder;
+
+const RETENTION: Setting<Duration> = Setting::new("retention/1");
+
+pub(super) fn load_retention(store: &mut Store) {
+    if let Some(retention) = RETENTION.get(store) {
+        store.set_retention(retention);
+    }
+}
+
+impl DeviceNode {
+    pub fn get_retention(&self) -> Duration {
+        self.get_store().get_options().retention
+    }
+
+    /// Changes the period for which this device retains erased texts, also for those that it retains now.
+    pub fn set_retention(&mut self, retention: Duration) {
+        RETENTION.put(self.get_store_mut(), &retention);
+        self.get_store_mut().set_retention(retention);
+    }
+
+    /// Lists where the text of a deleted or removed post remains, each with the period after which it is erased there.
+    pub fn list_remaining_copies(&self) -> Vec<(CopyHolder, Option<Duration>)> {
+        let relays = self.gateway.network.is_some().then_some((CopyHolder::Relays, Some(DEFAULT_RETENTION)));
+        let others = [
+            (CopyHolder::AuthorDevices, Some(self.get_retention())),
+            (CopyHolder::OfflineDevices, None),
+            (CopyHolder::EarlierExports, None),
+        ];
+        relays.into_iter().chain(others).collect()
+    }
+
+    /// Tells whether texts or parts of `feed` are on their way to or from a connected peer, as they are after a restore.
+    pub fn is_transferring_bodies(&self, feed: &TangleId) -> bool {
+        self.context.engine.is_transferring_bodies(feed)
+    }
+
+    /// The time for which the device was off counts only once it is current, and so knows of any revocation that
+    /// suspends an expiry.
+    pub(super) fn update_retention_clocks(&mut self, now: Time) {
+        if self.get_store().get_retention_timeout().is_some() {
+            let clocks = self.context.clock.read_both_clocks(now).filter(|_| self.is_current());
+            self.get_store_mut().set_clocks(clocks);
+        } else {
+            self.get_store_mut().set_clocks(None);
+        }
+    }
+}
