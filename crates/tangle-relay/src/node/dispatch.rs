@@ -254,6 +254,9 @@ impl Roles {
             if result.is_ok() && *upload.uploader != Reader::Relay && uploaded_tangles.last() != Some(upload.tangle) {
                 uploaded_tangles.push(*upload.tangle);
             }
+            if store.is_step_parked() {
+                return result;
+            }
             result.map_err(|refusal| context.counters.record_refusal(refusal))
         };
         action(context.engine, context.io, &mut admit_upload);

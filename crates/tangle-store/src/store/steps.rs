@@ -47,6 +47,11 @@ impl AsMut<Store> for Store {
 }
 
 impl Store {
+    /// Whether the present step will be repeated, so that its outcome must not be recorded.
+    pub fn is_step_parked(&self) -> bool {
+        self.steps.current.as_ref().is_some_and(|step| step.awaited_tangle.is_some())
+    }
+
     /// Like [`Store::try_step`](Self::try_step), but a parked step fails with [`StoreError::Loading`](crate::StoreError::Loading).
     pub fn run_step<T>(&mut self, step: impl FnOnce(&mut Self) -> T) -> crate::Result<T> {
         let mut awaited_tangle = None;
