@@ -1,9 +1,10 @@
 //! Offers of checkpoints, and inventories: the offers of all tangles that one relay should hold.
 
 use std::cmp::Ordering;
+use std::task::Poll;
 use std::time::Duration;
 
-use tangle_core::{Graph, TangleId};
+use tangle_core::{Checkpoint, Graph, TangleId};
 use tangle_store::Store;
 
 use super::Replication;
@@ -14,8 +15,8 @@ use crate::context::Context;
 use crate::limits::{BATCH_TANGLES, MAX_OFFER_HEADS, OFFER_QUEUE_BYTES};
 use crate::placement::RelayId;
 
-/// The delay before offers are tried again on a connection whose send queue is full.
-const CONGESTION_DELAY: Duration = Duration::from_millis(10);
+/// The delay before offers are tried again, if the send queue is full or a checkpoint is being loaded.
+const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 impl Replication {
     pub(super) fn request_inventory(&mut self, context: &mut Context, relay: RelayId, base_version: Option<u64>) {
@@ -89,14 +90,23 @@ impl Replication {
         for (relay, mut queue) in due_queues {
             let Some(peer_connection) = context.mesh.get_connection(relay) else { continue };
             if context.io.get_queued_bytes(peer_connection.id) > OFFER_QUEUE_BYTES {
-                queue.send_time = now + CONGESTION_DELAY;
+                queue.send_time = now + RETRY_DELAY;
                 self.outbox.offer_queues.insert(relay, queue);
                 continue;
             }
             let tangles: Vec<_> = std::iter::from_fn(|| queue.pop_offer()).take(budget.min(BATCH_TANGLES)).collect();
             budget -= tangles.len();
-            let create_offer = |(tangle, kind)| self.create_offer(context, relay, &tangle, kind);
-            let offers: Vec<_> = tangles.into_iter().filter_map(create_offer).collect();
+            let mut offers = Vec::new();
+            for (tangle, kind) in tangles {
+                match context.engine.get_store_mut().try_read(|store| store.get_durable_checkpoint(&tangle)) {
+                    Poll::Ready(result) => offers.extend(self.create_offer(context, relay, &tangle, kind, result.ok())),
+                    // An inventory that ended without this offer would make its receiver current without the posts.
+                    Poll::Pending => {
+                        queue.requeue_offer(tangle, kind);
+                        queue.send_time = now + RETRY_DELAY;
+                    }
+                }
+            }
             if !offers.is_empty() {
                 context.counters.offer_count += offers.len() as u64;
                 context.send_repair_message(relay, RepairMessage::Offers(offers));
@@ -120,13 +130,10 @@ impl Replication {
         relay: RelayId,
         tangle: &TangleId,
         kind: OfferKind,
+        checkpoint: Option<Checkpoint>,
     ) -> Option<Offer> {
         let store = context.engine.get_store_mut();
-        // The offer stays unconfirmed while its checkpoint is being loaded.
-        let std::task::Poll::Ready(result) = store.try_read(|store| store.get_durable_checkpoint(tangle)) else {
-            return None;
-        };
-        let Some(checkpoint) = result.ok().filter(|found| found.count > 0) else {
+        let Some(checkpoint) = checkpoint.filter(|found| found.count > 0) else {
             self.tangles.find_state_mut(tangle)?.unconfirmed.retain(|other| *other != relay);
             return None;
         };

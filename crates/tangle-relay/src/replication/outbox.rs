@@ -27,6 +27,13 @@ impl OfferQueue {
             None => self.offers.pop_first(),
         }
     }
+
+    pub fn requeue_offer(&mut self, tangle: TangleId, kind: OfferKind) {
+        match kind {
+            OfferKind::Inventory => self.inventory.push_back(tangle),
+            _ => _ = self.offers.insert(tangle, kind),
+        }
+    }
 }
 
 /// What the next flush sends to one relay.
