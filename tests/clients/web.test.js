@@ -193,6 +193,7 @@ test("markup in posts, names and feed titles is displayed as text", async (conte
   const page = await openPage(device, { ...DESKTOP, colorScheme: "dark" });
   await page.getByRole("link", { name: `${markup}!` }).click();
   await clickPostAction(page, markup, "Details");
+  await page.getByText("Technical details").click();
   await page.locator(".drawing").getByText(`${markup} posted`).waitFor();
   assert.deepEqual(await page.locator("main :is(h2, .author, .text)").allTextContents(), [
     `${markup}!`,
@@ -253,7 +254,7 @@ test("a long feed is read by keyboard through a bounded window", async (context)
   await page.keyboard.press("Enter");
   await page.keyboard.type("A reply by keyboard\n");
   await waitUntil("the newest post is shown", async () => (await listTexts(page)).at(-1) === "A reply by keyboard");
-  await page.getByRole("button", { name: "Reply to an earlier post" }).click();
+  await page.getByRole("button", { name: "Wu Lin: <950>" }).click();
   assert.equal(await getFocusedNumber(), 950);
   checkNoFaults();
 });

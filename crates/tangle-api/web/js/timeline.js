@@ -39,6 +39,7 @@ export class Timeline {
       "aria-label": messages.timeline,
       onscroll: () => this.#handleScroll(),
       onclick: (event) => this.#selectArticle(event.target.closest("article")),
+      onfocusin: ({ target }) => target.matches(":focus-visible") && this.#selectArticle(target.closest("article")),
       onkeydown: (event) => this.#handleKey(event),
     },
     this.#emptyNotice,
