@@ -34,8 +34,8 @@ pub(crate) fn encode_frame(parts: &[&[u8]], queue: &mut BytesMut) -> Result<(), 
     Ok(())
 }
 
-/// Removes the first frame from `buffer` if it is complete. The declared length allocates nothing.
-pub(crate) fn decode_frame(buffer: &mut BytesMut) -> Result<Option<Bytes>, FrameError> {
+/// Returns the position of the first frame's content in `buffer`, once its length prefix is complete.
+pub(crate) fn locate_frame(buffer: &[u8]) -> Result<Option<std::ops::Range<usize>>, FrameError> {
     let mut length = 0;
     for index in 0..MAX_PREFIX_BYTES {
         let Some(&byte) = buffer.get(index) else { return Ok(None) };
@@ -46,13 +46,16 @@ pub(crate) fn decode_frame(buffer: &mut BytesMut) -> Result<Option<Bytes>, Frame
         if length > MAX_FRAME_BYTES {
             return Err(FrameError::TooLarge(length));
         }
-        if buffer.len() < index + 1 + length {
-            return Ok(None);
-        }
-        buffer.advance(index + 1);
-        return Ok(Some(buffer.split_to(length).freeze()));
+        return Ok(Some(index + 1..index + 1 + length));
     }
     Err(FrameError::PrefixTooLong)
+}
+
+/// Removes the first frame from `buffer` if it is complete. The declared length allocates nothing.
+pub(crate) fn decode_frame(buffer: &mut BytesMut) -> Result<Option<Bytes>, FrameError> {
+    let Some(range) = locate_frame(buffer)?.filter(|range| range.end <= buffer.len()) else { return Ok(None) };
+    buffer.advance(range.start);
+    Ok(Some(buffer.split_to(range.len()).freeze()))
 }
 
 #[cfg(test)]

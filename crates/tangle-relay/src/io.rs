@@ -41,6 +41,13 @@ impl Io for RoutingIo<'_> {
         }
     }
 
+    fn send_urgent(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+        match connection {
+            ConnectionId::LOOPBACK => self.loopback.push_frame(parts),
+            _ => self.shards.send_urgent_frame(self.driver, connection, parts),
+        }
+    }
+
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
         match connection {
             ConnectionId::LOOPBACK => self.loopback.get_queued_bytes(),

@@ -117,6 +117,11 @@ pub trait Io {
     /// The queue is unbounded, so the caller checks [`Io::get_queued_bytes`] before it sends bulk data.
     fn send(&mut self, connection: ConnectionId, parts: &[&[u8]]);
 
+    /// Like [`Io::send`], but the frame may overtake queued frames.
+    fn send_urgent(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+        self.send(connection, parts);
+    }
+
     /// Returns the number of queued bytes that the operating system has not yet accepted.
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize;
 

@@ -33,6 +33,10 @@ impl Io for HostIo<'_> {
         self.transport.send_or_tamper(self.host, connection, parts.concat());
     }
 
+    fn send_urgent(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+        self.transport.send_urgent_frame(connection, parts.concat().into());
+    }
+
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
         self.transport.get_queued_bytes(connection)
     }

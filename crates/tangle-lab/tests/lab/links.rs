@@ -223,6 +223,39 @@ fn a_transfer_on_the_poor_link_takes_at_most_1_3_times_its_posts_and_starves_no_
 }
 
 #[test]
+fn a_downlink_that_is_narrower_than_the_uplink_overflows_only_once() -> Result<()> {
+    if rerun_test_in_namespace("links::a_downlink_that_is_narrower_than_the_uplink_overflows_only_once") {
+        return Ok(());
+    }
+    let scene = Scene::start()?;
+    scene.link.set_asymmetric_conditions(create_conditions(50_000.0, 400.0), create_conditions(400.0, 400.0));
+    // The posts fill about 250 packets.
+    for max_overflow_count in [250, 0] {
+        scene.publish_posts(&scene.laptop, 1000)?;
+        let seconds = scene.time_reconnect()?;
+        let overflow_count = scene.link.download.overflow_count.swap(0, Ordering::Relaxed);
+        println!("{overflow_count} packets overflowed, and the reconnect took {seconds:.1} s");
+        assert!(overflow_count <= max_overflow_count);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_offline_post_is_saved_in_the_first_half_of_a_download() -> Result<()> {
+    if rerun_test_in_namespace("links::an_offline_post_is_saved_in_the_first_half_of_a_download") {
+        return Ok(());
+    }
+    let scene = Scene::start()?;
+    (0..2).try_for_each(|_| scene.publish_posts(&scene.laptop, 800))?;
+    scene.publish_posts(&scene.phone, 1)?;
+    scene.link.set_conditions(create_conditions(100.0, 400.0));
+    scene.phone.api.set_online(true)?;
+    scene.harness.wait_until_saved(&scene.phone, TIMEOUT)?;
+    assert!(scene.count_posts(&scene.phone)? < 800);
+    Ok(())
+}
+
+#[test]
 fn posts_are_saved_on_one_connection_at_50_kilobits_and_600_ms() -> Result<()> {
     if rerun_test_in_namespace("links::posts_are_saved_on_one_connection_at_50_kilobits_and_600_ms") {
         return Ok(());

@@ -214,6 +214,15 @@ impl Io for Network {
         }
     }
 
+    fn send_urgent(&mut self, id: ConnectionId, parts: &[&[u8]]) {
+        let get_queued_bytes =
+            |network: &Self| network.connections.get(&id).map_or(0, |found| found.session.get_queued_bytes());
+        let previous_bytes = get_queued_bytes(self);
+        self.send(id, parts);
+        let frame_bytes = get_queued_bytes(self).saturating_sub(previous_bytes);
+        self.connections.entry(id).and_modify(|connection| connection.session.prioritize_last_frame(frame_bytes));
+    }
+
     fn get_queued_bytes(&self, id: ConnectionId) -> usize {
         self.connections.get(&id).map_or(0, |connection| connection.get_queued_bytes())
     }

@@ -6,7 +6,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use quinn_proto::RttEstimator;
@@ -47,6 +47,8 @@ impl Round {
 #[derive(Default)]
 pub(super) struct Rates {
     pub first_window: AtomicU64,
+    /// Whether an earlier overflow has set `first_window`.
+    pub is_first_window_measured: AtomicBool,
     /// The highest delivery rate at which a queue has overflowed, or 0.
     pub overflow: AtomicU64,
 }
@@ -54,9 +56,11 @@ pub(super) struct Rates {
 #[derive(Clone, Default)]
 pub(super) struct CongestionWindow {
     pub rates: Arc<Rates>,
-    /// That of the last round, in bytes a second.
+    /// That of the last round, or of the first one so far, in bytes a second.
     delivery_rate: f64,
     window_bytes: u64,
+    /// The part of the first window above the bandwidth-delay product. Growth starts once it has been earned.
+    advance_bytes: u64,
     /// `None` until the first acknowledgement.
     min_round_trip: Option<Duration>,
     round: Round,
@@ -74,6 +78,9 @@ impl CongestionWindow {
         if self.min_round_trip.is_none() {
             let window_bytes = self.compute_first_window(round_trip.mul_f64(WINDOW_GAIN));
             self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_FIRST_WINDOW_BYTES);
+            self.advance_bytes =
+                window_bytes.min(self.window_bytes).saturating_sub(self.compute_first_window(round_trip));
+            self.has_met_congestion = self.rates.is_first_window_measured.load(Ordering::Relaxed);
         }
         let min_round_trip = *self.min_round_trip.insert(self.min_round_trip.unwrap_or(round_trip).min(round_trip));
         let has_queue = round_trip > min_round_trip + min_round_trip / 4 + JITTER_ALLOWANCE;
@@ -82,23 +89,32 @@ impl CongestionWindow {
         round.is_app_limited |= is_app_limited;
         let is_lossy = round.is_lossy();
         if !has_queue && !is_lossy && !is_app_limited {
-            self.window_bytes += if self.has_met_congestion { byte_count / 8 } else { byte_count };
+            let growth_bytes = if self.has_met_congestion { byte_count / 4 } else { byte_count };
+            self.window_bytes += growth_bytes.saturating_sub(self.advance_bytes);
+            self.advance_bytes = self.advance_bytes.saturating_sub(growth_bytes);
         }
         let start_time = *round.start_time.get_or_insert(now);
         if send_time <= start_time {
+            if round.previous_acknowledged_bytes == 0 && now - start_time > min_round_trip / 2 {
+                self.delivery_rate = round.acknowledged_bytes as f64 / (now - start_time).as_secs_f64();
+            }
             return;
         }
         let (previous_acknowledged_bytes, is_app_limited) = (round.acknowledged_bytes, round.is_app_limited);
         let rate = previous_acknowledged_bytes as f64 / (now - start_time).as_secs_f64();
         self.delivery_rate = if is_app_limited { rate.max(self.delivery_rate) } else { rate };
         if is_lossy || (has_queue && !is_app_limited) {
-            self.reduce_window(if is_lossy { 1.0 } else { WINDOW_GAIN });
+            self.reduce_window(is_lossy);
         }
         self.round = Round { start_time: Some(now), previous_acknowledged_bytes, ..Round::default() };
     }
 
-    /// Sets the window to `gain` times the measured bandwidth-delay product.
-    fn reduce_window(&mut self, gain: f64) {
+    /// Sets the window to the measured bandwidth-delay product, plus a queue unless one has overflowed.
+    fn reduce_window(&mut self, has_overflowed: bool) {
+        if has_overflowed {
+            self.rates.overflow.fetch_max(self.delivery_rate as u64, Ordering::Relaxed);
+        }
+        let gain = if has_overflowed { 1.0 } else { WINDOW_GAIN };
         let product = self.delivery_rate * self.min_round_trip.unwrap_or_default().as_secs_f64();
         (self.window_bytes, self.has_met_congestion) = (MIN_WINDOW_BYTES.max((gain * product) as u64), true);
     }
@@ -119,8 +135,7 @@ impl Controller for CongestionWindow {
         self.round.lost_bytes += lost_bytes;
         // Waiting for the end of the round would send the retransmissions into the same full queue.
         if self.round.is_lossy() && self.delivery_rate > 0.0 {
-            self.reduce_window(1.0);
-            self.rates.overflow.fetch_max(self.delivery_rate as u64, Ordering::Relaxed);
+            self.reduce_window(true);
         }
         if is_persistent {
             (self.window_bytes, self.has_met_congestion) = (MIN_WINDOW_BYTES, false);

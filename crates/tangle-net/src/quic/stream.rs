@@ -105,6 +105,7 @@ impl QuicStream {
             && self.connection.is_handshaking()
             && let Some(rate) = arrival.timestamp.and_then(|time| self.arrival_meter.record_datagram(time, length))
         {
+            self.rates.is_first_window_measured.store(rate > self.max_first_rate, Ordering::Relaxed);
             self.rates.first_window.store(rate.min(self.max_first_rate), Ordering::Relaxed);
         }
         self.connection.streams().accept(Dir::Bi);

@@ -2,6 +2,7 @@
 
 mod handshake;
 mod record;
+mod send_queue;
 #[cfg(test)]
 mod tests;
 mod ticket;
@@ -9,16 +10,17 @@ mod ticket;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use tangle_core::PublicKey;
 use tangle_sync::{DisconnectReason, Salt};
 
 use self::handshake::Noise;
 pub use self::handshake::SessionConfig;
 use self::record::{MAX_PLAINTEXT_BYTES, RecordCipher, RecordKind, append_record, get_record_length, parse_record};
+use self::send_queue::SendQueue;
 pub use self::ticket::SessionTicket;
 use crate::buffer_pool::BufferPool;
-use crate::frame::{FrameError, decode_frame, encode_frame};
+use crate::frame::{FrameError, decode_frame};
 use crate::limits::MAX_EARLY_BYTES;
 
 const PREAMBLE_BYTES: usize = 8;
@@ -118,8 +120,7 @@ pub struct Session {
     receiving: RecordCipher,
     /// The preamble and handshake records to send. No buffer holds an allocation while it is empty.
     handshake_output: Vec<u8>,
-    /// Encoded frames that are not yet encrypted.
-    send_queue: BytesMut,
+    send_queue: SendQueue,
     partial_record: Vec<u8>,
     partial_frame: BytesMut,
 }
@@ -167,14 +168,16 @@ impl Session {
     }
 
     pub fn queue_frame(&mut self, parts: &[&[u8]], pool: &mut BufferPool) -> Result<(), DisconnectReason> {
-        if self.send_queue.is_empty() {
-            self.send_queue = pool.take_buffer();
-        }
-        encode_frame(parts, &mut self.send_queue).map_err(describe_failure)
+        self.send_queue.push_frame(parts, pool).map_err(describe_failure)
+    }
+
+    /// Lets the frame that was queued last overtake the others. It added `encoded_length` to the queued bytes.
+    pub fn prioritize_last_frame(&mut self, encoded_length: usize) {
+        self.send_queue.prioritize_last_frame(encoded_length);
     }
 
     pub fn discard_queue(&mut self) {
-        self.send_queue = BytesMut::new();
+        self.send_queue = SendQueue::default();
     }
 
     /// Returns whether [`Session::encrypt`] has output.
@@ -203,13 +206,9 @@ impl Session {
             }
             _ => RecordKind::Data,
         };
-        for plaintext in self.send_queue[..length].chunks(MAX_PLAINTEXT_BYTES) {
-            self.sending.seal_record(kind, plaintext, output);
-        }
-        self.send_queue.advance(length);
-        if length > 0 && self.send_queue.is_empty() {
-            pool.return_buffer(std::mem::take(&mut self.send_queue));
-        }
+        self.send_queue.take_bytes(length, pool, |bytes| {
+            bytes.chunks(MAX_PLAINTEXT_BYTES).for_each(|plaintext| self.sending.seal_record(kind, plaintext, output));
+        });
     }
 
     /// Appends the record that ends the connection, once all other output has been taken.

@@ -132,6 +132,26 @@ fn frame_beyond_the_early_limit_continues_after_the_answer() {
 }
 
 #[test]
+fn urgent_frame_leaves_at_the_next_frame_boundary() {
+    let config = create_config(2);
+    // The queued frames take 8, 202 and 5 bytes.
+    for (taken_length, expected_index) in [(0, 0), (3, 1), (8, 1), (9, 2), (210, 2), (211, 3), (215, 3)] {
+        let (mut client, mut flight, pool) = (create_early_client(&config), Vec::new(), &mut BufferPool::default());
+        [&[7; 200][..], b"last"].into_iter().for_each(|frame| queue_frame(&mut client, frame));
+        client.encrypt(taken_length, &mut flight, pool);
+        queue_frame(&mut client, b"urgent");
+        client.prioritize_last_frame(7);
+        while client.has_output() {
+            client.encrypt(4, &mut flight, pool);
+        }
+        let received = receive_flight(&mut create_server(&config), &flight, 1000).unwrap();
+        assert!(
+            received.len() == 5 && matches!(&received[1 + expected_index], Received::Frame(frame) if frame == "urgent")
+        );
+    }
+}
+
+#[test]
 fn removed_early_record_is_detected() {
     let config = create_config(2);
     let (mut client, mut server) = (create_early_client(&config), create_server(&config));

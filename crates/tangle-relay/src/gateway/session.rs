@@ -8,7 +8,7 @@ use tangle_core::{IdentityId, PostId, PublicKey};
 use tangle_sync::limits::{BACKGROUND_GATEWAY_KEEPALIVE, GATEWAY_KEEPALIVE};
 use tangle_sync::{
     ClockBounds, CloseReason, ConnectionId, ConnectionInfo, ControlMessage, Features, Frame, Hello, KeyStatus,
-    MailboxId, Reader, Refusal, RefusalCode, Salt, send_control_message,
+    MailboxId, Reader, Refusal, RefusalCode, Salt, send_control_message, send_urgent_message,
 };
 
 use super::Gateway;
@@ -235,7 +235,11 @@ impl Gateway {
             SessionResponse::Refused(refusal) => ControlMessage::Refused(refusal),
         };
         self.send_roster(context, connection);
-        send_control_message(context.io, connection, &message);
+        match message {
+            // A catch-up can fill the send queue for minutes on a narrow link.
+            ControlMessage::Receipt(_) => send_urgent_message(context.io, connection, &message),
+            _ => send_control_message(context.io, connection, &message),
+        }
         context.io.get_shards().watch_send_queue(connection);
     }
 

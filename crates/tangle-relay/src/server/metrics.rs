@@ -98,6 +98,7 @@ fn format_metrics(status: &RelayStatus, traffic: &TrafficCounters) -> String {
         ("deliveries_total", "Live frames copied to devices", counters.delivery_count),
         ("receipts_total", "Signed receipts", counters.receipt_count),
         ("refusals_total", "Requests refused at a limit", counters.refusal_count + traffic.get_refused_count()),
+        ("quic_starts_total", "Connections that started on the UDP port", traffic.get_quic_start_count()),
         ("slow_consumers_total", "Channels and connections closed for a full send queue", counters.slow_consumer_count),
         ("shed_sessions_total", "Devices sent to other relays because this one was slow", counters.shed_session_count),
         ("lost_links_total", "Connections to other relays that ended", counters.lost_link_count),

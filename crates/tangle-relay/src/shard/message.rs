@@ -26,6 +26,7 @@ pub(super) enum Command {
     /// Returns the connections in a report.
     Detach(Vec<ConnectionId>),
     Send(ConnectionId, Range<usize>),
+    SendUrgent(ConnectionId, Range<usize>),
     Broadcast {
         channels: Range<usize>,
         body: Range<usize>,

@@ -65,6 +65,10 @@ impl ShardNode {
                     shard.watch_send_queue(connection);
                     io.send(connection, &[&batch.bytes[frame]]);
                 }
+                Command::SendUrgent(connection, frame) => {
+                    shard.watch_send_queue(connection);
+                    io.send_urgent(connection, &[&batch.bytes[frame]]);
+                }
                 Command::Broadcast { channels, body, is_bulk } => {
                     let channels = batch.channels[channels].iter().copied();
                     shard.push_broadcast(channels, (&batch.bytes[body], is_bulk), self.limit);

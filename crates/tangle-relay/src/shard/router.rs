@@ -114,6 +114,12 @@ impl ShardRouter {
         batch.commands.push(Command::Send(connection, frame));
     }
 
+    pub fn send_urgent_frame(&mut self, io: &mut dyn Io, connection: ConnectionId, parts: &[&[u8]]) {
+        let Some(batch) = self.find_batch(connection) else { return io.send_urgent(connection, parts) };
+        let frame = batch.append_bytes(parts);
+        batch.commands.push(Command::SendUrgent(connection, frame));
+    }
+
     /// Of a moved connection, only a long queue is known, and only as of the last report.
     pub fn get_queued_bytes(&self, io: &dyn Io, connection: ConnectionId) -> usize {
         match self.owners.get(&connection) {

@@ -89,6 +89,11 @@ pub fn send_control_message(io: &mut dyn Io, connection: ConnectionId, message: 
     io.send(connection, &[&[CONTROL_TAG], &encode_value(message)]);
 }
 
+/// See [`Io::send_urgent`].
+pub fn send_urgent_message(io: &mut dyn Io, connection: ConnectionId, message: &ControlMessage) {
+    io.send_urgent(connection, &[&[CONTROL_TAG], &encode_value(message)]);
+}
+
 pub fn send_channel_message(io: &mut dyn Io, channel: ChannelId, message: &ChannelMessage) {
     send_channel_body(io, channel, &encode_value(message));
 }

@@ -116,6 +116,25 @@ impl Transport {
         }
     }
 
+    /// Sends `frame` ahead of those that count as queued.
+    pub fn send_urgent_frame(&mut self, id: ConnectionId, frame: Bytes) {
+        let (mut queued_bytes, scale) = (self.get_queued_bytes(id), self.options.queue_scale);
+        let Some(host) = self.endpoints.get(&id).map(|endpoint| endpoint.host) else { return };
+        self.send_frame(id, frame);
+        if queued_bytes == 0 {
+            return;
+        }
+        let earliest_time = self.schedule.get_now() + self.draw_latency(host);
+        let Some(inbox) = self.endpoints.get_mut(&get_peer_id(id)).map(|peer| &mut peer.inbox) else { return };
+        for index in (2..inbox.len()).rev() {
+            let (_, Packet::Frame(previous)) = &inbox[index - 1] else { break };
+            let Some(remaining_bytes) = queued_bytes.checked_sub(previous.len() * scale) else { break };
+            queued_bytes = remaining_bytes;
+            inbox.swap(index - 1, index);
+            inbox[index - 1].0 = earliest_time.max(inbox[index - 2].0);
+        }
+    }
+
     pub fn get_queued_bytes(&self, id: ConnectionId) -> usize {
         let in_flight_bytes = self.endpoints.get(&get_peer_id(id)).map_or(0, |peer| peer.inbox_bytes);
         (in_flight_bytes * self.options.queue_scale).saturating_sub(SOCKET_BUFFER_BYTES)
