@@ -22,7 +22,8 @@ const SHORT_STREAM_BYTES: u64 = 64 << 10;
 /// Two pings follow the last data at this interval. An acknowledgement reveals a lost last packet in one round trip, where
 /// the probe timeout takes three.
 const TAIL_PROBE_DELAY: Duration = Duration::from_millis(5);
-/// A transfer is over when writing this many bytes has taken longer than [`QUIET_DURATION`] and three round trips.
+/// A transfer fills the stream, or writes this many bytes within a round trip. Live posts do neither. It is over after
+/// [`QUIET_DURATION`] and three round trips without that.
 const TRANSFER_STEP_BYTES: u64 = 16 << 10;
 const QUIET_DURATION: Duration = Duration::from_millis(500);
 /// Below this round trip, TCP's slow start costs nothing.
@@ -41,6 +42,7 @@ pub(crate) struct QuicStream {
     unsent_bytes: Bytes,
     written_byte_count: u64,
     last_step_time: Duration,
+    last_transfer_time: Duration,
     /// The bytes received less the bytes sent, until the peer has proved that it receives at its address.
     send_allowance: Option<usize>,
     duplication_count: usize,
@@ -77,6 +79,7 @@ impl QuicStream {
             unsent_bytes: Bytes::new(),
             written_byte_count: 0,
             last_step_time: now,
+            last_transfer_time: now,
             send_allowance: (!is_validated).then_some(0),
             duplication_count: if is_client { DUPLICATED_REQUEST_COUNT } else { 1 },
             duplicates: Vec::new(),
@@ -147,9 +150,14 @@ impl QuicStream {
                 return true;
             }
             let chunks = std::slice::from_mut(&mut self.unsent_bytes);
-            let Ok(written) = self.connection.send_stream(get_stream_id()).write_chunks(chunks) else { return false };
-            if self.written_byte_count % TRANSFER_STEP_BYTES + written.bytes as u64 >= TRANSFER_STEP_BYTES {
-                self.last_step_time = now;
+            let Ok(written) = self.connection.send_stream(get_stream_id()).write_chunks(chunks) else {
+                self.last_transfer_time = now;
+                return false;
+            };
+            if self.written_byte_count % TRANSFER_STEP_BYTES + written.bytes as u64 >= TRANSFER_STEP_BYTES
+                && now <= std::mem::replace(&mut self.last_step_time, now) + self.connection.rtt()
+            {
+                self.last_transfer_time = now;
             }
             self.written_byte_count += written.bytes as u64;
         }
@@ -160,7 +168,7 @@ impl QuicStream {
         if self.connection.min_rtt() < LOCAL_ROUND_TRIP || self.written_byte_count >= MAX_QUIC_BYTES {
             return Duration::ZERO;
         }
-        (self.last_step_time + QUIET_DURATION + 3 * self.connection.rtt()).min(self.start_time + MAX_QUIC_DURATION)
+        (self.last_transfer_time + QUIET_DURATION + 3 * self.connection.rtt()).min(self.start_time + MAX_QUIC_DURATION)
     }
 
     pub fn finish_output(&mut self) {
