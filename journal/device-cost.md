@@ -121,3 +121,31 @@ The linker's function order needed a traced list of 2,135 symbols, which each re
 a linker script that some linkers refuse. It was deleted, with the relay's restart for huge pages, whose gain over many
 feeds was within the noise ([ingest.md](ingest.md)). Link-time optimization and a single codegen unit moved to the `dist`
 profile, because they made the README's first command compile for about four minutes.
+
+## After the paged store
+
+`bench city --round-trip-ms 40 --duration-s 8`, 100 devices on the quiet VM; medians of three alternating runs. The last
+two builds shared the machine.
+
+| `--release` with | Build, s | Devices' CPU, s | RSS, MB |
+| --- | --- | --- | --- |
+| No LTO, 16 codegen units (75e18b5) | 61 | 23.1 | 24.5 |
+| Thin LTO, 4 units (26515e2, like the next two) | 65 | 23.1 | 22.0 |
+| Thin LTO, 1 unit | 143 | 22.2 | 21.4 |
+| The same, with `opt-level = 2`, and `"s"` for the device | 113 | 22.9 | 21.0 |
+
+The guess that the missing LTO explained the higher CPU time was wrong for thin LTO. A profile of live deliveries has no peak:
+the commit 22%, the HTTP server 13%, reading and rendering the event 8%, signatures 5% for posts and 3% for receipts. One
+of short catch-ups differs mainly in 10% for signatures. Halving the cost would need many small cuts, or showing a post
+before its sync.
+
+mimalloc keeps freed pages for a while. Catching up on three weeks (`bench aged-device --day-count 2`, one busy run each)
+peaked at 122 MB with its default delay, 99 MB with 20 ms and 81 MB with none, for 10.6, 10.9 and 11.0 s of CPU. The daemon
+uses none, and closes its graphs once a large sync has ended. `bench pairing` then left it at 30 MB after 100,000 posts,
+where it had stayed at 44 MB after 200,000. About 17 MB are mapped code.
+
+## Publishing during a download
+
+On the busy link, a post is saved in 400 to 500 ms while a large feed downloads. The gateway's socket held 120 to 240 kB,
+where the link holds 62 kB, and its round trip varied from 110 to 270 ms. With 1% loss, one ordered stream needs such a window
+to stay full, so a smaller one would trade this delay for the download's time. A second stream has not been built.

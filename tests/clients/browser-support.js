@@ -116,7 +116,7 @@ export class Phone {
   }
 }
 
-/** @type {(page: import("playwright-core").Page, method: string, path: string, body?: object) => Promise<any>} */
+/** @type {(page: {evaluate(script: string): Promise<any>}, method: string, path: string, body?: object) => Promise<any>} */
 export function callPageApi(page, ...parameters) {
   return page.evaluate(`import("/js/api.js").then(({ callApi }) => callApi(...${JSON.stringify(parameters)}))`);
 }

@@ -73,6 +73,14 @@ export class Harness {
     return (await this.startCluster()).network;
   }
 
+  /** @type {(phrase: string, network: string) => Promise<unknown>} The new device does not run. */
+  recoverDevice(phrase, network) {
+    const parameters = ["init", "--recover", "--network", network, "--data-dir", new Device(this).dataDirectory];
+    const execution = promisify(execFile)(BINARY, parameters);
+    execution.child.stdin?.end(phrase);
+    return execution;
+  }
+
   /** @type {(...initParameters: string[]) => Promise<Device>} */
   async startDevice(...initParameters) {
     const device = new Device(this);
