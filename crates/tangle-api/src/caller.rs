@@ -47,13 +47,6 @@ impl Caller {
         result.map_err(|error| ApiError::from(error).with_hint("`tangle feed list` shows the feeds' names and IDs"))
     }
 
-    /// Like `resolve_feed`, for a call that needs the feed's graph.
-    pub async fn load_feed(&self, query: &str) -> ApiResult<TangleId> {
-        let feed = self.resolve_feed(query).await?;
-        self.device.load_feed(feed).await?;
-        Ok(feed)
-    }
-
     /// Returns the tangle and the ID of the post whose ID or ID prefix is `query`.
     pub async fn resolve_post(&self, query: String) -> ApiResult<(TangleId, PostId)> {
         let scope = self.get_scope();

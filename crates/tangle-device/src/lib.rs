@@ -28,8 +28,7 @@ pub use handle::{Device, parse_contacts, sleep};
 pub use handle::{FilePool, mount_file_pool};
 pub use node::{
     AccessChange, AccessChangeId, AccessReport, AccessWarning, DeviceNode, Enrollment, EnrollmentNode, ImportId,
-    Membership, NodeOptions, PairingGrant, ParkedRead, Plaintext, RecoveryRequest, Subjects, SyncId,
-    get_invite_network,
+    Membership, NodeOptions, PairingGrant, Plaintext, RecoveryRequest, Subjects, SyncId, get_invite_network,
 };
 pub use phrase::RecoveryPhrase;
 pub use types::*;

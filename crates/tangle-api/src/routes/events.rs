@@ -67,7 +67,7 @@ async fn resolve_cursor(caller: &Caller, cursor: &str) -> ApiResult<u64> {
         "now" => last_sequence,
         text => text.parse().map_err(|_| ApiError::invalid_input(format!("after is {text:?}, not an event ID")))?,
     };
-    if !caller.device.call(move |node, _| Ok(node.get_store().is_known_sequence(sequence)?)).await? {
+    if !caller.device.call(move |node, _| Ok(node.get_store_mut().is_known_sequence(sequence)?)).await? {
         let detail =
             format!("after is {sequence}, which this device never issued; its last event ID is {last_sequence}");
         return Err(ApiError::conflict(detail)

@@ -20,7 +20,7 @@ use crate::types::*;
     responses((status = 200, body = MemberList))
 )]
 pub async fn list_members(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<MemberList>> {
-    let feed = caller.load_feed(&feed).await?;
+    let feed = caller.resolve_feed(&feed).await?;
     let members = caller.device.list_members(feed).await?;
     Ok(Json(MemberList { members: describe_members(&caller, feed, members).await? }))
 }
@@ -38,7 +38,7 @@ pub async fn grant_role(
     Path(feed): Path<String>,
     JsonBody(request): JsonBody<GrantRequest>,
 ) -> ApiResult<Json<RoleChangeResponse>> {
-    let feed = caller.load_feed(&feed).await?;
+    let feed = caller.resolve_feed(&feed).await?;
     let contacts = parse_contacts(caller.resolve_people(feed, request.identities).await?).await?;
     change_roles(&caller, feed, AccessChange::Grant { feed, contacts, role: request.role.into() }).await
 }
@@ -56,7 +56,7 @@ pub async fn revoke_members(
     Path(feed): Path<String>,
     JsonBody(request): JsonBody<RevocationRequest>,
 ) -> ApiResult<Json<RoleChangeResponse>> {
-    let feed = caller.load_feed(&feed).await?;
+    let feed = caller.resolve_feed(&feed).await?;
     let identities = resolve_identities(&caller, feed, Some(request.identities)).await?;
     change_roles(&caller, feed, AccessChange::Remove { feed, identities, is_cascading: request.cascade }).await
 }
@@ -69,7 +69,7 @@ pub async fn revoke_members(
     responses((status = 200, body = LapsedMemberList))
 )]
 pub async fn list_lapsed_members(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<LapsedMemberList>> {
-    let feed = caller.load_feed(&feed).await?;
+    let feed = caller.resolve_feed(&feed).await?;
     let grants = caller.device.list_lapsed_members(feed).await?;
     let identities = grants.iter().flat_map(|grant| [grant.identity, grant.issuer]).collect();
     let names = list_names(&caller, feed, identities).await?;
@@ -101,7 +101,7 @@ pub async fn restore_members(
     Path(feed): Path<String>,
     JsonBody(request): JsonBody<RestorationRequest>,
 ) -> ApiResult<Json<MemberList>> {
-    let feed = caller.load_feed(&feed).await?;
+    let feed = caller.resolve_feed(&feed).await?;
     let identities = resolve_identities(&caller, feed, request.identities).await?;
     let change = AccessChange::Restore { feed, identities, max_role: request.max_role.map(Into::into) };
     let members = caller.device.change_access(change).await?.map(|report| report.restored_members);
@@ -121,7 +121,7 @@ pub async fn dismiss_warnings(
     Path(feed): Path<String>,
     JsonBody(request): JsonBody<DismissalRequest>,
 ) -> ApiResult<StatusCode> {
-    let feed = caller.load_feed(&feed).await?;
+    let feed = caller.resolve_feed(&feed).await?;
     let identities = resolve_identities(&caller, feed, request.identities).await?;
     caller.device.dismiss_member_warnings(feed, identities).await?;
     Ok(StatusCode::NO_CONTENT)

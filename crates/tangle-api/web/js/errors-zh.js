@@ -14,6 +14,7 @@ export const chineseErrors = {
   write_failed: () => "无法写入磁盘。请释放空间，之后此更改会自动写入。",
   repairing: () => "发现损坏的记录，正在修复。请稍后重试。",
   repair_needs_relays: () => "中继上可能还有丢失的消息。请先联网，同步完成后再修复。",
+  store_loading: () => "正在读取磁盘。请稍后重试。",
   store_busy: () => "设备正忙。请稍后重试。",
   store_failed: () => "读写磁盘失败。请检查磁盘和剩余空间。",
   // Export files

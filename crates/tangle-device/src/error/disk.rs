@@ -29,6 +29,8 @@ define_error! {
         WriteFailed { detail: String } => (Storage, "write_failed"),
         #[error("a stored record of {tangle} is damaged and is being repaired; try again")]
         Repairing { tangle: TangleId } => (Storage, "repairing"),
+        #[error("a part of {tangle} is being read from the disk; try again")]
+        Loading { tangle: TangleId } => (Storage, "store_loading"),
         #[error("the relays may still have the lost posts; connect, and repair once the device is current")]
         RepairNeedsRelays => (Conflict, "repair_needs_relays"),
         #[error("the store is busy; retry in 1 s")]
@@ -44,9 +46,17 @@ impl DiskError {
     }
 }
 
+impl super::Error {
+    /// Tells whether the call was parked. See [`tangle_store::Store::try_step`].
+    pub(crate) fn is_loading(&self) -> bool {
+        matches!(self, Self::Disk(DiskError::Loading { .. }))
+    }
+}
+
 impl From<StoreError> for super::Error {
     fn from(error: StoreError) -> Self {
         Self::Disk(match error {
+            StoreError::Loading { tangle } => DiskError::Loading { tangle },
             StoreError::Busy { .. } => DiskError::Busy,
             StoreError::Damaged { tangle } | StoreError::DamagedGraph { tangle } => DiskError::Repairing { tangle },
             _ => DiskError::Store { detail: error.to_string() },

@@ -121,5 +121,6 @@ impl Error {
 
 /// Logs the failure of background work that a later event repeats.
 pub(crate) fn log_failure<T>(action: &str, result: Result<T>) -> Option<T> {
+    debug_assert!(!result.as_ref().is_err_and(Error::is_loading), "the parked step to {action} is not repeated");
     result.inspect_err(|error| tracing::warn!(%error, "cannot {action}")).ok()
 }

@@ -16,6 +16,11 @@ use crate::{DeviceNode, EnrollmentNode, Error, Result};
 pub(super) trait ObservableNode: Node + Send + 'static {
     fn get_change_count(&self) -> u64;
 
+    /// Returns `None` if `step` must be repeated after the next change.
+    fn try_step<T>(&mut self, step: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        Some(step(self))
+    }
+
     /// Tells whether a waiter has caused work since the last flush.
     fn needs_flush(&self) -> bool {
         false
@@ -25,6 +30,11 @@ pub(super) trait ObservableNode: Node + Send + 'static {
 impl ObservableNode for DeviceNode {
     fn get_change_count(&self) -> u64 {
         DeviceNode::get_change_count(self)
+    }
+
+    fn try_step<T>(&mut self, step: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        let _guard = tangle_store::Store::forbid_blocking();
+        tangle_store::Store::try_step(self, step)
     }
 
     fn needs_flush(&self) -> bool {
@@ -41,13 +51,44 @@ impl ObservableNode for EnrollmentNode {
 /// Returns true once it has delivered its result or its caller has gone.
 type Waiter<N> = Box<dyn FnMut(&mut N) -> bool + Send>;
 
+/// Repeats a call that has needed the disk.
+type ParkedCall<N> = Box<dyn FnOnce(&mut Observer<N>, Time) + Send>;
+
 struct Observer<N> {
     node: N,
     waiters: Vec<Waiter<N>>,
+    parked_calls: Vec<ParkedCall<N>>,
     changes: watch::Sender<u64>,
 }
 
-impl<N> Observer<N> {
+impl<N: ObservableNode> Observer<N> {
+    /// Runs `operation` until it is not parked, and sends its result once `is_complete`.
+    fn run_call<T: Send + 'static>(
+        &mut self,
+        now: Time,
+        operation: impl FnOnce(&mut N, Time) -> Result<T> + Clone + Send + 'static,
+        mut is_complete: impl FnMut(&mut N, &mut T) -> Result<bool> + Send + 'static,
+        sender: oneshot::Sender<Result<T>>,
+    ) {
+        let mut state = match self.node.try_step(|node| operation.clone()(node, now)) {
+            Some(Ok(value)) => Some((sender, value)),
+            Some(Err(error)) => return drop(sender.send(Err(error))),
+            None => {
+                return self
+                    .parked_calls
+                    .push(Box::new(|observer, now| observer.run_call(now, operation, is_complete, sender)));
+            }
+        };
+        self.add_waiter(move |node: &mut N| {
+            let Some((_, value)) = state.as_mut().filter(|(sender, _)| !sender.is_closed()) else { return true };
+            let result = node.try_step(|node| is_complete(node, value)).unwrap_or(Ok(false));
+            if let Some((sender, value)) = state.take_if(|_| result != Ok(false)) {
+                drop(sender.send(result.map(|_| value)));
+            }
+            state.is_none()
+        });
+    }
+
     fn add_waiter(&mut self, mut waiter: impl FnMut(&mut N) -> bool + Send + 'static) {
         if !waiter(&mut self.node) {
             self.waiters.push(Box::new(waiter));
@@ -62,6 +103,10 @@ impl<N: ObservableNode> Node for Observer<N> {
 
     fn flush(&mut self, now: Time, io: &mut dyn Io) {
         self.node.flush(now, io);
+        if !self.parked_calls.is_empty() && self.node.get_change_count() != *self.changes.borrow() {
+            std::mem::take(&mut self.parked_calls).into_iter().for_each(|call| call(self, now));
+            self.node.flush(now, io);
+        }
         let change_count = self.node.get_change_count();
         if self.changes.send_if_modified(|count| std::mem::replace(count, change_count) != change_count) {
             self.waiters.retain_mut(|waiter| !waiter(&mut self.node));
@@ -83,7 +128,7 @@ pub(super) struct Driver<N> {
 impl<N: ObservableNode> Driver<N> {
     pub fn start(transport: Transport, node: N, shares_runtime: bool) -> Result<Self> {
         let (sender, changes) = watch::channel(node.get_change_count());
-        let observer = Observer { node, waiters: Vec::new(), changes: sender };
+        let observer = Observer { node, waiters: Vec::new(), parked_calls: Vec::new(), changes: sender };
         let (handle, runner) = Runner::start(transport, observer, shares_runtime)?;
         Ok(Self { handle, runner: Mutex::new(Some(runner)), changes })
     }
@@ -95,14 +140,16 @@ impl<N: ObservableNode> Driver<N> {
     }
 
     /// Runs `waiter` on the node's thread at once and after each change, until it returns true or the node stops.
-    pub fn observe_changes(&self, waiter: impl FnMut(&mut N) -> bool + Send + 'static) {
+    pub fn observe_changes(&self, mut waiter: impl FnMut(&mut N) -> bool + Send + 'static) {
         // A stopped node drops the waiter, which is how the waiter's owner learns of it.
-        let _ = self.handle.submit(|observer, _, _| observer.add_waiter(waiter));
+        let _ = self
+            .handle
+            .submit(|observer, _, _| observer.add_waiter(move |node| node.try_step(&mut waiter) == Some(true)));
     }
 
     pub async fn call<T: Send + 'static>(
         &self,
-        operation: impl FnOnce(&mut N, Time) -> Result<T> + Send + 'static,
+        operation: impl FnOnce(&mut N, Time) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
         self.call_and_wait(operation, |_, _| Ok(true)).await
     }
@@ -110,24 +157,11 @@ impl<N: ObservableNode> Driver<N> {
     /// Runs `operation`, then evaluates `is_complete` at once and after each change, all on the node's thread.
     pub async fn call_and_wait<T: Send + 'static>(
         &self,
-        operation: impl FnOnce(&mut N, Time) -> Result<T> + Send + 'static,
-        mut is_complete: impl FnMut(&mut N, &mut T) -> Result<bool> + Send + 'static,
+        operation: impl FnOnce(&mut N, Time) -> Result<T> + Clone + Send + 'static,
+        is_complete: impl FnMut(&mut N, &mut T) -> Result<bool> + Send + 'static,
     ) -> Result<T> {
         let (sender, receiver) = oneshot::channel();
-        let submitted = self.handle.submit(move |observer, now, _| {
-            let mut state = match operation(&mut observer.node, now) {
-                Ok(value) => Some((sender, value)),
-                Err(error) => return drop(sender.send(Err(error))),
-            };
-            observer.add_waiter(move |node: &mut N| {
-                let Some((_, value)) = state.as_mut().filter(|(sender, _)| !sender.is_closed()) else { return true };
-                let result = is_complete(node, value);
-                if let Some((sender, value)) = state.take_if(|_| result != Ok(false)) {
-                    drop(sender.send(result.map(|_| value)));
-                }
-                state.is_none()
-            });
-        });
+        let submitted = self.handle.submit(|observer, now, _| observer.run_call(now, operation, is_complete, sender));
         submitted.map_err(|_| Error::ShutDown)?;
         receiver.await.map_err(|_| Error::ShutDown)?
     }

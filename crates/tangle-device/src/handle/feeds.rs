@@ -40,7 +40,6 @@ impl Device {
 
     /// Signs posts, and returns their IDs once they are on this device's disk.
     pub async fn publish(&self, feed: TangleId, request: PublishRequest) -> Result<Vec<PostId>> {
-        self.load_feed(feed).await?;
         self.call_and_commit(move |node, now| node.publish(now, feed, request)).await
     }
 

@@ -34,7 +34,7 @@ pub use self::platform::{FilePool, mount_file_pool};
 pub use self::transfer::create_export_file;
 use crate::error::{DiskError, log_failure};
 use crate::limits::CATCH_UP_TIMEOUT;
-use crate::node::ParkedRead;
+
 use crate::{DeviceNode, ErrorKind, Result, Status, SyncReport};
 
 /// A running device. Clones share it. The methods need a Tokio runtime with timers; by default the device has its own threads.
@@ -77,10 +77,11 @@ impl Device {
         &self.0.data_directory
     }
 
-    /// Runs `operation` on the device's thread. It must not block.
+    /// Runs `operation` on the device's thread. It must not block. If it needs the disk, a job reads what is missing
+    /// and `operation` is repeated, so it should read before it signs, and have no effect outside the node.
     pub async fn call<T: Send + 'static>(
         &self,
-        operation: impl FnOnce(&mut DeviceNode, Time) -> Result<T> + Send + 'static,
+        operation: impl FnOnce(&mut DeviceNode, Time) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
         self.0.driver.call(operation).await
     }
@@ -93,7 +94,7 @@ impl Device {
     /// Runs `operation` like [`Device::call`], and returns once everything that it wrote is on disk.
     pub async fn call_and_commit<T: Send + 'static>(
         &self,
-        operation: impl FnOnce(&mut DeviceNode, Time) -> Result<T> + Send + 'static,
+        operation: impl FnOnce(&mut DeviceNode, Time) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
         let operation = |node: &mut DeviceNode, now| Ok((operation(node, now)?, node.request_barrier()));
         let result = self.0.driver.call_and_wait(operation, |node, (_, barrier)| {
@@ -114,22 +115,17 @@ impl Device {
         &self,
         operation: impl Fn(&mut DeviceNode) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
-        let read = |operation: _| {
-            let mut read = ParkedRead::default();
-            self.0.driver.wait_for(move |node| read.try_run(node, &operation).transpose())
+        let read = move || {
+            let operation = operation.clone();
+            self.call(move |node, _| operation(node))
         };
-        match read(operation.clone()).await {
+        match read().await {
             Err(error) if error.get_kind() == ErrorKind::NotFound => match self.call_and_commit(|_, _| Ok(())).await {
-                Ok(()) => read(operation).await,
+                Ok(()) => read().await,
                 Err(_) => Err(error),
             },
             result => result,
         }
-    }
-
-    /// Waits until signing a post in `feed` needs no read from the disk.
-    pub async fn load_feed(&self, feed: TangleId) -> Result<()> {
-        self.read_committed(move |node| node.context.prefetch_composition(feed)).await
     }
 
     /// Returns a receiver that changes after every commit, receipt and change of [`Status`]. It closes at shutdown.

@@ -49,7 +49,12 @@ impl Device {
             feeds.iter().try_for_each(|feed| node.check_followed(feed))?;
             let feeds = BTreeSet::from_iter(if feeds.is_empty() { node.list_followed_feeds() } else { feeds });
             // On a full disk the export has only the stored envelopes.
-            feeds.iter().for_each(|&feed| _ = log_failure("rebuild envelopes", node.context.rebuild_key_parts(feed)));
+            for &feed in &feeds {
+                match node.context.rebuild_key_parts(feed) {
+                    Err(error) if error.is_loading() => return Err(error),
+                    result => _ = log_failure("rebuild envelopes", result),
+                }
+            }
             Ok(feeds.into_iter().map(|feed| (feed, node.get_store().get_durable_count(&feed))).collect::<Vec<_>>())
         });
         let (counts, device, runtime) = (counts.await?, self.clone(), tokio::runtime::Handle::current());

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tangle_core::{Coverage, Graph, PostId, PublicKey, Receipt, TangleId};
+use tangle_core::{Coverage, PostId, PublicKey, Receipt, TangleId};
 use tangle_sync::{ConnectionId, Io, Time};
 
 use super::outbox::send_receipt_requests;
@@ -54,6 +54,8 @@ impl Request {
 pub(super) struct Audit {
     goals: BTreeMap<TangleId, Goal>,
     due: BTreeSet<TangleId>,
+    /// They become due when their loads end.
+    parked: BTreeSet<TangleId>,
     /// The posts of the present batch that lack receipts.
     requests: BTreeMap<PostId, Request>,
     /// The tangles of the present batch with [`Goal::Delete`], each with the length of the log that is audited.
@@ -72,6 +74,7 @@ impl Audit {
         self.goals.remove(&tangle);
         self.requests.retain(|_, request| request.tangle != tangle);
         self.due.remove(&tangle);
+        self.parked.remove(&tangle);
         self.uploading.remove(&tangle);
         self.uploaded.remove(&tangle);
         self.deletion_candidates.remove(&tangle);
@@ -94,7 +97,14 @@ impl Audit {
     }
 
     pub fn is_in_progress(&self, is_refused: impl Fn(&TangleId) -> bool) -> bool {
-        !self.due.is_empty() || self.deadline.is_some() || !self.uploading.iter().all(is_refused)
+        !self.due.is_empty()
+            || !self.parked.is_empty()
+            || self.deadline.is_some()
+            || !self.uploading.iter().all(is_refused)
+    }
+
+    pub fn handle_load(&mut self, tangle: &TangleId) {
+        self.due.extend(self.parked.take(tangle));
     }
 
     pub fn is_uploading(&self, tangle: &TangleId) -> bool {
@@ -153,8 +163,10 @@ impl Audit {
         }
         if let Some(gateway) = gateway.filter(|_| self.deadline.is_none() && !self.due.is_empty()) {
             for tangle in Vec::from_iter(std::iter::from_fn(|| self.due.pop_first()).take(BATCH_SIZE)) {
-                if self.add_requests(context, tangle).is_err() && self.uploading.insert(tangle) {
-                    findings.push(Finding::LacksOwnPosts(tangle));
+                match self.add_requests(context, tangle) {
+                    Err(error) if error.is_loading() => _ = self.parked.insert(tangle),
+                    Err(_) if self.uploading.insert(tangle) => findings.push(Finding::LacksOwnPosts(tangle)),
+                    _ => {}
                 }
             }
             let requests = Vec::from_iter(self.requests.iter().map(|(id, request)| (request.tangle, *id)));
@@ -176,11 +188,10 @@ impl Audit {
             }
         }
         for (tangle, audited_count) in std::mem::take(&mut self.deletion_candidates) {
-            match context.get_store_mut().read_uncommitted_graph(&tangle, Graph::len) {
-                Ok(entry_count) if entry_count == audited_count => findings.push(Finding::Deletable(tangle)),
+            match context.get_store().get_uncommitted_count(&tangle) {
+                entry_count if entry_count == audited_count => findings.push(Finding::Deletable(tangle)),
                 // No receipt covers the posts that have arrived meanwhile.
-                Ok(_) => drop(self.due.insert(tangle)),
-                Err(_) => {}
+                _ => drop(self.due.insert(tangle)),
             }
         }
     }

@@ -7,9 +7,9 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use tangle_core::{
     ComposeError, Composer, Composition, Graph, IdentityId, KeyLevel, Kind, PostId, PublicKey, Role, SecretKey,
-    TangleId, prefetch_composition,
+    TangleId,
 };
-use tangle_store::{BarrierId, Store};
+use tangle_store::{BarrierId, Source, Store};
 use tangle_sync::{Engine, Time};
 
 use super::LOCAL_SOURCE;
@@ -106,18 +106,6 @@ impl Context {
         Ok(self.engine.get_store_mut().read_uncommitted_graph(&feed, |graph| graph.get_role(&self.identity.id))?)
     }
 
-    /// Reads the pages that signing a post in `feed` needs.
-    pub fn prefetch_composition(&mut self, feed: TangleId) -> Result<()> {
-        let prefetch = |graph: &Graph| prefetch_composition(graph, &self.identity.log, &self.key);
-        Ok(self.engine.get_store_mut().read_uncommitted_graph(&feed, prefetch)?)
-    }
-
-    /// Returns false if signing a post in `feed` would wait for the disk. A job then reads what is missing.
-    pub fn is_ready_to_compose(&mut self, feed: TangleId) -> bool {
-        let prefetch = |graph: &Graph| prefetch_composition(graph, &self.identity.log, &self.key);
-        self.engine.get_store_mut().try_read(|store| store.read_uncommitted_graph(&feed, prefetch)).is_ready()
-    }
-
     /// Composes posts on the graph of `tangle` with `signer` or the device's key, and puts them in the store. Returns
     /// the IDs of the requested posts. Every post that this device signs passes through here.
     pub fn sign_posts(
@@ -127,12 +115,24 @@ impl Context {
         signer: Option<&SecretKey>,
         build: impl FnOnce(&mut Composer, &Graph) -> Result<Composition, ComposeError>,
     ) -> Result<Vec<PostId>> {
-        let composition = self.compose_posts(now, tangle, signer, build)?;
+        let composition = self.build_composition(now, tangle, signer, build)?;
         self.insert_composition(composition)
     }
 
     /// The first half of [`sign_posts`](Self::sign_posts), for a change of several tangles that must not fail halfway.
     pub fn compose_posts(
+        &mut self,
+        now: Time,
+        tangle: TangleId,
+        signer: Option<&SecretKey>,
+        build: impl FnOnce(&mut Composer, &Graph) -> Result<Composition, ComposeError>,
+    ) -> Result<Composition> {
+        let composition = self.build_composition(now, tangle, signer, build)?;
+        self.get_store_mut().prepare_insertion(composition.tangle, &composition.posts)?;
+        Ok(composition)
+    }
+
+    fn build_composition(
         &mut self,
         now: Time,
         tangle: TangleId,
@@ -155,18 +155,25 @@ impl Context {
     }
 
     pub fn insert_composition(&mut self, Composition { tangle, posts, ids }: Composition) -> Result<Vec<PostId>> {
-        let identity_posts = (tangle == self.identity.id).then(|| posts.clone());
-        self.get_store_mut().insert_verified(tangle, posts, LOCAL_SOURCE)?;
-        // The posts are stored, so a read error must not fail the call.
-        if let Some(posts) = identity_posts
-            && self.refresh_identity().is_err()
-        {
+        if tangle == self.identity.id {
+            self.insert_identity_posts(posts, LOCAL_SOURCE)?;
+        } else {
+            self.get_store_mut().insert_verified(tangle, posts, LOCAL_SOURCE)?;
+        }
+        self.record_change();
+        Ok(ids)
+    }
+
+    pub fn insert_identity_posts(&mut self, posts: Vec<tangle_core::VerifiedPost>, source: Source) -> Result<()> {
+        self.refresh_identity()?;
+        self.engine.get_store_mut().insert_verified(self.identity.id, posts.clone(), source)?;
+        // The posts are stored, so a failed or parked read must not fail the call.
+        if Store::try_step(self, Self::refresh_identity) != Some(Ok(())) {
             let mut log = self.identity.log.clone();
             log.insert(posts);
             self.replace_identity_log(log);
         }
-        self.record_change();
-        Ok(ids)
+        Ok(())
     }
 
     /// Posts an empty `merge`, which links the identity log's new posts, if this device may post in `feed`.

@@ -56,12 +56,18 @@ pub(super) fn find_identity(store: &mut Store, key: &PublicKey) -> Result<Option
 /// Copies the identity posts that the feeds link into the identity log. Without its own `add_key`, the device could
 /// not prove its key to a relay, and so not fetch the log either.
 pub(super) fn restore_identity_log(store: &mut Store, identity: IdentityId) -> Result<()> {
-    for tangle in store.list_tangles().into_iter().filter(|tangle| *tangle != identity) {
-        // Another feed may have the posts of one that cannot be read.
-        let posts = store.read_graph(&tangle, |graph| graph.list_identity_posts(&identity)).unwrap_or_default();
-        if !posts.is_empty() {
-            store.insert_verified(identity, posts, IMPORT_SOURCE)?;
-        }
+    store.list_tangles().into_iter().try_for_each(|feed| restore_identity_posts(store, identity, feed))
+}
+
+pub(super) fn restore_identity_posts(
+    store: &mut Store,
+    identity: IdentityId,
+    feed: tangle_core::TangleId,
+) -> Result<()> {
+    // Another feed may have the posts of one that cannot be read.
+    let posts = store.read_graph(&feed, |graph| graph.list_identity_posts(&identity)).unwrap_or_default();
+    if feed != identity && !posts.is_empty() {
+        store.insert_verified(identity, posts, IMPORT_SOURCE)?;
     }
     Ok(())
 }

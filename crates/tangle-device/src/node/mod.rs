@@ -24,7 +24,6 @@ mod invite;
 mod key_repair;
 mod keyring;
 mod outbox;
-mod parked_read;
 mod peer;
 mod publish;
 mod rename;
@@ -32,6 +31,7 @@ mod repair;
 mod retention;
 mod setup;
 mod status;
+mod steps;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
@@ -50,7 +50,6 @@ pub(crate) use self::context::Context;
 pub use self::enrollment::{Enrollment, EnrollmentNode, RecoveryRequest};
 pub use self::invite::{PairingGrant, get_invite_network};
 pub use self::keyring::Plaintext;
-pub use self::parked_read::ParkedRead;
 pub use self::peer::SyncId;
 
 /// Posts that a key on this device signed.
@@ -75,6 +74,7 @@ pub struct NodeOptions {
 pub struct DeviceNode {
     pub(crate) context: Context,
     apps: apps::Apps,
+    parked_steps: Vec<steps::ParkedStep>,
     commits: commit::Commits,
     feed_list: feed_list::FeedList,
     subscriptions: subscriptions::Subscriptions,

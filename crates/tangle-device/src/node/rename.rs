@@ -48,9 +48,11 @@ impl Rename {
         let mut linked_count = 0;
         // The end of a load causes the next flush.
         while linked_count < FEEDS_PER_COMMIT
-            && let Some(feed) = feeds.next_if(|feed| context.is_ready_to_compose(*feed))
+            && let Some(feed) = feeds.peek()
+            && let Some(result) = Store::try_step(context, |context| context.link_identity_log(now, *feed))
         {
-            log_failure("link the display name", context.link_identity_log(now, feed));
+            log_failure("link the display name", result);
+            feeds.next();
             linked_count += 1;
         }
         self.next_feed = feeds.next();

@@ -131,6 +131,7 @@ impl DeviceNode {
         let mut node = Self {
             apps: apps::Apps::load(&mut context),
             commits: Default::default(),
+            parked_steps: Vec::new(),
             feed_list: super::feed_list::FeedList::load(context.get_store()),
             subscriptions: Default::default(),
             outbox: super::outbox::Outbox::load(&mut context),

@@ -48,9 +48,9 @@ impl DeviceNode {
     }
 
     /// Returns the next run of entries, and whether only their bodies or parts arrived then.
-    fn find_next_arrival(&self, after_sequence: u64) -> Result<Option<(Arrival, bool)>> {
+    fn find_next_arrival(&mut self, after_sequence: u64) -> Result<Option<(Arrival, bool)>> {
         let late_arrival = self.get_store().find_next_late_arrival(after_sequence).map(|arrival| (arrival, true));
-        let arrival = self.get_store().find_next_arrival(after_sequence)?.map(|arrival| (arrival, false));
+        let arrival = self.get_store_mut().find_next_arrival(after_sequence)?.map(|arrival| (arrival, false));
         Ok(arrival.into_iter().chain(late_arrival).min_by_key(|(arrival, _)| arrival.first_sequence))
     }
 

@@ -6,7 +6,7 @@ use tangle_core::TangleId;
 use tokio::sync::watch;
 
 use super::{EventBatch, PostEvent};
-use crate::{Device, DeviceNode, Error, ParkedRead, Result};
+use crate::{Device, DeviceNode, Error, Result};
 
 /// The messages of a [`Device`] in arrival order. It holds one batch at most, so a slow consumer costs no more memory.
 ///
@@ -27,7 +27,6 @@ struct Cursor {
     /// Whether the device's thread has skipped a read because `batch` was occupied.
     is_behind: bool,
     awaited_feed: Option<TangleId>,
-    read: ParkedRead,
 }
 
 impl Cursor {
@@ -39,7 +38,9 @@ impl Cursor {
         if !has_arrivals || self.batch.is_some() {
             return false;
         }
-        let Some(batch) = self.read.try_run(node, |node| node.list_events(self.sequence, self.feeds.as_deref())) else {
+        let Some(batch) =
+            tangle_store::Store::try_step(node, |node| node.list_events(self.sequence, self.feeds.as_deref()))
+        else {
             self.is_behind = false;
             return false;
         };
@@ -70,7 +71,6 @@ impl PostStream {
             sequence: after_sequence,
             batch: None,
             is_behind: false,
-            read: ParkedRead::default(),
         }));
         let (sender, wake_ups) = watch::channel(());
         let weak_cursor = Arc::downgrade(&cursor);

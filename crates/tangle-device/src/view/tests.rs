@@ -225,8 +225,11 @@ async fn a_post_is_not_shown_before_it_is_durable() {
     let request = PublishRequest { bodies: vec![vec![200, 0xff].into()], ..PublishRequest::default() };
     let publish_and_read = move |node: &mut crate::DeviceNode, now| {
         let id = node.publish(now, feed, request)?[0];
-        let page = node.list_posts(feed, PageCursor::Before(None), 10)?;
-        Ok((id, page.posts.len(), node.list_events(0, None)?.events.len(), node.get_post(feed, id).is_ok()))
+        let read = |node: &mut crate::DeviceNode| {
+            let page = node.list_posts(feed, PageCursor::Before(None), 10)?;
+            Ok((id, page.posts.len(), node.list_events(0, None)?.events.len(), node.get_post(feed, id).is_ok()))
+        };
+        tangle_store::Store::try_step(node, read).expect("the new store is in the page cache")
     };
     let (id, post_count, event_count, is_found) = device.call_and_commit(publish_and_read).await.unwrap();
     assert_eq!((post_count, event_count, is_found), (0, 0, false));

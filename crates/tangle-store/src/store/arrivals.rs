@@ -6,6 +6,9 @@ use super::Store;
 use crate::index::arrivals::ArrivalRun;
 use crate::{Arrival, Result, StoreError, StoreEvent};
 
+/// Stands for the arrival sequence in `StoreError::Loading` and `StoreEvent::Loaded`.
+const ARRIVALS_ID: TangleId = tangle_core::PostId([0; 32]);
+
 impl Store {
     /// Returns the highest arrival sequence number of any durable entry, or 0.
     pub fn get_last_sequence(&self) -> u64 {
@@ -19,7 +22,7 @@ impl Store {
 
     /// Returns false for a number that this store never issued, such as one from before it was restored from a backup.
     /// Each process that tracks arrivals skips a random count of numbers before its first.
-    pub fn is_known_sequence(&self, sequence: u64) -> Result<bool> {
+    pub fn is_known_sequence(&mut self, sequence: u64) -> Result<bool> {
         if sequence <= self.index.header.migrated_sequence
             || sequence == self.get_last_sequence()
             || self.is_late_sequence(sequence)
@@ -32,7 +35,7 @@ impl Store {
 
     /// Lists up to `max_entry_count` durable entries with sequence numbers above `after_sequence`, in arrival order.
     /// Numbers survive restarts. The list is empty unless `StoreOptions::tracks_arrivals` is set.
-    pub fn list_arrivals(&self, after_sequence: u64, mut max_entry_count: usize) -> Result<Vec<Arrival>> {
+    pub fn list_arrivals(&mut self, after_sequence: u64, mut max_entry_count: usize) -> Result<Vec<Arrival>> {
         self.check_no_returning_posts(after_sequence)?;
         let (mut arrivals, mut next_sequence) = (Vec::<Arrival>::new(), after_sequence.saturating_add(1));
         while max_entry_count > 0
@@ -58,7 +61,7 @@ impl Store {
     }
 
     /// Returns the first run of one tangle's entries above `after_sequence`, or a part of a long one.
-    pub fn find_next_arrival(&self, after_sequence: u64) -> Result<Option<Arrival>> {
+    pub fn find_next_arrival(&mut self, after_sequence: u64) -> Result<Option<Arrival>> {
         self.check_no_returning_posts(after_sequence)?;
         let mut next_sequence = after_sequence.saturating_add(1);
         while next_sequence <= self.get_last_sequence()
@@ -72,9 +75,18 @@ impl Store {
         Ok(None)
     }
 
-    fn read_arrival_bucket(&self, sequence: u64) -> Result<Option<(Vec<ArrivalRun>, u64)>> {
-        let _guard = Self::allow_blocking();
-        Ok(self.index.get_arrival_reader().read_bucket(sequence)?)
+    fn read_arrival_bucket(&mut self, sequence: u64) -> Result<Option<(Vec<ArrivalRun>, u64)>> {
+        let mut reader = self.index.get_arrival_reader();
+        if !self.may_wait() {
+            reader.tree = reader.tree.without_blocking();
+        }
+        match reader.read_bucket(sequence) {
+            Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
+                let reader = self.index.get_arrival_reader().into_owned();
+                Err(self.park_read(&ARRIVALS_ID, move || reader.read_bucket(sequence).map(drop)))
+            }
+            result => Ok(result?),
+        }
     }
 
     /// Fails while a post awaits its commit under a former number above `after_sequence`, which a list would skip.

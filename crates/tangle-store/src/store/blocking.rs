@@ -29,11 +29,6 @@ impl crate::Store {
     pub fn forbid_blocking() -> BlockingGuard {
         BlockingGuard { previous: MAY_BLOCK.replace(cfg!(panic = "abort")), thread: PhantomData }
     }
-
-    /// Exempts a device's direct peers, which cannot park their reads yet.
-    pub fn allow_blocking() -> BlockingGuard {
-        BlockingGuard { previous: MAY_BLOCK.replace(true), thread: PhantomData }
-    }
 }
 
 pub(crate) fn may_block() -> bool {

@@ -215,6 +215,7 @@ impl Store {
         let result = self.insert_posts(&tangle, &mut posts, &mut submission, &mut { u64::MAX }, true);
         if let Some(step) = &mut self.steps.current {
             step.has_inserted_posts |= submission.report.accepted_count > 0;
+            step.is_admitted |= step.has_inserted_posts;
         }
         if result.is_ok() {
             root_copy
@@ -230,7 +231,7 @@ impl Store {
     /// cannot stop halfway.
     pub fn prepare_insertion(&mut self, tangle: TangleId, posts: &[VerifiedPost]) -> Result<()> {
         self.check_writable()?;
-        if self.steps.current.as_ref().is_none_or(|step| !step.has_inserted_posts) {
+        if self.steps.current.as_ref().is_none_or(|step| !step.is_admitted) {
             self.check_capacity(true)?;
         }
         if let Some(tangle) = self.steps.current.as_ref().and_then(|step| step.awaited_tangle) {

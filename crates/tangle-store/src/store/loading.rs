@@ -241,6 +241,7 @@ impl Store {
         }
         if let Some(step) = &mut self.steps.current {
             step.awaited_tangle.get_or_insert(*tangle);
+            step.parked_tangles.push(*tangle);
         }
         StoreError::Loading { tangle: *tangle }
     }

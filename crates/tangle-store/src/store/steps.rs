@@ -12,8 +12,12 @@ pub(super) struct Step {
     used_tangles: smallvec::SmallVec<[TangleId; 2]>,
     /// The tangle of the first parked call.
     pub awaited_tangle: Option<TangleId>,
+    /// The tangles of all parked calls.
+    pub parked_tangles: Vec<TangleId>,
     /// A step that has inserted posts cannot be repeated.
     pub has_inserted_posts: bool,
+    /// After any insertion, also a repeatable one, the step must not fail for lack of capacity.
+    pub is_admitted: bool,
 }
 
 #[derive(Default)]
@@ -52,6 +56,24 @@ impl Store {
         self.steps.current.as_ref().is_some_and(|step| step.awaited_tangle.is_some())
     }
 
+    /// Runs `call`, which copes with its parked reads, and returns their tangles.
+    pub fn list_parked_reads<O: AsMut<Store>>(owner: &mut O, call: impl FnOnce(&mut O)) -> Vec<TangleId> {
+        let mut tangles = Vec::new();
+        Self::try_step(owner, |owner| {
+            call(owner);
+            tangles.extend(owner.as_mut().steps.current.iter_mut().flat_map(|step| step.parked_tangles.drain(..)));
+        });
+        tangles
+    }
+
+    /// Runs `insert`, whose posts a repetition of the present step would find and not sign again.
+    pub fn insert_repeatably<O: AsMut<Store>, T>(owner: &mut O, insert: impl FnOnce(&mut O) -> T) -> T {
+        let had_inserted_posts = owner.as_mut().steps.current.as_ref().is_some_and(|step| step.has_inserted_posts);
+        let output = insert(owner);
+        owner.as_mut().steps.current.iter_mut().for_each(|step| step.has_inserted_posts = had_inserted_posts);
+        output
+    }
+
     /// Like [`Store::try_step`](Self::try_step), but a parked step fails with [`StoreError::Loading`](crate::StoreError::Loading).
     pub fn run_step<T>(&mut self, step: impl FnOnce(&mut Self) -> T) -> crate::Result<T> {
         let mut awaited_tangle = None;
@@ -75,6 +97,7 @@ impl Store {
         let mut step = std::mem::replace(&mut steps.current, outer).expect("the step was started above");
         if let Some(outer) = &mut steps.current {
             outer.has_inserted_posts |= step.has_inserted_posts;
+            outer.is_admitted |= step.is_admitted;
         }
         let Some(awaited_tangle) = step.awaited_tangle else { return Some(output) };
         step.used_tangles.retain(|tangle| *tangle != awaited_tangle);

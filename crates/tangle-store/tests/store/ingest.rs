@@ -171,7 +171,7 @@ fn arrival_sequence_survives_restarts_and_compaction() {
     ingest_posts(&mut store, second.id, second.get_posts(..));
     commit_one_by_one(&mut store, &first);
 
-    let store = Store::open(disk, get_small_options()).unwrap();
+    let mut store = Store::open(disk, get_small_options()).unwrap();
     let expected = [(3, first.id, 2..4), (5, second.id, 0..5), (10, first.id, 4..7)]
         .map(|(first_sequence, tangle, range)| Arrival { first_sequence, tangle, range });
     assert_eq!(store.list_arrivals(2, 10).unwrap(), expected);

@@ -60,7 +60,13 @@ impl Changes {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.operations.values().map(|operation| operation.deadline).min()
+        self.operations.values().map(|operation| operation.deadline).filter(|deadline| !deadline.is_zero()).min()
+    }
+
+    /// Keeps an operation that waits only for a load. The end of that causes the next flush.
+    fn park_operation<T>(&mut self, id: AccessChangeId, phase: Phase) -> Option<T> {
+        self.operations.insert(id, Operation { phase, deadline: Duration::ZERO });
+        None
     }
 
     fn start_lookups(&mut self, identities: &[IdentityId]) {
@@ -139,13 +145,21 @@ impl DeviceNode {
         }
         match operation.phase {
             Phase::CatchingUp { change, lookups, .. } => {
+                let Some(result) =
+                    tangle_store::Store::try_step(self, |node| node.apply_access_change(now, change.clone()))
+                else {
+                    return self
+                        .access
+                        .changes
+                        .park_operation(id, Phase::CatchingUp { change, unsynced: Vec::new(), lookups });
+                };
                 self.access.changes.end_lookups(&lookups);
                 let tangle = self.get_changed_tangle(&change);
                 let keys = match &change {
                     AccessChange::RevokeKeys { keys, is_cascading: false } => keys.clone(),
                     _ => Vec::new(),
                 };
-                let report = match self.apply_access_change(now, change) {
+                let report = match result {
                     Ok(Some(report)) if !report.is_confirmed => report,
                     result => return Some(result),
                 };
@@ -155,7 +169,11 @@ impl DeviceNode {
             }
             Phase::Confirming { mut report, tangle, keys } => {
                 if !keys.is_empty() {
-                    let members = keys::list_added_members(&mut self.context, &self.feed_list, &keys);
+                    let Some(members) = tangle_store::Store::try_step(&mut self.context, |context| {
+                        keys::list_added_members(context, &self.feed_list, &keys)
+                    }) else {
+                        return self.access.changes.park_operation(id, Phase::Confirming { report, tangle, keys });
+                    };
                     report.added_members = log_failure("list added members", members).unwrap_or(report.added_members);
                 }
                 self.update_delivery_state(&mut report, &tangle);

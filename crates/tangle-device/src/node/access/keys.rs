@@ -92,8 +92,11 @@ pub(super) fn sign_key_revocations(
         first_id.get_or_insert(context.insert_composition(composition)?[0]);
     }
     // The key notices link the new epoch, so that other members can seal to it.
-    if first_id.is_some() {
-        log_failure("announce an identity epoch", context.ensure_identity_epoch(now));
+    // If this is parked, the repair of the identity's keys announces it.
+    if first_id.is_some()
+        && let Some(result) = tangle_store::Store::try_step(context, |context| context.ensure_identity_epoch(now))
+    {
+        log_failure("announce an identity epoch", result);
     }
     Ok(first_id)
 }

@@ -29,6 +29,8 @@ pub(in crate::node) struct Notices {
     pending: BTreeMap<TangleId, Duration>,
     /// The pending feeds to check at these times, if they are current then.
     scheduled: BTreeSet<(Duration, TangleId)>,
+    /// The checks that wait for a load.
+    parked: BTreeSet<(Duration, TangleId)>,
     /// The feeds that have become or ceased to be pending.
     changed: BTreeSet<TangleId>,
 }
@@ -91,15 +93,25 @@ impl Notices {
         }
     }
 
+    pub fn handle_load(&mut self) {
+        self.scheduled.append(&mut self.parked);
+    }
+
     pub fn post_due_notices(&mut self, context: &mut Context, now: Time, is_current: impl Fn(&TangleId) -> bool) {
         while let Some(&(_, feed)) = self.scheduled.first().filter(|(time, _)| *time <= now.monotonic) {
             self.scheduled.pop_first();
             if self.pending.get(&feed).is_none_or(|time| *time > now.monotonic) {
                 continue;
             }
-            let result = match is_current(&context.identity.id) && is_current(&feed) {
-                true => self.post_notices(context, now, &[feed]).map(drop),
-                false => link_revocations(context, now, feed),
+            let result = tangle_store::Store::try_step(context, |context| {
+                match is_current(&context.identity.id) && is_current(&feed) {
+                    true => self.post_notices(context, now, &[feed]).map(drop),
+                    false => link_revocations(context, now, feed),
+                }
+            });
+            let Some(result) = result else {
+                self.parked.insert((now.monotonic, feed));
+                continue;
             };
             if log_failure("announce a key revocation", result).is_none() {
                 self.scheduled.insert((now.monotonic + RETRY_DELAY, feed));

@@ -115,31 +115,38 @@ impl DeviceNode {
         };
         self.audit.handle_receipt(receipt);
         self.access.deliveries.handle_receipt(receipt);
-        if log_failure("apply a receipt", self.outbox.handle_receipt(&mut self.context, now, receipt, coverage))
-            == Some(true)
-        {
-            self.context.record_change();
-            if self.subscriptions.are_all_current() {
-                self.gateway.record_progress();
-            }
+        if let Some(tangle) = self.outbox.find_receipted_tangle(receipt).filter(|_| self.has_room_for_steps()) {
+            let receipt = receipt.clone();
+            self.run_step(now, tangle, "apply a receipt", move |node, now| {
+                if node.outbox.handle_receipt(&mut node.context, now, &receipt, coverage)? {
+                    node.context.record_change();
+                    if node.subscriptions.are_all_current() {
+                        node.gateway.record_progress();
+                    }
+                }
+                Ok(())
+            });
         }
     }
 
-    pub(super) fn handle_gateway_channel_event(&mut self, now: Time, mut event: EngineEvent) {
-        if let EngineEvent::Synced { status, .. } = &mut event {
-            status.is_current &= !self.gateway.is_provisional();
-        }
-        self.access.deliveries.handle_channel_event(&event);
-        let Some(tangle) = self.subscriptions.handle_event(self.context.get_store(), now, &event) else { return };
+    pub(super) fn handle_gateway_channel_event(&mut self, now: Time, event: &EngineEvent) {
+        let event = match *event {
+            EngineEvent::Synced { channel, tangle, mut status } if self.gateway.is_provisional() => {
+                status.is_current = false;
+                &EngineEvent::Synced { channel, tangle, status }
+            }
+            _ => event,
+        };
+        self.access.deliveries.handle_channel_event(event);
+        let Some(tangle) = self.subscriptions.handle_event(self.context.get_store(), now, event) else { return };
         self.peers.handle_gateway_channel_change(tangle);
-        match event {
+        match *event {
             EngineEvent::Synced { tangle, status, .. } => {
                 self.access.notices.handle_synced(&self.context, tangle);
                 if status.is_current && tangle == self.context.identity.id {
-                    log_failure(
-                        "complete the recovery",
-                        self.access.recovery.handle_current_log(&mut self.context, now),
-                    );
+                    self.run_step(now, tangle, "complete the recovery", |node, now| {
+                        node.access.recovery.handle_current_log(&mut node.context, now)
+                    });
                 }
             }
             EngineEvent::Delivered { tangle, .. } if self.audit.finish_upload(tangle) => {

@@ -4,7 +4,6 @@ use tangle_core::TangleId;
 use tangle_store::{Source, StoreEvent};
 use tangle_sync::Time;
 
-use crate::error::log_failure;
 use crate::node::{DeviceNode, IMPORT_SOURCE, LOCAL_SOURCE};
 
 impl DeviceNode {
@@ -12,7 +11,7 @@ impl DeviceNode {
         let (is_relay_expected, subscriptions) = (self.is_relay_expected(), &self.subscriptions);
         let has_caught_up = |tangle: &TangleId| !is_relay_expected || subscriptions.is_synced(tangle);
         if self.key_repair.flush(&mut self.context, now, &has_caught_up) && self.feed_list.has_locked_entries() {
-            log_failure("read the feed list", self.feed_list.refresh(&mut self.context));
+            self.refresh_feed_list(now, self.context.identity.id);
         }
         if self.context.keyring.has_recovery_key() {
             self.propagate_changes(now);
@@ -28,21 +27,25 @@ impl DeviceNode {
         self.is_relay_expected() && !self.is_revoked() && [feed, &self.context.identity.id].into_iter().any(is_pending)
     }
 
-    pub(super) fn handle_key_posts(&mut self, event: &StoreEvent) {
+    pub(super) fn handle_key_posts(&mut self, now: Time, event: &StoreEvent) {
         let store = self.context.get_store_mut();
         match *event {
             StoreEvent::Committed { tangle, ref range, source, .. }
                 if self.key_repair.handle_commit(store, tangle, range.clone()) =>
             {
-                self.complete_key_parts(tangle, source);
+                self.complete_key_parts(now, tangle, source);
             }
             StoreEvent::PartsCommitted { tangle, index, source, concerns_readers: true } if source != LOCAL_SOURCE => {
                 self.key_repair.schedule_check(store, tangle);
-                log_failure("read a key post", self.context.rescan_key_post(tangle, index));
-                self.complete_key_parts(tangle, source);
+                self.run_step(now, tangle, "read a key post", move |node, _| {
+                    node.context.rescan_key_post(tangle, index)
+                });
+                self.complete_key_parts(now, tangle, source);
             }
             StoreEvent::PartsRequested { tangle, index } => {
-                log_failure("rebuild envelopes", self.context.rebuild_requested_parts(tangle, index));
+                self.run_step(now, tangle, "rebuild envelopes", move |node, _| {
+                    node.context.rebuild_requested_parts(tangle, index)
+                });
             }
             StoreEvent::Damaged { tangle } => self.context.keyring.handle_renumbering(&tangle),
             _ => {}
@@ -50,11 +53,11 @@ impl DeviceNode {
     }
 
     /// A direct peer needs all envelopes, and only a home is known to have had all when it sent one.
-    fn complete_key_parts(&mut self, feed: TangleId, source: Source) {
+    fn complete_key_parts(&mut self, now: Time, feed: TangleId, source: Source) {
         let mut channels = self.context.engine.list_channels(&feed).into_iter();
         let has_peer = channels.any(|channel| !self.gateway.is_session(channel.connection));
         if source != LOCAL_SOURCE && (has_peer || source == IMPORT_SOURCE || !self.gateway.is_connected()) {
-            log_failure("rebuild envelopes", self.context.rebuild_key_parts(feed));
+            self.run_step(now, feed, "rebuild envelopes", move |node, _| node.context.rebuild_key_parts(feed));
         }
     }
 }

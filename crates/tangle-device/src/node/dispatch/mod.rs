@@ -16,11 +16,10 @@ use super::invite::{Connectivity, Route};
 use super::peer::{PeerEvent, Peers, Scope, create_admission};
 use super::subscriptions::Purpose;
 use super::{DeviceNode, IMPORT_SOURCE};
-use crate::Error;
-use crate::error::log_failure;
 
 impl Node for DeviceNode {
     fn handle_event(&mut self, now: Time, event: Event, io: &mut dyn Io) {
+        let _guard = tangle_store::Store::forbid_blocking();
         match event {
             Event::Connected { connection, info } => {
                 if !self.gateway.handle_connected(&mut self.context, now, io, connection, &info) {
@@ -53,6 +52,7 @@ impl Node for DeviceNode {
     }
 
     fn flush(&mut self, now: Time, io: &mut dyn Io) {
+        let _guard = tangle_store::Store::forbid_blocking();
         self.context.clock.update_offset(self.context.engine.get_store_mut(), now);
         self.handle_engine_events(now, io);
         loop {
@@ -74,6 +74,9 @@ impl Node for DeviceNode {
             }
             self.propagate_changes(now);
             self.update_retention_clocks(now);
+            if !self.parked_steps.is_empty() {
+                self.get_store_mut().delay_commit();
+            }
             self.context.engine.flush(now, io);
             if !self.handle_engine_events(now, io) && !self.advance_first_sync(now) {
                 break;
@@ -106,7 +109,8 @@ impl DeviceNode {
     pub(crate) fn propagate_changes(&mut self, now: Time) {
         self.handle_gateway_events();
         while let Some(change) = self.context.identity_change.take() {
-            log_failure("read the feed list", self.feed_list.refresh(&mut self.context));
+            let identity = self.context.identity.id;
+            self.refresh_feed_list(now, identity);
             if change != IdentityChange::Other {
                 self.access.notices.schedule_all_feeds(
                     &self.context,
@@ -115,21 +119,31 @@ impl DeviceNode {
                     change == IdentityChange::LocalRevocation,
                 );
             }
-            log_failure("continue the recovery", self.access.recovery.handle_identity_change(&mut self.context, now));
+            self.run_step(now, identity, "continue the recovery", |node, now| {
+                node.access.recovery.handle_identity_change(&mut node.context, now)
+            });
         }
         while let appends = self.get_store_mut().take_appends()
             && !appends.is_empty()
         {
             for (tangle, range) in appends {
-                log_failure("update the invites", self.invites.handle_append(&mut self.context, tangle, range.clone()));
-                self.outbox.handle_append(&mut self.context, tangle, range.clone());
-                log_failure("track revocations", self.access.handle_append(&mut self.context, tangle, range.clone()));
-                log_failure(
-                    "share a feed's keys",
-                    self.key_repair.handle_append(&mut self.context, now, tangle, range.clone()),
-                );
-                let result = self.get_store_mut().copy_linked_revocations(tangle, range, IMPORT_SOURCE);
-                log_failure("copy key revocations", result.map_err(Error::from));
+                let (start, end) = (range.start, range.end);
+                self.run_step(now, tangle, "update the invites", move |node, _| {
+                    node.invites.handle_append(&mut node.context, tangle, start..end)
+                });
+                // If this is parked, the entries count as unsaved until the outbox has read them.
+                tangle_store::Store::try_step(&mut self.context, |context| {
+                    self.outbox.handle_append(context, tangle, range)
+                });
+                self.run_step(now, tangle, "track revocations", move |node, _| {
+                    node.access.handle_append(&mut node.context, tangle, start..end)
+                });
+                self.run_step(now, tangle, "share a feed's keys", move |node, now| {
+                    node.key_repair.handle_append(&mut node.context, now, tangle, start..end)
+                });
+                self.run_step(now, tangle, "copy key revocations", move |node, _| {
+                    Ok(node.get_store_mut().copy_linked_revocations(tangle, start..end, IMPORT_SOURCE)?)
+                });
             }
         }
         while let Some(tangle) = self.feed_list.poll_changed_tangle() {
@@ -183,7 +197,10 @@ impl DeviceNode {
 
     fn call_peers(&mut self, now: Time, io: &mut dyn Io, call: impl FnOnce(&mut Peers, &mut Scope)) {
         let Self { context, feed_list, subscriptions, gateway, outbox, peers, .. } = self;
-        call(peers, &mut Scope { context, feed_list, subscriptions, gateway, outbox, now, io });
+        let tangles = tangle_store::Store::list_parked_reads(context, |context| {
+            call(peers, &mut Scope { context, feed_list, subscriptions, gateway, outbox, now, io })
+        });
+        peers.parking.tangles.extend(tangles);
         while let Some(event) = self.peers.poll_event() {
             match event {
                 PeerEvent::Deferral { tangle, is_deferred } => {
@@ -191,13 +208,19 @@ impl DeviceNode {
                     self.access.deliveries.recheck_uploads();
                     self.context.record_change();
                 }
-                PeerEvent::FeedFound(feed) => drop(log_failure("follow a feed", self.follow_feed(now, feed))),
+                PeerEvent::FeedFound(feed) => self.run_step(now, feed, "follow a feed", move |node, now| {
+                    node.context.find_role(feed)?.map_or(Ok(()), |_| node.follow_feed(now, feed))
+                }),
+                PeerEvent::PostCopied { .. } | PeerEvent::CarriedReceipt { .. } if !self.has_room_for_steps() => {}
                 PeerEvent::PostCopied { tangle, post } => {
-                    log_failure("record a peer's copy", self.outbox.handle_peer_copy(&mut self.context, tangle, post));
+                    self.run_step(now, tangle, "record a peer's copy", move |node, _| {
+                        node.outbox.handle_peer_copy(&mut node.context, tangle, post)
+                    })
                 }
                 PeerEvent::CarriedReceipt { tangle, receipt } => {
-                    let result = self.outbox.handle_carried_receipt(&mut self.context, tangle, &receipt);
-                    log_failure("apply a carried receipt", result);
+                    self.run_step(now, tangle, "apply a carried receipt", move |node, _| {
+                        node.outbox.handle_carried_receipt(&mut node.context, tangle, &receipt)
+                    })
                 }
                 PeerEvent::MailboxMessage { connection, mailbox, message } => {
                     self.handle_mailbox_message(now, Route::Peer(connection), &mailbox, &message);
@@ -226,8 +249,22 @@ impl DeviceNode {
         mailbox: &MailboxId,
         message: &[u8],
     ) {
-        let Self { context, gateway, subscriptions, peers, invites, .. } = self;
-        invites.handle_message(context, now, &Connectivity { gateway, subscriptions, peers }, route, mailbox, message);
+        if !self.has_room_for_steps() {
+            return;
+        }
+        let (mailbox, message) = (*mailbox, message.to_vec());
+        self.run_step(now, self.context.identity.id, "handle a mailbox message", move |node, now| {
+            let Self { context, gateway, subscriptions, peers, invites, .. } = node;
+            invites.handle_message(
+                context,
+                now,
+                &Connectivity { gateway, subscriptions, peers },
+                route,
+                &mailbox,
+                &message,
+            );
+            Ok(())
+        });
     }
 
     /// Returns whether there was an event.
@@ -238,20 +275,27 @@ impl DeviceNode {
             self.context.record_change();
             match event {
                 EngineEvent::Store(event) => {
-                    if let StoreEvent::Committed { tangle, source, range, .. } = &event {
+                    if let StoreEvent::Committed { tangle, source, .. } = &event {
                         let is_local = *source == super::LOCAL_SOURCE;
-                        self.call_peers(now, io, |peers, scope| {
-                            peers.handle_commit(scope, tangle, range.len(), is_local)
-                        });
+                        self.call_peers(now, io, |peers, scope| peers.handle_commit(scope, tangle, is_local));
+                    }
+                    if let StoreEvent::Loaded { tangle } = &event
+                        && !self.peers.parking.tangles.is_empty()
+                    {
+                        self.call_peers(now, io, |peers, scope| peers.handle_load(scope, tangle));
                     }
                     self.handle_store_event(now, event);
                 }
-                EngineEvent::Synced { channel, .. }
-                | EngineEvent::Delivered { channel, .. }
-                | EngineEvent::Refused { channel, .. }
-                | EngineEvent::Closed { channel, .. } => {
+                EngineEvent::Synced { channel, tangle, .. }
+                | EngineEvent::Delivered { channel, tangle }
+                | EngineEvent::Refused { channel, tangle, .. }
+                | EngineEvent::Closed { channel, tangle, .. } => {
                     if self.gateway.is_session(channel.connection) {
-                        self.handle_gateway_channel_event(now, event);
+                        // A tangle is not current before the reactions to its posts have run.
+                        self.run_step(now, tangle, "handle a channel's event", move |node, now| {
+                            node.handle_gateway_channel_event(now, &event);
+                            Ok(())
+                        });
                     } else {
                         self.call_peers(now, io, |peers, scope| {
                             peers.handle_channel_event(scope, channel.connection, event)

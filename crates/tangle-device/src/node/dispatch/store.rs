@@ -7,38 +7,57 @@ use tangle_store::StoreEvent;
 use tangle_sync::Time;
 
 use crate::Result;
-use crate::error::log_failure;
-use crate::node::damage::restore_identity_log;
+
+use crate::node::damage::restore_identity_posts;
 use crate::node::{DeviceNode, IMPORT_SOURCE, LOCAL_SOURCE};
 
 impl DeviceNode {
     pub(in crate::node) fn handle_store_event(&mut self, now: Time, event: StoreEvent) {
-        self.handle_key_posts(&event);
+        self.handle_key_posts(now, &event);
         match event {
             StoreEvent::Committed { tangle, range, source, first_sequence } => {
                 self.subscriptions.record_activity(now, tangle, first_sequence, source == LOCAL_SOURCE);
                 self.outbox.request_receipt(tangle);
                 if self.feed_list.is_list(&tangle) {
-                    log_failure("read the feed list", self.feed_list.refresh(&mut self.context));
+                    self.refresh_feed_list(now, tangle);
                 }
                 if source != LOCAL_SOURCE {
                     self.commits.received_post_count += range.len() as u64;
-                    log_failure("process a commit", self.handle_received_posts(now, tangle, range));
+                    self.run_step(now, tangle, "process a commit", move |node, now| {
+                        node.handle_received_posts(now, tangle, range.clone())
+                    });
                 }
             }
             StoreEvent::Damaged { tangle } => {
                 self.damage_log.record_damage();
                 self.view = Default::default();
                 if tangle == self.context.identity.id {
-                    log_failure("restore the identity log", restore_identity_log(self.get_store_mut(), tangle));
+                    for feed in self.get_store().list_tangles() {
+                        self.run_step(now, tangle, "restore the identity log", move |node, _| {
+                            restore_identity_posts(node.get_store_mut(), tangle, feed)
+                        });
+                    }
                 }
                 self.invites.handle_damage(&mut self.context, tangle);
                 self.outbox.handle_repair(&mut self.context, tangle);
-                log_failure("read the feed list", self.feed_list.refresh(&mut self.context));
+                self.refresh_feed_list(now, tangle);
+            }
+            StoreEvent::Loaded { tangle } => {
+                self.outbox.handle_load(&mut self.context, tangle);
+                self.feed_list.handle_load();
+                self.key_repair.handle_load();
+                self.audit.handle_load(&tangle);
+                self.access.notices.handle_load();
+                self.repeat_parked_steps(now);
             }
             event => self.commits.handle_store_event(&mut self.context, now, event),
         }
         self.propagate_changes(now);
+    }
+
+    /// Follows a change of `tangle`, which is the identity log or a feed list.
+    pub(super) fn refresh_feed_list(&mut self, now: Time, tangle: TangleId) {
+        self.run_step(now, tangle, "read the feed list", |node, _| node.feed_list.refresh(&mut node.context));
     }
 
     /// Acts on the committed entries `range`, which other devices signed.
@@ -55,15 +74,18 @@ impl DeviceNode {
             return self.feed_list.unfollow(&mut self.context, now, tangle);
         }
         let unknown_identity_posts = store.read_graph(&tangle, |graph| {
-            let mut posts = graph.iterate_control_posts(range).peekable();
+            let mut posts =
+                graph.iterate_control_posts(range.start.min(graph.len())..range.end.min(graph.len())).peekable();
             posts.peek().filter(|_| graph.is_feed())?;
             let posts = posts.filter(|post| post.tangle() == identity.id && !identity.log.contains(&post.id()));
             Some(Vec::from_iter(posts.cloned()))
         })?;
         let Some(unknown_identity_posts) = unknown_identity_posts else { return Ok(()) };
         if !unknown_identity_posts.is_empty() {
-            store.insert_verified(identity.id, unknown_identity_posts, IMPORT_SOURCE)?;
-            self.context.refresh_identity()?;
+            let identity = identity.id;
+            self.run_step(now, identity, "copy own identity posts", move |node, _| {
+                node.context.insert_identity_posts(unknown_identity_posts.clone(), IMPORT_SOURCE)
+            });
             self.propagate_changes(now);
         }
         self.subscriptions.retry_refused_tangle(now, tangle);

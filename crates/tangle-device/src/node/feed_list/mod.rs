@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tangle_core::{Graph, KeyLevel, Kind, PrincipalError, PublicKey, TangleId};
-use tangle_store::Store;
+use tangle_store::{Store, StoreError};
 use tangle_sync::Time;
 
 use self::entries::{Action, Entry, ListEntries};
@@ -49,6 +49,8 @@ pub(crate) struct FeedList {
     local_changes: BTreeMap<TangleId, LocalChange>,
     /// When to read the lists again and to post the local changes.
     retry_time: Option<Duration>,
+    /// Whether the next load makes the retry due.
+    is_parked: bool,
     /// The tangles for which the result of `is_followed`, `is_left` or `is_list` may have changed.
     changed_tangles: BTreeSet<TangleId>,
 }
@@ -145,11 +147,19 @@ impl FeedList {
         result
     }
 
+    pub fn handle_load(&mut self) {
+        if std::mem::take(&mut self.is_parked) {
+            self.retry_time = Some(Duration::ZERO);
+        }
+    }
+
     pub fn flush(&mut self, context: &mut Context, now: Time) {
         if !take_due_timer(&mut self.retry_time, now) {
             return;
         }
-        let is_read = log_failure("read the feed list", self.refresh(context)).is_some();
+        let result = Store::try_step(context, |context| self.refresh(context));
+        self.is_parked = result.is_none();
+        let is_read = result.and_then(|result| log_failure("read the feed list", result)).is_some();
         self.retry_time = (!is_read).then_some(now.monotonic + READ_RETRY_INTERVAL);
         let unposted = self.local_changes.iter().filter(|(_, change)| is_read && change.position.is_none());
         for entry in Vec::from_iter(unposted.map(|(&feed, change)| Entry { feed, action: change.action })) {
@@ -186,18 +196,26 @@ impl FeedList {
         if store.contains_tangle(id) {
             return Ok(store.read_uncommitted_graph(id, Graph::is_identity_log)?);
         }
-        let mut feeds = self.followed.iter().take(MAX_SEARCHED_FEEDS);
-        Ok(feeds.any(|feed| store.read_graph(feed, |graph| graph.get_index(id).is_some()).unwrap_or(false)))
+        for feed in self.followed.iter().take(MAX_SEARCHED_FEEDS) {
+            // A feed that cannot be read is skipped.
+            if let result @ (Ok(true) | Err(StoreError::Loading { .. })) =
+                store.read_graph(feed, |graph| graph.get_index(id).is_some())
+            {
+                return Ok(result?);
+            }
+        }
+        Ok(false)
     }
 
     /// It cannot fail, so an operation that ends with it applies wholly.
     fn add_entry(&mut self, context: &mut Context, now: Time, entry: Entry) {
         let Entry { feed, action } = entry;
-        let position =
-            log_failure("write to the feed list", self.post_entry(context, now, entry)).unwrap_or_else(|| {
-                self.retry_time = Some(now.monotonic + READ_RETRY_INTERVAL);
-                None
-            });
+        let result = Store::try_step(context, |context| self.post_entry(context, now, entry));
+        self.is_parked |= result.is_none();
+        let position = result.and_then(|result| log_failure("write to the feed list", result)).unwrap_or_else(|| {
+            self.retry_time = Some(now.monotonic + READ_RETRY_INTERVAL);
+            None
+        });
         match position {
             Some(_) => PENDING_FOLLOWS.delete(context.get_store_mut(), &feed.0),
             None => PENDING_FOLLOWS.put(context.get_store_mut(), &feed.0, &action),

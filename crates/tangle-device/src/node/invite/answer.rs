@@ -137,7 +137,12 @@ impl Answerer {
             let requests = self.take_due_requests(context, now, connectivity, ledger, id, &mut queue);
             if !requests.is_empty() {
                 // The requests of a batch that fails stay in their mailbox.
-                let result = answer_batch(context, now, ledger, mailboxes, id, &requests);
+                let answer = |context: &mut _| answer_batch(context, now, ledger, mailboxes, id, &requests);
+                let Some(result) = tangle_store::Store::try_step(context, answer) else {
+                    queue.requests.splice(..0, requests);
+                    self.queues.insert(id, queue);
+                    continue;
+                };
                 let dependencies = log_failure("answer requests to join", result).unwrap_or_default();
                 for (index, request) in requests.into_iter().enumerate() {
                     let is_timed_out =
@@ -181,7 +186,10 @@ impl Answerer {
             return Vec::new();
         }
         let delay = get_standby_delay(record, &context.key);
-        let use_count = ledger.refresh_record(context, id).ok().map(InviteRecord::count_uses);
+        let use_count = match ledger.refresh_record(context, id) {
+            Err(error) if error.is_loading() => return Vec::new(),
+            result => result.ok().map(InviteRecord::count_uses),
+        };
         if std::mem::replace(&mut queue.use_count, use_count) != use_count {
             queue.standby_start_time = None;
         }

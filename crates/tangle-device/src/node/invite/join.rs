@@ -206,7 +206,9 @@ impl Joins {
         self.next_timeout = None;
         for feed in Vec::from_iter(self.granted_feeds.extract_if(.., |feed| connectivity.subscriptions.is_synced(feed)))
         {
-            if let Some(role) = log_failure("read a role", self.find_role_after_refusal(context, feed)).flatten() {
+            let result = Store::try_step(context, |context| self.find_role_after_refusal(context, feed));
+            self.granted_feeds.extend(result.is_none().then_some(feed));
+            if let Some(role) = result.and_then(|result| log_failure("read a role", result)).flatten() {
                 self.set_outcome(context, feed, Ok(role));
             }
         }
@@ -219,7 +221,12 @@ impl Joins {
                 let addresses = join.ticket.offer.rendezvous.addresses.iter();
                 self.addresses.extend(addresses.map(|address| (address.clone(), attempt.repeat_timer.due_time)));
             }
-            let result = attempt.advance_join(context, now, io, connectivity, feed_list, join);
+            let advance = |context: &mut Context| {
+                context.find_role(feed)?;
+                attempt.advance_join(context, now, io, connectivity, feed_list, join)
+            };
+            // The flush after the load repeats a parked step.
+            let result = Store::try_step(context, advance).unwrap_or(Ok(None));
             let Some(outcome) = log_failure("continue a request to join", result).flatten() else {
                 let remaining_ms =
                     join.ticket.offer.rendezvous.expires_ms.saturating_sub(context.clock.get_time_ms(now));

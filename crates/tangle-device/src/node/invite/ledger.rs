@@ -147,7 +147,9 @@ impl Ledger {
     pub fn read_posts(&mut self, context: &mut Context) -> Vec<TangleId> {
         let unread_indexes = self.unread_indexes.clone();
         let read_feed = |(feed, first_index)| {
-            log_failure("read the invites of a feed", self.read_feed(context, feed, first_index))?.then_some(feed)
+            // The flush after the load repeats a parked read.
+            let result = Store::try_step(context, |context| self.read_feed(context, feed, first_index))?;
+            log_failure("read the invites of a feed", result)?.then_some(feed)
         };
         unread_indexes.into_iter().filter_map(read_feed).collect()
     }

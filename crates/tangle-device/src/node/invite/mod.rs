@@ -197,6 +197,9 @@ impl Invites {
         }
         self.joins.handle_message(context, mailbox, message);
         let result = self.device_invites.handle_message(context, now, connectivity, route, mailbox, message);
+        if result.as_ref().is_err_and(crate::Error::is_loading) {
+            return;
+        }
         if let Some((mailbox, reply)) = log_failure("answer a new device", result).flatten() {
             self.mailboxes.queue_reply(context, route, mailbox, reply);
         }
@@ -223,7 +226,10 @@ impl Invites {
         if changes.map(std::mem::take).contains(&true) || self.mailboxes.are_watches_due(now, gateway) {
             if gateway.is_some() {
                 self.delete_expired_records(context, now);
-                log_failure("announce that an invite is closed", self.queue_notices(context, now, feed_list));
+                match tangle_store::Store::try_step(context, |context| self.queue_notices(context, now, feed_list)) {
+                    Some(result) => _ = log_failure("announce that an invite is closed", result),
+                    None => self.ledger.has_changed = true,
+                }
             }
             self.mailboxes.set_watches(now, io, gateway, self.list_mailboxes(context, now, feed_list));
         }

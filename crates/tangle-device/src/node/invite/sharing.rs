@@ -62,7 +62,13 @@ impl KeySharing {
             if matches!(*schedule, Schedule::At(time) if time > now.monotonic) {
                 return true;
             }
-            log_failure("share the keys of an invite", share_feed_keys(context, now, ledger, feed));
+            // Each post is applied to the ledger, so the flush after a load continues with the rest.
+            let result = share_feed_keys(context, now, ledger, feed);
+            if result.as_ref().is_err_and(crate::Error::is_loading) {
+                *schedule = Schedule::Immediate;
+                return true;
+            }
+            log_failure("share the keys of an invite", result);
             false
         });
     }

@@ -17,6 +17,7 @@ pub(super) struct IdentityRepair {
     checked_state: (u32, bool),
     /// When to retry, or to repair the gaps that their authors have left.
     standby_time: Option<Duration>,
+    is_standby_parked: bool,
 }
 
 impl IdentityRepair {
@@ -25,13 +26,20 @@ impl IdentityRepair {
     }
 
     pub fn flush(&mut self, context: &mut Context, now: Time, has_caught_up: bool) {
-        let (state, is_due) =
-            ((context.identity.log.len(), has_caught_up), take_due_timer(&mut self.standby_time, now));
+        let (state, is_due) = (
+            (context.identity.log.len(), has_caught_up),
+            take_due_timer(&mut self.standby_time, now) | std::mem::take(&mut self.is_standby_parked),
+        );
         if (state <= self.checked_state && !is_due) || !context.identity.is_live_device() {
             return;
         }
         self.checked_state = state;
-        match log_failure("repair the identity's keys", repair_log(context, now, is_due && has_caught_up)) {
+        let result = repair_log(context, now, is_due && has_caught_up);
+        if result.as_ref().is_err_and(crate::Error::is_loading) {
+            // The end of the load causes the next flush.
+            return (self.checked_state, self.is_standby_parked) = (Default::default(), is_due);
+        }
+        match log_failure("repair the identity's keys", result) {
             None => self.standby_time = Some(now.monotonic + READ_RETRY_INTERVAL),
             Some(true) if has_caught_up => {
                 let delay = context.rng.random_range(KEY_REQUEST_DELAY..MAX_KEY_ANSWER_DELAY);

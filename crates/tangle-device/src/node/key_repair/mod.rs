@@ -34,6 +34,8 @@ pub(super) struct KeyRepair {
     feeds: BTreeMap<TangleId, FeedState>,
     /// When each feed is checked next.
     check_times: BTreeMap<TangleId, Duration>,
+    /// The feeds whose checks wait for a load.
+    parked_feeds: BTreeSet<TangleId>,
     /// The feeds whose requests and answers wait until they have caught up.
     unsynced_feeds: BTreeSet<TangleId>,
     /// The feeds with a gap that only the recovery phrase may open.
@@ -60,8 +62,9 @@ impl KeyRepair {
     }
 
     pub fn close(&self, store: &mut Store) {
-        let settled =
-            self.feeds.iter().filter(|(feed, state)| state.is_settled && !self.check_times.contains_key(feed));
+        let settled = self.feeds.iter().filter(|(feed, state)| {
+            state.is_settled && !self.check_times.contains_key(feed) && !self.parked_feeds.contains(feed)
+        });
         settled.for_each(|(feed, _)| UNSETTLED_FEEDS.delete(store, &feed.0));
     }
 
@@ -109,6 +112,10 @@ impl KeyRepair {
         has_key_posts
     }
 
+    pub fn handle_load(&mut self) {
+        self.check_times.extend(std::mem::take(&mut self.parked_feeds).into_iter().map(|feed| (feed, Duration::ZERO)));
+    }
+
     pub fn schedule_check(&mut self, store: &mut Store, feed: TangleId) {
         self.mark_unsettled(store, feed);
         self.check_times.insert(feed, Duration::ZERO);
@@ -126,7 +133,11 @@ impl KeyRepair {
         let due_feeds = self.check_times.extract_if(.., |_, time| *time <= now.monotonic).map(|(feed, _)| feed);
         let feeds = BTreeSet::from_iter(due_feeds.chain(self.unsynced_feeds.extract_if(.., has_caught_up)));
         for &feed in &feeds {
-            let result = self.check_feed(context, now, feed, has_caught_up(&feed));
+            let result = Store::try_step(context, |context| self.check_feed(context, now, feed, has_caught_up(&feed)));
+            let Some(result) = result else {
+                self.parked_feeds.insert(feed);
+                continue;
+            };
             if log_failure("repair a feed's keys", result).is_none() {
                 self.check_times.insert(feed, now.monotonic + READ_RETRY_INTERVAL);
             }

@@ -121,7 +121,9 @@ impl Context {
         let past = self.identity.log.get_next_past();
         if self.identity.is_live_device() && !past.find_identity_epoch(&self.identity.id).is_some_and(is_held) {
             let body = self.build_announcement_body(self.key, &[]);
-            self.post_to_identity_log(now, Kind::IdentityMerge, body)?;
+            tangle_store::Store::insert_repeatably(self, |context| {
+                context.post_to_identity_log(now, Kind::IdentityMerge, body)
+            })?;
         }
         Ok(())
     }

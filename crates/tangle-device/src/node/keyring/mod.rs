@@ -26,6 +26,7 @@ pub(crate) struct Keyring {
     recovery_key: Option<SecretKey>,
     /// By feed, the generation of `identity` with which its gaps were last tried in this run.
     tried_generations: BTreeMap<TangleId, u64>,
+    unfollowed_links: std::collections::BTreeMap<TangleId, scan::UnfollowedLinks>,
     writing_epochs: BTreeMap<TangleId, WritingEpoch>,
     /// The entries whose parts were requested and could not be rebuilt, so that a repeated request costs nothing.
     irregular_posts: BTreeSet<(TangleId, u32)>,

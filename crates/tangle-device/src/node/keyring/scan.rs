@@ -37,16 +37,30 @@ impl Context {
     }
 
     fn run_scan(&mut self, feed: TangleId, changed_index: Option<u32>) -> Result<()> {
-        let _guard = tangle_store::Store::allow_blocking();
         let (generation, scanned_count) = (self.get_key_generation(), self.get_key_rows(feed).get_scanned_count()?);
         let has_new_keys = self.keyring.tried_generations.remove(&feed) != Some(generation);
         let changed_index = changed_index.filter(|index| *index < scanned_count);
-        let result = Scan { context: self, feed }.run(has_new_keys, changed_index, scanned_count);
+        let mut scan =
+            Scan { links: self.keyring.unfollowed_links.remove(&feed).unwrap_or_default(), context: self, feed };
+        let result = scan.open_links().and_then(|()| scan.run(has_new_keys, changed_index, scanned_count));
+        let links = scan.links;
+        self.keyring.unfollowed_links.extend(result.is_err().then_some((feed, links)));
         result.map(|()| _ = self.keyring.tried_generations.insert(feed, generation))
     }
 }
 
+/// The state of `Scan::open_links`, which continues after a parked or failed read.
+#[derive(Default)]
+pub(super) struct UnfollowedLinks {
+    /// The held epochs whose links are yet to be opened.
+    epoch_indexes: Vec<u32>,
+    /// The entry whose envelopes started the traversal.
+    source_index: u32,
+    has_closed_gap: bool,
+}
+
 struct Scan<'a> {
+    links: UnfollowedLinks,
     context: &'a mut Context,
     feed: TangleId,
 }
@@ -136,8 +150,12 @@ impl Scan<'_> {
             self.try_keys(&mut row, &envelopes);
         }
         self.get_rows().put_epoch(&row);
-        let is_opened = !was_held && row.secret.is_some();
-        if self.open_links(row)? || is_opened { self.get_rows().record_unlock(index) } else { Ok(()) }
+        self.links = UnfollowedLinks {
+            epoch_indexes: vec![row.index],
+            source_index: index,
+            has_closed_gap: !was_held && row.secret.is_some(),
+        };
+        self.open_links()
     }
 
     fn try_keys(&self, row: &mut EpochRow, envelopes: &[u8]) {
@@ -156,10 +174,13 @@ impl Scan<'_> {
         }
     }
 
-    /// Opens the epochs that `row` encrypts, transitively. Returns whether one of them was a gap.
-    fn open_links(&mut self, row: EpochRow) -> Result<bool> {
-        let (mut stack, mut has_closed_gap) = (vec![row], false);
-        while let Some(EpochRow { index, secret: Some(secret), .. }) = stack.pop() {
+    /// Opens the epochs that those of `self.links` encrypt, transitively.
+    fn open_links(&mut self) -> Result<()> {
+        while let Some(&index) = self.links.epoch_indexes.first() {
+            let Some(EpochRow { secret: Some(secret), .. }) = self.get_rows().get_epoch(index)? else {
+                self.links.epoch_indexes.swap_remove(0);
+                continue;
+            };
             let links = self.context.get_store_mut().read_part(&self.feed, index, COMMON_PART)?.unwrap_or_default();
             let parents = self.read_graph(|graph| graph.get_parents(index).to_vec())?;
             for (parent, link) in parents.into_iter().zip(links.chunks_exact(LINK_BYTES)) {
@@ -169,11 +190,16 @@ impl Scan<'_> {
                     let was_gap = earlier.secret.replace(earlier_secret).is_none();
                     earlier.is_linked = true;
                     self.get_rows().put_epoch(&earlier);
-                    stack.extend(was_gap.then_some(earlier));
-                    has_closed_gap |= was_gap;
+                    self.links.epoch_indexes.extend(was_gap.then_some(earlier.index));
+                    self.links.has_closed_gap |= was_gap;
                 }
             }
+            self.links.epoch_indexes.swap_remove(0);
         }
-        Ok(has_closed_gap)
+        if self.links.has_closed_gap {
+            self.context.get_key_rows(self.feed).record_unlock(self.links.source_index)?;
+            self.links.has_closed_gap = false;
+        }
+        Ok(())
     }
 }

@@ -221,9 +221,11 @@ impl Context {
     ) -> Result<(u32, PostId)> {
         let epochs = Vec::from_iter(epochs.iter().map(|row| row.index));
         let required = RequiredAncestors { epochs: &epochs, parents: &[], identity_logs };
-        let ids = self.sign_posts(now, feed, None, |composer, graph| {
-            let composition = composer.compose_sequence(graph, vec![(Kind::Merge, post.encode())], required)?;
-            Ok(parts.into_iter().fold(composition, Composition::with_parts))
+        let ids = tangle_store::Store::insert_repeatably(self, |context| {
+            context.sign_posts(now, feed, None, |composer, graph| {
+                let composition = composer.compose_sequence(graph, vec![(Kind::Merge, post.encode())], required)?;
+                Ok(parts.into_iter().fold(composition, Composition::with_parts))
+            })
         })?;
         let index = self.get_store_mut().read_uncommitted_graph(&feed, |graph| graph.get_index(&ids[0]))?;
         Ok((index.ok_or(crate::error::DiskError::Repairing { tangle: feed })?, ids[0]))

@@ -45,6 +45,12 @@ impl Outbox {
         }
     }
 
+    pub fn handle_load(&mut self, context: &mut Context, tangle: TangleId) {
+        if self.unread_tangles.contains_key(&tangle) {
+            self.read_tangle(context, tangle);
+        }
+    }
+
     /// Replaces the tangle's unsaved posts with those that its bounds and its kept receipts leave.
     pub(super) fn read_tangle(&mut self, context: &mut Context, tangle: TangleId) {
         match self.try_read_tangle(context, tangle) {
@@ -91,8 +97,14 @@ impl Outbox {
     }
 
     pub(super) fn mark_unread(&mut self, tangle: TangleId, entry_count: u32, error: Error) {
-        if !self.unread_tangles.contains_key(&tangle) {
-            tracing::warn!(%tangle, %error, "cannot read the outbox; the tangle's own posts count as unsaved");
+        if let Some(unread) = self.unread_tangles.get_mut(&tangle) {
+            if !error.is_loading() {
+                unread.error = error;
+            }
+        } else {
+            if !error.is_loading() {
+                tracing::warn!(%tangle, %error, "cannot read the outbox; the tangle's own posts count as unsaved");
+            }
             let candidate_count = self.count_bounded_entries(&tangle, entry_count).max(1);
             self.unread_tangles.insert(tangle, UnreadTangle { error, candidate_count });
             self.read_retry_time = Some(Duration::ZERO);

@@ -88,7 +88,7 @@ impl Outbox {
     }
 
     pub fn get_read_error(&self) -> Option<&Error> {
-        self.unread_tangles.values().next().map(|unread| &unread.error)
+        self.unread_tangles.values().map(|unread| &unread.error).find(|error| !error.is_loading())
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -178,7 +178,12 @@ impl Outbox {
 
     /// Tells whether `receipt` names an unsaved post, so that it is worth verifying.
     pub fn is_awaited(&self, receipt: &Receipt) -> bool {
-        receipt.post_ids.iter().any(|id| self.locations.contains_key(id))
+        self.find_receipted_tangle(receipt).is_some()
+    }
+
+    /// Returns the tangle of the first unsaved post that `receipt` names.
+    pub fn find_receipted_tangle(&self, receipt: &Receipt) -> Option<TangleId> {
+        receipt.post_ids.iter().find_map(|id| Some(self.locations.get(id)?.0))
     }
 
     /// Applies a verified receipt of a relay of the roster. Returns whether it confirmed anything new.
@@ -340,7 +345,9 @@ impl Outbox {
             let anchor = Some(graph.get_id(tail_index.checked_sub(1).filter(|index| *index < graph.len())?));
             Some(Bounds { range, tail_index, anchor })
         });
-        self.store_bounds(context, tangle, Some(bounds.ok().flatten().unwrap_or_default()));
+        if bounds.is_ok() || !matches!(self.bounds.get(&tangle), Some(Some(_))) {
+            self.store_bounds(context, tangle, Some(bounds.ok().flatten().unwrap_or_default()));
+        }
     }
 
     fn store_bounds(&mut self, context: &mut Context, tangle: TangleId, bounds: Option<Bounds>) {

@@ -4,7 +4,7 @@
 //! only for a member of a common feed, or in a sync that this device started. Any other key reads only what is public.
 
 use tangle_core::{IdentityId, KeyProof, PublicKey, ReadAccess, TangleId};
-use tangle_store::Store;
+use tangle_store::{Store, StoreError};
 use tangle_sync::{ConnectionId, Hello, Reader, Refusal, RefusalCode, decode_key_proof};
 
 use super::{Mode, Peers, Scope, create_refusal};
@@ -54,7 +54,7 @@ impl Peers {
         let authentication = self.connections.get(&connection).and_then(|peer| peer.authentication.as_ref());
         let Some(Authentication { identity, is_log_synced: false, .. }) = authentication else { return };
         let role = scope.context.get_store_mut().read_graph(tangle, |graph| graph.get_role(identity));
-        if log_failure("read a peer's role", role.map_err(Into::into)).flatten().is_some() {
+        if check_read("read a peer's role", role).flatten().is_some() {
             self.start_syncing_log(scope, connection);
         }
     }
@@ -79,7 +79,7 @@ impl Peers {
 
     /// Applies a commit to `tangle`, a feed or a peer's identity log, to the peers' rights and reports. `is_local` says
     /// that this device signed the posts.
-    pub fn handle_commit(&mut self, scope: &mut Scope, tangle: &TangleId, _entry_count: usize, is_local: bool) {
+    pub fn handle_commit(&mut self, scope: &mut Scope, tangle: &TangleId, is_local: bool) {
         self.handle_overlay_commit(scope, tangle);
         if self.connections.is_empty() {
             return;
@@ -87,7 +87,12 @@ impl Peers {
         let mut refusals = Vec::new();
         for (&connection, peer) in &mut self.connections {
             let Some(state) = peer.authentication.as_mut().filter(|state| state.identity == *tangle) else { continue };
-            match find_reader(scope.context.get_store_mut(), *tangle, peer.key, state.key_proof.as_ref()) {
+            let find = |store: &mut Store| find_reader(store, *tangle, peer.key, state.key_proof.as_ref());
+            let Some(result) = Store::try_step(scope.context.get_store_mut(), find) else {
+                self.parking.tangles.insert(*tangle);
+                continue;
+            };
+            match result {
                 Ok(reader) if reader == state.reader => {}
                 Ok(reader) => {
                     scope.context.engine.set_reader(scope.io, connection, &reader);
@@ -116,10 +121,39 @@ impl Peers {
 
 /// Tells whether `reader` may read all of `tangle`. An empty graph lets everyone read, and so proves nothing.
 pub(super) fn is_reader(store: &mut Store, reader: &Reader, tangle: &TangleId) -> bool {
-    let Reader::Key(principal) = reader else { return false };
-    let result =
-        store.read_graph(tangle, |graph| !graph.is_empty() && graph.get_read_access(principal) == ReadAccess::Full);
-    log_failure("read a peer's access", result.map_err(Into::into)) == Some(true)
+    check_access(store, reader, tangle) == Some(true)
+}
+
+/// Like `is_reader`, but returns `None` if the read is parked.
+pub(super) fn check_access(store: &mut Store, reader: &Reader, tangle: &TangleId) -> Option<bool> {
+    let Reader::Key(principal) = reader else { return Some(false) };
+    match store.read_graph(tangle, |graph| !graph.is_empty() && graph.get_read_access(principal) == ReadAccess::Full) {
+        Err(StoreError::Loading { .. }) => None,
+        result => Some(check_read("read a peer's access", result) == Some(true)),
+    }
+}
+
+/// Returns `None` if the read has failed, or is parked until `Peers::handle_load`.
+pub(super) fn check_read<T>(action: &str, result: Result<T, StoreError>) -> Option<T> {
+    if matches!(result, Err(StoreError::Loading { .. })) {
+        None
+    } else {
+        log_failure(action, result.map_err(Into::into))
+    }
+}
+
+/// Returns false while what the authentication of `hello` needs is being loaded.
+pub(super) fn load_identity(scope: &mut Scope, key: PublicKey, hello: &Hello) -> bool {
+    let store = scope.context.get_store_mut();
+    let Some(identity) = hello.identity.filter(|identity| store.contains_tangle(identity)) else { return true };
+    // A short log has no pages.
+    let prefetch = |log: &tangle_core::Graph| {
+        (log.get_stored_count() > 0).then(|| {
+            let key_proof = decode_key_proof(&hello.key_proof, &identity, &key).ok().flatten();
+            Reader::authenticate(identity, key, log, key_proof.as_ref())
+        })
+    };
+    !matches!(store.read_uncommitted_graph(&identity, prefetch), Err(StoreError::Loading { .. }))
 }
 
 fn find_reader(

@@ -8,7 +8,6 @@ use tangle_sync::{
 
 use super::authentication::Authentication;
 use super::{Mode, Peer, Peers, Scope, create_refusal};
-use crate::error::log_failure;
 use crate::limits::MAX_PEER_TANGLE_CHANNELS;
 
 impl Peers {
@@ -35,7 +34,7 @@ impl Peers {
         };
         match names.get(&open.tangle).filter(has_capacity) {
             Some(&tangle) => {
-                log_failure("rebuild envelopes", scope.context.rebuild_key_parts(tangle));
+                self.parking.rebuild_key_parts(scope, tangle);
                 let options = AcceptOptions {
                     tangle,
                     reader: reader.clone(),
@@ -73,8 +72,8 @@ impl Peers {
         let own_identity = scope.context.identity.id;
         tangles.sort_by_key(|tangle| (*tangle == own_identity && *identity != own_identity, tangle != identity));
         let batch_size = tangles.len();
+        tangles.iter().for_each(|&tangle| self.parking.rebuild_key_parts(scope, tangle));
         let open_channel = |tangle| {
-            log_failure("rebuild envelopes", scope.context.rebuild_key_parts(tangle));
             let options = OpenOptions {
                 tangle,
                 reader: reader.clone(),

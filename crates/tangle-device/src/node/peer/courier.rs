@@ -10,7 +10,6 @@ use tangle_store::Store;
 use tangle_sync::{ConnectionId, ControlMessage, send_control_message};
 
 use super::Scope;
-use crate::error::log_failure;
 use crate::limits::{MAX_CARRIED_RECEIPT_IDS, MAX_CARRIED_RECEIPTS};
 use crate::node::values::Table;
 
@@ -76,14 +75,17 @@ impl Courier {
             return;
         };
         let Some((tangle, request_count)) = self.queue.remove(index) else { return };
+        let result = scope.context.get_store_mut().read_graph(&tangle, |graph| (graph.len(), list_newest_heads(graph)));
+        if matches!(result, Err(tangle_store::StoreError::Loading { .. })) {
+            return self.queue.insert(index, (tangle, request_count));
+        }
         let engine = &scope.context.engine;
         let mut channels = engine.list_channels(&tangle).into_iter();
         let is_uploading = channels.any(|channel| channel.connection == gateway && !engine.is_delivered(channel));
         let request_count =
             request_count + u32::from(!is_uploading || scope.subscriptions.get_refusal(&tangle).is_some());
         self.queue.extend((request_count < MAX_REQUEST_COUNT).then_some((tangle, request_count)));
-        let result = scope.context.get_store_mut().read_graph(&tangle, |graph| (graph.len(), list_newest_heads(graph)));
-        let (entry_count, heads) = log_failure("read a feed's heads", result.map_err(Into::into)).unwrap_or_default();
+        let (entry_count, heads) = super::authentication::check_read("read a feed's heads", result).unwrap_or_default();
         let posts = heads.iter().map(|&head| (tangle, head)).collect();
         send_control_message(scope.io, gateway, &ControlMessage::ReceiptRequest(posts));
         let deadline = scope.now.monotonic + REQUEST_TIMEOUT;

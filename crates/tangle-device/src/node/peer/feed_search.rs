@@ -36,15 +36,21 @@ impl Peers {
         }
     }
 
-    pub(super) fn answer_feed_request(&self, scope: &mut Scope, connection: ConnectionId) {
+    pub(super) fn answer_feed_request(&mut self, scope: &mut Scope, connection: ConnectionId) {
         let Some(Peer { authentication: Some(peer), .. }) = self.connections.get(&connection) else { return };
-        let store = scope.context.get_store_mut();
-        let has_role = |feed: &TangleId| {
-            store.read_graph(feed, |graph| graph.get_role(&peer.identity)).is_ok_and(|role| role.is_some())
-                && peer.reader.may_revoke()
-                && is_reader(store, &peer.reader, feed)
-        };
-        let feeds = scope.feed_list.followed.iter().copied().filter(has_role).collect();
+        let mut feeds = Vec::new();
+        let parked_tangles = tangle_store::Store::list_parked_reads(scope.context.get_store_mut(), |store| {
+            let has_role = |feed: &TangleId| {
+                store.read_graph(feed, |graph| graph.get_role(&peer.identity)).is_ok_and(|role| role.is_some())
+                    && peer.reader.may_revoke()
+                    && is_reader(store, &peer.reader, feed)
+            };
+            feeds.extend(scope.feed_list.followed.iter().copied().filter(has_role));
+        });
+        if !parked_tangles.is_empty() {
+            self.parking.feed_requests.insert(connection);
+            return self.parking.tangles.extend(parked_tangles);
+        }
         send_peer_message(scope.io, connection, &PeerMessage::Feeds(feeds));
     }
 
@@ -74,7 +80,9 @@ impl Peers {
         let (identity, feeds) = (scope.context.identity.id, std::mem::take(feeds));
         for feed in &feeds {
             match scope.context.get_store_mut().read_graph(feed, |graph| (graph.is_feed(), graph.get_role(&identity))) {
-                Ok((true, Some(_))) => self.events.push_back(PeerEvent::FeedFound(*feed)),
+                Ok((true, Some(_))) | Err(tangle_store::StoreError::Loading { .. }) => {
+                    self.events.push_back(PeerEvent::FeedFound(*feed))
+                }
                 Ok((true, None)) if !scope.feed_list.is_followed(feed) && !scope.feed_list.is_list(feed) => {
                     scope.context.engine.close_tangle(scope.io, feed, CloseReason::Finished);
                     log_failure("drop a feed", scope.context.get_store_mut().drop_tangle(feed).map_err(Into::into));

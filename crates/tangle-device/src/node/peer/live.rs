@@ -143,7 +143,8 @@ impl LivePeer {
         };
         let mut has_changed = false;
         for (tangle, channel) in channels {
-            let is_reader = is_reader(store, reader, tangle);
+            let is_reader =
+                super::authentication::check_access(store, reader, tangle).unwrap_or(channel.is_peer_reader);
             has_changed |= std::mem::replace(&mut channel.is_peer_reader, is_reader) != is_reader;
         }
         has_changed

@@ -17,6 +17,7 @@ mod flooding;
 mod live;
 mod neighbors;
 mod overlay;
+mod parking;
 mod remembered;
 mod reports;
 mod selection;
@@ -129,6 +130,7 @@ pub(super) struct Peers {
     overlay: overlay::Overlay,
     uplink: uplink::UplinkSharing,
     courier: courier::Courier,
+    pub parking: parking::Parking,
     remembered: remembered::RememberedPeers,
     syncs: direct::DirectSyncs,
     token: Token,
@@ -146,6 +148,7 @@ struct Peer {
     /// The peer's identity, and what it may read, once its `Hello` has been checked.
     authentication: Option<authentication::Authentication>,
     handshake_deadline: Option<Duration>,
+    parked_frames: parking::ParkedFrames,
     pending_reports: BTreeMap<TangleId, reports::PendingReports>,
     /// The followed tangles by blinded name, with the feed list's generation that they were computed for.
     blinded_names: Option<(u64, BTreeMap<TangleId, TangleId>)>,
@@ -186,6 +189,7 @@ impl Peers {
             addresses: Default::default(),
             overlay: Default::default(),
             uplink: Default::default(),
+            parking: Default::default(),
             courier: courier::Courier::load(context.get_store()),
             remembered: Default::default(),
             syncs: Default::default(),
@@ -238,6 +242,7 @@ impl Peers {
         }
         let is_full = self.connections.len() >= MAX_PEERS;
         let peer = Peer {
+            parked_frames: Default::default(),
             key: info.peer_key,
             salt: info.salt,
             is_outbound: info.is_outbound,
@@ -327,7 +332,7 @@ impl Peers {
         self.syncs.dial(scope.io);
     }
 
-    pub fn handle_frame(&mut self, scope: &mut Scope, connection: ConnectionId, frame: Result<Frame, FrameError>) {
+    fn dispatch_frame(&mut self, scope: &mut Scope, connection: ConnectionId, frame: Result<Frame, FrameError>) {
         let Some(peer) = self.connections.get(&connection) else { return };
         let result = match frame {
             // Posts wait for room in the queue, but answers do not.

@@ -9,10 +9,9 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{Coverage, PostId, Receipt, TangleId};
 use tangle_sync::{ChannelId, ConnectionId};
 
-use super::authentication::is_reader;
+use super::authentication::check_access;
 use super::courier::{keep_carried_receipt, list_carried_receipts};
 use super::{PeerEvent, PeerMessage, Peers, Scope, send_peer_message};
-use crate::error::log_failure;
 use crate::limits::{MAX_CARRIED_RECEIPT_IDS, MAX_CARRIED_RECEIPTS};
 
 /// A peer's reports on one tangle that wait for the commit of the posts that they name. The oldest makes room.
@@ -47,7 +46,7 @@ impl Peers {
     }
 
     fn send_report(&self, scope: &mut Scope, channel: ChannelId, tangle: &TangleId, report: Report) {
-        if self.is_peer_reader(scope, channel.connection, tangle) {
+        if self.check_peer_access(scope, channel.connection, tangle) == Some(true) {
             send_peer_message(
                 scope.io,
                 channel.connection,
@@ -56,9 +55,9 @@ impl Peers {
         }
     }
 
-    fn is_peer_reader(&self, scope: &mut Scope, connection: ConnectionId, tangle: &TangleId) -> bool {
+    fn check_peer_access(&self, scope: &mut Scope, connection: ConnectionId, tangle: &TangleId) -> Option<bool> {
         let authentication = self.connections.get(&connection).and_then(|peer| peer.authentication.as_ref());
-        authentication.is_some_and(|peer| is_reader(scope.context.get_store_mut(), &peer.reader, tangle))
+        authentication.map_or(Some(false), |peer| check_access(scope.context.get_store_mut(), &peer.reader, tangle))
     }
 
     pub(super) fn handle_report(&mut self, scope: &mut Scope, channel: ChannelId, report: Report) {
@@ -99,10 +98,11 @@ impl Peers {
         let Some(mut reports) = peer.and_then(|peer| peer.pending_reports.remove(&tangle)) else { return };
         reports.retain(|(channel, report)| {
             let index = find_newest_index(scope, &tangle, report.get_post_ids());
-            if index.is_some() && self.is_peer_reader(scope, connection, &tangle) {
+            let is_reader = index.and_then(|_| self.check_peer_access(scope, connection, &tangle));
+            if is_reader == Some(true) {
                 self.apply_report(scope, *channel, tangle, report);
             }
-            index.is_none()
+            is_reader.is_none()
         });
         if let Some(peer) = self.connections.get_mut(&connection).filter(|_| !reports.is_empty()) {
             peer.pending_reports.insert(tangle, reports);
@@ -170,5 +170,5 @@ fn find_newest_index(scope: &mut Scope, tangle: &TangleId, posts: &[PostId]) -> 
     let result = scope.context.get_store_mut().read_graph(tangle, |graph| {
         posts.iter().map(|post| graph.get_index(post)).collect::<Option<Vec<_>>>()?.into_iter().max()
     });
-    log_failure("look up a peer's report", result.map_err(Into::into)).flatten()
+    super::authentication::check_read("look up a peer's report", result).flatten()
 }

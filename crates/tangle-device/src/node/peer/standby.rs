@@ -14,7 +14,6 @@ use tangle_sync::{ConnectionId, Time};
 use super::authentication::is_reader;
 use super::live::{Tag, compute_tag};
 use super::{Mode, PeerMessage, Peers, Scope, send_peer_message};
-use crate::error::log_failure;
 use crate::limits::MAX_ANNOUNCED_HEADS;
 use crate::node::take_due_timer;
 
@@ -127,7 +126,7 @@ impl StandbyTangle {
             (graph.len(), Vec::from_iter(heads.map(|index| graph.get_id(index).get_prefix())))
         });
         let heads;
-        (self.announced_count, heads) = log_failure("read a feed's heads", result.map_err(Into::into))?;
+        (self.announced_count, heads) = super::authentication::check_read("read a feed's heads", result)?;
         Some(heads).filter(|heads| !heads.is_empty())
     }
 }

@@ -86,13 +86,13 @@ impl World {
         &mut self,
         name: &'static str,
         host: HostId,
-        call: impl FnOnce(&mut DeviceNode, Time) -> tangle_device::Result<T>,
+        call: impl FnOnce(&mut DeviceNode, Time) -> tangle_device::Result<T> + Clone,
     ) -> Option<T> {
         let result = self.network.call_node(host, |node: &mut DeviceNode, now, io| {
             // The outbox would otherwise take up own posts that just arrived from a peer during the call.
             node.flush(now, io);
             let unsaved_count = node.get_unsaved_count();
-            call(node, now).inspect_err(|error| {
+            run_as_step(node, |node| call.clone()(node, now)).inspect_err(|error| {
                 assert!(node.get_unsaved_count() <= unsaved_count, "`{name}` signed posts and then failed: {error}");
             })
         });
@@ -338,4 +338,20 @@ impl World {
         }
         Ok(())
     }
+}
+
+/// Runs `call` as a device's driver does: without waiting for the disk, and again after each load. So that no virtual
+/// time passes, the loads run at once, and a call that awaits an earlier job reads for itself.
+fn run_as_step<T>(node: &mut DeviceNode, call: impl Fn(&mut DeviceNode) -> T) -> T {
+    for _ in 0..100_000 {
+        let guard = tangle_store::Store::forbid_blocking();
+        let output = tangle_store::Store::try_step(node, &call);
+        drop(guard);
+        match output {
+            Some(output) => return output,
+            None if node.get_store_mut().run_queued_loads() => {}
+            None => return call(node),
+        }
+    }
+    panic!("a parked call makes no progress")
 }

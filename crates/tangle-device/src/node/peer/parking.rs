@@ -1,0 +1,91 @@
+//! Repeats what the peers' rights, reports and requests have needed from the disk.
+//!
+//! A parked read check keeps its previous answer, or without one denies.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use tangle_core::TangleId;
+use tangle_sync::{ConnectionId, ControlMessage, Frame, FrameError};
+
+use super::{Peers, Scope};
+use crate::limits::MAX_PEER_QUEUE_BYTES;
+
+/// What a frame counts as, unless it is a longer one of a channel. Other frames are rare before the answer to `Hello`.
+const CHANNEL_FRAME_BYTES: usize = 256;
+const CONTROL_FRAME_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+pub(in crate::node) struct Parking {
+    /// The tangles with a parked read.
+    pub tangles: BTreeSet<TangleId>,
+    pub(super) feed_requests: BTreeSet<ConnectionId>,
+    key_part_rebuilds: BTreeSet<TangleId>,
+}
+
+impl Parking {
+    pub(super) fn rebuild_key_parts(&mut self, scope: &mut Scope, feed: TangleId) {
+        self.tangles.extend(tangle_store::Store::list_parked_reads(scope.context, |context| {
+            match context.rebuild_key_parts(feed) {
+                Err(error) if error.is_loading() => _ = self.key_part_rebuilds.insert(feed),
+                result => _ = crate::error::log_failure("rebuild envelopes", result),
+            }
+        }));
+    }
+}
+
+/// A `Hello` that waits for its identity log, and the frames after it.
+#[derive(Default)]
+pub(super) struct ParkedFrames {
+    frames: VecDeque<Result<Frame, FrameError>>,
+    byte_count: usize,
+}
+
+impl Peers {
+    pub fn handle_frame(&mut self, scope: &mut Scope, connection: ConnectionId, frame: Result<Frame, FrameError>) {
+        let Some(peer) = self.connections.get_mut(&connection) else { return };
+        let parked = &mut peer.parked_frames;
+        let is_ready = match &frame {
+            _ if !parked.frames.is_empty() => false,
+            Ok(Frame::Control(ControlMessage::Hello(hello))) => {
+                super::authentication::load_identity(scope, peer.key, hello)
+            }
+            _ => true,
+        };
+        if is_ready {
+            return self.dispatch_frame(scope, connection, frame);
+        }
+        parked.byte_count += match &frame {
+            Ok(Frame::Channel { body, .. }) => body.len().max(CHANNEL_FRAME_BYTES),
+            _ => CONTROL_FRAME_BYTES,
+        };
+        parked.frames.push_back(frame);
+        if parked.byte_count > MAX_PEER_QUEUE_BYTES {
+            self.close(scope, connection, "the peer has sent too much before its authentication");
+        }
+    }
+
+    pub fn handle_load(&mut self, scope: &mut Scope, tangle: &TangleId) {
+        if !self.parking.tangles.remove(tangle) {
+            return;
+        }
+        for feed in std::mem::take(&mut self.parking.key_part_rebuilds) {
+            self.parking.rebuild_key_parts(scope, feed);
+        }
+        let parked = self
+            .connections
+            .iter_mut()
+            .map(|(connection, peer)| (*connection, std::mem::take(&mut peer.parked_frames)));
+        for (connection, parked) in Vec::from_iter(parked) {
+            parked.frames.into_iter().for_each(|frame| self.handle_frame(scope, connection, frame));
+        }
+        for connection in std::mem::take(&mut self.parking.feed_requests) {
+            self.answer_feed_request(scope, connection);
+        }
+        self.handle_commit(scope, tangle, false);
+        self.overlay.schedule_update(scope.now.monotonic);
+        for channel in scope.context.engine.list_channels(tangle) {
+            self.check_membership(scope, channel.connection, tangle);
+            self.send_first_reports(scope, channel, tangle);
+        }
+    }
+}
