@@ -113,6 +113,7 @@ impl From<tangle_device::Status> for Status {
             is_connected: status.is_connected,
             is_relay_expected: status.is_relay_expected,
             relay_address: status.relay_address,
+            is_relay_provisional: status.is_relay_provisional,
             relay_refusal: status.relay_refusal,
             is_background: status.is_background,
             peer_copy_count: status.peer_copy_count,

@@ -64,6 +64,8 @@ pub struct Status {
     pub is_current: bool,
     /// The address of the connected relay.
     pub relay_address: Option<String>,
+    /// Whether that relay is in no roster yet. It forwards posts, and makes none saved or current.
+    pub is_relay_provisional: bool,
     /// Why the relays decline to serve this device, if they do.
     pub relay_refusal: Option<String>,
     pub local_peer_count: usize,

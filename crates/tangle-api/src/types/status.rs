@@ -43,6 +43,9 @@ pub struct Status {
     /// Whether the device is connected to a relay, or is connecting and has not yet found them unreachable.
     pub is_relay_expected: bool,
     pub relay_address: Option<String>,
+    /// Whether the connected relay is in no roster yet. It forwards posts, and makes none saved or current.
+    #[serde(default)]
+    pub is_relay_provisional: bool,
     /// Why the relays decline to serve this device, if they do.
     pub relay_refusal: Option<String>,
     pub is_background: bool,

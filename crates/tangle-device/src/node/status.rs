@@ -34,6 +34,7 @@ impl DeviceNode {
             is_relay_expected: self.is_relay_expected(),
             is_current: self.is_current(),
             relay_address: self.gateway.get_connected_address().map(str::to_owned),
+            is_relay_provisional: self.gateway.is_provisional(),
             relay_refusal: self.gateway.get_refusal().map(|refusal| refusal.reason.clone()),
             local_peer_count: self.peers.list_live_connections().count(),
             feed_count: self.feed_list.followed.len(),

@@ -59,7 +59,8 @@ fn format_status(status: &Status, palette: Palette) -> Vec<String> {
         }
         (Some(_), false) => palette.paint_warning("not connected"),
         (Some(_), true) => palette.paint_success(format!(
-            "connected to {}",
+            "connected to {}{}",
+            if status.is_relay_provisional { "the provisional relay " } else { "" },
             escape_line(status.relay_address.as_deref().unwrap_or_default())
         )),
     };

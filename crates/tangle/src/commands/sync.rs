@@ -26,6 +26,7 @@ const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCAL_PROGRESS_BYTES: u64 = 64 * 1024;
 /// Ends the sync in a feed whose posts never pause.
 const LOCAL_TIMEOUT: Duration = Duration::from_secs(60);
+const PROVISIONAL_NOTE: &str = "only a provisional relay is reachable; it forwards posts, and cannot save them";
 pub const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Exchange posts with the relays, or directly with another device
@@ -67,6 +68,15 @@ pub async fn run_connect(args: ConnectArgs, context: &Context) -> anyhow::Result
         if context.is_offline {
             return context.output.print_result(&status, || "The device will use this network.".to_owned());
         }
+        let is_connected = async |status: &Status| Ok(status.is_connected);
+        let status = session.get_relay_wait().wait_until(Duration::MAX, is_connected).await?;
+        if status.is_relay_provisional {
+            let status = wait_for_forwarding(session).await?;
+            return context.output.print_result(&status, || format!("Connected, but {PROVISIONAL_NOTE}."));
+        }
+        if !status.is_connected {
+            return Err(create_sync_error(&status));
+        }
         sync_with_relays(session, false).await
     };
     Session::open(context, None).await?.run(connect).await
@@ -74,7 +84,12 @@ pub async fn run_connect(args: ConnectArgs, context: &Context) -> anyhow::Result
 
 async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyhow::Result<()> {
     let is_done = async |status: &Status| anyhow::Ok(status.is_current && session.is_flushed(status).await?);
-    let mut status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
+    let has_ended = async |status: &Status| Ok(status.is_relay_provisional || is_done(status).await?);
+    let mut status = session.get_relay_wait().wait_until(Duration::MAX, has_ended).await?;
+    if status.is_relay_provisional {
+        wait_for_forwarding(session).await?;
+        return Err(create_error(PROVISIONAL_NOTE, "sync again once the other relays are reachable"));
+    }
     if let Some(device) = session.device.as_ref().filter(|_| status.is_current)
         && device.call(|node, now| Ok(node.count_open_invites(now))).await? > 0
     {
@@ -104,6 +119,10 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
         let hint = "join one with `tangle connect TICKET`, or sync directly with `tangle sync PEER_TICKET`";
         return Err(create_error("this device has no relay network", hint));
     }
+    Err(create_sync_error(&status))
+}
+
+fn create_sync_error(status: &Status) -> anyhow::Error {
     let cause = if status.is_connected {
         let (current_count, feed_count, unsaved_count) =
             (status.current_feed_count, status.feed_count, status.unsaved_count);
@@ -114,7 +133,19 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
         "the device is not connected to a relay".to_owned()
     };
     let hint = status.delivery_problem.as_ref().map(format_delivery_problem);
-    Err(create_error(cause, hint.unwrap_or_else(|| "run `tangle doctor`".to_owned())))
+    create_error(cause, hint.unwrap_or_else(|| "run `tangle doctor`".to_owned()))
+}
+
+/// Waits until a device in this process has exchanged its posts with a provisional relay. A daemon goes on by itself.
+async fn wait_for_forwarding(session: &Session) -> anyhow::Result<Status> {
+    let is_exchanged = async |_: &Status| {
+        let Some(device) = &session.device else { return Ok(true) };
+        let check = |node: &mut tangle_device::DeviceNode, _| {
+            Ok(!node.is_uploading() && node.list_followed_feeds().iter().all(|feed| node.is_tangle_synced(feed)))
+        };
+        Ok(device.call(check).await?)
+    };
+    session.get_relay_wait().wait_until(Duration::MAX, is_exchanged).await
 }
 
 /// Waits until the exchange with discovered devices pauses, and returns the status.

@@ -51,7 +51,10 @@ fn a_provisional_relay_forwards_posts_and_later_joins_without_undoing_roster_cha
     let (relay, result) = add_relay(&building_directory, &ports[1])?;
     let stale_directory = copy_directory(&building_directory);
     assert_eq!(result["is_provisional"], true);
-    [&owner, &member, &outsider].into_iter().try_for_each(|device| set_network(device, &result["network"]))?;
+    for device in [&owner, &member, &outsider] {
+        let output = device.run_command(&["connect", result["network"].as_str().unwrap()])?;
+        assert_contains(&output.into_stdout()?, "provisional");
+    }
     for (post_count, author) in [(1, &owner), (2, &member)] {
         let post = author.api.publish(&feed, "through the building's relay")?;
         assert_eq!(harness.wait_until_converged(&feed, &[&owner, &member], CONVERGENCE_TIMEOUT)?.len(), post_count);
