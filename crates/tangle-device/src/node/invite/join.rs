@@ -325,7 +325,7 @@ impl Attempt {
         match context.find_role(offer.feed)?.filter(|role| *role >= offer.role) {
             Some(role) if is_role_reliable => return Ok(Some(Ok(role))),
             Some(_) => {}
-            None => self.has_synced_without_role |= subscriptions.is_synced(&offer.feed),
+            None => self.has_synced_without_role |= subscriptions.is_current(&offer.feed),
         }
         // A relay refuses the channel of a feed that the person may not read.
         if !connectivity.is_caught_up(&offer.feed) && connectivity.subscriptions.get_refusal(&offer.feed).is_none() {
