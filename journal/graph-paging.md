@@ -34,11 +34,16 @@ more than the membership's posts do.
 | --- | --- |
 | `Result` from every graph method | Hundreds of call sites, many inside iterators, would handle an error that a graph in memory never has. |
 | A placeholder row and a sticky flag | A forgotten check turns "not in memory" into "absent", and then a revoked key may read. |
-| Waiting for the disk | One cold feed would delay all others. It remains for rare operations. |
+| Waiting for the disk | One cold feed would delay all others. |
 | **Unwinding to the enclosing read** | Chosen. It cost about 3% of a cold relay's CPU. WebAssembly cannot unwind, so its disk must answer at once. |
 
 An append reads all of its rows before it changes any. A debug assertion fails on a read during a change, and the paging
 tests evict every page after every post.
+
+Rare operations at first still waited: admission, authentication, member changes and everything that signs. Rewriting each
+as a state machine was not built. They are now closures that the store repeats as a whole (6b1bc29, 7c3e7ff, 9479c0c), and
+an insertion is first tried on a fork of the graph. The first fork copied the cached pages, which grew with the
+membership and took 94% of the aged relay's fill; 7bcafb2 forks without them.
 
 ## Structures
 
