@@ -14,7 +14,7 @@ pub fn check_relay(input: &[u8]) -> bool {
     let mut relay = create_relay(index);
     replay_input(&mut relay, &SESSION.relay_recordings[usize::from(index)], input);
     relay.get_status();
-    relay.get_store().get_durable_count(&SESSION.invites.feed) > 0
+    !relay.get_store().get_committed_log(&SESSION.invites.feed).is_empty()
 }
 
 pub fn check_device(input: &[u8]) -> bool {

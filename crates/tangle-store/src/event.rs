@@ -126,3 +126,20 @@ pub struct StoreStatistics {
     /// Graphs whose pages were damaged.
     pub rebuilt_graph_count: u64,
 }
+
+/// The durable prefix of a tangle's log, as far as that needs no read.
+#[derive(Clone, Copy, Debug)]
+pub struct CommittedLog {
+    pub(crate) entry_count: u32,
+}
+
+impl CommittedLog {
+    /// Equals the length of the graph in `Store::read_graph`.
+    pub fn len(self) -> u32 {
+        self.entry_count
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.entry_count == 0
+    }
+}

@@ -35,6 +35,7 @@ pub use check::{CheckReport, check_store};
 pub use disk::FileDisk;
 pub use disk::{Disk, FileName, MemoryDisk, SlotDisk, SlotPool, TreeName};
 pub use error::{Result, StoreError};
+pub use event::CommittedLog;
 pub use event::{Arrival, BarrierId, IngestReport, OpenReport, Source, StoreEvent, StoreStatistics, SubmissionId};
 pub use job::{Job, JobResult, Lane};
 pub use options::StoreOptions;

@@ -26,8 +26,9 @@ impl Device {
     /// Follows `feed` on all of the person's devices. Works offline and before a grant.
     pub async fn follow_feed(&self, feed: TangleId) -> Result<()> {
         self.call_and_commit(move |node, now| node.follow_feed(now, feed)).await?;
-        let is_answered =
-            move |node: &mut DeviceNode| node.is_tangle_synced(&feed) || node.get_store().get_durable_count(&feed) > 0;
+        let is_answered = move |node: &mut DeviceNode| {
+            node.is_tangle_synced(&feed) || !node.get_store().get_committed_log(&feed).is_empty()
+        };
         self.wait_while(FEED_ROOT_TIMEOUT, DeviceNode::is_relay_expected, is_answered).await?;
         match self
             .call(move |node, _| Ok(node.get_store_mut().read_graph(&feed, tangle_core::Graph::is_identity_log)?))

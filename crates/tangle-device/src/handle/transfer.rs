@@ -55,7 +55,10 @@ impl Device {
                     result => _ = log_failure("rebuild envelopes", result),
                 }
             }
-            Ok(feeds.into_iter().map(|feed| (feed, node.get_store().get_durable_count(&feed))).collect::<Vec<_>>())
+            Ok(feeds
+                .into_iter()
+                .map(|feed| (feed, node.get_store().get_committed_log(&feed).len()))
+                .collect::<Vec<_>>())
         });
         let (counts, device, runtime) = (counts.await?, self.clone(), tokio::runtime::Handle::current());
         run_blocking(move || {

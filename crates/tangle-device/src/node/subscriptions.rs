@@ -364,7 +364,7 @@ impl Subscriptions {
             }
             let has_hint = hint_count < MAX_HINT_COUNT && state.race_time.take().is_some_and(|time| time >= race_start);
             hint_count += usize::from(has_hint);
-            let committed_count = context.get_store().get_durable_count(&tangle);
+            let committed_count = context.get_store().get_committed_log(&tangle).len();
             let options = OpenOptions {
                 tangle,
                 reader: Reader::Relay,

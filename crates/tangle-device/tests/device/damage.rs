@@ -156,11 +156,11 @@ fn an_unfollowed_feed_with_own_posts_is_not_downloaded() {
     world.publish(member, feed, 1).unwrap();
     world.call(member, |node, now| node.unfollow_feed(now, feed)).unwrap();
     world.network.run_for(5 * SECOND);
-    let entry_count = world.get_node(member).get_store().get_durable_count(&feed);
+    let entry_count = world.get_node(member).get_store().get_committed_log(&feed).len();
     world.publish(admin, feed, 10).unwrap();
     world.restart_device(member, true);
     world.network.run_for(60 * SECOND);
-    assert_eq!(world.get_node(member).get_store().get_durable_count(&feed), entry_count);
+    assert_eq!(world.get_node(member).get_store().get_committed_log(&feed).len(), entry_count);
 }
 
 /// ```text

@@ -70,7 +70,7 @@ fn a_direct_sync_completes_in_both_directions_when_the_identity_log_exceeds_the_
         world.publish(neighbor, feed, 1).unwrap();
         world.sync_directly(opener, acceptor).unwrap();
         assert_eq!(world.get_node(laptop).get_feed(feed).unwrap().post_count as usize, round + 2);
-        log_lengths.push(world.get_node(neighbor).get_store().get_durable_count(&identity));
+        log_lengths.push(world.get_node(neighbor).get_store().get_committed_log(&identity).len());
     }
     assert_eq!(log_lengths, [log_lengths[0]; 3]);
 }

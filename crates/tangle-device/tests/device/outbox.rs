@@ -63,7 +63,7 @@ fn a_rename_reaches_every_feed_once_across_a_power_loss() {
     let feeds: Vec<_> = (0..200).map(|_| world.create_feed(phone)).collect();
     world.network.run_for(Duration::from_secs(1));
     let list_counts =
-        |node: &mut DeviceNode| Vec::from_iter(feeds.iter().map(|feed| node.get_store().get_durable_count(feed)));
+        |node: &mut DeviceNode| Vec::from_iter(feeds.iter().map(|feed| node.get_store().get_committed_log(feed).len()));
     let initial_counts = list_counts(world.get_node(phone));
     world.call(phone, |node, now| node.set_display_name(now, "renamed")).unwrap();
     world.wait_until(phone, |node| list_counts(node) != initial_counts);

@@ -149,7 +149,7 @@ impl Replication {
         let replica = state.get_or_add_replica(relay);
         (replica.channel, replica.is_synced, replica.unacknowledged) = (Some(channel), false, None);
         replica.direction = if sends_posts { Direction::Both } else { Direction::Inbound };
-        replica.opened_count = context.engine.get_store().get_durable_count(tangle);
+        replica.opened_count = context.engine.get_store().get_committed_log(tangle).len();
         if !sends_posts {
             context.engine.set_receive_only(context.io, channel);
         }
@@ -241,7 +241,7 @@ impl Replication {
             state.retry_time = context.now.monotonic + REPLICA_RETRY_DELAY;
         }
         // The peer has fetched this copy. It holds more, so another offer would only make it fetch again, for ever.
-        let count = context.engine.get_store().get_durable_count(tangle);
+        let count = context.engine.get_store().get_committed_log(tangle).len();
         let is_fetched = *reason == CloseReason::Finished
             && state
                 .find_replica(relay)

@@ -164,7 +164,7 @@ fn has_offered_posts(store: &mut Store, offer: &Offer) -> bool {
     if !matches!(store.find_newest_missing_body(&offer.tangle, u32::MAX), Ok(None)) {
         return false;
     }
-    if offer.heads.is_empty() || offer.count >= store.get_durable_count(&offer.tangle) {
+    if offer.heads.is_empty() || offer.count >= store.get_committed_log(&offer.tangle).len() {
         return offer.count > 0 && has_prefix(store, &offer.tangle, offer.count, &offer.digest);
     }
     let has_heads =
@@ -174,7 +174,7 @@ fn has_offered_posts(store: &mut Store, offer: &Offer) -> bool {
 
 /// Tells whether the first `count` committed entries are known to have `digest`.
 pub(super) fn has_prefix(store: &mut Store, tangle: &TangleId, count: u32, digest: &[u8; 32]) -> bool {
-    let checkpoint = match count.cmp(&store.get_durable_count(tangle)) {
+    let checkpoint = match count.cmp(&store.get_committed_log(tangle).len()) {
         _ if count == 0 => return true,
         Ordering::Greater => None,
         Ordering::Equal => store.get_durable_checkpoint(tangle).ok(),

@@ -86,7 +86,7 @@ impl Replication {
     pub fn new(store: &mut Store, mesh: &Mesh, (is_founder, absent_keys): (bool, &[PublicKey]), seed: u64) -> Self {
         let mut tangles = TangleTable::default();
         for tangle in store.list_tangles() {
-            let has_posts = store.get_durable_count(&tangle) > 0;
+            let has_posts = !store.get_committed_log(&tangle).is_empty();
             tangles.get_or_add_state(&tangle).copy = if has_posts { LocalCopy::Stored } else { LocalCopy::Empty };
         }
         Self {

@@ -39,7 +39,7 @@ impl Replication {
         let state = self.tangles.get_or_add_state(tangle);
         let has_slot = match need {
             Need::Repair => {
-                let stored_count = context.engine.get_store().get_durable_count(tangle);
+                let stored_count = context.engine.get_store().get_committed_log(tangle).len();
                 let (kind, byte_count) = state.classify_repair(context.mesh, tangle, stored_count);
                 self.transfers.request_slot(tangle, kind, byte_count)
             }

@@ -37,7 +37,7 @@ impl Replication {
             let is_behind = self.local.is_damaged(tangle) || state.peers.iter().any(Replica::has_inventory_offer);
             if is_behind {
                 let offered_count = state.peers.iter().filter_map(|peer| Some(peer.offer.as_ref()?.count)).max();
-                let stored_count = engine.get_store().get_durable_count(tangle);
+                let stored_count = engine.get_store().get_committed_log(tangle).len();
                 status.pending_repair_count += 1;
                 status.pending_repair_post_count += u64::from(offered_count.unwrap_or(0).saturating_sub(stored_count));
             }

@@ -203,7 +203,7 @@ impl Fleet {
     }
 
     pub fn get_post_count(&mut self, index: usize, tangle: &TangleId) -> u32 {
-        self.get_node(index).get_store().get_durable_count(tangle)
+        self.get_node(index).get_store().get_committed_log(tangle).len()
     }
 
     pub fn is_current(&mut self, index: usize, tangle: &TangleId) -> bool {

@@ -131,3 +131,10 @@ impl Store {
         state.checkpoint
     }
 }
+
+impl Store {
+    /// It opens no graph, and is never parked.
+    pub fn get_committed_log(&self, tangle: &TangleId) -> crate::CommittedLog {
+        crate::CommittedLog { entry_count: self.get_durable_count(tangle) }
+    }
+}

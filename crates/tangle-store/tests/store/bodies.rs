@@ -139,7 +139,7 @@ fn check_model(store: &mut Store, feed: &Feed, model: &Model) {
 
 fn change_randomly(store: &mut Store, feed: &Feed, model: &mut Model, rng: &mut ChaCha8Rng) -> Result<(), StoreError> {
     let index = rng.random_range(SETUP_COUNT..model.len());
-    let is_durable = index < store.get_durable_count(&feed.id) as usize;
+    let is_durable = index < store.get_committed_log(&feed.id).len() as usize;
     match rng.random_range(0..5) {
         0 | 1 if is_durable => {
             store.put_bodies(&feed.id, vec![(index as u32, create_text("body", index))])?;

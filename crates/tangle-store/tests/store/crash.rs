@@ -147,11 +147,11 @@ fn what_a_restart_finds_in_the_page_cache_is_made_durable() {
     let offset = old.iter().zip(&new).take_while(|(left, right)| left == right).count();
     disk.write_at(segment, offset as u64, &new[offset..]).unwrap();
 
-    assert_eq!(open_store(&disk).get_durable_count(&feed.id), 4);
+    assert_eq!(open_store(&disk).get_committed_log(&feed.id).len(), 4);
     for seed in 0..10 {
         let disk = Arc::new(disk.copy_contents());
         disk.crash(seed);
-        assert_eq!(open_store(&disk).get_durable_count(&feed.id), 4);
+        assert_eq!(open_store(&disk).get_committed_log(&feed.id).len(), 4);
     }
 }
 

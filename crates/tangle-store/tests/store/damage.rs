@@ -77,13 +77,13 @@ fn torn_tail_is_told_apart_from_damage_in_the_middle() {
     torn.set_length(SEGMENT, last_offset).unwrap();
     let store = open_store(&torn);
     assert!(!store.get_open_report().is_damaged && store.get_open_report().torn_bytes > 0);
-    assert_eq!(store.get_durable_count(&feed.id), 5);
+    assert_eq!(store.get_committed_log(&feed.id).len(), 5);
 
     corrupt_bytes(&disk, &feed.posts[4].id().0);
     let mut store = open_store(&disk);
     assert!(store.get_open_report().is_damaged && store.get_open_report().torn_bytes == 0);
     assert_eq!(
-        (store.get_durable_count(&feed.id), store.poll_event()),
+        (store.get_committed_log(&feed.id).len(), store.poll_event()),
         (4, Some(StoreEvent::Damaged { tangle: feed.id }))
     );
 }
@@ -99,7 +99,7 @@ fn damage_to_the_last_commit_is_reported_until_the_next_commit_is_durable() {
         for (failing_call, failing_count) in (0..8).flat_map(|call| [(call, 1), (call, 1000)]) {
             let disk = Arc::new(damaged_disk.copy_contents());
             let mut store = Store::open(disk.clone(), options.clone()).unwrap();
-            assert!(store.get_durable_count(&feed.id) == 3 && store.get_open_report().may_have_lost_data());
+            assert!(store.get_committed_log(&feed.id).len() == 3 && store.get_open_report().may_have_lost_data());
             let first_call = disk.get_call_count() + failing_call;
             disk.set_failing_calls(first_call..first_call + failing_count);
             store.put_value(b"has_lost_data", Vec::new());
@@ -150,7 +150,7 @@ fn repair_waits_for_the_commit_in_flight_and_resumes_submissions() {
 
     store.complete_job(commit.run());
     assert_eq!(list_reports(store.run_until_idle().unwrap()).len(), 2);
-    assert_eq!(store.get_durable_count(&feed.id), 4);
+    assert_eq!(store.get_committed_log(&feed.id).len(), 4);
     ingest_posts(&mut store, feed.id, feed.get_posts(4..5));
     assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
 }
@@ -178,7 +178,7 @@ fn scrub_finds_damage_that_nobody_reads() {
         step_count += 1;
     }
     assert_eq!((events, step_count), (vec![StoreEvent::Damaged { tangle: feeds[1].id }], 6));
-    assert_eq!(feeds.map(|feed| store.get_durable_count(&feed.id)), [33, 30]);
+    assert_eq!(feeds.map(|feed| store.get_committed_log(&feed.id).len()), [33, 30]);
 }
 
 /// A relay compares durable counts with other relays as soon as it starts, and may be their only other copy.
@@ -188,7 +188,7 @@ fn a_damaged_post_in_the_replayed_log_is_removed_when_the_store_opens() {
     commit_without_flushes(open_store(&disk), &feed);
     corrupt_bytes(&disk, &feed.posts[4].signature().0);
     let mut store = open_store(&disk);
-    assert_eq!(store.get_durable_count(&feed.id), 4);
+    assert_eq!(store.get_committed_log(&feed.id).len(), 4);
     assert!(store.run_until_idle().unwrap().contains(&StoreEvent::Damaged { tangle: feed.id }));
 }
 
@@ -283,7 +283,7 @@ fn a_repair_reads_only_in_jobs_and_waits_for_an_unreadable_record() {
     assert!(matches!(store.read_posts(&feed.id, 5..6, 1), Err(StoreError::Damaged { .. })));
     let offset = find_offset(&disk, &feed.posts[9].signature().0);
     disk.set_unreadable_range(SEGMENT, offset..offset + 1);
-    assert_eq!((store.run_until_idle().unwrap(), store.get_durable_count(&feed.id)), (vec![], 13));
+    assert_eq!((store.run_until_idle().unwrap(), store.get_committed_log(&feed.id).len()), (vec![], 13));
 
     disk.clear_read_errors();
     let job = (0..100).find_map(|_| store.poll_job()).unwrap();
@@ -332,7 +332,7 @@ fn damage_to_one_record_of_a_commit_spares_its_other_records() {
     let store = open_store(&copy_without_index(&disk));
     assert!(store.get_open_report().is_damaged);
     assert_eq!(
-        (feeds.map(|feed| store.get_durable_count(&feed.id)), store.get_value(b"key")),
+        (feeds.map(|feed| store.get_committed_log(&feed.id).len()), store.get_value(b"key")),
         ([0, 5, 5], Some(&[1][..]))
     );
 }

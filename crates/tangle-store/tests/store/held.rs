@@ -14,7 +14,7 @@ fn held_posts_survive_a_restart_and_are_released_without_their_new_source() {
 
     disk.crash(0);
     let mut store = open_store(&disk);
-    assert_eq!((store.get_held_count(&feed.id).unwrap(), store.get_durable_count(&feed.id)), (2, 3));
+    assert_eq!((store.get_held_count(&feed.id).unwrap(), store.get_committed_log(&feed.id).len()), (2, 3));
     store.submit(feed.id, feed.get_posts(3..4), SOURCE).unwrap();
     let (events, last_sequence) = (store.run_until_idle().unwrap(), store.get_last_sequence());
     let expected = [(3..4, SOURCE, last_sequence - 2), (4..6, Source::NONE, last_sequence - 1)].map(
@@ -71,7 +71,7 @@ fn a_large_release_lets_another_tangle_commit_first() {
 
     store.submit(large.id, large.get_posts(SETUP_COUNT..=SETUP_COUNT), SOURCE).unwrap();
     store.submit(small.id, small.get_posts(..), SOURCE).unwrap();
-    while store.get_durable_count(&small.id) == 0 {
+    while store.get_committed_log(&small.id).is_empty() {
         let job = store.poll_job().unwrap();
         store.complete_job(job.run());
     }

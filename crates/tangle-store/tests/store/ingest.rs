@@ -40,7 +40,7 @@ fn nothing_is_reported_or_served_before_its_commit() {
     let commit = store.poll_job().unwrap();
     assert_eq!(store.read_uncommitted_graph(&feed.id, |graph| graph.len()).unwrap(), 5);
     assert!(store.read_graph(&feed.id, |graph| graph.is_empty()).unwrap());
-    assert_eq!((store.get_durable_count(&feed.id), store.poll_event()), (0, None));
+    assert_eq!((store.get_committed_log(&feed.id).len(), store.poll_event()), (0, None));
     assert_eq!(read_all_posts(&mut store, feed.id), []);
 
     store.complete_job(commit.run());
@@ -62,7 +62,7 @@ fn writes_during_a_commit_share_the_next_one() {
     }
     store.complete_job(first_commit.run());
     store.run_until_idle().unwrap();
-    assert_eq!((store.get_durable_count(&feed.id), store.get_statistics().commit_count), (53, 2));
+    assert_eq!((store.get_committed_log(&feed.id).len(), store.get_statistics().commit_count), (53, 2));
 }
 
 #[test]
@@ -132,11 +132,11 @@ fn live_posts_of_many_tangles_share_a_batch_and_overtake_a_backlog() {
     assert_eq!(live_jobs.iter().map(|job| (job.lane(), job.is_bulk())).collect::<Vec<_>>(), [(Lane::Compute, false)]);
     live_jobs.into_iter().for_each(|job| store.complete_job(job.run()));
     assert_eq!(list_reports(store.run_until_idle().unwrap()).len(), 3);
-    assert_eq!(store.get_durable_count(&backlog.id), 0);
+    assert_eq!(store.get_committed_log(&backlog.id).len(), 0);
 
     backlog_jobs.into_iter().for_each(|job| store.complete_job(job.run()));
     store.run_until_idle().unwrap();
-    assert_eq!((store.get_durable_count(&backlog.id), store.get_statistics().pending_bytes), (1503, 0));
+    assert_eq!((store.get_committed_log(&backlog.id).len(), store.get_statistics().pending_bytes), (1503, 0));
 }
 
 #[test]

@@ -47,6 +47,6 @@ fn appends_are_reported_before_their_commit_starts() {
     store.submit(feed.id, feed.get_posts(..), SOURCE).unwrap();
     let verification = store.poll_job().unwrap();
     store.complete_job(verification.run());
-    assert_eq!((store.take_appends(), store.get_durable_count(&feed.id)), (vec![(feed.id, 0..5)], 0));
+    assert_eq!((store.take_appends(), store.get_committed_log(&feed.id).len()), (vec![(feed.id, 0..5)], 0));
     assert_eq!(store.take_appends(), []);
 }

@@ -167,7 +167,7 @@ pub fn get_graph(end: &mut End, feed: TangleId) -> Graph {
 }
 
 pub fn get_count(end: &End, feed: TangleId) -> u32 {
-    end.engine.get_store().get_durable_count(&feed)
+    end.engine.get_store().get_committed_log(&feed).len()
 }
 
 pub fn get_received_bytes(end: &End) -> usize {

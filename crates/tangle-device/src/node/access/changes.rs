@@ -193,7 +193,7 @@ impl DeviceNode {
                 }
                 let mut bare_ids = contacts.iter().filter(|contact| contact.posts.is_empty());
                 !unsynced.is_empty()
-                    || bare_ids.any(|contact| self.get_store().get_durable_count(&contact.identity) == 0)
+                    || bare_ids.any(|contact| self.get_store().get_committed_log(&contact.identity).is_empty())
             }
             Phase::Confirming { tangle, .. } if tangle != identity => self.access.deliveries.is_in_progress(tangle),
             Phase::Confirming { .. } => {

@@ -195,7 +195,7 @@ impl KeyRows<'_> {
 
     /// The rows derive from the committed entries, and from those up to `last_index`.
     fn put_rows<const COUNT: usize>(&mut self, last_index: u32, rows: [(RowKey, Option<Vec<u8>>); COUNT]) {
-        let entry_count = self.store.get_durable_count(&self.feed).max(last_index + 1);
+        let entry_count = self.store.get_committed_log(&self.feed).len().max(last_index + 1);
         self.store.put_rows(&self.feed, entry_count, rows.map(|(key, value)| (key, value.map(Into::into))));
     }
 }

@@ -55,7 +55,7 @@ impl Outbox {
     pub(super) fn read_tangle(&mut self, context: &mut Context, tangle: TangleId) {
         match self.try_read_tangle(context, tangle) {
             Ok(()) => drop(self.unread_tangles.remove(&tangle)),
-            Err(error) => self.mark_unread(tangle, context.get_store().get_durable_count(&tangle), error),
+            Err(error) => self.mark_unread(tangle, context.get_store().get_committed_log(&tangle).len(), error),
         }
         self.report_unsaved_range(context, &tangle);
         self.changed_tangles.insert(tangle);
@@ -124,7 +124,7 @@ impl Outbox {
                 self.changed_tangles.insert(tangle);
             }
             Ok(ids) => ids.iter().for_each(|id| _ = outbox.held_posts.remove(id)),
-            Err(error) => self.mark_unread(tangle, context.get_store().get_durable_count(&tangle), error.into()),
+            Err(error) => self.mark_unread(tangle, context.get_store().get_committed_log(&tangle).len(), error.into()),
         }
     }
 }

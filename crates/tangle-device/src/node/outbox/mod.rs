@@ -200,7 +200,7 @@ impl Outbox {
             if self.apply_receipt(context, tangle, id, receipt, coverage)? {
                 has_progressed = true;
                 self.report_unsaved_range(context, &tangle);
-                let count = context.get_store().get_durable_count(&tangle);
+                let count = context.get_store().get_committed_log(&tangle).len();
                 if !self.receipts.keep_receipt(context.get_store_mut(), now, tangle, receipt)
                     || self.are_bounds_lagging(&tangle, count)
                 {
@@ -232,7 +232,7 @@ impl Outbox {
         let mut requests = Vec::new();
         for &tangle in std::mem::take(&mut self.due_tangles).difference(&self.deferred_tangles) {
             let Some(outbox) = self.tangles.get_mut(&tangle) else { continue };
-            let ids = outbox.select_requests(context.get_store().get_durable_count(&tangle), is_repeat);
+            let ids = outbox.select_requests(context.get_store().get_committed_log(&tangle).len(), is_repeat);
             requests.extend(ids.into_iter().map(|id| (tangle, id)));
         }
         send_receipt_requests(io, gateway, &requests);
@@ -243,7 +243,7 @@ impl Outbox {
         let unsaved = self.bounds.iter().filter(|(_, bounds)| bounds.is_some());
         for tangle in Vec::from_iter(unsaved.map(|(tangle, _)| *tangle)) {
             match self.has_unsaved_posts(&tangle) {
-                true => self.tighten_bounds(context, tangle, context.get_store().get_durable_count(&tangle)),
+                true => self.tighten_bounds(context, tangle, context.get_store().get_committed_log(&tangle).len()),
                 false => self.store_bounds(context, tangle, None),
             }
         }

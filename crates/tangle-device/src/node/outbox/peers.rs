@@ -52,7 +52,7 @@ impl Outbox {
             }
         }
         if has_progressed {
-            self.tighten_bounds(context, tangle, context.get_store().get_durable_count(&tangle));
+            self.tighten_bounds(context, tangle, context.get_store().get_committed_log(&tangle).len());
             context.record_change();
         }
         Ok(())

@@ -33,7 +33,8 @@ impl Peers {
             .map_err(|error| create_refusal(RefusalCode::InvalidIdentity, error))?;
         let store = scope.context.get_store_mut();
         let reader = find_reader(store, identity, peer.key, key_proof.as_ref())?;
-        let is_log_synced = matches!(peer.mode, Mode::DirectOpener(_)) || store.get_durable_count(&identity) > 0;
+        let is_log_synced =
+            matches!(peer.mode, Mode::DirectOpener(_)) || !store.get_committed_log(&identity).is_empty();
         if matches!(peer.mode, Mode::Live(_)) {
             self.overlay.neighbors.handle_connection(scope.now.monotonic, peer.key, reader.clone());
         }

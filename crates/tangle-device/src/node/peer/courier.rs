@@ -104,7 +104,7 @@ impl Courier {
         request.relays.insert(relay);
         // A tangle that has grown meanwhile is requested again after the deadline.
         if request.relays.len() >= REQUIRED_RECEIPT_COUNT
-            && store.get_durable_count(&request.tangle) == request.entry_count
+            && store.get_committed_log(&request.tangle).len() == request.entry_count
         {
             CARRIED_TANGLES.delete(store, &request.tangle.0);
             self.queue.retain(|(tangle, _)| *tangle != request.tangle);

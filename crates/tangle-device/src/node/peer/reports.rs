@@ -161,7 +161,7 @@ fn lacks_receipts(Scope { gateway, .. }: &Scope) -> bool {
 }
 
 fn create_unsaved_report(scope: &Scope, tangle: &TangleId) -> Option<Report> {
-    let post = scope.outbox.find_newest_post(tangle, scope.context.get_store().get_durable_count(tangle))?;
+    let post = scope.outbox.find_newest_post(tangle, scope.context.get_store().get_committed_log(tangle).len())?;
     Some(Report::Unsaved { post, needs_receipts: lacks_receipts(scope) })
 }
 

@@ -51,7 +51,7 @@ impl Standby {
         let mut previous = std::mem::take(&mut self.tangles);
         for tangle in tangles_by_remote_tag.values() {
             let state = previous.remove(tangle);
-            let (is_new, first_checked_index) = (state.is_none(), store.get_durable_count(tangle));
+            let (is_new, first_checked_index) = (state.is_none(), store.get_committed_log(tangle).len());
             self.tangles.insert(*tangle, state.unwrap_or(StandbyTangle { announced_count: 0, first_checked_index }));
             if is_new {
                 self.handle_commit(now, tangle);
@@ -111,7 +111,7 @@ impl StandbyTangle {
             else {
                 return true;
             };
-            let end_index = store.get_durable_count(tangle).min(index + 1);
+            let end_index = store.get_committed_log(tangle).len().min(index + 1);
             store.find_newest_missing_body(tangle, end_index).is_ok_and(|index| index >= Some(self.first_checked_index))
         });
     }

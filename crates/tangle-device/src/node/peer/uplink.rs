@@ -126,7 +126,7 @@ fn update_uplink(
     tangle: TangleId,
     tree: &mut Tree,
 ) -> Option<Option<Duration>> {
-    let (now, entry_count) = (scope.now.monotonic, scope.context.get_store().get_durable_count(&tangle));
+    let (now, entry_count) = (scope.now.monotonic, scope.context.get_store().get_committed_log(&tangle).len());
     let (own, backlog_time) = (tree.topology.get_own_advertisement(), tree.ingest.backlog_time);
     let create_group =
         || Group { tangle, own, others: tree.topology.list_connected_members(), entry_count, backlog_time };

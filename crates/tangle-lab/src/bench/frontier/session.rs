@@ -45,7 +45,7 @@ pub fn create_store(feed: TangleId, log: &[VerifiedPost]) -> Result<Store> {
         store.insert_verified(feed, batch.to_vec(), Source(0))?;
         store.run_until_idle()?;
     }
-    let stored_count = store.get_durable_count(&feed) as usize;
+    let stored_count = store.get_committed_log(&feed).len() as usize;
     ensure!(stored_count == log.len(), "the store took {stored_count} of {} posts", log.len());
     Ok(store)
 }

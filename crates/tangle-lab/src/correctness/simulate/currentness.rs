@@ -131,7 +131,7 @@ impl World {
     fn has_uncommitted_revocation(&mut self, tangle: &TangleId) -> bool {
         self.list_hosts(|machine, network| machine.is_relay() && machine.is_running(network)).into_iter().any(|host| {
             let store = self.machines[host.0].get_store(&mut self.network);
-            let durable_count = store.get_durable_count(tangle);
+            let durable_count = store.get_committed_log(tangle).len();
             let result = store.read_uncommitted_graph(tangle, |graph| {
                 graph.iterate_control_posts(durable_count..graph.len()).any(|post| post.kind().is_revocation())
             });

@@ -80,7 +80,7 @@ impl Ledger {
             logs.entry(tangle).or_default();
         }
         for (tangle, log) in &mut logs {
-            let count = store.get_durable_count(tangle) as usize;
+            let count = store.get_committed_log(tangle).len() as usize;
             let may_be_extension = !is_full && !matches!(retention, Retention::Dishonest | Retention::Damaged);
             if may_be_extension && count == log.entries.len() {
                 continue;
@@ -143,7 +143,7 @@ impl Ledger {
         for (tangle, log) in self.logs.get_mut(&host).into_iter().flatten().filter(|(_, log)| !log.detached.is_empty())
         {
             let mut indexes: Vec<_> =
-                log.detached.values().copied().filter(|index| *index < store.get_durable_count(tangle)).collect();
+                log.detached.values().copied().filter(|index| *index < store.get_committed_log(tangle).len()).collect();
             indexes.sort_unstable();
             for post in
                 store.read_posts_at(tangle, &indexes).into_iter().flatten().filter(|post| !post.body().is_detached())

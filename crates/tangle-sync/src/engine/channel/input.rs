@@ -75,7 +75,7 @@ impl Channel {
             self.send_fetch(context, &report.missing);
             // The store skips a duplicate even if it has only that post's header.
             if report.duplicate_count > 0 && context.store.may_lack_bodies(&self.tangle) {
-                let log_length = context.store.get_durable_count(&self.tangle);
+                let log_length = context.store.get_committed_log(&self.tangle).len();
                 self.fetch_bodies(log_length.saturating_sub(MAX_FETCH_IDS as u32)..log_length);
             }
         }

@@ -140,7 +140,7 @@ impl Channel {
     fn send_open(&mut self, context: &mut Context) -> Result {
         let Phase::Unopened(options) = &self.phase else { return Ok(()) };
         let (store, tangle, salt) = (&mut *context.store, &self.tangle, &options.salt);
-        let log_length = store.get_durable_count(tangle);
+        let log_length = store.get_committed_log(tangle).len();
         let count = match options.first_unconfirmed_index.filter(|&index| index < log_length) {
             Some(index) => store.read_graph(tangle, |graph| index - count_preceding_links(graph, index))?,
             None => log_length,
@@ -180,7 +180,7 @@ impl Channel {
     fn answer_open(&mut self, context: &mut Context) -> Result {
         let Phase::Deferred(open) = &self.phase else { return Ok(()) };
         let (store, tangle, offered) = (&mut *context.store, &self.tangle, open.offered);
-        let count = store.get_durable_count(tangle);
+        let count = store.get_committed_log(tangle).len();
         let is_refill =
             self.delivery == Delivery::Proxied && self.readiness == Readiness::Stale && offered.count > count;
         if self.readiness == Readiness::Syncing

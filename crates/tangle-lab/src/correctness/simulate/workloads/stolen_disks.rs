@@ -76,7 +76,7 @@ fn run_stolen_copy(world: &mut World) -> Result<()> {
     }
     let (host, key) = (*host, key.clone());
     let store = Store::open(Arc::new(disk.copy_contents()), world.machines[host.0].store_options.clone())?;
-    let counts: Vec<_> = world.feeds.iter().map(|(feed, _)| (*feed, store.get_durable_count(feed))).collect();
+    let counts: Vec<_> = world.feeds.iter().map(|(feed, _)| (*feed, store.get_committed_log(feed).len())).collect();
     let node = DeviceNode::open(store, key.clone(), world.draw_node_options(host))?;
     world.record_action("run_stolen_copy", host, ());
     world.network.start_node(host, key.public_key(), node);
