@@ -55,6 +55,10 @@ pub const QUORUM_COUNT: usize = 2;
 
 /// The period of a relay's housekeeping. No request waits for it.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// Graphs without new content get what the tangles and their subscriptions leave of the spare memory, or the minimum.
+pub const SPARE_MEMORY_BYTES: usize = 256 << 20;
+pub const MEMORY_BYTES_PER_TANGLE: usize = 4608;
+pub const MIN_COLD_GRAPH_BYTES: usize = 8 << 20;
 /// A connection is closed if it is neither a peer connection nor a device's session after this long.
 pub const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 

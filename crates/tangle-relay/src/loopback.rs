@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Bytes, BytesMut};
+use tangle_sync::limits::MAX_IDLE_QUEUE_CAPACITY;
 
 /// Consecutive small frames share an allocation of this size.
 const BUFFER_BYTES: usize = 16 << 10;
@@ -17,6 +18,9 @@ pub(crate) struct LoopbackQueue {
 
 impl LoopbackQueue {
     pub fn pop_frame(&mut self) -> Option<Bytes> {
+        if self.frames.is_empty() {
+            self.frames.shrink_to(MAX_IDLE_QUEUE_CAPACITY);
+        }
         self.frames.pop_front().inspect(|frame| self.byte_count -= frame.len())
     }
 

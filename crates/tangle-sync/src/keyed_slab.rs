@@ -5,7 +5,8 @@ use std::ops::{Index, IndexMut};
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use slab::Slab;
+
+use crate::slab::Slab;
 
 /// An entry keeps its index until it is removed. Indexes and the iteration order do not depend on the hasher.
 pub struct KeyedSlab<K, V> {
@@ -16,7 +17,7 @@ pub struct KeyedSlab<K, V> {
 
 impl<K, V> Default for KeyedSlab<K, V> {
     fn default() -> Self {
-        Self { entries: Slab::new(), indexes: HashTable::new(), hasher: RandomState::default() }
+        Self { entries: Slab::default(), indexes: HashTable::new(), hasher: RandomState::default() }
     }
 }
 
@@ -26,7 +27,7 @@ impl<K: Hash + Eq, V> KeyedSlab<K, V> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.indexes.is_empty()
     }
 
     pub fn find_index(&self, key: &K) -> Option<u32> {
@@ -62,7 +63,7 @@ impl<K: Hash + Eq, V> KeyedSlab<K, V> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        self.entries.iter().map(|(_, (key, value))| (key, value))
+        self.entries.iter().map(|(key, value)| (key, value))
     }
 }
 

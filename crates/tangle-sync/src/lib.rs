@@ -13,6 +13,7 @@ pub mod message;
 mod node;
 pub mod pair;
 pub mod reconcile;
+mod slab;
 mod split_mix;
 mod token_bucket;
 

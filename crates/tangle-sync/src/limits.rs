@@ -128,6 +128,9 @@ pub const MAX_FETCH_QUEUE_RANGES: usize = 4096;
 pub const MAX_CACHED_READERS_PER_TANGLE: u32 = 32;
 pub const MAX_CACHED_READERS: usize = 1 << 20;
 
+/// The capacity that an emptied queue keeps after a burst.
+pub const MAX_IDLE_QUEUE_CAPACITY: usize = 4096;
+
 /// The ranges that a broadcast group queues. Beyond it they merge, and an uploader may get its posts back.
 pub const MAX_BROADCAST_QUEUE_RANGES: usize = 64;
 

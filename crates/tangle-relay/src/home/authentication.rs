@@ -18,8 +18,8 @@ use crate::revoked_keys::{is_filter_complete, may_be_revoked};
 struct Watch {
     identity: IdentityId,
     key: PublicKey,
-    /// Kept until the identity log has the key.
-    key_proof: Option<KeyProof>,
+    /// Kept until the identity log has the key, in the encoding that takes a quarter of the memory.
+    key_proof: Box<[u8]>,
     /// The last answer, if one was sent.
     answer: Option<Option<Reader>>,
 }
@@ -41,11 +41,10 @@ impl Authenticator {
         (identity, key, key_proof): (IdentityId, PublicKey, Bytes),
     ) {
         self.remove_client(replication, client);
-        let key_proof = match decode_key_proof(&key_proof, &identity, &key) {
-            Ok(key_proof) => key_proof,
-            Err(error) => return fail_authentication(context, client, RefusalCode::InvalidIdentity, error),
-        };
-        self.watches.insert(client, Watch { identity, key, key_proof, answer: None });
+        if let Err(error) = decode_key_proof(&key_proof, &identity, &key) {
+            return fail_authentication(context, client, RefusalCode::InvalidIdentity, error);
+        }
+        self.watches.insert(client, Watch { identity, key, key_proof: key_proof[..].into(), answer: None });
         self.clients.entry(identity).or_default().push(client);
         replication.add_watcher(context, &identity);
         self.answer_client(context, replication, client);
@@ -97,9 +96,9 @@ impl Authenticator {
             return;
         }
         let Watch { identity, key, .. } = *watch;
+        let key_proof = decode_key_proof(&watch.key_proof, &identity, &key).ok().flatten();
         let authenticate = |log: &Graph| {
-            let (is_key_logged, proof) =
-                (log.get_principal(&key) != Err(PrincipalError::Unknown), watch.key_proof.as_ref());
+            let (is_key_logged, proof) = (log.get_principal(&key) != Err(PrincipalError::Unknown), key_proof.as_ref());
             let issuers = if is_confirmed { Vec::new() } else { list_issuers(log, key, proof) };
             (!log.is_feed()).then(|| (Reader::authenticate(identity, key, log, proof), is_key_logged, issuers))
         };
@@ -118,7 +117,9 @@ impl Authenticator {
                     self.unconfirmed_clients.insert(client);
                     reader = Some(Reader::UnconfirmedKey(principal.clone()));
                 }
-                watch.key_proof.take_if(|_| is_key_logged);
+                if is_key_logged {
+                    watch.key_proof = Box::default();
+                }
                 if watch.answer.replace(reader.clone()).as_ref() != Some(&reader) {
                     client.send_response(context, SessionResponse::Authenticated(reader));
                 }

@@ -21,7 +21,9 @@ use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::home::Home;
 use crate::io::RoutingIo;
-use crate::limits::{EXPIRY_INTERVAL, SCRUB_INTERVAL, TICK_INTERVAL};
+use crate::limits::{
+    EXPIRY_INTERVAL, MEMORY_BYTES_PER_TANGLE, MIN_COLD_GRAPH_BYTES, SCRUB_INTERVAL, SPARE_MEMORY_BYTES, TICK_INTERVAL,
+};
 use crate::loopback::LoopbackQueue;
 use crate::mesh::Mesh;
 use crate::options::RelayOptions;
@@ -189,6 +191,12 @@ impl RelayNode {
         self.engine.into_store()
     }
 
+    fn receive_loopback_frames(&mut self, now: Time, io: &mut dyn Io) {
+        while let Some(frame) = self.loopback.pop_frame() {
+            self.run_roles(now, io, |roles, context| roles.handle_frame(context, ConnectionId::LOOPBACK, &frame));
+        }
+    }
+
     fn run_roles<T>(
         &mut self,
         now: Time,
@@ -227,6 +235,8 @@ impl Node for RelayNode {
             }
             Event::Drained { .. } | Event::Silent { .. } | Event::Discovered { .. } => {}
         });
+        // The local home answers while the session and its route are in the CPU cache.
+        self.receive_loopback_frames(now, io);
     }
 
     fn flush(&mut self, now: Time, io: &mut dyn Io) {
@@ -238,9 +248,7 @@ impl Node for RelayNode {
         self.run_roles(now, io, Roles::run_timers);
         let mut has_run_background_work = false;
         loop {
-            while let Some(frame) = self.loopback.pop_frame() {
-                self.run_roles(now, io, |roles, context| roles.handle_frame(context, ConnectionId::LOOPBACK, &frame));
-            }
+            self.receive_loopback_frames(now, io);
             if self.run_roles(now, io, Roles::flush) || !self.loopback.is_empty() {
                 continue;
             }
@@ -313,6 +321,10 @@ impl Roles {
         if let Some(bounds) = self.clock.update_median(context) {
             self.gateway.announce_time(context, bounds);
         }
+        let tangle_count =
+            context.engine.get_served_tangle_count().max(context.engine.get_store().get_statistics().tangle_count);
+        let spare_bytes = SPARE_MEMORY_BYTES.saturating_sub(tangle_count * MEMORY_BYTES_PER_TANGLE);
+        context.engine.get_store_mut().set_cold_graph_budget(spare_bytes.max(MIN_COLD_GRAPH_BYTES));
         self.gateway.handle_tick(context);
         self.revoked_keys.handle_tick(context, |context| self.replication.is_store_complete(context.mesh));
         self.home.handle_tick(context, &mut self.replication);

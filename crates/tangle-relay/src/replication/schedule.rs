@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tangle_core::TangleId;
+use tangle_sync::limits::MAX_IDLE_QUEUE_CAPACITY;
 
 #[derive(Default)]
 pub(super) struct Schedule {
@@ -58,6 +59,9 @@ impl Schedule {
         {
             self.set_timer(&tangle, None);
             self.mark_due(&tangle);
+        }
+        if self.timer_times.capacity() > MAX_IDLE_QUEUE_CAPACITY.max(4 * self.timer_times.len()) {
+            self.timer_times.shrink_to_fit();
         }
         self.due_tangles.pop_first().or_else(|| self.background_tangles.pop_first())
     }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tangle_core::{Graph, PageKey, TangleId, catch_page_fault};
 
 use super::Store;
+use super::cold_graphs::{ColdGraphs, Coldness};
 use super::held::StoredCounts;
 
 use super::page_source::{RowPages, create_row_key};
@@ -44,6 +45,7 @@ pub(super) struct LoadedGraph {
     page_bytes: usize,
     is_in_clock: bool,
     is_in_identity_logs: bool,
+    pub coldness: Coldness,
     load_count: u32,
     /// The last turn in which the graph is exempt from eviction.
     retry_turn: u64,
@@ -53,6 +55,7 @@ impl LoadedGraph {
     pub fn new(graph: Graph, pages: Arc<RowPages>, stored_counts: StoredCounts) -> Self {
         Self {
             unwritten_commit_count: graph.len() - graph.get_stored_count(),
+            coldness: Coldness::new(&graph),
             graph,
             pages,
             stored_counts,
@@ -95,6 +98,7 @@ pub(super) struct GraphCache {
     closing_candidates: Vec<(u64, TangleId)>,
     /// In the order in which they were opened. Some may have been closed since.
     identity_logs: VecDeque<TangleId>,
+    pub cold: ColdGraphs,
     /// The graphs that got posts in this turn.
     changed_tangles: BTreeSet<TangleId>,
     use_count: u64,
@@ -126,6 +130,7 @@ impl GraphCache {
         self.resident_bytes -= loaded.resident_bytes;
         (loaded.resident_bytes, loaded.read_count) = (loaded.graph.estimate_memory_bytes() - loaded.page_bytes, 0);
         self.resident_bytes += loaded.resident_bytes;
+        self.cold.update_graph(&loaded.graph, &mut loaded.coldness, loaded.resident_bytes + loaded.page_bytes);
         if loaded.graph.is_identity_log() && !std::mem::replace(&mut loaded.is_in_identity_logs, true) {
             self.identity_logs.push_back(loaded.graph.tangle());
         }
@@ -212,7 +217,7 @@ impl Store {
     }
 
     /// Tells whether a graph should be written before it is closed. A log below `min_length` is only ever replayed.
-    fn is_worth_writing(&self, tangle: &TangleId, min_length: u32) -> bool {
+    pub(super) fn is_worth_writing(&self, tangle: &TangleId, min_length: u32) -> bool {
         self.get_loaded(tangle).is_some_and(|loaded| {
             loaded.graph.len() >= min_length && loaded.get_unwritten_count() >= MIN_WRITTEN_ENTRIES
         })
@@ -248,6 +253,7 @@ impl Store {
 
     /// Closes the least recently used graphs while the budget is exceeded. Pages and the rest may each keep half of it.
     pub(super) fn close_graphs(&mut self) {
+        self.close_cold_graphs();
         self.close_candidates();
         if self.has_excess_graphs() && self.graph_cache.closing_candidates.is_empty() {
             let get_last_use = |tangle: &TangleId| Some((self.get_loaded(tangle)?.last_use, *tangle));
@@ -269,10 +275,13 @@ impl Store {
         }
     }
 
+    pub(super) fn is_graph_idle(&self, tangle: &TangleId) -> bool {
+        self.is_settled(&self.tangles[tangle]) && !self.is_damaged(tangle) && !self.has_parked_operations(tangle)
+    }
+
     /// Closes an open graph unless something still needs it, and returns whether it did.
     pub(super) fn try_close_graph(&mut self, tangle: &TangleId) -> bool {
-        let is_idle =
-            self.is_settled(&self.tangles[tangle]) && !self.is_damaged(tangle) && !self.has_parked_operations(tangle);
+        let is_idle = self.is_graph_idle(tangle);
         if is_idle {
             self.refresh_checkpoint(tangle);
             self.unload_graph(tangle);
@@ -330,6 +339,7 @@ impl Store {
         cache.resident_bytes -= loaded.resident_bytes;
         cache.page_bytes -= loaded.page_bytes;
         cache.tangles.remove(tangle);
+        cache.cold.remove_graph(&loaded.coldness);
         if loaded.is_in_clock {
             cache.clock.retain(|other| other != tangle);
         }

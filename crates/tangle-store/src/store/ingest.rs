@@ -386,6 +386,7 @@ impl Store {
         submission.report.accepted_count += outcome.appended.len() as u32;
         submission.report.duplicate_count += outcome.duplicate_count as u32;
         let own_ids = own_ids.map(|ids| add_linked_posts(ids, tangle, &outcome.appended));
+        let has_content = outcome.appended.iter().any(|post| *post.kind() == tangle_core::Kind::Content);
         self.queue_entries(tangle, outcome.appended, |post| {
             let is_own = |ids: &HashSet<PostId>| ids.contains(&post.id()) || submission.held_ids.contains(&post.id());
             if own_ids.as_ref().is_none_or(is_own) { source } else { Source::NONE }
@@ -394,6 +395,7 @@ impl Store {
             if submission.priority == Priority::Bulk && submission.report.accepted_count > 0 {
                 self.loads.bulk_end_indexes.insert(*tangle, loaded.graph.len());
             }
+            loaded.coldness.has_new_content |= has_content;
             self.graph_cache.record_append(loaded, *last_commit != previous_commit);
         }
         submission.report.rejected.extend(outcome.rejected.iter().cloned());

@@ -2,6 +2,7 @@
 
 mod arrivals;
 pub(crate) mod blocking;
+mod cold_graphs;
 mod commit;
 pub(crate) mod content;
 mod graph_cache;

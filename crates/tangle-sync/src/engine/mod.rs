@@ -23,7 +23,7 @@ use bytes::Bytes;
 use tangle_core::TangleId;
 use tangle_store::{JobResult, Priority, Store};
 
-use self::channel::{Channel, ChannelKey, Delivery, Scope};
+use self::channel::{Channel, ChannelKey, Scope};
 use self::connections::Connections;
 use self::decoding::DecodingQueue;
 use self::error::ChannelError;
@@ -35,7 +35,7 @@ pub use self::types::{
     AcceptOptions, Admission, ConnectionStatistics, EngineEvent, OpenOptions, Readiness, StreamOffsets, Upload,
     admit_all,
 };
-use crate::limits::TARGET_QUEUE_DELAY;
+use crate::limits::{MAX_IDLE_QUEUE_CAPACITY, TARGET_QUEUE_DELAY};
 use crate::message::{ChannelId, ChannelMessage, CloseReason, Features, Open, Reader, send_channel_message};
 use crate::node::{ConnectionId, Io, Salt, Time};
 use crate::reconcile::ScanBudget;
@@ -163,12 +163,7 @@ impl Engine {
         }
         let key = self.channels.allocate_key();
         self.add_channel(Channel::create_acceptor(key, id, open, options, features));
-        self.run_channel(io, key, |channel, context| {
-            channel.advance(context)?;
-            // Most tangles of a reconnect are unchanged. A later turn would miss the CPU cache for each again.
-            let is_unchanged = channel.delivery == Delivery::Proxied && !channel.has_queued_entries();
-            if is_unchanged { channel.take_turn(context) } else { Ok(()) }
-        });
+        self.run_channel(io, key, Channel::answer_if_unchanged);
         true
     }
 
@@ -227,6 +222,9 @@ impl Engine {
     }
 
     pub fn poll_event(&mut self) -> Option<EngineEvent> {
+        if self.events.is_empty() {
+            self.events.shrink_to(MAX_IDLE_QUEUE_CAPACITY);
+        }
         self.events.pop_front()
     }
 
@@ -243,7 +241,10 @@ impl Engine {
     /// what this end learns later.
     pub fn raise_readiness(&mut self, io: &mut dyn Io, id: ChannelId, readiness: Readiness) {
         if let Some(channel) = self.find_active_channel(id) {
-            self.update_channel(io, channel.key, |channel, _| channel.raise_readiness(readiness));
+            self.run_channel(io, channel.key, |channel, context| {
+                channel.raise_readiness(readiness);
+                channel.answer_if_unchanged(context)
+            });
         }
     }
 
@@ -358,6 +359,11 @@ impl Engine {
 
     pub fn list_channels(&self, tangle: &TangleId) -> Vec<ChannelId> {
         self.subscribers.list_all(tangle).into_iter().map(|key| self.channels.identify(key).0).collect()
+    }
+
+    /// Returns the number of tangles that have a channel.
+    pub fn get_served_tangle_count(&self) -> usize {
+        self.channels.get_tangle_count()
     }
 
     pub fn get_channel_count(&self) -> usize {

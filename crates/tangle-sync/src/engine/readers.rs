@@ -26,6 +26,8 @@ impl Readers {
 pub(super) struct ReaderCache {
     tangles: KeyedSlab<TangleId, Readers>,
     weight: usize,
+    /// False on a node that serves no gateway, whose commits then add no entries.
+    is_in_use: bool,
 }
 
 impl ReaderCache {
@@ -40,6 +42,7 @@ impl ReaderCache {
 
     /// Adds the readers of `graph`, unless they are many or their access depends on the key.
     pub fn add_graph(&mut self, graph: &Graph) {
+        self.is_in_use = true;
         let identities = match () {
             _ if graph.is_identity_log() => None,
             _ if !graph.is_feed() || graph.has_key_revocation() => return,
@@ -49,17 +52,19 @@ impl ReaderCache {
         };
         self.remove_tangle(&graph.tangle());
         if self.weight >= MAX_CACHED_READERS {
-            *self = Self::default();
+            (self.tangles, self.weight) = Default::default();
         }
         let readers = Readers { entry_count: graph.len(), identities };
         self.weight += readers.get_weight();
         self.tangles.find_or_insert(graph.tangle(), || readers);
     }
 
-    /// Keeps the entry of `tangle` true after the commit of `range`, which has no control post.
-    pub fn skip_content(&mut self, tangle: &TangleId, range: &Range<u32>) {
-        if let Some(readers) = self.tangles.get_mut(tangle).filter(|readers| readers.entry_count == range.start) {
-            readers.entry_count = range.end;
+    /// Follows the commit of `range`.
+    pub fn handle_commit(&mut self, graph: &Graph, range: &Range<u32>, has_control_post: bool) {
+        match self.tangles.get_mut(&graph.tangle()) {
+            Some(readers) if !has_control_post && readers.entry_count == range.start => readers.entry_count = range.end,
+            _ if self.is_in_use && has_control_post && range.end == graph.len() => self.add_graph(graph),
+            _ => {}
         }
     }
 

@@ -5,13 +5,13 @@ use std::hash::BuildHasher;
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use slab::Slab;
 use tangle_core::TangleId;
 
 use super::channel::{Channel, ChannelKey, IdleChannel};
 use crate::KeyedSlab;
 use crate::message::{ChannelId, Reader};
 use crate::node::ConnectionId;
+use crate::slab::Slab;
 
 enum Form {
     Active(Box<Channel>),
@@ -54,7 +54,7 @@ impl ChannelTable {
     /// Returns the key of the channel that is inserted next.
     pub fn allocate_key(&mut self) -> ChannelKey {
         self.generation = self.generation.wrapping_add(1);
-        build_key(self.generation, self.slots.vacant_key() as u32)
+        build_key(self.generation, self.slots.get_next_index() as u32)
     }
 
     pub fn insert(&mut self, channel: Channel) {
@@ -87,6 +87,10 @@ impl ChannelTable {
 
     pub fn len(&self) -> usize {
         self.slots.len()
+    }
+
+    pub fn get_tangle_count(&self) -> usize {
+        self.tangles.len()
     }
 
     pub fn find_key(&self, id: ChannelId) -> Option<ChannelKey> {
@@ -142,7 +146,7 @@ impl ChannelTable {
 
     fn find_index(&self, key: ChannelKey) -> Option<usize> {
         let index = key.0 as u32;
-        (self.slots.contains(index as usize) && self.get_key(index) == key).then_some(index as usize)
+        (self.slots.get(index as usize).is_some() && self.get_key(index) == key).then_some(index as usize)
     }
 
     fn get_slot(&self, key: ChannelKey) -> &Slot {

@@ -62,6 +62,12 @@ impl Channel {
         has_work.then_some(if is_live { Priority::Live } else { Priority::Bulk })
     }
 
+    /// Most tangles of a reconnect are unchanged. A later turn would miss the CPU cache for each again.
+    pub fn answer_if_unchanged(&mut self, context: &mut Context) -> Result {
+        self.advance(context)?;
+        if self.delivery == Delivery::Proxied && !self.has_queued_entries() { self.take_turn(context) } else { Ok(()) }
+    }
+
     pub fn take_turn(&mut self, context: &mut Context) -> Result {
         if self.get_turn_priority().is_none() {
             return Ok(());
