@@ -73,7 +73,7 @@ pub(crate) struct Connection {
     pub bytes_received: u64,
     /// The end of every phase but [`Phase::Open`].
     pub phase_deadline: Duration,
-    /// The time of this connection's one valid entry in the timer heap.
+    /// The time of this connection's one valid entry among the timers.
     pub timer_time: Duration,
 }
 

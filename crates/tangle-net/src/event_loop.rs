@@ -188,6 +188,7 @@ impl<N: Node> EventLoop<N> {
         }
         let is_busy = self.load.record_wait(start_time, self.now.monotonic);
         self.network.jobs.start_iteration(is_busy);
+        self.network.handshakes.is_loop_busy = is_busy;
         // A node with a backlog of work batches its own output, and its long iterations would make a held write late.
         self.network.is_coalescing = is_busy && self.node.get_next_timeout().is_none_or(|time| time > start_time);
         Ok(())
@@ -200,6 +201,7 @@ impl<N: Node> EventLoop<N> {
                 self.network.events.push_back(Event::JobDone(result));
             }
             Notification::Resolved(name, result) => self.network.handle_resolved(&name, result),
+            Notification::Decoded(id, output) => self.network.resume_session(id, output.0, output.1),
             Notification::Joined(id, socket) => self.network.handle_joined(id, socket),
             Notification::Discovered(address) => {
                 self.network.events.push_back(Event::Discovered { address: address.to_string() });

@@ -7,7 +7,8 @@ use std::thread::JoinHandle;
 use mio::Waker;
 use tangle_sync::{ConnectionId, Io, Time};
 
-use crate::network::FinishedJob;
+use crate::network::{DecodedInput, FinishedJob};
+use crate::session::Session;
 use crate::{NetError, NodeStopped, TrafficCounters};
 
 pub(crate) type Call<N> = Box<dyn FnOnce(&mut N, Time, &mut dyn Io) + Send>;
@@ -18,6 +19,8 @@ pub(crate) enum Notification {
     Resolved(String, Result<Vec<SocketAddr>, String>),
     /// The TCP socket of a connection that has started on QUIC.
     Joined(ConnectionId, mio::net::TcpStream),
+    /// A session that the handshake pool returns.
+    Decoded(ConnectionId, Box<(Session, DecodedInput)>),
     Discovered(SocketAddr),
 }
 

@@ -123,6 +123,9 @@ pub const LOAD_WINDOW: Duration = Duration::from_millis(50);
 /// After a disk job that took longer, commits leave the event-loop thread until one is faster again.
 pub const MAX_INLINE_COMMIT_TIME: Duration = Duration::from_millis(50);
 
+/// The most handshakes that await other threads. The event loop runs further ones itself.
+pub const MAX_POOLED_HANDSHAKES: usize = 1024;
+
 /// The most connections accepted in one loop iteration.
 pub const ACCEPT_BATCH_COUNT: usize = 256;
 

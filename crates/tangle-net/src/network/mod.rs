@@ -3,13 +3,13 @@
 mod datagrams;
 mod establish;
 mod fast_start;
+mod handshakes;
 mod jobs;
 mod migration;
 mod timers;
 mod transfer;
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -24,6 +24,8 @@ use tangle_sync::{ConnectionId, DetachedConnection, DisconnectReason, Event, Io,
 pub(crate) use self::datagrams::QuicSettings;
 use self::datagrams::QuicSockets;
 pub(crate) use self::fast_start::QuicPath;
+pub(crate) use self::handshakes::DecodedInput;
+use self::handshakes::HandshakePool;
 pub(crate) use self::jobs::FinishedJob;
 use self::jobs::JobRunner;
 pub(crate) use self::transfer::ReadQueue;
@@ -52,6 +54,7 @@ pub(crate) struct Network {
     /// The events that the node has not yet handled.
     pub events: VecDeque<Event>,
     pub jobs: JobRunner,
+    pub handshakes: HandshakePool,
     pub discovery: Option<crate::discovery::Discovery>,
     settings: NetworkSettings,
     registry: Registry,
@@ -64,7 +67,8 @@ pub(crate) struct Network {
     connections: HashMap<ConnectionId, Box<Connection>>,
     next_id: u64,
     version_mismatch_count: u64,
-    timers: BinaryHeap<Reverse<(Duration, ConnectionId)>>,
+    /// No list is empty. Heartbeats share few times.
+    timers: BTreeMap<Duration, Vec<ConnectionId>>,
     /// Readable connections in round-robin order, indexed by [`ReadQueue`].
     read_queues: [VecDeque<ConnectionId>; 2],
     scheduled_writes: Vec<ConnectionId>,
@@ -89,6 +93,7 @@ impl Network {
             is_coalescing: false,
             events: VecDeque::new(),
             jobs: JobRunner::new(notifier.clone()),
+            handshakes: HandshakePool::new(notifier.clone()),
             discovery: None,
             quic: QuicSockets::new(settings.quic.clone(), notifier.clone()),
             settings,
@@ -100,7 +105,7 @@ impl Network {
             connections: HashMap::default(),
             next_id: 0,
             version_mismatch_count: 0,
-            timers: BinaryHeap::new(),
+            timers: BTreeMap::new(),
             read_queues: Default::default(),
             scheduled_writes: Vec::new(),
             delayed_writes: VecDeque::new(),
@@ -116,7 +121,7 @@ impl Network {
         if has_reads || self.quic.has_work() || !self.events.is_empty() || !self.scheduled_writes.is_empty() {
             return Some(Duration::ZERO);
         }
-        let timer_time = self.timers.peek().map(|Reverse((time, _))| *time);
+        let timer_time = self.timers.keys().next().copied();
         timer_time.into_iter().chain(self.delayed_writes.front().map(|(time, _)| *time)).min()
     }
 

@@ -1,7 +1,6 @@
-//! Heartbeats and timeouts. Traffic only updates two fields of its connection; a heap entry that fires too early is
-//! pushed again, so each connection costs one heap operation per keepalive interval.
+//! Heartbeats and timeouts. Traffic only updates two fields of its connection; a timer that fires too early is
+//! pushed again, so each connection costs one insertion per keepalive interval.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use tangle_sync::{ConnectionId, DisconnectReason, Event, Io};
@@ -17,18 +16,22 @@ impl Network {
         let time = get_timer_time(connection);
         if time < connection.timer_time {
             connection.timer_time = time;
-            self.timers.push(Reverse((time, id)));
+            self.timers.entry(time).or_default().push(id);
         }
     }
 
     /// Handles the first timer if it is due, or if traffic has postponed it, so that it wakes no idle loop. Returns
     /// false if it did neither.
     pub fn run_next_timer(&mut self) -> bool {
-        let Some(&Reverse((time, id))) = self.timers.peek() else { return false };
+        let Some(mut entry) = self.timers.first_entry() else { return false };
+        let (time, id) = (*entry.key(), *entry.get().last().expect("no list of timers is empty"));
         if time >= self.now && self.connections.get(&id).is_some_and(|connection| get_timer_time(connection) <= time) {
             return false;
         }
-        self.timers.pop();
+        entry.get_mut().pop();
+        if entry.get().is_empty() {
+            entry.remove();
+        }
         let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.timer_time == time) else {
             return true;
         };

@@ -7,12 +7,12 @@ use std::sync::atomic::Ordering;
 use tangle_sync::limits::SEND_QUEUE_BYTES;
 use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Event};
 
-use super::Network;
 use super::datagrams::UDP_TOKEN_BIT;
 use super::fast_start::InputSource;
+use super::{DecodedInput, Network};
 use crate::connection::{Phase, WriteState};
 use crate::limits::MAX_STORED_TICKETS;
-use crate::session::{Received, describe_failure};
+use crate::session::{Received, Session, describe_failure};
 use crate::web_socket::unwrap_input;
 
 /// Handshakes have their own queue, so that thousands of arriving devices do not delay established connections.
@@ -102,6 +102,9 @@ impl Network {
         let Some(id) = self.read_queues[queue as usize].pop_front() else { return };
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.is_read_scheduled = false;
+        if self.handshakes.is_running(id) {
+            return;
+        }
         // After a long pause of this process, buffered frames are stale: the peer has already given the connection up.
         if !connection.accepts_input_at(self.now) {
             return self.abort_connection(id, DisconnectReason::TimedOut);
@@ -158,8 +161,25 @@ impl Network {
             Ok(input) => input,
             Err(reason) => return self.abort_connection(id, reason),
         };
+        let is_key_exchange = connection.is_inbound && connection.phase == Phase::Handshaking;
+        if !(is_key_exchange && self.handshakes.try_start(id, &mut connection.session, &input)) {
+            let decoded = DecodedInput::from_input(&mut connection.session, &input);
+            self.apply_input(id, decoded);
+        }
+    }
+
+    pub fn resume_session(&mut self, id: ConnectionId, session: Session, decoded: DecodedInput) {
+        self.handshakes.finish(id);
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.session = session;
+        self.apply_input(id, decoded);
+        self.schedule_read(id);
+    }
+
+    fn apply_input(&mut self, id: ConnectionId, DecodedInput { items, result }: DecodedInput) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
         let mut join_token = None;
-        let result = connection.session.receive(&input, |received| {
+        items.into_iter().for_each(|received| {
             self.events.push_back(match received {
                 Received::Join(token) => return join_token = Some(token),
                 Received::Handshake(peer) => {

@@ -10,6 +10,7 @@ use zeroize::Zeroizing;
 use super::SessionError;
 use super::record::{RecordKind, append_record};
 use super::ticket::{SessionTicket, TicketIssuer};
+use super::x25519::{KeyPair, Resolver};
 
 /// Exceeds every handshake message.
 const MAX_MESSAGE_BYTES: usize = 512;
@@ -17,7 +18,7 @@ const MAX_MESSAGE_BYTES: usize = 512;
 /// What all sessions of one key share.
 pub struct SessionConfig {
     public_key: PublicKey,
-    static_secret: Zeroizing<[u8; 32]>,
+    static_pair: KeyPair,
     pub(super) protocol_version: u32,
     ticket_issuer: Mutex<TicketIssuer>,
 }
@@ -26,7 +27,7 @@ impl SessionConfig {
     pub fn new(secret_key: &SecretKey, protocol_version: u32) -> Arc<Self> {
         Arc::new(Self {
             public_key: secret_key.public_key(),
-            static_secret: secret_key.to_x25519(),
+            static_pair: KeyPair::from_secret(secret_key.to_x25519()),
             protocol_version,
             ticket_issuer: Mutex::new(TicketIssuer::new()),
         })
@@ -98,7 +99,8 @@ impl Noise {
         };
         // The prologue authenticates the preamble's version.
         let preamble = config.create_preamble();
-        let builder = Builder::new(name.parse()?).prologue(&preamble)?.local_private_key(&*config.static_secret)?;
+        let builder = Builder::with_resolver(name.parse()?, Box::new(Resolver(config.static_pair.clone())));
+        let builder = builder.prologue(&preamble)?.local_private_key(&*config.static_pair.secret)?;
         Ok(Self { state: finish(builder)?, kind, public_key: config.public_key })
     }
 

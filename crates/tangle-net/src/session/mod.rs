@@ -6,6 +6,7 @@ mod send_queue;
 #[cfg(test)]
 mod tests;
 mod ticket;
+mod x25519;
 
 use std::fmt::Display;
 use std::sync::Arc;

@@ -108,3 +108,22 @@ fn connection_limit_refuses_with_a_reason_until_a_connection_ends() {
     assert_eq!(server.expect_closed(), DisconnectReason::ClosedByPeer);
     client.connect_to(&server);
 }
+
+#[test]
+fn a_busy_server_completes_handshakes_and_keeps_their_first_frames() {
+    let (server, client) = (Peer::start(), Peer::start());
+    for is_early in [false, true, true] {
+        // An iteration of this length makes the loop busy, and the next one finds the handshake.
+        let resume_sender = server.pause_loop();
+        let (address, key) = (server.address.clone(), server.key);
+        let connection = client.run_on_loop(move |io| match is_early {
+            true => io.connect_early(&address, key),
+            false => io.connect(&address, Some(key)),
+        });
+        [b"1", b"2"].iter().for_each(|frame| client.send_frame(connection, *frame));
+        std::thread::sleep(2 * tangle_net::limits::LOAD_WINDOW);
+        drop(resume_sender);
+        assert_eq!(server.expect_connected().1.peer_key, client.key);
+        assert_eq!([server.expect_frame(), server.expect_frame()], [&b"1"[..], b"2"]);
+    }
+}
