@@ -1,9 +1,11 @@
 //! Extractors whose rejections are problem documents.
 
-use axum::body::Bytes;
+use axum::RequestExt;
+use axum::body::HttpBody;
 use axum::extract::{FromRequest, FromRequestParts, Request};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use futures_util::StreamExt;
+use http_body_util::LengthLimitError;
 use serde::de::{self, Deserialize, DeserializeOwned, Deserializer, SeqAccess, Visitor};
 
 use crate::error::{ApiError, ApiResult};
@@ -38,17 +40,30 @@ pub(crate) fn deserialize_list<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     deserializer.deserialize_seq(ListVisitor(Vec::new()))
 }
 
+/// Copies each chunk as it arrives. Collecting the chunks first would take twice the body's size in memory.
+async fn receive_body(request: Request) -> ApiResult<Vec<u8>> {
+    let body = request.into_limited_body();
+    let (mut bytes, mut chunks) =
+        (Vec::with_capacity(HttpBody::size_hint(&body).lower() as usize), body.into_data_stream());
+    while let Some(chunk) = chunks.next().await {
+        bytes.extend_from_slice(&chunk.map_err(|error| match error.into_inner() {
+            cause if cause.is::<LengthLimitError>() => {
+                ApiError::too_large("the request body exceeds this route's size limit")
+            }
+            cause => ApiError::invalid_input(format!("cannot receive the request body: {cause}")),
+        })?);
+    }
+    Ok(bytes)
+}
+
 /// A JSON object in the request body. It needs no `Content-Type`, so that `curl -d` works, and no body is `{}`.
 pub(crate) struct JsonBody<T>(pub T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
     type Rejection = ApiError;
 
-    async fn from_request(request: Request, state: &S) -> ApiResult<Self> {
-        let bytes = Bytes::from_request(request, state).await.map_err(|rejection| match rejection.status() {
-            StatusCode::PAYLOAD_TOO_LARGE => ApiError::too_large("the request body exceeds this route's size limit"),
-            _ => ApiError::invalid_input(rejection.body_text()),
-        })?;
+    async fn from_request(request: Request, _: &S) -> ApiResult<Self> {
+        let bytes = receive_body(request).await?;
         let json = match bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii() {
             [] | b"null" => b"{}",
             json @ [b'{', ..] => json,

@@ -25,6 +25,9 @@ use crate::{RelayConfig, RelayLimits, RelayNode, RelayOptions};
 /// they are refused.
 const CONNECTION_HEADROOM: usize = 4096;
 
+/// A shard takes three file descriptors, so a low open-file limit permits one for each such number of connections.
+const CAPACITY_PER_SHARD: usize = 64;
+
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
     #[error(transparent)]
@@ -70,7 +73,11 @@ impl RelayServer {
             ..TransportOptions::new(config.secret_key.clone())
         })?;
         let listen_address = transport.get_listen_address().expect("the options have a listen address");
-        let shard_count = if core_count > 1 { core_count.min(MAX_SHARDS) } else { 0 };
+        let shard_count = if core_count > 1 {
+            core_count.min(MAX_SHARDS).min(tangle_net::get_inbound_capacity() / CAPACITY_PER_SHARD)
+        } else {
+            0
+        };
         let shards = (0..shard_count).map(|_| transport.create_shard()).collect();
         let node = transport.start(node)?;
         let shards = ShardThreads::new(shards, node.get_handle());

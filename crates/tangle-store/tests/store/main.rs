@@ -1,6 +1,7 @@
 //! Tests of the store through its public API.
 
 mod bodies;
+mod cold_graphs;
 mod crash;
 mod damage;
 mod files;

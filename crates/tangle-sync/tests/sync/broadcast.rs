@@ -99,3 +99,17 @@ fn one_follower_at_a_time_refills_a_stale_relay() {
     let synced_count = pair.opener.events.iter().filter(|event| matches!(event, EngineEvent::Synced { .. })).count();
     assert_eq!(synced_count, 5 * feeds.len());
 }
+
+#[test]
+fn a_member_who_was_removed_while_offline_is_not_served_from_the_cache_of_readers() {
+    let (mut owner, member) = (Person::new(1), Person::new(2));
+    let (mut pair, feed) = create_home(&mut owner, &member);
+    connect(&mut pair, feed);
+    disconnect(&mut pair);
+    owner.revoke(&mut pair.acceptor, feed, &member);
+    owner.publish(&mut pair.acceptor, feed, 1);
+    pair.run_until_idle();
+    connect(&mut pair, feed);
+    assert_eq!(find_last_status(&pair.opener).unwrap().access, tangle_sync::Access::Removed);
+    assert_eq!(get_count(&pair.opener, feed), get_count(&pair.acceptor, feed) - 1);
+}
