@@ -41,8 +41,7 @@ impl Requests {
         let mut authors = BTreeSet::new();
         for gap in &gaps {
             if let Some((id, answer_count)) = gap.own_request
-                && (answer_count == u8::MAX
-                    || context.get_key_rows(gap.epoch.origin.tangle).get_request(gap.index, &id)?.is_some())
+                && (answer_count == u8::MAX || awaits_answer(context, gap, &id)?)
             {
                 authors.insert(gap.epoch.origin.identity);
             }
@@ -55,6 +54,7 @@ impl Requests {
         }
         if self.round_time.take_if(|time| *time <= now.monotonic).is_some() {
             self.round_count += 1;
+            tracing::debug!(feed = %due_gaps[0].epoch.origin.tangle, gap_count = self.gap_count, "requesting epochs");
             due_gaps.into_iter().try_for_each(|gap| context.request_epoch(now, gap))?;
         }
         // The answer to one device's request serves the person's other devices, which therefore wait for different times.
@@ -89,6 +89,7 @@ impl Requests {
             if time > now.monotonic {
                 self.answer_times.insert(request.id, time);
             } else if context.share_epoch(now, &row, Some(request.id), &Audience::Key(identity, key))? {
+                tracing::debug!(%feed, request = %request.id, "answered a request for an epoch");
                 *answer_count += 1;
             } else {
                 context.get_key_rows(feed).put_request(&RequestRow { answer_count: 0, ..request });
@@ -96,6 +97,16 @@ impl Requests {
         }
         Ok(self.answer_times.values().copied().min())
     }
+}
+
+/// Members drop the request of someone without a role, so one from before the person's last change of role does not count.
+fn awaits_answer(context: &mut Context, gap: &EpochRow, request: &PostId) -> Result<bool> {
+    let (feed, identity) = (gap.epoch.origin.tangle, context.identity.id);
+    let Some(request) = context.get_key_rows(feed).get_request(gap.index, request)? else { return Ok(false) };
+    let is_latest = |graph: &Graph| {
+        graph.list_role_changes(&identity).last().is_none_or(|&index| graph.is_in_past(index, request.index))
+    };
+    Ok(context.get_store_mut().read_uncommitted_graph(&feed, is_latest)?)
 }
 
 /// Returns a delay in one of several slots, each twice as likely as the one before. However many of `device_count`

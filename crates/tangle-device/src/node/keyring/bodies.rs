@@ -12,6 +12,8 @@ use crate::limits::MAX_CACHED_EPOCH_SECRETS;
 use crate::node::Context;
 use crate::{DeviceNode, Result};
 
+const MAX_ANNOUNCEMENTS_PER_PUBLISH: usize = 4;
+
 /// What a body or a part reads as.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Plaintext {
@@ -58,15 +60,21 @@ impl Context {
         if self.get_store_mut().read_uncommitted_graph(&feed, Graph::is_public)? {
             return Ok(None);
         }
-        let epoch = match self.find_usable_epoch(feed)? {
-            Some(epoch) => epoch,
-            None => {
-                self.compose_posts(now, feed, signer, |composer, graph| {
-                    let composition = Composition { tangle: feed, posts: Vec::new(), ids: Vec::new() };
-                    composer.check_feed_post(graph, kind.clone()).map(|()| composition)
-                })?;
-                self.announce_feed_epoch(now, feed)?
+        // Inserting an announcement can release held posts, and a revocation among them makes it unusable at once.
+        let mut announcement_count = 0;
+        let epoch = loop {
+            if let Some(epoch) = self.find_usable_epoch(feed)? {
+                break epoch;
             }
+            if announcement_count == MAX_ANNOUNCEMENTS_PER_PUBLISH {
+                return Err(crate::error::DiskError::Busy.into());
+            }
+            self.compose_posts(now, feed, signer, |composer, graph| {
+                let composition = Composition { tangle: feed, posts: Vec::new(), ids: Vec::new() };
+                composer.check_feed_post(graph, kind.clone()).map(|()| composition)
+            })?;
+            self.announce_feed_epoch(now, feed)?;
+            announcement_count += 1;
         };
         let author = (self.identity.id, signer.map_or(self.key, SecretKey::public_key));
         let key = BodyKey::derive(&epoch.secret, &feed, &epoch.id, author);

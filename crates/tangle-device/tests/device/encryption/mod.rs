@@ -236,3 +236,29 @@ fn paired_app_reads_the_history_and_rotates_but_opens_nothing_outside_its_scope(
     world.network.run_for(Duration::from_secs(15));
     assert_eq!(list_texts(world.get_node(app), other_feed), ["AwaitingKey"; 3]);
 }
+
+/// ```text
+/// revoke(first) ─┬─ revoke(second), held for lack of a linked `add_key` ─┬─ epoch ── fourth
+///                └─ epoch, which links that `add_key` ──────────────────┘
+/// ```
+#[test]
+fn epoch_is_replaced_if_its_insertion_releases_a_held_revocation() {
+    let mut world = World::start();
+    let (phone, members) = (world.add_person(), [(); 2].map(|()| world.add_person()));
+    let feed = world.create_rotated_feed(phone, &members);
+    world.revoke_role(phone, feed, members[0]);
+    let laptop = world.link_device(phone);
+    world.network.run_for(Duration::from_secs(2));
+    world.set_online(phone, false);
+    world.revoke_role(laptop, feed, members[1]);
+    world.wait_until_settled(laptop);
+    let revocation = world.read_feed(laptop, feed).pop().unwrap();
+    world.call(phone, |node, _| node.start_import(feed, vec![revocation])).unwrap();
+    world.wait_until(phone, |node| node.get_feed(feed).unwrap().held_count == 1);
+
+    world.publish_text(phone, feed, "fourth");
+    world.wait_for_post_count(phone, feed, 4);
+    let posts = world.read_feed(phone, feed);
+    world.call(members[1], |node, _| node.start_import(feed, posts)).unwrap();
+    world.wait_for_texts(members[1], feed, &["first", "second", "third", "AwaitingKey"]);
+}
