@@ -111,6 +111,11 @@ fn check_feed(
         );
         if let Operation::Timeline(timeline) = &record.operation {
             unread_devices.remove(&*record.device);
+            let is_due = |id: &&String| !interval.has_writes || expected.contains(id.as_str());
+            let pending_id = timeline.pending_ids.iter().find(is_due);
+            report.assert(Promise::Convergence, record, pending_id.is_none(), || {
+                format!("{context}: the text of post {pending_id:?} in feed {feed:.12} has not arrived")
+            });
             let description = format!("accepted posts {context}");
             report.assert_superset(
                 Promise::Convergence,

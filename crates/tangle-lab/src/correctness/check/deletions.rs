@@ -7,7 +7,7 @@ use super::record::Operation;
 use super::{Promise, Report};
 
 pub fn check_deletions(history: &History, report: &mut Report) {
-    let mut requested_ids = HashSet::new();
+    let (mut requested_ids, saved) = (HashSet::new(), history.collect_saved_posts());
     let mut deleted_by_feed: HashMap<(&str, &str), FirstRecords> = HashMap::new();
     let mut deleted_since: HashMap<(&str, &str), u64> = HashMap::new();
     for (record, operation) in history.iterate_operations() {
@@ -37,7 +37,9 @@ pub fn check_deletions(history: &History, report: &mut Report) {
                 let expected = iterate_before(deleted_by_feed.get(&(&*record.device, feed)), record.start_us);
                 let ids = (feed, &*timeline.deleted_ids);
                 report.assert_superset(Promise::DeletedText, record, ids, expected, "earlier deletions");
-                for id in timeline.deleted_ids.iter().filter(|_| timeline.is_read_back) {
+                let is_saved = |id: &&String| saved.get(feed).is_some_and(|posts| posts.contains_key(id.as_str()));
+                let textless_ids = timeline.deleted_ids.iter().chain(timeline.pending_ids.iter().filter(is_saved));
+                for id in textless_ids.filter(|_| timeline.is_read_back) {
                     report.assert(Promise::DeletedText, record, requested_ids.contains(id.as_str()), || {
                         format!("post {id} has no text, and nobody deleted it")
                     });

@@ -278,7 +278,10 @@ pub struct Timeline {
     pub ids: Vec<String>,
     /// The posts with `concurrent_with_revocation`.
     pub labelled_ids: Vec<String>,
-    /// The posts without text, except the `missing` ones.
+    /// The posts without text, except `pending_ids`.
     #[serde(default)]
     pub deleted_ids: Vec<String>,
+    /// The posts whose body or key has not arrived.
+    #[serde(default)]
+    pub pending_ids: Vec<String>,
 }

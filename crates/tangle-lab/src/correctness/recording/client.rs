@@ -9,6 +9,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tangle_harness::{ApiClient, EventStream, Feed, Post};
 
+use super::recorder::is_text_pending;
 use super::{Recorder, get_unix_time_us};
 use crate::correctness::check::history::History;
 use crate::correctness::check::record::{Operation, Summary, Timeline, Verdict, abbreviate_id};
@@ -165,14 +166,15 @@ impl RecordingClient {
         let labelled_posts = posts.iter().filter(|post| post.concurrent_with_revocation);
         let labelled_ids = labelled_posts.map(|post| abbreviate_id(&post.id)).collect();
         // A home withholds a deleted text also from a former member, who never gets the deletion. That post is `missing`.
-        let deleted_posts = posts.iter().filter(|post| {
-            post.text.as_ref().is_none_or(String::is_empty)
-                && post.extra.get("state").is_none_or(|state| state != "missing")
-        });
-        let deleted_ids = deleted_posts.map(|post| abbreviate_id(&post.id)).collect();
+        let (pending_posts, deleted_posts): (Vec<_>, Vec<_>) = posts
+            .iter()
+            .filter(|post| post.text.as_ref().is_none_or(String::is_empty))
+            .partition(|post| is_text_pending(post));
+        let [pending_ids, deleted_ids] =
+            [pending_posts, deleted_posts].map(|posts| posts.iter().map(|post| abbreviate_id(&post.id)).collect());
         let ids = posts.into_iter().map(|post| self.recorder.record_content(&self.name, post)).collect();
         let (is_stable, summary) = (before.digest == after.digest, create_summary(before));
-        let timeline = Timeline { summary, is_stable, is_read_back, ids, labelled_ids, deleted_ids };
+        let timeline = Timeline { summary, is_stable, is_read_back, ids, labelled_ids, deleted_ids, pending_ids };
         self.record(start_us, Operation::Timeline(timeline));
         Ok(())
     }

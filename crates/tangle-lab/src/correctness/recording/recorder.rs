@@ -17,6 +17,11 @@ pub fn get_unix_time_us() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64)
 }
 
+/// Tells whether the post's body or its key has not arrived.
+pub(super) fn is_text_pending(post: &tangle_harness::Post) -> bool {
+    post.extra.get("state").is_some_and(|state| state == "missing" || state == "awaiting_key")
+}
+
 /// Unbuffered, so that a record survives the death of this process.
 pub struct Recorder {
     file: Mutex<File>,
@@ -47,8 +52,11 @@ impl Recorder {
         self.record(device, get_unix_time_us(), operation);
     }
 
-    /// Records the fields of a shown post, unless the history has them, and returns its abbreviated ID.
+    /// Records the fields of a shown post, unless the history has them or its text is pending. Returns its abbreviated ID.
     pub fn record_content(&self, device: &str, post: tangle_harness::Post) -> String {
+        if is_text_pending(&post) {
+            return abbreviate_id(&post.id);
+        }
         let (id, text) = (abbreviate_id(&post.id), post.text.unwrap_or_default());
         let content = PostContent { id: id.clone(), feed: post.feed, identity: post.identity, key: post.key, text };
         if self.recorded_contents.lock().unwrap().insert(content.clone()) {

@@ -164,7 +164,8 @@ pub fn run_read_errors(scenario: &mut Scenario) -> Result<()> {
 /// An offline author writes on a saved post, and a bit of that post's record flips.
 pub fn run_damage(scenario: &mut Scenario) -> Result<()> {
     let mut author = scenario.start_person("author")?;
-    let feed = scenario.create_feed(&mut author)?;
+    // The record is found by its text, which only a public feed stores unencrypted.
+    let feed = scenario.create_feed_with_visibility(&mut author, true)?;
     scenario.publish_saved(&mut author, &feed)?;
     let parent_text = author.device.api.list_posts(&feed)?.pop().and_then(|post| post.text).context("no text")?;
     author.restart_with(&["--offline"])?;

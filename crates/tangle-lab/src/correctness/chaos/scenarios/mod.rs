@@ -147,7 +147,11 @@ impl Scenario {
 
     /// Creates a members-only feed with one saved post.
     fn create_feed(&mut self, owner: &mut User) -> Result<String> {
-        let feed = owner.client.create_feed(&format!("feed-{}", self.feeds.len()), false)?;
+        self.create_feed_with_visibility(owner, false)
+    }
+
+    fn create_feed_with_visibility(&mut self, owner: &mut User, is_public: bool) -> Result<String> {
+        let feed = owner.client.create_feed(&format!("feed-{}", self.feeds.len()), is_public)?;
         owner.follow_feed(&feed)?;
         self.followers.grant_reading(&mut owner.client, &feed)?;
         self.feeds.push(feed.clone());

@@ -69,6 +69,7 @@ impl Builder {
             ids,
             labelled_ids: Vec::new(),
             deleted_ids: Vec::new(),
+            pending_ids: Vec::new(),
         };
         edit(&mut timeline);
         self.add(device, Operation::Timeline(timeline))

@@ -248,3 +248,17 @@ fn without_an_uplink_readers_converge_and_none_is_current() {
             .assert_violations(expected);
     }
 }
+
+#[test]
+fn detects_a_text_that_is_pending_after_healing_or_in_a_read_back() {
+    let builder = Builder::new().add_publish("a", "1", true);
+    let add_pending = |builder: &Builder, is_read_back| {
+        builder.add_edited_timeline("b", &["1"], |timeline| {
+            (timeline.pending_ids, timeline.is_read_back) = (to_strings(&["1"]), is_read_back);
+        })
+    };
+    add_pending(&builder, false).assert_violations(&[]);
+    add_pending(&builder, true).assert_violations(&[Promise::DeletedText]);
+    let healed = builder.add_healed_interval(&["b"], |healed| add_pending(&healed.skip_seconds(11), false));
+    healed.assert_violations(&[Promise::Convergence]);
+}
