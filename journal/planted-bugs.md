@@ -22,7 +22,7 @@ the tests of core, store, sync, relay and device, without the simulator's sample
 | A wiped relay that calls itself current | 45: current, but lacks posts that all homes had | missed | 3 | missed |
 | A copy dropped before handoff | 5: dropped when only two others had stored it | missed | missed | missed |
 
-Six more ran against the simulator alone.
+Seven more ran against the simulator alone.
 
 | Bug | Seed and check |
 | --- | --- |
@@ -32,6 +32,7 @@ Six more ran against the simulator alone.
 | Skipping signature verification | 1: a stored copy differs from the signed post |
 | Ignoring a key's revocation | 0: a post that the rules reject is stored |
 | A members-only feed served to anyone | 13: a person without a role received a post |
+| Trusting a key proof without the identity's revocations | 2: a key that was revoked before the round got posts of a feed |
 
 ## Chaos with scenarios
 
@@ -63,7 +64,7 @@ run beside it and arrange just that. The same short run, once for each bug, at b
 
 - The simulator catches all 15, within the 100 seeds that `cargo test` runs. It reads every disk after every step, so it
   sees a false claim at once.
-- A short chaos run catches eight of the nine, and all six others. The random rounds alone catch none of the bugs about
+- A short chaos run catches eight of the nine, and the six others that it ran with. The random rounds alone catch none of the bugs about
   copies, so their passing is weak evidence for durability; the scenarios are the evidence.
 - An unmodified device uploads ancestors first, so its relays hold none of its posts, and no call of the HTTP API reveals a
   receipt without ancestors. That bug needs the simulator or a modified client, so the simulator's sample must stay in CI.

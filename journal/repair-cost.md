@@ -38,5 +38,6 @@ every reconnect waiting for up to 11 s, because a new roster ended all currentne
 their homes now stay current, and a new relay's scan skips what it has yet to fetch. A second run gave 5 s. Five of its relays
 started after the load, so only its later phases count.
 
-The rest is the tangles with a changed home, of which nearly every device has one among 20 relays. Letting the two remaining homes
-stay current would end that wait, but a lagging one could then form a quorum with the new home, which has only its word.
+The rest was the tangles with a changed home, of which nearly every device has one among 20 relays. Letting the two remaining homes
+stay current was unsafe: a lagging one could then form a quorum with the new home, which has only its word. They now form a quorum
+with each other only. In a third run, the p99 of reconnects during the replacement was 250 ms, and the maximum 1.4 s.

@@ -51,3 +51,7 @@ a second for each relay. Neither cost grows with deliveries.
   connections, so a reset waits too.
 - Devices that were offline during the detection still dial the slow relay first, and pay 250 ms or more once. The virtual
   devices reconnect every 2 s, which hides that. Racing two relays on each reconnect would end it.
+
+A later change counted unanswered probes, and started a device's second attempt after two round trips. In one run each, the slowest
+reconnect at 1 Mbit/s fell from 3.6 to 1.2 s, and the late reconnects under other faults from 400–500 to 200–340 ms. The slowest save at
+1 Mbit/s stayed at 3.6 s.
