@@ -109,11 +109,16 @@ export const english = {
   editing: "Editing your post",
   earlierPost: "Reply to an earlier post",
   deleteWarning:
-    "The post will no longer be shown to anyone. Its text stays on the disks of members' devices and of relays.",
+    "The post is erased on this device now, and on members' devices when they next connect. The relays and your other devices keep a copy for 7 days, unless set otherwise, so that you can restore it. Former members, earlier export files and backups still have it.",
+  removePost: "Remove",
+  removePostWarning:
+    "The post is erased on members' devices when they next connect. The relays and the author's devices keep a copy for 7 days, unless set otherwise, so that an admin can restore it. Former members, earlier export files and backups still have it.",
+  restorePost: "Restore",
   edited: "edited",
   absentTexts: {
     deleted: "Deleted by its author",
     hidden: "Hidden by an admin",
+    removed: "Removed by an admin",
     unsupported: "This version cannot show this post",
     awaiting_key: "The key for this text has not arrived yet",
     missing: "The text has not arrived yet",

@@ -91,11 +91,17 @@ export const chinese = {
   replyingTo: (name) => `回复 ${name}`,
   editing: "正在编辑你的帖子",
   earlierPost: "回复较早的帖子",
-  deleteWarning: "此帖子将不再向任何人显示，但其文字仍保留在成员设备和中继的磁盘上。",
+  deleteWarning:
+    "此帖子将立即从本设备上清除，成员的设备在下次联网时清除。中继和你的其他设备会保留副本 7 天（除非另有设置），以便你恢复。前成员的设备、此前的导出文件和备份中仍有此帖子。",
+  removePost: "移除",
+  removePostWarning:
+    "成员的设备将在下次联网时清除此帖子。中继和作者的设备会保留副本 7 天（除非另有设置），以便管理员恢复。前成员的设备、此前的导出文件和备份中仍有此帖子。",
+  restorePost: "恢复",
   edited: "已编辑",
   absentTexts: {
     deleted: "作者已删除",
     hidden: "管理员已隐藏",
+    removed: "管理员已移除",
     unsupported: "当前版本无法显示此帖子",
     awaiting_key: "此正文的密钥尚未送达",
     missing: "正文尚未送达",

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tangle_core::{Change, PostId, TangleId, select_winner};
+use tangle_core::{Change, Graph, IdentityId, Kind, PostId, TangleId, VerifiedPost, select_winner};
 use tangle_sync::Time;
 
 use super::ChangeDraft;
@@ -22,19 +22,53 @@ struct Replacement<'a> {
     selected_ids: &'a [PostId],
 }
 
+/// Selects the changes of one feed to list.
+struct Review<'a> {
+    filter: &'a ChangeFilter,
+    now_ms: u64,
+    revocations: BTreeSet<(IdentityId, u64)>,
+}
+
+impl Review<'_> {
+    fn is_selected(&self, change: &RevokedChange) -> bool {
+        let end_ms = change.timestamp.saturating_add(CHANGE_REVIEW_PERIOD.as_millis() as u64);
+        // A revocation within the period has suspended an erasure's expiry, however long ago that was.
+        let revocation = self.revocations.range((change.identity, change.timestamp)..=(change.identity, end_ms)).next();
+        let is_in_period = match self.filter.since_ms {
+            Some(since_ms) => change.timestamp >= since_ms,
+            None => self.now_ms <= end_ms || (change.kind.is_erasing() && revocation.is_some()),
+        };
+        self.filter.key.is_none_or(|key| key == change.key)
+            && self.filter.identity.is_none_or(|identity| identity == change.identity)
+            && (change.is_concurrent_with_revocation || is_in_period)
+    }
+}
+
+/// Lists whose keys or roles `graph` revokes, and when.
+fn list_revocation_times(graph: &Graph) -> BTreeSet<(IdentityId, u64)> {
+    let list_subjects = |post: &VerifiedPost| match post.kind() {
+        Kind::Revoke { identities, .. } => identities.clone(),
+        Kind::RevokeKey { .. } => vec![post.identity()],
+        _ => Vec::new(),
+    };
+    let posts = graph.iterate_control_posts(0..graph.len());
+    posts.flat_map(|post| list_subjects(post).into_iter().map(|identity| (identity, post.header().timestamp))).collect()
+}
+
 impl DeviceNode {
     /// Lists the changes by since-revoked keys and admins that are in effect and that this person may undo, together
     /// with those signers' earlier changes of the same values.
     pub fn list_revoked_changes(&mut self, now: Time, filter: &ChangeFilter) -> Result<Vec<RevokedChange>> {
-        let default_since_ms =
-            self.context.clock.get_time_ms(now).saturating_sub(CHANGE_REVIEW_PERIOD.as_millis() as u64);
-        let filter = ChangeFilter { since_ms: filter.since_ms.or(Some(default_since_ms)), ..*filter };
+        let now_ms = self.context.clock.get_time_ms(now);
+        let own_revocations = list_revocation_times(&self.context.identity.log);
         let mut changes = Vec::new();
         for feed in filter.feed.map_or_else(|| self.list_feeds_with_posts(), |feed| vec![feed]) {
             self.read_feed(feed, |reader| {
+                let mut review = Review { filter, now_ms, revocations: reader.read_graph(list_revocation_times)? };
+                review.revocations.extend(&own_revocations);
                 for target_index in reader.list_changed_messages()? {
                     for value in ChangedValue::ALL {
-                        changes.extend(reader.list_revoked_changes(target_index, value, &filter)?);
+                        changes.extend(reader.list_revoked_changes(target_index, value, &review)?);
                     }
                 }
                 Ok(())
@@ -107,10 +141,10 @@ impl FeedReader<'_> {
         &mut self,
         target_index: u32,
         value: ChangedValue,
-        filter: &ChangeFilter,
+        review: &Review,
     ) -> Result<Vec<RevokedChange>> {
         let Some(winner) = self.get_outcome(target_index)?.get_winner(value) else { return Ok(Vec::new()) };
-        if self.describe_revoked_change(target_index, winner, filter)?.is_none() {
+        if self.describe_revoked_change(target_index, winner, review)?.is_none() {
             return Ok(Vec::new());
         }
         match self.check_change(target_index, value, None) {
@@ -118,15 +152,15 @@ impl FeedReader<'_> {
             result => result?,
         }
         let changes = self.list_changes(target_index)?.into_iter().filter(|change| change.kind.get_value() == value);
-        changes.filter_map(|change| self.describe_revoked_change(target_index, change, filter).transpose()).collect()
+        changes.filter_map(|change| self.describe_revoked_change(target_index, change, review).transpose()).collect()
     }
 
-    /// Returns `None` unless the signer of `change` is revoked and `filter` selects it.
+    /// Returns `None` unless the signer of `change` is revoked and `review` selects it.
     fn describe_revoked_change(
         &mut self,
         target_index: u32,
         change: Change,
-        filter: &ChangeFilter,
+        review: &Review,
     ) -> Result<Option<RevokedChange>> {
         let feed = self.feed;
         let mut description = self.read_graph(|graph| {
@@ -143,11 +177,7 @@ impl FeedReader<'_> {
                 is_concurrent_with_revocation: change.is_labelled(graph),
             }
         })?;
-        let is_selected = self.is_signer_revoked(change)?
-            && filter.key.is_none_or(|key| key == description.key)
-            && filter.identity.is_none_or(|identity| identity == description.identity)
-            && (description.is_concurrent_with_revocation || Some(description.timestamp) >= filter.since_ms);
-        if !is_selected {
+        if !self.is_signer_revoked(change)? || !review.is_selected(&description) {
             return Ok(None);
         }
         description.author_name = self.get_name(&description.identity)?;

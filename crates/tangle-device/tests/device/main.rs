@@ -10,6 +10,7 @@ mod clocks;
 mod connection;
 mod damage;
 mod encryption;
+mod erasure;
 mod feed_list;
 mod invites;
 mod keys;

@@ -24,6 +24,7 @@ pub struct World {
     pub network: Network,
     pub ticket: NetworkTicket,
     pub relays: Vec<HostId>,
+    pub relay_disks: Vec<Arc<MemoryDisk>>,
     roster: SignedRoster,
     pub devices: BTreeMap<HostId, (SecretKey, Arc<MemoryDisk>)>,
     seed_count: u16,
@@ -41,10 +42,12 @@ fn get_relay_key(host: HostId) -> SecretKey {
     SecretKey::from_bytes([200 + host.0 as u8; 32])
 }
 
-fn start_empty_relay(network: &mut Network, roster: &SignedRoster, host: HostId) {
-    let store = Store::open(Arc::new(MemoryDisk::new()), StoreOptions::for_relay()).unwrap();
+fn start_empty_relay(network: &mut Network, roster: &SignedRoster, host: HostId) -> Arc<MemoryDisk> {
+    let disk = Arc::new(MemoryDisk::new());
+    let store = Store::open(disk.clone(), StoreOptions::for_relay()).unwrap();
     let node = RelayNode::new(get_relay_key(host), roster.clone(), RelayOptions::default(), store, host.0 as u64);
     network.start_node(host, get_relay_key(host).public_key(), node.unwrap());
+    disk
 }
 
 impl World {
@@ -64,18 +67,18 @@ impl World {
         };
         let roster = Roster { version: 1, relays: relays.iter().map(describe).collect() };
         let roster = SignedRoster::sign(roster, &SecretKey::from_bytes([255; 32])).unwrap();
-        relays.iter().for_each(|&host| start_empty_relay(&mut network, &roster, host));
+        let relay_disks = relays.iter().map(|&host| start_empty_relay(&mut network, &roster, host)).collect();
         network.run_for(Duration::from_secs(5));
         let ticket = NetworkTicket {
             operator_key: roster.operator_key,
             addresses: relays.iter().copied().map(get_address).collect(),
         };
-        Self { network, ticket, relays, roster, devices: BTreeMap::new(), seed_count: 0 }
+        Self { network, ticket, relays, relay_disks, roster, devices: BTreeMap::new(), seed_count: 0 }
     }
 
     pub fn wipe_relay(&mut self, relay: HostId) {
         self.network.stop_node(relay, Stop::Kill);
-        start_empty_relay(&mut self.network, &self.roster, relay);
+        self.relay_disks[relay.0] = start_empty_relay(&mut self.network, &self.roster, relay);
     }
 
     /// Counts the relays that have committed `post`.

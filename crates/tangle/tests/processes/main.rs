@@ -12,6 +12,7 @@ mod device_answers;
 mod device_disk;
 mod device_faults;
 mod encryption;
+mod erasure;
 mod fleet;
 mod formats;
 mod invites;

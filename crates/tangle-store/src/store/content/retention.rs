@@ -19,7 +19,7 @@ use crate::{Result, Store};
 /// The changes of one part of the retention period share a record, so bytes are kept at most two parts longer.
 const PERIOD_PARTS: u32 = 168;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
+const READ_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// The bounds of the present Unix time, in milliseconds, according to one source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,7 +98,7 @@ impl Store {
     /// Returns the monotonic time at which [`advance_retention`](Self::advance_retention) has work.
     pub fn get_retention_timeout(&self) -> Option<Duration> {
         let retention = &self.retention;
-        let has_new_failure = !self.bans.failed_tangles.is_empty() && retention.retry_time.is_none();
+        let has_new_failure = self.needs_retry() && retention.retry_time.is_none();
         let now =
             retention.monotonic_time.filter(|_| has_new_failure || !retention.tangles_with_new_periods.is_empty());
         [now, retention.check_time, retention.retry_time].into_iter().flatten().min()
@@ -116,7 +116,9 @@ impl Store {
         }
         if self.retention.retry_time.take_if(|time| *time <= now).is_some() {
             self.bans.due_tangles.extend(std::mem::take(&mut self.bans.failed_tangles));
-        } else if !self.bans.failed_tangles.is_empty() {
+            // An idle store has no commits that would end the pause after a failed maintenance task.
+            (self.maintenance.backoff_commit_count, self.maintenance.reclamation.is_selection_due) = (0, true);
+        } else if self.needs_retry() {
             self.retention.retry_time.get_or_insert(now + READ_RETRY_DELAY);
         }
         let mut tangles = std::mem::take(&mut self.retention.tangles_with_new_periods);
@@ -130,6 +132,10 @@ impl Store {
             self.put_value(RUNNING_TIME_KEY, encode_value(&self.retention.now.running_time));
             tangles.into_iter().for_each(|tangle| self.update_periods(tangle, interval));
         }
+    }
+
+    fn needs_retry(&self) -> bool {
+        !self.bans.failed_tangles.is_empty() || (self.maintenance.backoff_commit_count > 0 && self.is_erasing())
     }
 
     /// Makes each of the changes at `indexes` part of a period.

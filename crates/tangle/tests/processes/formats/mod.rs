@@ -110,6 +110,7 @@ impl Fixture {
     fn create_relay(&self) -> Relay {
         let mut relay = self.harness.create_relay("", &self.directory.join("network/relay-0.toml"));
         relay.process.invocation = self.create_relay_invocation();
+        relay.data_directory = self.directory.join("relay");
         relay
     }
 
@@ -225,4 +226,21 @@ fn newer_versions_are_refused_untouched() -> Result<()> {
         fixture.assert_refused(name, versions, fixture.create_network_invocation(), message);
     }
     Ok(())
+}
+
+/// The fixture's phone signed the deletion, and its one relay starts the retention period when it migrates its store.
+#[test]
+fn a_deletion_of_version_0_1_erases_its_text_after_the_migration() -> Result<()> {
+    let fixture = Fixture::copy()?;
+    let (mut device, mut relay) = (fixture.create_device(), fixture.create_relay());
+    let has_text = |directory: &Path| tangle_harness::has_text_on_disk(directory, "\u{1}deleted");
+    assert!(has_text(&device.data_directory));
+    device.start_with(&["--offline"])?;
+    relay.start()?;
+    fixture.harness.wait_until("the device erases", CONVERGENCE_TIMEOUT, || Ok(!has_text(&device.data_directory)))?;
+    relay.process.terminate()?;
+    assert!(has_text(&relay.data_directory));
+    relay.configure("[limits]\nretention_seconds = 1")?;
+    relay.start()?;
+    fixture.harness.wait_until("the relay erases", CONVERGENCE_TIMEOUT, || Ok(!has_text(&relay.data_directory)))
 }

@@ -8,6 +8,7 @@ mod clocks;
 mod degradation;
 mod device_damage;
 mod encryption;
+mod erasure;
 mod events;
 mod identity_flood;
 mod invites;
@@ -42,6 +43,7 @@ const WORKLOADS: &[&Workload] = &[
     &degradation::STALLED_DISKS,
     &device_damage::WORKLOAD,
     &encryption::ROTATIONS,
+    &erasure::WORKLOAD,
     &events::WORKLOAD,
     &identity_flood::WORKLOAD,
     &invites::WORKLOAD,
@@ -105,6 +107,7 @@ pub struct WorkloadState {
     clocks: clocks::State,
     device_damage: device_damage::State,
     encryption: encryption::State,
+    erasure: erasure::State,
     events: events::State,
     identity_flood: identity_flood::State,
     invites: invites::State,

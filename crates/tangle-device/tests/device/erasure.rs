@@ -1,0 +1,243 @@
+//! Who erases a deleted or removed post when, and how a restore brings it back.
+
+use std::time::Duration;
+
+use tangle_core::{ChangeBody, ChangeKind, PostId, Role, TangleId};
+use tangle_device::PublishRequest;
+use tangle_device::view::{ChangeFilter, EventKind, PostChange, TextState, encode_message};
+use tangle_store::Disk;
+use tangle_virtual::{HostId, Stop};
+
+use crate::support::*;
+
+const TEXT: &str = "ID number 420102199001011234";
+const EDITED_TEXT: &str = "ID number 420102199001015678";
+const DAY: Duration = Duration::from_hours(24);
+
+/// A public feed, so that its texts can be searched for on the disks, with one edited post by the phone.
+struct Fixture {
+    world: World,
+    feed: TangleId,
+    post: PostId,
+    admin: HostId,
+    phone: HostId,
+    laptop: HostId,
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let mut world = World::start();
+        let [admin, phone] = [(); 2].map(|()| world.add_person());
+        let feed = world.call(admin, |node, now| node.create_feed(now, "feed", true)).unwrap();
+        world.add_member(admin, feed, phone, Role::Writer);
+        let laptop = world.link_device(phone);
+        world.network.run_for(Duration::from_secs(2));
+        let request = PublishRequest { bodies: vec![encode_message(TEXT.into(), None).unwrap()], ..Default::default() };
+        let post = world.call(phone, |node, now| node.publish(now, feed, request)).unwrap()[0];
+        world.wait_until_settled(phone);
+        let mut fixture = Self { world, feed, post, admin, phone, laptop };
+        fixture.change_post(phone, PostChange::Edit { text: EDITED_TEXT.into() });
+        fixture
+    }
+
+    fn change_post(&mut self, host: HostId, change: PostChange) {
+        self.world.call(host, |node, now| node.change_post(now, self.feed, self.post, change, None)).unwrap();
+        self.world.network.run_for(Duration::from_secs(2));
+    }
+
+    fn skip_days(&mut self, day_count: u32) {
+        self.world.network.skip_time(day_count * DAY);
+        self.world.network.run_for(TIMEOUT);
+    }
+
+    fn has_text(&self, host: HostId, text: &str) -> bool {
+        let disk = self.world.relay_disks.get(host.0).unwrap_or_else(|| &self.world.devices[&host].1);
+        let has_text =
+            |name| disk.read_to_end(name, 0).unwrap().windows(text.len()).any(|bytes| bytes == text.as_bytes());
+        disk.list_files().unwrap().into_iter().any(has_text)
+    }
+
+    /// Checks that exactly `devices`, and all relays or none, have both texts on their disks.
+    #[track_caller]
+    fn assert_holders(&self, has_relays: bool, devices: &[HostId]) {
+        let relays = self.world.relays.iter().filter(|_| has_relays);
+        let expected = Vec::from_iter(relays.chain(devices).copied());
+        for text in [TEXT, EDITED_TEXT] {
+            let hosts = self.world.relays.iter().chain(self.world.devices.keys()).copied();
+            assert_eq!(Vec::from_iter(hosts.filter(|&host| self.has_text(host, text))), expected, "{text}");
+        }
+    }
+
+    #[track_caller]
+    fn assert_state(&mut self, hosts: &[HostId], expected: TextState) {
+        for &host in hosts {
+            let post = self.world.call(host, |node, _| node.get_post(self.feed, self.post)).unwrap().stored.unwrap().0;
+            let expected_text = if expected == TextState::Edited { EDITED_TEXT } else { "" };
+            assert_eq!((post.state, post.text.as_str()), (expected, expected_text), "{host:?}");
+        }
+    }
+}
+
+#[test]
+fn members_erase_a_deleted_post_at_once_and_homes_and_other_own_devices_after_seven_days() {
+    let mut fixture @ Fixture { phone, laptop, .. } = Fixture::start();
+    fixture.change_post(phone, PostChange::Delete);
+    fixture.assert_holders(true, &[laptop]);
+    let tablet = fixture.world.link_device(phone);
+    fixture.skip_days(6);
+    fixture.assert_state(&[tablet], TextState::Deleted);
+    fixture.assert_holders(true, &[laptop]);
+    fixture.skip_days(2);
+    fixture.assert_holders(false, &[]);
+
+    fixture.change_post(phone, PostChange::Restore);
+    fixture.world.wait_until_settled(phone);
+    fixture.assert_state(&[phone, laptop], TextState::Missing);
+}
+
+#[test]
+fn the_time_for_which_a_device_was_off_counts_and_no_single_wrong_clock_does() {
+    let mut fixture @ Fixture { phone, laptop, .. } = Fixture::start();
+    fixture.skip_days(1);
+    fixture.change_post(phone, PostChange::Delete);
+    for host in [laptop, fixture.world.relays[0]] {
+        fixture.world.network.set_clock_offset(host, 365 * DAY.as_millis() as i64);
+        fixture.world.restart_device(laptop, true);
+        fixture.skip_days(1);
+        fixture.assert_holders(true, &[laptop]);
+        fixture.world.network.set_clock_offset(host, 0);
+    }
+    fixture.world.network.stop_node(laptop, Stop::Kill);
+    fixture.skip_days(6);
+    fixture.world.start_device(laptop, true);
+    fixture.world.network.run_for(TIMEOUT);
+    fixture.assert_holders(false, &[]);
+}
+
+#[test]
+fn a_restore_fetches_the_retained_texts_and_readers_get_an_event_with_them() {
+    let mut fixture @ Fixture { admin, phone, laptop, feed, .. } = Fixture::start();
+    fixture.change_post(phone, PostChange::Delete);
+    let mut sequence = fixture.world.get_node(admin).get_store().get_last_sequence();
+    fixture
+        .world
+        .call(phone, |node, now| node.change_post(now, feed, fixture.post, PostChange::Restore, None))
+        .unwrap();
+    let mut events = Vec::new();
+    fixture.world.wait_until(admin, |node| {
+        let batch = node.list_events(sequence, None).unwrap();
+        sequence = batch.sequence;
+        events.extend(batch.events.into_iter().map(|event| (event.kind, event.post.state)));
+        events.last() == Some(&(EventKind::Update, TextState::Edited))
+    });
+    assert_eq!(events[0], (EventKind::Update, TextState::Missing));
+    fixture.skip_days(8);
+    fixture.world.restart_device(admin, true);
+    assert!(fixture.world.get_node(admin).get_store_mut().is_known_sequence(sequence).unwrap());
+    fixture.assert_state(&[admin, phone, laptop], TextState::Edited);
+    fixture.assert_holders(true, &[admin, phone, laptop]);
+}
+
+#[test]
+fn all_of_the_authors_devices_retain_a_removed_post_and_an_admin_fetches_it_unless_it_is_deleted() {
+    let mut fixture @ Fixture { admin, phone, laptop, .. } = Fixture::start();
+    fixture.change_post(admin, PostChange::Remove);
+    fixture.assert_state(&[admin, phone], TextState::Removed);
+    fixture.assert_holders(true, &[phone, laptop]);
+    fixture.change_post(admin, PostChange::SetHidden { is_hidden: false });
+    fixture.assert_state(&[admin, phone, laptop], TextState::Edited);
+
+    fixture.change_post(admin, PostChange::Remove);
+    fixture.world.set_online(admin, false);
+    fixture.change_post(admin, PostChange::SetHidden { is_hidden: false });
+    fixture.change_post(phone, PostChange::Delete);
+    for (host, expected_count) in [(admin, 0), (phone, 1)] {
+        let node = fixture.world.get_node(host);
+        let (identity, key) = (node.get_identity(), node.get_key());
+        let principal = node.get_store_mut().read_graph(&identity, |log| log.get_principal(&key)).unwrap().unwrap();
+        let store = fixture.world.network.get_node::<tangle_relay::RelayNode>(fixture.world.relays[0]).get_store_mut();
+        let index = store.read_graph(&fixture.feed, |graph| graph.get_index(&fixture.post)).unwrap().unwrap();
+        let bodies = store.read_retained_bodies(&fixture.feed, &[index], usize::MAX, Some(&principal)).unwrap();
+        assert_eq!(bodies.len(), expected_count);
+    }
+    fixture.world.set_online(admin, true);
+    fixture.world.network.run_for(TIMEOUT);
+    fixture.assert_holders(true, &[laptop]);
+}
+
+/// ```text
+/// post ── deletion (stolen laptop) ── key_notice ── confirmation (phone)
+/// ```
+#[test]
+fn a_revocation_suspends_the_expiry_until_the_author_confirms_the_deletion() {
+    let mut fixture @ Fixture { phone, laptop, .. } = Fixture::start();
+    fixture.change_post(laptop, PostChange::Delete);
+    fixture.world.revoke_device(phone, laptop);
+    fixture.skip_days(30);
+    fixture.assert_holders(true, &[phone]);
+    let confirmed_count = fixture.world.call(phone, |node, now| {
+        let changes = node.list_revoked_changes(now, &ChangeFilter::default())?;
+        node.confirm_changes(now, &Vec::from_iter(changes.iter().map(|change| change.id)))
+    });
+    assert_eq!(confirmed_count, Ok(1));
+    fixture.world.network.run_for(TIMEOUT);
+    fixture.skip_days(8);
+    fixture.assert_holders(false, &[]);
+}
+
+/// ```text
+/// post ── deletion ─┬─ key_notice (phone)
+///                   └─ restore (stolen tablet, which never had the text; the admin carries it)
+/// ```
+#[test]
+fn a_revoked_keys_restore_releases_no_retained_copy_and_the_authors_own_does() {
+    let mut fixture @ Fixture { admin, phone, laptop, .. } = Fixture::start();
+    fixture.change_post(phone, PostChange::Delete);
+    let tablet = fixture.world.link_device(phone);
+    fixture.world.network.run_for(TIMEOUT);
+    [tablet, admin].into_iter().for_each(|host| fixture.world.set_online(host, false));
+    fixture.world.revoke_device(phone, tablet);
+    fixture.change_post(tablet, PostChange::Restore);
+    fixture.world.sync_directly(tablet, admin).unwrap();
+    [tablet, admin].into_iter().for_each(|host| fixture.world.set_online(host, true));
+    fixture.world.network.run_for(TIMEOUT);
+    fixture.assert_state(&[admin, phone, laptop, tablet], TextState::Missing);
+    fixture.assert_holders(true, &[laptop]);
+
+    fixture.change_post(phone, PostChange::Restore);
+    fixture.assert_state(&[admin, phone, laptop], TextState::Edited);
+}
+
+#[test]
+fn a_wiped_home_gets_no_erased_text_back_and_still_signs_receipts() {
+    let mut fixture @ Fixture { admin, phone, feed, .. } = Fixture::start();
+    fixture.world.set_online(admin, false);
+    fixture.change_post(phone, PostChange::Delete);
+    let relays = fixture.world.relays.clone();
+    relays[1..].iter().for_each(|&relay| fixture.world.wipe_relay(relay));
+    fixture.world.network.run_for(TIMEOUT);
+    fixture.world.set_online(admin, true);
+    fixture.world.publish(phone, feed, 1).unwrap();
+    fixture.world.wait_until_settled(phone);
+    fixture.world.network.run_for(TIMEOUT);
+    assert!([admin, relays[1], relays[2]].iter().all(|&host| !fixture.has_text(host, "ID number")));
+}
+
+#[test]
+fn an_edit_of_version_0_1_is_erased_with_its_post_and_its_header_holds_up_no_new_device() {
+    let mut fixture @ Fixture { admin, phone, feed, post, .. } = Fixture::start();
+    let edit = ChangeBody { kind: ChangeKind::Edit, target: post, legacy_text: Some("text in the body") }.encode();
+    let request = PublishRequest { bodies: vec![edit], is_merge: true, ..Default::default() };
+    fixture.world.call(phone, |node, now| node.publish(now, feed, request)).unwrap();
+    fixture.world.network.run_for(Duration::from_secs(1));
+    assert!(fixture.has_text(admin, "text in the body"));
+    fixture.change_post(phone, PostChange::Delete);
+    let tablet = fixture.world.link_device(admin);
+    fixture.world.wait_for_post_count(tablet, feed, 1);
+    fixture.world.wait_until_settled(tablet);
+    fixture.assert_state(&[tablet], TextState::Deleted);
+    assert!([admin, phone, tablet].iter().all(|&host| !fixture.has_text(host, "text in the body")));
+
+    fixture.change_post(phone, PostChange::Restore);
+    assert_eq!(fixture.world.get_node(tablet).get_post(feed, post).unwrap().stored.unwrap().0.text, "text in the body");
+}
