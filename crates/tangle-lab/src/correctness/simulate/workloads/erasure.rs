@@ -69,9 +69,12 @@ fn list_bans(world: &World, host: HostId) -> Vec<Ban> {
 /// Returns what `host` sends of the post `id` beyond its header and its clear body. An injected disk fault hides it.
 fn read_served_content(world: &mut World, host: HostId, (tangle, id): (TangleId, PostId)) -> Option<Bytes> {
     let store = world.machines[host.0].get_store(&mut world.network);
+    let is_flush_needed = store.has_unapplied_changes(&tangle);
     let index = store.read_graph(&tangle, |graph| graph.get_index(&id)).ok()??;
     let post = store.read_posts_with_slices(&tangle, index..index + 1, usize::MAX).ok()?.pop()?;
-    world.network.request_flush(host);
+    if is_flush_needed {
+        world.network.request_flush(host);
+    }
     match post.body().get_parts_root() {
         Some(_) => post.slices().first()?.get_part(tangle_core::COMMON_PART),
         None => post.body().bytes().filter(|body| !body.is_empty()).cloned(),
