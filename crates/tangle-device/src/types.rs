@@ -140,7 +140,7 @@ pub struct Member {
 /// Content posts to sign and store together: all of them or none.
 #[derive(Clone, Debug, Default)]
 pub struct PublishRequest {
-    /// In a members-only feed they are encrypted, except a `merge` post's clear body or change.
+    /// In a members-only feed they are encrypted, except a `merge` post's clear body or change without text.
     pub bodies: Vec<Bytes>,
     /// Signs one `merge` post, which needs exactly one body, in place of `content` posts.
     pub is_merge: bool,

@@ -49,6 +49,9 @@ impl Context {
         let key = secret_key.public_key();
         // A log that damage has emptied is fetched again like any other tangle.
         let log = store.read_uncommitted_graph(&identity, Graph::clone)?;
+        // Epochs stay secret, and differ between runs, even if an embedding program always passes the same seed.
+        let rng_seed = [&rng_seed[..], &secret_key.to_bytes(), &store.get_last_sequence().to_le_bytes()].concat();
+        let rng_seed = blake3::derive_key("tangle v1 device random seed", &rng_seed);
         Ok(Self {
             identity: IdentityState::new(log, &key),
             keyring: Keyring::default(),

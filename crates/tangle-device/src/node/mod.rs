@@ -89,6 +89,7 @@ pub struct DeviceNode {
     peers: peer::Peers,
     first_sync: Option<enrollment::FirstSync>,
     invites: invite::Invites,
+    pub(crate) deferred_events: crate::view::DeferredEvents,
     pub(crate) view: crate::view::OutcomeCache,
 }
 

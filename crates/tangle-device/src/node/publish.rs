@@ -31,13 +31,8 @@ impl DeviceNode {
         let app_key = request.app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?;
         let (PublishRequest { mut bodies, is_merge, .. }, signer) = (request, app_key.as_ref());
         self.check_key_status()?;
-        let is_for_relays =
-            |body: &[u8]| body.is_empty() || ClearBody::decode(body).is_some() || ChangeBody::decode(body).is_some();
         let result = match is_merge {
-            true if is_for_relays(&bodies[0]) => self
-                .context
-                .sign_posts(now, feed, signer, |composer, graph| composer.compose_merge(graph, bodies.remove(0), &[])),
-            true => self.context.publish_bodies(now, feed, signer, Kind::Merge, bodies),
+            true => self.sign_merge(now, feed, signer, bodies.remove(0)),
             false => self.context.publish_bodies(now, feed, signer, Kind::Content, bodies),
         };
         self.propagate_changes(now);
@@ -46,6 +41,31 @@ impl DeviceNode {
             self.idempotency.record_result(self.context.engine.get_store_mut(), request, &ids);
         }
         Ok(ids)
+    }
+
+    /// Encrypts `body` in a members-only feed, unless relays must read it. An edit in the layout of version 0.1, which has
+    /// its text in such a body, gets the present layout there.
+    pub(super) fn sign_merge(
+        &mut self,
+        now: Time,
+        feed: TangleId,
+        signer: Option<&SecretKey>,
+        body: Bytes,
+    ) -> Result<Vec<PostId>> {
+        let change = ChangeBody::decode(&body);
+        if let Some(ChangeBody { kind: kind @ ChangeKind::Edit, target, legacy_text: Some(text) }) = change
+            && let Some(parents) = self.get_store_mut().read_uncommitted_graph(&feed, |graph| {
+                (!graph.is_public()).then(|| Vec::from_iter(graph.get_index(&target)))
+            })?
+        {
+            let draft = ChangeDraft { kind, target, content: crate::body::Body::from_text(text).encode(), parents };
+            let composition = self.compose_changes(now, feed, vec![draft], signer)?;
+            self.context.insert_composition(composition)
+        } else if body.is_empty() || change.is_some() || ClearBody::decode(&body).is_some() {
+            self.context.sign_posts(now, feed, signer, |composer, graph| composer.compose_merge(graph, body, &[]))
+        } else {
+            self.context.publish_bodies(now, feed, signer, Kind::Merge, vec![body])
+        }
     }
 
     /// Signs the changes in each feed, with `app_key` or else the device's key: all of them or none. Returns their IDs.

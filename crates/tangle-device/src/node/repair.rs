@@ -107,14 +107,10 @@ impl DeviceNode {
             return self.context.insert_composition(composition);
         }
         if kind == Kind::Merge && EncryptedBody::decode(&body).is_none() {
-            return self
-                .sign_posts(now, feed, app_key.as_ref(), |composer, graph| composer.compose_merge(graph, body, &[]));
+            return self.sign_merge(now, feed, app_key.as_ref(), body);
         }
-        let content = if self.is_feed_list(&feed) || kind == Kind::Merge {
-            content
-        } else {
-            replace_reply_target(content, new_ids)
-        };
+        let is_message = kind == Kind::Content && !self.is_feed_list(&feed);
+        let content = if is_message { replace_reply_target(content, new_ids) } else { content };
         self.context.publish_bodies(now, feed, app_key.as_ref(), kind, vec![content])
     }
 

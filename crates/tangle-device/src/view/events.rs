@@ -37,6 +37,9 @@ impl DeviceNode {
                     batch.events.truncate(previous_count + offset);
                     return Ok(EventBatch { sequence, has_more: false, awaited_feed: Some(arrival.tangle), ..batch });
                 }
+                let mut new_events = batch.events.split_off(previous_count);
+                self.apply_deferrals(arrival.tangle, is_late, &mut new_events)?;
+                batch.events.append(&mut new_events);
             } else {
                 // A whole run is skipped in one step, so that a backlog does not delay another feed's events.
                 remaining_count -= 1;

@@ -52,9 +52,14 @@ impl Peer {
 
     /// Signs any body without the checks of `change_post`, as a modified client would.
     async fn publish_body(&self, body: bytes::Bytes) -> PostId {
-        let is_merge = ChangeBody::decode(&body).is_some();
-        let request = PublishRequest { bodies: vec![body], is_merge, ..PublishRequest::default() };
-        self.device.publish(self.feed, request).await.unwrap()[0]
+        let feed = self.feed;
+        let sign = move |node: &mut crate::DeviceNode, now| match ChangeBody::decode(&body) {
+            Some(_) => {
+                node.context.sign_posts(now, feed, None, |composer, graph| composer.compose_merge(graph, body, &[]))
+            }
+            None => node.publish(now, feed, PublishRequest { bodies: vec![body], ..PublishRequest::default() }),
+        };
+        self.device.call_and_commit(sign).await.unwrap()[0]
     }
 
     async fn change_post(&self, target: PostId, change: PostChange) -> Result<()> {

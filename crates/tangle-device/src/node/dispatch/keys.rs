@@ -10,7 +10,11 @@ impl DeviceNode {
     pub(super) fn flush_keys(&mut self, now: Time) {
         let (is_relay_expected, subscriptions) = (self.is_relay_expected(), &self.subscriptions);
         let has_caught_up = |tangle: &TangleId| !is_relay_expected || subscriptions.is_synced(tangle);
-        if self.key_repair.flush(&mut self.context, now, &has_caught_up) && self.feed_list.has_locked_entries() {
+        let may_have_new_keys = self.key_repair.flush(&mut self.context, now, &has_caught_up);
+        for (feed, is_timed_out) in self.list_releasable_feeds(now, may_have_new_keys) {
+            self.run_step(now, feed, "release deferred events", move |node, _| node.release_events(feed, is_timed_out));
+        }
+        if may_have_new_keys && self.feed_list.has_locked_entries() {
             self.refresh_feed_list(now, self.context.identity.id);
         }
         if self.context.keyring.has_recovery_key() {

@@ -91,6 +91,7 @@ impl Node for DeviceNode {
             self.feed_list.get_next_timeout(),
             self.access.get_next_timeout(),
             self.key_repair.get_next_timeout(),
+            self.deferred_events.get_next_timeout(),
             self.gateway.get_next_timeout(),
             self.subscriptions.get_next_timeout(),
             self.outbox.get_next_timeout(),

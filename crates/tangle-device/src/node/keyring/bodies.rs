@@ -91,7 +91,8 @@ impl Context {
         if !is_cached && self.get_store_mut().read_graph(&feed, Graph::is_public)? {
             return Ok(Plaintext::Available(bytes));
         }
-        let Some(epoch) = epoch else { return Ok(Plaintext::Malformed) };
+        // A body that names no epoch is not encrypted. Version 0.1 signed any bytes.
+        let Some(epoch) = epoch else { return Ok(Plaintext::Available(bytes)) };
         if !is_cached {
             let Some(index) = self.get_store_mut().read_graph(&feed, |graph| graph.get_index(epoch))? else {
                 return Ok(Plaintext::AwaitingKey);
@@ -101,7 +102,7 @@ impl Context {
                 self.scan_key_posts(feed)?;
                 row = self.get_key_rows(feed).get_epoch(index)?;
             }
-            let Some(row) = row else { return Ok(Plaintext::Malformed) };
+            let Some(row) = row else { return Ok(Plaintext::Available(bytes)) };
             let Some(secret) = row.secret else {
                 self.get_key_rows(feed).record_awaited_key();
                 return Ok(Plaintext::AwaitingKey);

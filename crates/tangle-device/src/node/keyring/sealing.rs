@@ -75,7 +75,7 @@ impl Context {
     }
 
     /// Announces an epoch that is sealed to all members, and that encrypts the held epochs which no other opens.
-    pub(super) fn announce_feed_epoch(&mut self, now: Time, feed: TangleId) -> Result<WritingEpoch> {
+    pub(super) fn announce_feed_epoch(&mut self, now: Time, feed: TangleId) -> Result<()> {
         self.ensure_identity_epoch(now)?;
         let secret = EpochSecret::generate(&mut self.rng);
         let epoch =
@@ -90,8 +90,7 @@ impl Context {
 
         self.hold_own_epoch(EpochRow::new(index, id, epoch), &secret);
         heads.into_iter().for_each(|head| self.get_key_rows(feed).put_epoch(&EpochRow { is_linked: true, ..head }));
-        let key_revocation_count = self.identity.revocations.len();
-        Ok(WritingEpoch { index, id, secret, last_entry: (index, id), key_revocation_count })
+        Ok(())
     }
 
     /// Stores the new feed of `root` together with its first epoch, and a `merge` that has `body` encrypted.

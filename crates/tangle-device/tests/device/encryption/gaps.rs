@@ -165,6 +165,32 @@ fn one_member_answers_the_request_after_a_dishonest_rotation_and_a_wrong_answer(
 }
 
 #[test]
+fn event_of_a_post_in_a_gap_comes_once_with_its_text_and_holds_up_no_other() {
+    let mut world = World::start();
+    let (owner, members) = (world.add_person(), [(); 2].map(|()| world.add_person()));
+    let (feed, victim) = (world.create_rotated_feed(owner, &members), members[1]);
+    let start = world.get_node(victim).get_store().get_last_sequence();
+    let read_events = |world: &mut World, sequence| {
+        let batch = world.call(victim, |node, _| node.list_events(sequence, None)).unwrap();
+        let events = batch.events.into_iter().filter(|event| event.kind != EventKind::Key);
+        (Vec::from_iter(events.map(|event| (event.kind, event.post.text))), batch.sequence)
+    };
+    ModifiedClient::replace_device(&mut world, members[0], feed).rotate_without(&mut world, owner, victim, false);
+    world.wait_for_texts(victim, feed, &INCOMPLETE_HISTORY);
+    world.publish_text(victim, feed, "fifth");
+    world.wait_until_settled(victim);
+    let ([fifth, fourth], (events, cursor)) =
+        (["fifth", "fourth"].map(|text| (EventKind::Post, text.to_owned())), read_events(&mut world, start));
+    assert_eq!(events, std::slice::from_ref(&fifth));
+    world.network.run_for(crate::support::ROUND_TRIP);
+    world.restart_device(victim, true);
+    world.wait_for_texts(victim, feed, &["first", "second", "third", "fourth", "fifth"]);
+    world.network.run_for(crate::support::ROUND_TRIP);
+    assert_eq!(read_events(&mut world, cursor).0, std::slice::from_ref(&fourth));
+    assert_eq!(read_events(&mut world, start).0, [fifth, fourth]);
+}
+
+#[test]
 fn epoch_with_withheld_envelopes_holds_up_nobody() {
     let mut world = World::start();
     let (owner, members) = (world.add_person(), [(); 12].map(|()| world.add_person()));
