@@ -133,21 +133,6 @@ impl DeviceNode {
         }
         Ok(())
     }
-
-    /// Composes posts on the graph of `tangle` with `signer` or the device's key, and puts them in the store and the
-    /// outbox in one commit. Returns the IDs of the requested posts.
-    pub(super) fn sign_posts(
-        &mut self,
-        now: Time,
-        tangle: TangleId,
-        signer: Option<&SecretKey>,
-        build: impl FnOnce(&mut Composer, &Graph) -> Result<Composition, ComposeError>,
-    ) -> Result<Vec<PostId>> {
-        self.check_key_status()?;
-        let result = self.context.sign_posts(now, tangle, signer, build);
-        self.propagate_changes(now);
-        result
-    }
 }
 
 fn check_bodies(request: &PublishRequest, max_bytes: usize) -> Result<(), FeedError> {

@@ -54,7 +54,7 @@ impl Courier {
         self.request.as_ref().map(|request| request.deadline)
     }
 
-    /// Makes the device request receipts for `tangle` once it is current.
+    /// Makes the device request receipts for `tangle` once it is synced.
     pub fn add_tangle(&mut self, store: &mut Store, tangle: TangleId) {
         if CARRIED_TANGLES.get(store, &tangle.0).is_none() {
             CARRIED_TANGLES.put(store, &tangle.0, &true);
@@ -71,7 +71,7 @@ impl Courier {
         if self.gateway != Some(gateway) {
             *self = Self { gateway: Some(gateway), ..Self::load(scope.context.get_store()) };
         }
-        let Some(index) = self.queue.iter().position(|(tangle, _)| scope.subscriptions.is_current(tangle)) else {
+        let Some(index) = self.queue.iter().position(|(tangle, _)| scope.subscriptions.is_synced(tangle)) else {
             return;
         };
         let Some((tangle, request_count)) = self.queue.remove(index) else { return };
