@@ -7,7 +7,7 @@ use tangle_sync::{
 };
 
 use super::Replication;
-use super::tangles::Direction;
+use super::tangles::{Direction, LocalCopy};
 use crate::context::Context;
 use crate::limits::{MAX_BACKGROUND_TRANSFERS, REPLICA_RETRY_DELAY};
 use crate::placement::RelayId;
@@ -242,11 +242,15 @@ impl Replication {
         }
         // The peer has fetched this copy. It holds more, so another offer would only make it fetch again, for ever.
         let count = context.engine.get_store().get_committed_log(tangle).len();
-        let is_fetched = *reason == CloseReason::Finished
-            && state
-                .find_replica(relay)
-                .is_some_and(|found| found.direction == Direction::Outbound && found.opened_count == count);
-        if !is_fetched {
+        let direction =
+            state.find_replica(relay).filter(|found| found.opened_count == count).map(|found| found.direction);
+        let is_fetched = *reason == CloseReason::Finished && direction == Some(Direction::Outbound);
+        // Each fetch would also postpone the handoff, which delivers the whole copy.
+        let awaits_handoff = direction.is_some()
+            && !channel.is_opener
+            && state.copy == LocalCopy::Stored
+            && state.list_recipients(context.mesh, tangle).is_some();
+        if !is_fetched && !awaits_handoff {
             self.offer_update(context, relay, tangle);
         }
     }

@@ -13,7 +13,7 @@ use crate::placement::{RelayId, RelaySet};
 impl TangleState {
     /// Returns the relays that take this relay's copy, if it may be handed off. They include two homes, so that every
     /// quorum read meets one of them.
-    fn list_recipients(&mut self, mesh: &Mesh, tangle: &TangleId) -> Option<RelaySet> {
+    pub fn list_recipients(&mut self, mesh: &Mesh, tangle: &TangleId) -> Option<RelaySet> {
         let holders = mesh.list_holders(&tangle.0, &mut self.homes);
         let homes = mesh.get_homes(&tangle.0, &mut self.homes);
         let home_count = holders.iter().filter(|relay| homes.contains(relay)).count();
