@@ -88,6 +88,8 @@ pub const MAX_DELAY_GAP: Duration = Duration::from_millis(1200);
 /// The bounds of the time for which a relay counts as slow after its last delay.
 pub const MIN_SLOW_HOLD_TIME: Duration = Duration::from_secs(30);
 pub const MAX_SLOW_HOLD_TIME: Duration = Duration::from_secs(1800);
+/// The hold time of a slow relay that has kept its work, because too many relays were slow.
+pub const LOADED_SLOW_HOLD_TIME: Duration = Duration::from_secs(3);
 /// A second process with a relay's key is forgotten once it has not dialled in for this long.
 pub const DUPLICATE_EXPIRY: Duration = Duration::from_secs(10);
 /// The time for which an operator's command holds the next roster version.

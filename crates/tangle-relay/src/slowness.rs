@@ -5,7 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    LATE_ROUND_TRIP_MARGIN, MAX_DELAY_GAP, MAX_SLOW_HOLD_TIME, MIN_SLOW_HOLD_TIME, SLOW_DETECTION_TIME,
+    LATE_ROUND_TRIP_MARGIN, LOADED_SLOW_HOLD_TIME, MAX_DELAY_GAP, MAX_SLOW_HOLD_TIME, MIN_SLOW_HOLD_TIME,
+    SLOW_DETECTION_TIME,
 };
 
 /// What makes a relay slow, by its own measurement.
@@ -43,6 +44,13 @@ impl SlownessDetector {
             self.hold_time = (self.hold_time * factor).clamp(MIN_SLOW_HOLD_TIME, MAX_SLOW_HOLD_TIME);
         }
         self.end_time = now + self.hold_time;
+    }
+
+    /// Ends the verdict early, for a relay that has kept its work and still has no more delays.
+    pub fn shorten_hold_time(&mut self, now: Duration) {
+        if self.is_slow(now) && self.series.is_some_and(|(_, last_time)| now > last_time + LOADED_SLOW_HOLD_TIME) {
+            (self.end_time, self.hold_time) = (now, self.hold_time / 2);
+        }
     }
 
     pub fn has_recent_delay(&self, now: Duration) -> bool {

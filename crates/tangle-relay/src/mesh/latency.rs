@@ -130,6 +130,13 @@ impl Mesh {
         if self.get_health(RelayId::LOCAL).is_slow_gateway() {
             self.peers.iter_mut().for_each(|peer| peer.latency.detector = SlownessDetector::default());
         }
+        // A relay that has recovered would otherwise be avoided once the verdicts on the others have ended.
+        if !self.has_shed_work() {
+            self.latency.detector.shorten_hold_time(now);
+        }
+        for peer in self.peers.iter_mut().filter(|peer| !peer.latency.is_avoided) {
+            peer.latency.detector.shorten_hold_time(now);
+        }
         let is_slow = |peer: &super::Peer| {
             peer.peer_connection.is_some()
                 && (peer.health.slow_resource.is_some() || peer.latency.detector.is_slow(now))
@@ -153,10 +160,13 @@ impl Mesh {
         self.get_peer(relay).latency.is_avoided
     }
 
+    pub fn has_shed_work(&self) -> bool {
+        self.is_avoided(RelayId::LOCAL)
+            && (self.has_spare_capacity() || !self.get_health(RelayId::LOCAL).is_slow_gateway())
+    }
+
     /// Tells whether this relay's devices would be served faster by other relays.
     pub fn should_shed_devices(&self) -> bool {
-        self.is_avoided(RelayId::LOCAL)
-            && self.get_health(RelayId::LOCAL).is_slow_gateway()
-            && self.has_spare_capacity()
+        self.has_shed_work() && self.get_health(RelayId::LOCAL).is_slow_gateway()
     }
 }

@@ -68,6 +68,11 @@ impl ResourceMonitor {
         }
     }
 
+    pub fn shorten_hold_times(&mut self, now: Duration) {
+        self.cpu_detector.shorten_hold_time(now);
+        self.disk_detector.shorten_hold_time(now);
+    }
+
     pub fn has_traffic(&self, now: Duration) -> bool {
         now < self.idle_time
     }

@@ -52,6 +52,9 @@ impl Roles {
         if self.monitor.has_traffic(now) {
             mesh.probe_relays(now, context.io);
         }
+        if !mesh.has_shed_work() {
+            self.monitor.shorten_hold_times(now);
+        }
         let slow_resource = self.monitor.find_slow_resource(now, mesh.is_network_slow(now));
         let health = mesh.get_health(RelayId::LOCAL);
         match slow_resource {

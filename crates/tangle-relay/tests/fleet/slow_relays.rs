@@ -209,17 +209,30 @@ fn the_replacement_of_a_relay() {
     workload.run_phase("drained", Duration::from_secs(4));
 }
 
+fn list_gateways(workload: &mut Workload) -> Vec<Option<String>> {
+    workload.authors.iter().map(|&(author, _)| workload.fleet.get_device(author).get_status().relay_address).collect()
+}
+
+#[test]
+fn no_device_moves_once_a_slow_fleet_has_recovered() {
+    let mut workload = Workload::start();
+    let hosts = workload.fleet.hosts.clone();
+    for slow_count in [hosts.len(), hosts.len(), hosts.len(), 2, 2] {
+        hosts[..slow_count].iter().for_each(|&host| workload.fleet.network.set_paused(host, true));
+        workload.fleet.network.run_for(Duration::from_millis(750));
+        hosts[..slow_count].iter().for_each(|&host| workload.fleet.network.set_paused(host, false));
+        workload.fleet.network.run_for(Duration::from_millis(50));
+    }
+    workload.fleet.network.run_for(Duration::from_secs(5));
+    let expected = list_gateways(&mut workload);
+    workload.fleet.network.run_for(Duration::from_secs(40));
+    assert_eq!(list_gateways(&mut workload), expected);
+}
+
 #[test]
 fn a_fleet_in_which_every_relay_is_slow_moves_no_device() {
     let mut workload = Workload::start();
     workload.run_phase("healthy", Duration::from_secs(3));
-    let list_gateways = |workload: &mut Workload| -> Vec<_> {
-        workload
-            .authors
-            .iter()
-            .map(|&(author, _)| workload.fleet.get_device(author).get_status().relay_address)
-            .collect()
-    };
     let expected = list_gateways(&mut workload);
     for host in workload.fleet.hosts.clone() {
         workload.fleet.network.set_extra_delay(host, Duration::from_millis(100));
