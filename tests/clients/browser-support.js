@@ -14,7 +14,7 @@ import { REPOSITORY, TIMEOUT_MS, findChromium, stopProcess, waitUntil } from "./
 export const APP_URL = "https://app.test/";
 export const TARGET_DIRECTORY = process.env.CARGO_TARGET_DIR ?? join(REPOSITORY, "target");
 
-async function findFreePort() {
+export async function findFreePort() {
   const server = createServer().listen(0, "127.0.0.1");
   await once(server, "listening");
   const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
@@ -22,9 +22,13 @@ async function findFreePort() {
   return port;
 }
 
-/** @param {Harness} harness The proxy's configuration for each relay is that of docs/browser.md. */
-export async function startCommunity(harness) {
-  const [{ network, relays }, port] = [await harness.startCluster(), await findFreePort()];
+/**
+ * The proxy's configuration for each relay is that of docs/browser.md.
+ * @param {Harness} harness
+ * @param {{network: string, relays: {address: string}[]}} [cluster] The default is a new `tangle cluster`.
+ */
+export async function startCommunity(harness, cluster) {
+  const [{ network, relays }, port] = [cluster ?? (await harness.startCluster()), await findFreePort()];
   const directory = mkdtempSync(join(harness.directory, "proxy-"));
   const appDirectory = join(directory, "app");
   cpSync(join(TARGET_DIRECTORY, "browser-app"), appDirectory, { recursive: true });

@@ -15,7 +15,7 @@ import { promisify } from "node:util";
 
 export const REPOSITORY = fileURLToPath(new URL("../..", import.meta.url));
 export const TIMEOUT_MS = 20_000;
-const BINARY = process.env.TANGLE_BINARY ?? join(REPOSITORY, "target/debug/tangle");
+export const BINARY = process.env.TANGLE_BINARY ?? join(REPOSITORY, "target/debug/tangle");
 const POLL_INTERVAL_MS = 50;
 
 // Keeps the traffic of every command on loopback.
