@@ -71,13 +71,13 @@ impl Peers {
         // Another person takes this identity log only after a feed in which its owner has a role.
         let own_identity = scope.context.identity.id;
         tangles.sort_by_key(|tangle| (*tangle == own_identity && *identity != own_identity, tangle != identity));
-        let batch_size = tangles.len();
+        let (batch_size, reader, salt) = (tangles.len(), reader.clone(), *salt);
         tangles.iter().for_each(|&tangle| self.parking.rebuild_key_parts(scope, tangle));
         let open_channel = |tangle| {
             let options = OpenOptions {
                 tangle,
                 reader: reader.clone(),
-                salt: *salt,
+                salt,
                 is_blinded: true,
                 first_unconfirmed_index: None,
                 batch_size,

@@ -8,7 +8,7 @@ use tangle_core::{PublicKey, TangleId};
 use tangle_store::Store;
 use tangle_sync::Reader;
 
-use super::authentication::is_reader;
+use super::authentication::{check_access, is_reader};
 use super::selection::ChannelState;
 
 /// A neighbor that has declined a tangle is tried again after the time since its first decline, within these bounds.
@@ -25,6 +25,30 @@ pub(super) struct Neighbor {
     pub probe_time: Duration,
     /// Whether this device's overlay has dialed it since the last connection.
     pub is_dialed: bool,
+    /// By tangle, the result of the last read check, and the committed length for which it holds, if for any.
+    read_checks: BTreeMap<TangleId, (bool, Option<u32>)>,
+}
+
+impl Neighbor {
+    /// Tells whether it may read `tangle`. While the check is parked, the previous result stands.
+    pub fn check_reader(&mut self, store: &mut Store, tangle: &TangleId) -> bool {
+        let entry_count = Some(store.get_committed_log(tangle).len());
+        let (is_reader, checked_count) = self.read_checks.entry(*tangle).or_default();
+        if *checked_count != entry_count
+            && let Some(result) = check_access(store, &self.reader, tangle)
+        {
+            // A denial may be a failed read.
+            (*is_reader, *checked_count) = (result, entry_count.filter(|_| result));
+        }
+        *is_reader
+    }
+
+    fn set_reader(&mut self, reader: &Reader) {
+        if self.reader != *reader {
+            self.reader = reader.clone();
+            self.read_checks.clear();
+        }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -49,15 +73,17 @@ impl DeclineBackoff {
 impl Neighbors {
     /// Takes an authenticated connection. The neighbor may have dialed because it no longer declines.
     pub fn handle_connection(&mut self, now: Duration, key: PublicKey, reader: Reader) {
+        self.set_reader(key, &reader);
         let previous = self.0.remove(&key);
         let probe_time = previous.as_ref().filter(|other| other.is_dialed).map_or(now, |other| other.probe_time);
-        let mut common_tangles = previous.map(|neighbor| neighbor.common_tangles).unwrap_or_default();
+        let (mut common_tangles, read_checks) =
+            previous.map(|neighbor| (neighbor.common_tangles, neighbor.read_checks)).unwrap_or_default();
         common_tangles.values_mut().for_each(|backoff| backoff.retry_time = Duration::ZERO);
-        self.0.insert(key, Neighbor { reader, common_tangles, probe_time, is_dialed: false });
+        self.0.insert(key, Neighbor { reader, common_tangles, probe_time, is_dialed: false, read_checks });
     }
 
     pub fn set_reader(&mut self, key: PublicKey, reader: &Reader) {
-        self.0.entry(key).and_modify(|neighbor| neighbor.reader = reader.clone());
+        self.0.entry(key).and_modify(|neighbor| neighbor.set_reader(reader));
     }
 
     pub fn set_common_tangles(&mut self, key: PublicKey, tangles: impl IntoIterator<Item = TangleId>) {

@@ -13,7 +13,6 @@ use rand::seq::IteratorRandom;
 use tangle_core::{PublicKey, TangleId};
 use tangle_sync::Time;
 
-use super::authentication::is_reader;
 use super::live::LivePeer;
 use super::neighbors::Neighbors;
 use super::selection::{Candidate, ChannelState, Purpose, Selection, Vacancy, select_peers};
@@ -92,7 +91,9 @@ impl Overlay {
                 is_connection_shared: live.is_some_and(|live| live.idle_deadline.is_none()),
             });
         }
-        let is_reader = |key: &PublicKey| is_reader(store, &self.neighbors.0[key].reader, &tangle);
+        let is_reader = |key: &PublicKey| {
+            self.neighbors.0.get_mut(key).is_some_and(|neighbor| neighbor.check_reader(store, &tangle))
+        };
         let selection = select_peers(now, own_key, candidates, is_reader);
         let add_time = |other: &Candidate| (other.key, tree.separation_times.get(&other.key).copied().unwrap_or(now));
         tree.separation_times = selection.separated.iter().map(add_time).collect();

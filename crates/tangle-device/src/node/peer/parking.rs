@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use tangle_core::TangleId;
 use tangle_sync::{ConnectionId, ControlMessage, Frame, FrameError};
 
-use super::{Peers, Scope};
+use super::{Mode, Peers, Scope};
 use crate::limits::MAX_PEER_QUEUE_BYTES;
 
 /// What a frame counts as, unless it is a longer one of a channel. Other frames are rare before the answer to `Hello`.
@@ -19,6 +19,7 @@ pub(in crate::node) struct Parking {
     /// The tangles with a parked read.
     pub tangles: BTreeSet<TangleId>,
     pub(super) feed_requests: BTreeSet<ConnectionId>,
+    pub(super) unsent_reports: BTreeSet<(TangleId, ConnectionId)>,
     key_part_rebuilds: BTreeSet<TangleId>,
 }
 
@@ -82,10 +83,19 @@ impl Peers {
             self.answer_feed_request(scope, connection);
         }
         self.handle_commit(scope, tangle, false);
+        for peer in self.connections.values_mut() {
+            if let Mode::Live(live) = &mut peer.mode {
+                live.standby.handle_load(scope.now, tangle);
+            }
+        }
         self.overlay.schedule_update(scope.now.monotonic);
+        let unsent_reports = Vec::from_iter(self.parking.unsent_reports.extract_if(.., |(other, _)| other == tangle));
         for channel in scope.context.engine.list_channels(tangle) {
             self.check_membership(scope, channel.connection, tangle);
-            self.send_first_reports(scope, channel, tangle);
+            // A report makes the peer read, so two peers that reported after every load would never stop.
+            if unsent_reports.contains(&(*tangle, channel.connection)) {
+                self.send_first_reports(scope, channel, tangle);
+            }
         }
     }
 }

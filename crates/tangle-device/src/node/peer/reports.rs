@@ -38,15 +38,19 @@ impl Report {
 
 impl Peers {
     /// Sends what the peer of a new channel should know.
-    pub(super) fn send_first_reports(&self, scope: &mut Scope, channel: ChannelId, tangle: &TangleId) {
+    pub(super) fn send_first_reports(&mut self, scope: &mut Scope, channel: ChannelId, tangle: &TangleId) {
         let receipts = list_carried_receipts(scope.context.get_store(), tangle).map(Report::Receipt);
         for report in receipts.chain(create_unsaved_report(scope, tangle)) {
             self.send_report(scope, channel, tangle, report);
         }
     }
 
-    fn send_report(&self, scope: &mut Scope, channel: ChannelId, tangle: &TangleId, report: Report) {
-        if self.check_peer_access(scope, channel.connection, tangle) == Some(true) {
+    fn send_report(&mut self, scope: &mut Scope, channel: ChannelId, tangle: &TangleId, report: Report) {
+        let Some(is_reader) = self.check_peer_access(scope, channel.connection, tangle) else {
+            self.parking.unsent_reports.insert((*tangle, channel.connection));
+            return;
+        };
+        if is_reader {
             send_peer_message(
                 scope.io,
                 channel.connection,

@@ -11,7 +11,7 @@ use tangle_core::{IdPrefix, TangleId};
 use tangle_store::Store;
 use tangle_sync::{ConnectionId, Time};
 
-use super::authentication::is_reader;
+use super::authentication::check_access;
 use super::live::{Tag, compute_tag};
 use super::{Mode, PeerMessage, Peers, Scope, send_peer_message};
 use crate::limits::MAX_ANNOUNCED_HEADS;
@@ -59,6 +59,13 @@ impl Standby {
         }
         self.missing_heads.retain(|tangle, _| self.tangles.contains_key(tangle));
         self.tangles_by_remote_tag = tangles_by_remote_tag;
+    }
+
+    /// Announces at once, before the loaded pages are evicted again.
+    pub fn handle_load(&mut self, now: Time, tangle: &TangleId) {
+        if self.unannounced_tangles.contains(tangle) {
+            self.announcement_time = Some(now.monotonic);
+        }
     }
 
     pub fn handle_commit(&mut self, now: Time, tangle: &TangleId) {
@@ -139,7 +146,8 @@ impl Peers {
         if take_due_timer(&mut standby.announcement_time, scope.now) {
             for tangle in std::mem::take(&mut standby.unannounced_tangles) {
                 let Some(state) = standby.tangles.get_mut(&tangle) else { continue };
-                if !is_reader(store, &authentication.reader, &tangle) {
+                let Some(is_reader) = check_access(store, &authentication.reader, &tangle) else { continue };
+                if !is_reader {
                     self.overlay.schedule_update(scope.now.monotonic);
                 } else if let Some(heads) = state.take_new_heads(store, &tangle) {
                     let tag = compute_tag(&tangle, &peer.salt, peer.is_outbound);
