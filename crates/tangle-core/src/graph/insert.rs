@@ -89,13 +89,20 @@ impl Graph {
         let continues_chain = |[parent, post]: &[VerifiedPost; 2]| {
             let (header, first) = (post.header(), first.header());
             !post.kind().is_control()
-                && header.parents == [parent.id()]
+                && header.parents.contains(&parent.id())
+                && header.parents.iter().all(|id| *id == parent.id() || first.parents.contains(id))
                 && header.links.is_empty()
                 && (header.key_proof, header.role_proof) == (first.key_proof, first.role_proof)
         };
-        let is_chain = first.tangle() == self.tangle && posts.array_windows().all(continues_chain);
+        // An announcement of an epoch is tried on a fork, whose pages then serve the fork for the posts under that epoch.
+        let is_chain = first.tangle() == self.tangle
+            && !matches!(first.kind(), crate::Kind::Merge)
+            && posts.array_windows().all(continues_chain);
         if is_chain && self.get_held_count() == 0 && !self.contains_post(first) && self.resolve_edges(first).is_some() {
             self.prefetch_own_post(first);
+            // The first post's parents are no longer heads when a later post names them.
+            let later_parents = posts[1..].iter().flat_map(|post| &post.header().parents);
+            later_parents.filter(|id| first.header().parents.contains(id)).for_each(|id| _ = self.log.find_index(id));
         } else {
             self.fork().insert(posts.to_vec());
         }
