@@ -5,6 +5,7 @@
 
 mod engine;
 mod export;
+mod keys;
 mod nodes;
 mod parts;
 mod replay;
@@ -23,12 +24,13 @@ pub struct Target {
     pub list_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 11] = [
+pub const TARGETS: [Target; 12] = [
     Target { name: "posts", run: values::check_posts, list_seeds: values::list_post_seeds },
     Target { name: "frames", run: values::check_frames, list_seeds: values::list_frame_seeds },
     Target { name: "rosters", run: values::check_roster, list_seeds: values::list_roster_seeds },
     Target { name: "bodies", run: values::check_body, list_seeds: values::list_body_seeds },
     Target { name: "parts", run: parts::check_slices, list_seeds: parts::list_seeds },
+    Target { name: "keys", run: keys::check_key_material, list_seeds: keys::list_seeds },
     Target { name: "tickets", run: text::check_text, list_seeds: text::list_seeds },
     Target { name: "export", run: export::check_export, list_seeds: export::list_seeds },
     Target { name: "store", run: store::check_files, list_seeds: store::list_seeds },

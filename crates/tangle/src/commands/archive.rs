@@ -100,7 +100,10 @@ pub async fn run_import(args: ImportArgs, context: &Context) -> anyhow::Result<(
             tokio::fs::File::open(&args.file).await.with_context(|| format!("cannot read {}", args.file.display()))?;
         Body::from_stream(ReaderStream::with_capacity(file, READ_BUFFER_BYTES))
     };
-    let import = async |session: &Session| run_with_progress(session, session.client.upload("/v1/import", body)).await;
+    let import = async |session: &Session| {
+        let report = run_with_progress(session, session.client.upload("/v1/import", body)).await?;
+        super::warnings::print_phrase_note(session).await.map(|()| report)
+    };
     let report: ImportResponse = run_synced(context, import).await?;
     context.output.print_result(&report, || {
         format!(

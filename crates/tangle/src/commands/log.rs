@@ -93,9 +93,10 @@ async fn write_history(
     let mut start = FollowStart { event_cursor: page.event_cursor.clone(), printed_ids: HashSet::new() };
     let is_array = session.output.is_json && !args.follow;
     let mut text = String::from(if is_array { r#"{"posts":["# } else { "" });
-    let mut separator = "";
+    let (mut separator, mut awaits_key) = ("", false);
     loop {
         for post in &page.posts {
+            awaits_key |= post.state == PostState::AwaitingKey;
             if is_array {
                 text.push_str(std::mem::replace(&mut separator, ","));
             }
@@ -113,6 +114,9 @@ async fn write_history(
     }
     if is_array {
         write(format!("],\"post_count\":{},\"is_current\":{}}}\n", feed.post_count, feed.is_current).as_bytes())?;
+    }
+    if awaits_key {
+        super::warnings::print_phrase_note(session).await?;
     }
     Ok(start)
 }

@@ -6,6 +6,18 @@ use crate::output::escape_line;
 use crate::output::format::{format_count, quote_argument, shorten_id};
 use crate::session::{Session, encode_component};
 
+/// Says how to decrypt the texts that an incomplete recovery has not opened.
+pub async fn print_phrase_note(session: &Session) -> anyhow::Result<()> {
+    let warnings = session.get_status().await?.access_warnings;
+    if warnings.iter().any(|warning| warning.code == AccessWarningCode::IncompleteRecovery) {
+        session.output.print_note(
+            "Texts from before your recovery need the recovery phrase. Run `tangle init --recover` on this data \
+             directory again; that works without a network.",
+        );
+    }
+    Ok(())
+}
+
 /// Prints the warnings to stderr.
 pub async fn print_access_warnings(session: &Session) -> anyhow::Result<()> {
     for warning in &session.get_status().await?.access_warnings {

@@ -1,0 +1,56 @@
+# Encrypting members-only feeds
+
+`grep` found private conversations on relays' disks and in exports. [docs/encryption.md](../docs/encryption.md) has the rules.
+This entry has the choices that they left open. Only the chosen options were built, so the others' costs are estimates.
+
+## Where envelopes go
+
+| For | Option | Result |
+| --- | --- | --- |
+| A feed | In the announcement's body | 168 kB for every follower of 2,000 people, which is also above the body limit |
+| | Addressed parts | Chosen |
+| An identity log | Parts | Contacts, pairing, recovery, exports and the copies in feeds all move identity posts without parts. Each would need a second path |
+| | In the bodies | Chosen. An epoch adds about 240 to 540 bytes to each feed that links it, and a phrase with an export file suffices to read |
+| A new member | In the `grant` | The recipients would come from a past that is not in the graph yet, and an invite already uses that body |
+| | In a share after the grant, in the same commit | Chosen. It costs one post, and the same code repairs the gap of a concurrent grant |
+
+Envelopes are deterministic so that a device can check the recovery key's. That turned out to matter more elsewhere: a home sends a
+reader only its own envelope, so a reader could not pass a feed on. It now computes the others again. At first it did so only for
+exports and direct peers. A test with partitioned homes then saved nothing, because the substitutes got the feed from a member
+and sign no receipt without all of the epoch's parts. A request for missing parts now triggers the rebuild too.
+
+## Requests
+
+A request is a post. A message would need routing through relays, peers and files, and a store for members who come online later.
+Holders wait in time slots whose probabilities double. With 1 to 8,000 of 8,000 devices online and 120 ms of latency, fewer than two
+answer on average. A uniform delay of the same 4 s would give 240 answers.
+
+## What failed
+
+- **A new epoch was assumed usable.** Inserting it can release a held revocation, which the following post then had in its past.
+  Two of 20,000 simulated seeds showed it. The device now checks its own new epoch like any other.
+- **An event without text.** A gap is routine when a grant races with a rotation, and a program that read only `post` events never
+  got those texts. Holding the stream would let one member delay everyone's events. The event is postponed instead.
+- **Three insertions for a new feed.** Damage to that commit took the epoch, and the root's spare copy no longer saved the feed.
+  The root, the epoch and the name are now one composition, and the copy has all three.
+- **An old parent in every post.** The test for causal order stopped early only if no concurrent post had an older parent. The
+  epoch always is one. The traversal now ignores such parents when they are known ancestors.
+- **An edit in the layout of 0.1,** passed to the library's `publish`, was signed in the clear. A review of the code found it.
+
+## Measurements
+
+123bf4c against 6ca2630, three alternating runs of release builds on an idle machine with 32 EPYC cores.
+
+| `bench city --round-trip-ms 40 --duration-s 15` | Before | After |
+| --- | --- | --- |
+| All devices' CPU time | 45.9 s (44.0 to 46.3) | 50.6 s (49.8 to 51.2) |
+| All relays' CPU time | 6.6 s (6.2 to 6.9) | 7.0 s (6.8 to 7.2) |
+| Mean peak RSS of a device, and of a relay | 27 MB, 44 MB | 31 MB, 64 MB |
+
+The second column of results includes the first epochs of every feed within its 15 s, and two more identity posts for each
+member. Their share of the difference was not measured.
+
+A rotation for 2,000 people takes 276 ms, about 135 µs for each. `hpke` computes the ephemeral public key twice. Saving that, or
+using more cores, would need our own HPKE code or a job that seals.
+
+With 1.5 buckets for each envelope, a follower got 773 bytes in the median and 1,026 at most, and the writer uploaded 182 kB.
