@@ -19,17 +19,17 @@ once. Each lost connection made every relay visit all of its tangles and subscri
 ## The cost of one change
 
 Counts over the whole fleet in the 8 s after each change, in virtual time (`measure_changes` in the relay's tests, with
-`--ignored`). They were taken before the scan that follows the end of an epoch's inventories, which repeats the visits of an addition.
+`--ignored`), at 2893a99.
 
-| Relays, tangles on each | Loss: visits / offers | Return | Addition |
-| --- | --- | --- | --- |
-| 20, 300 | 1,160 / 0 | 1,160 / 580 | 19,624 / 865 |
-| 200, 300 | 1,268 / 0 | 1,255 / 634 | 195,751 / 960 |
-| 1,000, 30 | 128 / 0 | 125 / 64 | 94,373 / 95 |
+| Relays, tangles on each | Loss: visits / offers | Return | Addition | Drain | An addition that visited every tangle |
+| --- | --- | --- | --- | --- | --- |
+| 20, 300 | 1,160 / 0 | 1,160 / 580 | 3,054 / 830 | 1,587 / 916 | 19,624 |
+| 200, 300 | 1,268 / 0 | 1,261 / 634 | 3,600 / 957 | 1,881 / 1,053 | 195,751 |
+| 1,000, 30 | 128 / 0 | 127 / 64 | 349 / 90 | 192 / 128 | 94,373 |
 
-Three costs still exceed the tangles that move. A roster change ranks every tangle again in memory. Each change reads every
-session of a gateway once. And each pair of relays exchanges a few small messages after a roster change, and one claim at the first
-loss after a start: the 1,000 relays simulated 4.5 and 1.6 million events for those, against 32,000 without a change.
+Three costs still exceed the tangles that move. A roster change takes a few hashes for every tangle. Each change reads every
+session of a gateway once. And each pair of relays exchanges a few small messages: the 1,000 relays simulated 6.5 million events for
+an addition and 3.2 million for the first loss after a start, against 55,000 without a change.
 
 ## On separate machines
 
@@ -41,3 +41,9 @@ started after the load, so only its later phases count.
 The rest was the tangles with a changed home, of which nearly every device has one among 20 relays. Letting the two remaining homes
 stay current was unsafe: a lagging one could then form a quorum with the new home, which has only its word. They now form a quorum
 with each other only. In a third run, the p99 of reconnects during the replacement was 250 ms, and the maximum 1.4 s.
+
+## A drain that never ended
+
+Two fault runs waited 120 s for a drain with one tangle left. In the second, a channel to the draining relay opened every 200 ms, the
+delay of an offer: each closed channel made it offer the tangle again, and each fetch postponed its handoff by 2 s. A copy that awaits
+its handoff is no longer offered again. No virtual test reproduces the loop.
