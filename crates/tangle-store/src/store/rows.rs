@@ -25,6 +25,8 @@ pub(super) struct RowStore {
 #[derive(Clone, Copy)]
 pub(super) struct TangleRows {
     space: Space,
+    /// No run with a lower number has rows of `space`.
+    first_run: u32,
     entry_count: u32,
 }
 
@@ -43,7 +45,7 @@ impl RowStore {
         Self { tree, next_space, entry_count: 0, awaited_commit: 0, is_flush_requested: false }
     }
 
-    fn remove_space(&mut self, TangleRows { space, entry_count }: TangleRows) {
+    fn remove_space(&mut self, TangleRows { space, entry_count, .. }: TangleRows) {
         let estimated_bytes = self.tree.get_disk_bytes() / self.entry_count.max(1) * u64::from(entry_count);
         self.entry_count -= u64::from(entry_count);
         self.tree.remove_space(space, estimated_bytes);
@@ -64,13 +66,13 @@ impl Store {
     ) {
         let Some(state) = self.tangles.get_mut(tangle) else { return };
         let (Some(number), store) = (state.number, &mut self.rows) else { return };
-        let TangleRows { space, entry_count: previous_count } = state.rows.unwrap_or_else(|| {
+        let TangleRows { space, first_run, entry_count: previous_count } = state.rows.unwrap_or_else(|| {
             store.tree.add_space(store.next_space);
             store.next_space += 1;
-            TangleRows { space: store.next_space - 1, entry_count: 0 }
+            TangleRows { space: store.next_space - 1, first_run: store.tree.get_next_run_number(), entry_count: 0 }
         });
         let (entry_count, epoch) = (entry_count.max(previous_count), self.index.get_epoch(number));
-        state.rows = Some(TangleRows { space, entry_count });
+        state.rows = Some(TangleRows { space, first_run, entry_count });
         store.entry_count = store.entry_count + u64::from(entry_count) - u64::from(previous_count);
         let descriptor = encode_value(&SpaceDescriptor { tangle: *tangle, number, epoch, entry_count });
         store.tree.put_cell(GLOBAL_SPACE, &space.to_be_bytes(), Cell::new(Some(descriptor.into())));
@@ -84,8 +86,9 @@ impl Store {
 
     /// Returns a handle that sees later `put_rows` calls too, from the tangle's first one until `clear_rows`.
     pub fn get_row_reader(&self, tangle: &TangleId) -> RowReader {
-        let space = self.tangles.get(tangle).and_then(|state| state.rows).map(|rows| rows.space);
-        RowReader { tree: self.rows.tree.get_reader().clone(), space }
+        let rows = self.tangles.get(tangle).and_then(|state| state.rows);
+        let tree = self.rows.tree.get_reader().clone().with_first_run(rows.map_or(0, |rows| rows.first_run));
+        RowReader { tree, space: rows.map(|rows| rows.space) }
     }
 
     /// Reads one row. Unlike a [`RowReader`], it can be parked, and it discards the tangle's rows if they are damaged.
@@ -153,7 +156,7 @@ impl Store {
     /// Returns `None` if the rows were derived from entries that the log has lost.
     fn load_row_space(&mut self, key: &[u8], value: &[u8]) -> Option<()> {
         let SpaceDescriptor { tangle, number, epoch, entry_count } = postcard::from_bytes(value).ok()?;
-        let rows = TangleRows { space: Space::from_be_bytes(key.try_into().ok()?), entry_count };
+        let rows = TangleRows { space: Space::from_be_bytes(key.try_into().ok()?), first_run: 0, entry_count };
         self.rows.tree.add_space(rows.space);
         self.rows.entry_count += u64::from(entry_count);
         let has_entries = entry_count <= self.get_durable_count(&tangle) && epoch == self.index.get_epoch(number);

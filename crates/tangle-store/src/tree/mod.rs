@@ -100,7 +100,13 @@ impl Tree {
     fn new(disk: Arc<dyn Disk>, options: TreeOptions, runs: Vec<Run>, next_run: u32) -> Self {
         let version = Arc::new(Version { memtables: vec![Arc::default()], runs });
         let cache = Some(Arc::new(BlockCache::new(options.cache_bytes)));
-        let runs = RunReader { disk: DiskReader::new(disk), tree: options.name, cache, damage_flag: Arc::default() };
+        let runs = RunReader {
+            disk: DiskReader::new(disk),
+            tree: options.name,
+            cache,
+            damage_flag: Arc::default(),
+            first_run: 0,
+        };
         let mut tree = Self {
             options,
             reader: TreeReader { runs, current: Arc::new(Mutex::new(version.clone())) },
@@ -211,6 +217,10 @@ impl Tree {
         let mut version = Version::clone(&self.version);
         version.memtables.push(Arc::new(rows));
         self.install_version(version, Vec::new());
+    }
+
+    pub fn get_next_run_number(&self) -> u32 {
+        self.next_run
     }
 
     pub fn has_frozen_rows(&self) -> bool {

@@ -33,6 +33,12 @@ impl TreeReader {
         self
     }
 
+    /// For a space that is newer than the runs below `first_run`, and so must not fail on their damage.
+    pub fn with_first_run(mut self, first_run: u32) -> Self {
+        self.runs.first_run = first_run;
+        self
+    }
+
     pub fn get_disk(&self) -> &DiskReader {
         &self.runs.disk
     }

@@ -58,6 +58,8 @@ pub(super) struct RunReader {
     pub cache: Option<Arc<BlockCache>>,
     /// Set when any reader of the tree finds damage.
     pub damage_flag: Arc<AtomicBool>,
+    /// Runs with lower numbers count as empty.
+    pub first_run: u32,
 }
 
 impl RunReader {
@@ -97,6 +99,9 @@ impl RunReader {
     }
 
     pub fn find_cell(&self, run: &Run, full_key: &[u8], hash: KeyHash) -> io::Result<Option<Cell<LazyValue>>> {
+        if run.number < self.first_run {
+            return Ok(None);
+        }
         let (space, mut pointer) = (split_key(full_key).0, run.root);
         for height in (0..=run.height).rev() {
             let block = self.read_block(run.number, pointer, space..=space)?;
@@ -155,6 +160,9 @@ impl RunCursor {
         reader: &RunReader,
         live_spaces: Option<&SpaceSet>,
     ) -> io::Result<Option<(RowKey, Cell<LazyValue>)>> {
+        if self.run.number < reader.first_run {
+            return Ok(None);
+        }
         let mut child = self.path.is_none().then_some((self.run.root, 0..=Space::MAX));
         let path = self.path.get_or_insert_default();
         loop {

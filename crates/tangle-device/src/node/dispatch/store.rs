@@ -83,10 +83,12 @@ impl DeviceNode {
         let Some(unknown_identity_posts) = unknown_identity_posts else { return Ok(()) };
         if !unknown_identity_posts.is_empty() {
             let identity = identity.id;
-            self.run_step(now, identity, "copy own identity posts", move |node, _| {
-                node.context.insert_identity_posts(unknown_identity_posts.clone(), IMPORT_SOURCE)
+            tangle_store::Store::insert_repeatably(self, |node| {
+                node.run_step(now, identity, "copy own identity posts", move |node, _| {
+                    node.context.insert_identity_posts(unknown_identity_posts.clone(), IMPORT_SOURCE)
+                });
+                node.propagate_changes(now);
             });
-            self.propagate_changes(now);
         }
         self.subscriptions.retry_refused_tangle(now, tangle);
         if self.is_tangle_followed(&tangle) {
