@@ -102,7 +102,7 @@ impl Store {
     }
 
     /// Returns the length of the durable prefix of the tangle's log.
-    pub fn get_durable_count(&self, tangle: &TangleId) -> u32 {
+    pub(super) fn get_durable_count(&self, tangle: &TangleId) -> u32 {
         let cached_count = self.tangles.get(tangle).and_then(|state| state.durable_count);
         cached_count.unwrap_or_else(|| self.get_indexed(tangle).map_or(0, |indexed| indexed.count))
     }

@@ -28,6 +28,25 @@ fn open_cold_store(disk: &Arc<MemoryDisk>) -> Store {
     store
 }
 
+/// Makes a call as a node's thread does, so that the disk panics if it waits.
+fn call_without_blocking<T>(call: impl FnOnce() -> T) -> T {
+    let _guard = Store::forbid_blocking();
+    call()
+}
+
+/// Like `run_until_idle`, but only the jobs may wait.
+fn run_jobs(store: &mut Store) -> Vec<StoreEvent> {
+    while let Some(job) = call_without_blocking(|| store.poll_job()) {
+        run_job(store, job);
+    }
+    call_without_blocking(|| std::iter::from_fn(|| store.poll_event()).collect())
+}
+
+fn run_job(store: &mut Store, job: tangle_store::Job) {
+    let result = job.run();
+    call_without_blocking(|| store.complete_job(result));
+}
+
 fn read_with_parking<T>(
     store: &mut Store,
     read: impl Fn(&mut Store) -> Result<T, StoreError>,
@@ -36,7 +55,7 @@ fn read_with_parking<T>(
         if let Poll::Ready(result) = store.try_read(&read) {
             return result;
         }
-        assert!(store.run_until_idle()?.iter().any(|event| matches!(event, StoreEvent::Loaded { .. })));
+        assert!(run_jobs(store).iter().any(|event| matches!(event, StoreEvent::Loaded { .. })));
     }
 }
 
@@ -69,16 +88,17 @@ fn another_tangle_commits_while_old_posts_wait_for_their_pages() {
     let children =
         old.posts[..3000].iter().skip(10).step_by(100).map(|parent| old.sign_content(vec![parent.id()], Vec::new()));
     let posts = children.map(Post::from).chain(old.get_posts(500..520)).collect();
-    store.submit(old.id, posts, SOURCE).unwrap();
+    call_without_blocking(|| store.submit(old.id, posts, SOURCE)).unwrap();
     let mut read_jobs = Vec::new();
-    while let Some(job) = store.poll_job() {
-        if job.lane() == Lane::Read { read_jobs.push(job) } else { store.complete_job(job.run()) }
+    while let Some(job) = call_without_blocking(|| store.poll_job()) {
+        if job.lane() == Lane::Read { read_jobs.push(job) } else { run_job(&mut store, job) }
     }
     assert_eq!((read_jobs.len(), store.poll_event()), (1, None));
-    assert_eq!(ingest_posts(&mut store, other.id, other.get_posts(..)).accepted_count, 4);
+    call_without_blocking(|| store.submit(other.id, other.get_posts(..), SOURCE)).unwrap();
+    assert_eq!(list_reports(run_jobs(&mut store))[0].accepted_count, 4);
 
-    store.complete_job(read_jobs.remove(0).run());
-    let report = list_reports(store.run_until_idle().unwrap()).remove(0);
+    run_job(&mut store, read_jobs.remove(0));
+    let report = list_reports(run_jobs(&mut store)).remove(0);
     assert_eq!((report.accepted_count, report.duplicate_count, report.held_count), (30, 20, 0));
 }
 
@@ -120,8 +140,8 @@ fn lost_or_damaged_pages_are_rebuilt_in_jobs_and_cost_no_post() {
     }
     for (disk, expected_count) in [(damaged_disk, 1), (disk_without_pages, 0)] {
         let mut store = open_cold_store(&disk);
-        store.submit(feed.id, feed.get_posts(19_999..), SOURCE).unwrap();
-        let events = store.run_until_idle().unwrap();
+        call_without_blocking(|| store.submit(feed.id, feed.get_posts(19_999..), SOURCE)).unwrap();
+        let events = run_jobs(&mut store);
         assert!(!events.contains(&StoreEvent::Damaged { tangle: feed.id }));
         assert_eq!(
             list_reports(events).iter().map(|report| (report.accepted_count, report.duplicate_count)).next(),
@@ -131,6 +151,30 @@ fn lost_or_damaged_pages_are_rebuilt_in_jobs_and_cost_no_post() {
         assert_eq!(statistics.rebuilt_graph_count, expected_count);
         assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
     }
+}
+
+#[test]
+fn rebuilt_pages_are_readable_beside_a_run_with_a_damaged_root() {
+    let feed = Feed::new(1, 20_000, 10);
+    let disk = write_feed(&feed, 20_000);
+    let options = StoreOptions { index_cache_bytes: 0, ..StoreOptions::for_device().with_minimal_graph_cache() };
+    let mut store = Store::open(disk.clone(), options).unwrap();
+    // The scan evicts the root block from the cache.
+    store.list_rows(&feed.id, &[]).unwrap();
+    for name in disk.list_files().unwrap() {
+        if matches!(name, FileName::Run(tangle_store::TreeName::Rows, _)) {
+            disk.corrupt_byte(name, disk.read_to_end(name, 0).unwrap().len() as u64 - 1).unwrap();
+        }
+    }
+    assert_eq!(
+        read_with_parking(&mut store, |store| {
+            assert!(store.get_statistics().rebuilt_graph_count <= 1);
+            store.get_row(&feed.id, b"absent")
+        })
+        .unwrap(),
+        None
+    );
+    assert_eq!(store.get_statistics().rebuilt_graph_count, 1);
 }
 
 #[test]

@@ -52,7 +52,7 @@ impl Engine {
         if channel.is_ack_due() || channel.is_fetching_bodies() {
             self.flow_control_channels.insert(key);
         }
-        if channel.can_join_group(|| store.get_durable_count(&tangle))
+        if channel.can_join_group(|| store.get_committed_log(&tangle).len())
             && self.subscribers.try_join_group(&tangle, id.connection, key)
         {
             channel.delivery = Delivery::Broadcast;

@@ -350,7 +350,7 @@ impl Engine {
     /// Returns `None` for a channel that is closed, or only takes broadcasts.
     pub fn get_stream_offsets(&self, channel: ChannelId) -> Option<StreamOffsets> {
         let channel = self.find_active_channel(channel)?;
-        Some(channel.get_stream_offsets(self.store.get_durable_count(&channel.tangle)))
+        Some(channel.get_stream_offsets(self.store.get_committed_log(&channel.tangle).len()))
     }
 
     pub fn has_channels(&self, tangle: &TangleId) -> bool {

@@ -204,7 +204,7 @@ fn direct_peer_gets_envelopes_that_its_sender_had_to_rebuild() {
     world.call(later_member, |node, now| node.follow_feed(now, feed)).unwrap();
     world.network.run_for(Duration::from_secs(1));
     let store = world.get_node(courier).get_store_mut();
-    assert!(!store.has_all_parts(&feed, store.get_durable_count(&feed) - 1).unwrap());
+    assert!(!store.has_all_parts(&feed, store.get_committed_log(&feed).len() - 1).unwrap());
 
     world.sync_directly(earlier_member, courier).unwrap();
     world.sync_directly(members[2], later_member).unwrap();

@@ -159,7 +159,7 @@ impl Channel {
 
     fn read_access(&self, context: &mut Context) -> Result<ReadAccess> {
         if let Reader::Key(principal) = &self.reader
-            && context.readers.contains(&self.tangle, context.store.get_durable_count(&self.tangle), principal)
+            && context.readers.contains(&self.tangle, context.store.get_committed_log(&self.tangle).len(), principal)
         {
             return Ok(ReadAccess::Full);
         }
