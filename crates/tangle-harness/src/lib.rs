@@ -42,9 +42,11 @@ pub use proxy::{Direction, Proxy};
 pub use responses::{DeviceEntry, Feed, FeedEntry, Member, Post, PostPage, Status, SyncReport};
 
 /// Tells whether the file at `path`, or any file below it, contains `text`.
-pub fn has_text_on_disk(path: &std::path::Path, text: &str) -> bool {
+pub fn has_text_on_disk(path: &std::path::Path, text: &(impl AsRef<[u8]> + ?Sized)) -> bool {
+    let text = text.as_ref();
     match std::fs::read_dir(path) {
         Ok(entries) => entries.flatten().any(|entry| has_text_on_disk(&entry.path(), text)),
-        Err(_) => std::fs::read(path).is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains(text)),
+        Err(_) => std::fs::read(path)
+            .is_ok_and(|bytes| bytes.windows(text.len()).any(|window| window[0] == text[0] && window == text)),
     }
 }

@@ -80,7 +80,7 @@ export const chineseErrors = {
   invalid_page_size: ({ limit }) => `每页的帖子数必须在 1 到 ${limit} 之间。`,
   text_too_large: ({ limit }) => `文字超过了 ${limit} 字节的上限。请分成几条发送。`,
   post_deleted: () => "这条帖子已被删除。请先恢复它。",
-  post_removed: "管理员已移除该帖子。",
+  post_removed: () => "管理员已移除该帖子。",
   not_author: () => "只有作者可以编辑、删除或恢复帖子。请联系作者。",
   not_signed_by_app: () => "应用只能更改它自己发布的帖子。请在设备上操作。",
   app_cannot_hide: () => "应用不能隐藏帖子或取消隐藏。请在设备上操作。",

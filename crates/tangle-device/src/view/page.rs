@@ -47,7 +47,14 @@ impl DeviceNode {
             Some(oldest) => store.read_graph(&feed, |graph| graph.count_content(0..oldest.index))?,
             None => 0,
         };
-        Ok(missing.len() as u64 + u64::from(older_count))
+        // A `merge` without a body is an erased edit of version 0.1, whose target is unknown.
+        let count_texts = |graph: &tangle_core::Graph| {
+            let lacks_text = |body: &&tangle_store::MissingBody| {
+                graph.is_content(body.index) || body.parts.is_some_and(|parts| parts.extra_count == 0)
+            };
+            missing.iter().filter(|body| !body.lacks_only_on_demand_parts).filter(lacks_text).count() as u64
+        };
+        Ok(if missing.is_empty() { 0 } else { store.read_graph(&feed, count_texts)? + u64::from(older_count) })
     }
 
     fn fetch_missing_bodies(&mut self, feed: &TangleId, indexes: &[u32]) -> Result<()> {

@@ -168,7 +168,16 @@ fn an_unfollowed_feed_with_own_posts_is_not_downloaded() {
 /// ```
 #[test]
 fn a_repair_signs_the_descendants_of_a_destroyed_unsaved_post_again() {
-    use tangle_device::view::{PageCursor, PostChange, encode_message};
+    assert_repair(tangle_device::view::PostChange::Edit { text: "edited".into() }, 4, &["first", "edited", "third"]);
+}
+
+#[test]
+fn a_repair_does_not_bring_back_a_deleted_descendant() {
+    assert_repair(tangle_device::view::PostChange::Delete, 2, &["first", "third"]);
+}
+
+fn assert_repair(change: tangle_device::view::PostChange, expected_count: u64, expected_texts: &[&str]) {
+    use tangle_device::view::{PageCursor, encode_message};
     let mut world = World::start();
     let phone = world.add_person();
     let feed = world.create_feed(phone);
@@ -182,9 +191,7 @@ fn a_repair_signs_the_descendants_of_a_destroyed_unsaved_post_again() {
         world.network.run_for(SECOND);
         world.call(phone, |node, now| node.publish(now, feed, request)).unwrap()[0]
     });
-    world
-        .call(phone, |node, now| node.change_post(now, feed, ids[2], PostChange::Edit { text: "edited".into() }, None))
-        .unwrap();
+    world.call(phone, |node, now| node.change_post(now, feed, ids[2], change, None)).unwrap();
     world.network.run_for(SECOND);
     world.network.stop_node(phone, Stop::Kill);
     let disk = world.devices[&phone].1.clone();
@@ -194,12 +201,12 @@ fn a_repair_signs_the_descendants_of_a_destroyed_unsaved_post_again() {
     world.start_device(phone, true);
     world.network.run_for(5 * SECOND);
     assert_eq!(world.get_status(phone).unsaved_count, 4);
-    assert_eq!(world.call(phone, |node, now| node.repair_posts(now)).unwrap().reposted_count, 4);
+    assert_eq!(world.call(phone, |node, now| node.repair_posts(now)).unwrap().reposted_count, expected_count);
     world.wait_until_settled(phone);
     world.restart_device(phone, true);
     world.wait_until_settled(phone);
     let page = world.get_node(phone).list_posts(feed, PageCursor::After(None), 10).unwrap();
-    assert_eq!(Vec::from_iter(page.posts.iter().map(|post| post.text.as_str())), ["first", "edited", "third"]);
+    assert_eq!(Vec::from_iter(page.posts.iter().map(|post| post.text.as_str())), expected_texts);
 }
 
 #[test]

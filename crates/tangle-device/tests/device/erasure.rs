@@ -235,6 +235,7 @@ fn an_edit_of_version_0_1_is_erased_with_its_post_and_its_header_holds_up_no_new
     let tablet = fixture.world.link_device(admin);
     fixture.world.wait_for_post_count(tablet, feed, 1);
     fixture.world.wait_until_settled(tablet);
+    assert_eq!(fixture.world.get_node(tablet).count_missing_texts(feed), Ok(0));
     fixture.assert_state(&[tablet], TextState::Deleted);
     assert!([admin, phone, tablet].iter().all(|&host| !fixture.has_text(host, "text in the body")));
 

@@ -41,10 +41,15 @@ impl RecordingClient {
     /// Deletes the newest single post of this client, and searches the routes of that post for its text.
     pub fn delete_newest_post(&mut self) -> Result<()> {
         let Some((feed, id, text)) = self.deletable_posts.pop() else { return Ok(()) };
+        let body = self
+            .call(|api| api.get_bytes(&format!("/v1/export?feed={feed}")))
+            .ok()
+            .and_then(|export| find_body(&export, &id));
         let (start_us, path) = (get_unix_time_us(), format!("/v1/posts/{id}"));
         self.record(start_us, Operation::DeletionRequest { id: id.clone() });
         self.call(|api| api.call::<Value>("DELETE", &path, Value::Null))?;
         self.record(start_us, Operation::Deleted { feed, id: id.clone() });
+        self.deleted_bodies.extend(body.map(|body| (id.clone(), body)));
         self.deleted_posts.push((id.clone(), text.clone()));
         for route in ["", "/explanation", "/neighborhood"].map(|suffix| format!("{path}{suffix}")) {
             let start_us = get_unix_time_us();
@@ -71,20 +76,20 @@ impl RecordingClient {
         Ok(())
     }
 
-    /// Searches a new export, and the device's files once their time is up, for the texts that this client has deleted.
+    /// Searches a new export, and the device's files once their time is up, for the bodies that this client has deleted.
     pub(super) fn search_stored_texts(&mut self) -> Result<()> {
-        if self.deleted_posts.is_empty() {
+        if self.deleted_bodies.is_empty() {
             return Ok(());
         }
         let (start_us, deadline) = (get_unix_time_us(), Instant::now() + ERASURE_TIMEOUT);
-        let export = String::from_utf8_lossy(&self.call(|api| api.get_bytes("/v1/export"))?).into_owned();
-        for (id, text) in &self.deleted_posts {
-            while has_text_on_disk(&self.data_directory, text) && Instant::now() < deadline {
+        let export = self.call(|api| api.get_bytes("/v1/export"))?;
+        for (id, body) in &self.deleted_bodies {
+            while has_text_on_disk(&self.data_directory, body) && Instant::now() < deadline {
                 std::thread::sleep(Duration::from_secs(1));
             }
             for (route, is_found) in [
-                ("/v1/export", export.contains(text)),
-                ("the data directory", has_text_on_disk(&self.data_directory, text)),
+                ("/v1/export", export.windows(body.len()).any(|window| window == body)),
+                ("the data directory", has_text_on_disk(&self.data_directory, body)),
             ] {
                 self.record(start_us, Operation::TextSearch { id: id.clone(), route: route.to_owned(), is_found });
             }
@@ -114,4 +119,11 @@ impl RecordingClient {
         self.record(start_us, Operation::KeyRevoked { key: key.into() });
         Ok(())
     }
+}
+
+/// Returns the body of the post with the abbreviated `id` in the file `export`.
+fn find_body(export: &[u8], id: &str) -> Option<Vec<u8>> {
+    let mut reader = tangle_device::ExportReader::new(export).ok()?;
+    let mut posts = std::iter::from_fn(|| reader.read_chunk().ok()?).flat_map(|(_, posts)| posts);
+    Some(posts.find(|post| abbreviate_id(post.id()) == id)?.body().bytes()?.to_vec())
 }

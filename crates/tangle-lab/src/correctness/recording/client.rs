@@ -39,6 +39,8 @@ pub struct RecordingClient {
     pub(super) deletable_posts: Vec<(String, String, String)>,
     /// The ID and text of the posts that this client has deleted.
     pub(super) deleted_posts: Vec<(String, String)>,
+    /// Their IDs and their bodies as stored, which are encrypted in a members-only feed.
+    pub(super) deleted_bodies: Vec<(String, Vec<u8>)>,
 }
 
 fn create_summary(feed: Feed) -> Summary {
@@ -62,6 +64,7 @@ impl RecordingClient {
             recorded_feeds: None,
             deletable_posts: Vec::new(),
             deleted_posts: Vec::new(),
+            deleted_bodies: Vec::new(),
         }
     }
 

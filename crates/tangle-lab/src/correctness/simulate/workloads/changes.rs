@@ -43,6 +43,9 @@ pub const WORKLOAD: Workload = Workload {
 pub struct State {
     /// By target, then by the change's ID.
     pub changes: BTreeMap<PostId, BTreeMap<PostId, Change>>,
+    /// The text that the workload asked for, by the ID of its edit.
+    edit_texts: BTreeMap<PostId, String>,
+    requested_texts: BTreeSet<String>,
     /// How any device has shown each target when it had exactly these changes of it.
     renderings: BTreeMap<(PostId, History), (TextState, String)>,
 }
@@ -72,7 +75,22 @@ fn change_post(world: &mut World) -> Result<()> {
     let targets: Vec<_> = posts.filter(is_target).map(Post::id).take(TARGET_COUNT).collect();
     let Some(&target) = targets.choose(&mut world.rng) else { return Ok(()) };
     let app_key = app_keys::choose_app_key(world, host).filter(|_| world.rng.random_ratio(1, 4));
-    world.call_device(name, host, |node, now| node.change_post(now, feed, target, change, app_key).map(|_| target));
+    if let PostChange::Edit { text } = &change {
+        world.state.changes.requested_texts.insert(text.clone());
+    }
+    let edit = std::cell::Cell::new(None);
+    world.call_device(name, host, |node, now| {
+        node.change_post(now, feed, target, change.clone(), app_key)?;
+        if let PostChange::Edit { text } = &change {
+            let key = app_key.unwrap_or(node.get_key());
+            let find_edit = |graph: &tangle_core::Graph| Some(graph.get_id(graph.get_latest_post(&identity, &key)?));
+            let read_edit =
+                |node: &mut DeviceNode| node.get_store_mut().read_uncommitted_graph(&feed, find_edit).ok()?;
+            edit.set(tangle_store::Store::try_step(node, read_edit).flatten().map(|id| (id, text.clone())));
+        }
+        Ok(target)
+    });
+    world.state.changes.edit_texts.extend(edit.take());
     Ok(())
 }
 
@@ -151,10 +169,18 @@ fn check_rendering(world: &mut World, host: HostId, feed: TangleId, rendered: &R
         _ if outcome.is_deleted => (TextState::Deleted, String::new()),
         _ if outcome.visibility == ChangeType::Remove => (TextState::Removed, String::new()),
         _ if outcome.visibility == ChangeType::Hide => (TextState::Hidden, String::new()),
+        Some(edit) if state.edit_texts.contains_key(&edit) => (TextState::Edited, state.edit_texts[&edit].clone()),
+        // An undo or a repair chose this text, which must be an earlier one.
         Some(edit) => match world.network.get_node::<DeviceNode>(host).get_signed_text(feed, edit) {
-            Ok(text) => (TextState::Edited, text.context("a post is shown without the text of its winning edit")?),
-            // An injected disk fault.
-            Err(_) => return Ok(()),
+            Err(error) if error.get_kind() == tangle_device::ErrorKind::Storage => return Ok(()),
+            result => {
+                let signed_text = result?.context("a post is shown without the text of its winning edit")?;
+                ensure!(
+                    signed_text == text || state.requested_texts.contains(&signed_text),
+                    "nobody wrote the text of edit {edit}"
+                );
+                (TextState::Edited, signed_text)
+            }
         },
         None => (TextState::Original, text),
     };
