@@ -330,3 +330,44 @@ test("a post that a neighbour's device has received says so", async (context) =>
   await findPost(page, "No water today").getByText("On another device").waitFor();
   checkNoFaults();
 });
+
+test("a photo loses its location, a file stays a download, and a deletion takes both", async (context) => {
+  const { openPage, checkNoFaults } = await startBrowser(context);
+  const harness = new Harness(context);
+  const device = await harness.startDevice("--name", "Wu Lin", "--network", await harness.startNetwork());
+  const page = await openPage(device, DESKTOP);
+  await clickButton(page, "New feed");
+  await page.keyboard.type("Group purchase\n");
+  await page.getByRole("heading", { name: "Group purchase" }).waitFor();
+  const [jpeg, location] = [await page.screenshot({ type: "jpeg" }), "Exif\0\0GPS 30.59N 114.30E"];
+  const segment = Buffer.concat([Buffer.from([0xff, 0xe1, 0, location.length + 2]), Buffer.from(location)]);
+  await page.locator(".composer input[type=file]").setInputFiles([
+    {
+      name: "beans.jpg",
+      mimeType: "image/jpeg",
+      buffer: Buffer.concat([jpeg.subarray(0, 2), segment, jpeg.subarray(2)]),
+    },
+    { name: "<b>.svg", mimeType: "image/svg+xml", buffer: Buffer.from("<svg onload='alert(1)'/>") },
+  ]);
+  await publishPost(page, "Fresh beans");
+  const countPixels = () =>
+    page.locator(".thumbnail canvas").evaluate((/** @type {HTMLCanvasElement} */ canvas) => canvas.width);
+  await waitUntil("the thumbnail is drawn", async () => (await countPixels()) === 320);
+  await takeScreenshot(page, "attachments");
+  const download = async (/** @type {RegExp} */ name) => {
+    const [file] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name }).click()]);
+    return Buffer.concat(await (await file.createReadStream()).toArray());
+  };
+  assert.equal(String(await download(/^<b>\.svg/)), "<svg onload='alert(1)'/>");
+  await page.locator(".thumbnail").click();
+  const photo = await download(/^beans\.jpg \(/);
+  assert.ok(photo.includes("JFIF") && !photo.includes("GPS 30"));
+  await closeDialogs(page);
+
+  await clickPostAction(page, "Fresh beans", "Delete");
+  await page.getByRole("dialog").getByRole("button", { name: "Delete" }).click();
+  await page.locator(".thumbnail").waitFor({ state: "detached" });
+  await clickPostAction(page, "Deleted by its author", "Restore");
+  await page.locator(".thumbnail").waitFor();
+  checkNoFaults();
+});

@@ -61,11 +61,18 @@ impl From<view::RenderedPost> for Post {
             concurrent_with_revocation: post.is_concurrent_with_revocation,
             author_name: post.author_name,
             state: post.state.into(),
+            attachments: convert_all(post.attachments),
             reply_to: post.reply_to.map(|id| id.to_string()),
             receipt_count: post.own_state.map(|state| state.receipt_count),
             has_peer_copy: post.own_state.filter(|state| !state.is_saved).map(|state| state.has_peer_copy),
             is_saved: post.own_state.map(|state| state.is_saved),
         }
+    }
+}
+
+impl From<tangle_core::Attachment> for Attachment {
+    fn from(tangle_core::Attachment { name, media_type, byte_count }: tangle_core::Attachment) -> Self {
+        Self { name, media_type, byte_count }
     }
 }
 

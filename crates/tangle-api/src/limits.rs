@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const MAX_BATCH_POST_COUNT: usize = 1000;
 /// The JSON body of a request with a token. A full batch of the longest texts fits.
 pub const MAX_BODY_BYTES: usize = 96 << 20;
+/// The body of an upload: its files, a text and the form's own headers.
+pub const MAX_UPLOAD_BYTES: usize = tangle_core::limits::MAX_ATTACHMENT_BYTES + (1 << 20);
 /// The entries of a list in a request. Each list has a lower limit of its own; this one bounds the memory for parsing.
 pub const MAX_LIST_LENGTH: usize = 100_000;
 /// The JSON body of a request without a token.

@@ -142,6 +142,8 @@ pub struct Member {
 pub struct PublishRequest {
     /// In a members-only feed they are encrypted, except a `merge` post's clear body or change without text.
     pub bodies: Vec<Bytes>,
+    /// The files of the request's only post, from [`Device::encrypt_attachments`](crate::Device::encrypt_attachments).
+    pub attachments: Option<tangle_core::EncryptedAttachments>,
     /// Signs one `merge` post, which needs exactly one body, in place of `content` posts.
     pub is_merge: bool,
     /// A repeated request with the same key, feed and signer returns the first request's IDs.

@@ -97,6 +97,12 @@ pub fn list_roster_seeds() -> Vec<Vec<u8>> {
 
 /// A body has exactly one encoding.
 pub fn check_body(input: &[u8]) -> bool {
+    if let Some((manifest, body)) = tangle_core::AttachmentManifest::split_content(input) {
+        for (index, attachment) in manifest.attachments().iter().enumerate() {
+            manifest.decrypt_parts(index, attachment.byte_count / 2, &[Bytes::copy_from_slice(body)]);
+        }
+        return true;
+    }
     let is_encodable = |change: &ChangeBody| change.kind != ChangeKind::Edit || change.legacy_text.is_some();
     let change = ChangeBody::decode(input).inspect(|change| assert!(!is_encodable(change) || change.encode() == input));
     Body::decode(input).inspect(|body| assert_eq!(body.encode(), input)).is_some() || change.is_some()
@@ -114,5 +120,9 @@ pub fn list_body_seeds() -> Vec<Vec<u8>> {
     ];
     let changes = changes.map(|(kind, legacy_text)| ChangeBody { kind, target, legacy_text }.encode());
     let edit = tangle_core::encode_edit(target, text().into()).unwrap().0;
-    bodies.iter().map(Body::encode).chain(changes).chain([edit]).map(Vec::from).collect()
+    let file = tangle_core::NewAttachment { name: text(), media_type: "image/png".into(), data: text().into() };
+    let rng = &mut <rand_chacha::ChaCha20Rng as rand::SeedableRng>::seed_from_u64(1);
+    let files = tangle_core::EncryptedAttachments::encrypt(&[file], rng).unwrap();
+    let manifest = files.manifest().encode_content(&files.parts()[0]);
+    bodies.iter().map(Body::encode).chain(changes).chain([edit, manifest]).map(Vec::from).collect()
 }

@@ -117,7 +117,7 @@ impl ApiClient {
         if !self.token.is_empty() {
             builder = builder.header("Authorization", format!("Bearer {}", self.token));
         }
-        if !body.is_empty() {
+        if !body.is_empty() && headers.iter().all(|(name, _)| *name != "Content-Type") {
             builder = builder.header("Content-Type", "application/json");
         }
         let builder = headers.iter().fold(builder, |builder, (name, value)| builder.header(*name, *value));

@@ -2,6 +2,7 @@
 
 #[cfg(unix)]
 mod archives;
+mod attachments;
 mod changes;
 mod devices;
 mod events;
@@ -35,6 +36,8 @@ pub(crate) fn create_app_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(posts::create_post_batch))
         .routes(routes!(posts::get_post, posts::edit_post, posts::delete_post))
         .routes(routes!(posts::restore_post))
+        .routes(routes!(attachments::upload_post))
+        .routes(routes!(attachments::download_attachment))
         .routes(routes!(explanations::explain_post))
         .routes(routes!(explanations::get_neighborhood))
         .routes(routes!(events::stream_events))

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::http::HeaderMap;
-use tangle_core::{PostId, TangleId};
+use tangle_core::{EncryptedAttachments, PostId, TangleId};
 use tangle_device::view::{PageCursor, PostChange, encode_message};
 use tangle_device::{DeviceNode, PublishRequest};
 
@@ -31,7 +31,7 @@ pub async fn create_post(
     JsonBody(request): JsonBody<CreatePostRequest>,
 ) -> ApiResult<Json<Post>> {
     let feed = caller.resolve_feed(&feed).await?;
-    let ids = publish_posts(&caller, feed, &query, &headers, vec![request]).await?;
+    let ids = publish_posts(&caller, feed, &query, &headers, vec![request], None).await?;
     Ok(Json(read_post(&caller, feed, ids[0]).await?.post))
 }
 
@@ -57,7 +57,9 @@ pub async fn create_post_batch(
             "posts has {post_count} entries; the limit is {MAX_BATCH_POST_COUNT}"
         )));
     }
-    Ok(Json(IdsResponse { ids: format_ids(&publish_posts(&caller, feed, &query, &headers, request.posts).await?) }))
+    Ok(Json(IdsResponse {
+        ids: format_ids(&publish_posts(&caller, feed, &query, &headers, request.posts, None).await?),
+    }))
 }
 
 /// Lists content posts in display order.
@@ -75,7 +77,11 @@ pub async fn list_posts(
     let feed = caller.resolve_feed(&feed).await?;
     let cursor = parse_cursor(&query)?;
     let limit = query.limit.unwrap_or(DEFAULT_PAGE_POST_COUNT) as usize;
-    let page = caller.device.read_committed(move |node| node.list_posts(feed, cursor, limit)).await?;
+    let read_page = move |node: &mut DeviceNode| node.list_posts(feed, cursor, limit);
+    let mut page = caller.device.read_committed(read_page).await?;
+    if caller.device.fetch_evicted_texts(&page.posts).await? {
+        page = caller.device.read_committed(read_page).await?;
+    }
     let (has_previous, has_next) = match cursor {
         PageCursor::After(start) => (start.is_some(), page.has_more),
         PageCursor::Before(start) => (page.has_more, start.is_some()),
@@ -150,12 +156,13 @@ pub async fn set_visibility(
     change_post(&caller, id, PostChange::SetHidden { is_hidden: request.is_hidden }).await
 }
 
-async fn publish_posts(
+pub(super) async fn publish_posts(
     caller: &Caller,
     feed: TangleId,
     query: &CreatePostQuery,
     headers: &HeaderMap,
     posts: Vec<CreatePostRequest>,
+    attachments: Option<EncryptedAttachments>,
 ) -> ApiResult<Vec<PostId>> {
     let (idempotency_key, app_key) = (parse_idempotency_key(headers)?, caller.get_app_key());
     let mut bodies = Vec::with_capacity(posts.len());
@@ -166,7 +173,7 @@ async fn publish_posts(
         };
         bodies.push(encode_message(post.text, reply_to)?);
     }
-    let request = PublishRequest { bodies, idempotency_key, app_key, ..PublishRequest::default() };
+    let request = PublishRequest { bodies, attachments, idempotency_key, app_key, ..PublishRequest::default() };
     let ids = caller.device.publish(feed, request).await?;
     // A receipt for the last post covers the others, which are in its past.
     if let (Some(WaitCondition::Saved), Some(&id)) = (query.wait, ids.last()) {
@@ -198,8 +205,15 @@ async fn erase_post(caller: &Caller, id: String, change: PostChange) -> ApiResul
     Ok(Json(ErasedPost { post: change_post(caller, id, change).await?.0, remaining_copies }))
 }
 
-async fn read_post(caller: &Caller, tangle: TangleId, id: PostId) -> ApiResult<PostDetail> {
-    Ok(caller.device.read_committed(move |node: &mut DeviceNode| node.get_post(tangle, id)).await?.into())
+pub(super) async fn read_post(caller: &Caller, tangle: TangleId, id: PostId) -> ApiResult<PostDetail> {
+    let read_detail = move |node: &mut DeviceNode| node.get_post(tangle, id);
+    let detail = caller.device.read_committed(read_detail).await?;
+    if let Some((post, _)) = &detail.stored
+        && caller.device.fetch_evicted_texts(std::slice::from_ref(post)).await?
+    {
+        return Ok(caller.device.read_committed(read_detail).await?.into());
+    }
+    Ok(detail.into())
 }
 
 fn parse_idempotency_key(headers: &HeaderMap) -> ApiResult<Option<String>> {

@@ -4,6 +4,7 @@
 //! or a unique prefix. Every error is a [`Problem`].
 
 mod access;
+mod attachment;
 mod change;
 mod common;
 mod device;
@@ -14,6 +15,7 @@ mod status;
 mod storage;
 
 pub use access::*;
+pub use attachment::*;
 pub use change::*;
 pub use common::*;
 pub use device::*;

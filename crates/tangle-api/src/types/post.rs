@@ -19,6 +19,9 @@ pub struct Post {
     pub author_name: String,
     pub state: PostState,
     pub reply_to: Option<String>,
+    /// Present if the post has files, and `state` is `original` or `edited`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub attachments: Vec<super::Attachment>,
     /// Present if this device signed the post.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub receipt_count: Option<u32>,

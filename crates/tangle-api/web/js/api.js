@@ -24,9 +24,9 @@ export class ApiError extends Error {
 async function sendRequest(method, path, body, headers) {
   const response = await backend.fetch(`/v1${path}`, {
     method,
-    body: body && JSON.stringify(body),
+    body: body instanceof FormData ? body : body && JSON.stringify(body),
     headers: {
-      "Content-Type": "application/json",
+      ...(body instanceof FormData ? {} : { "Content-Type": "application/json" }),
       ...headers,
     },
   });
@@ -38,6 +38,11 @@ async function sendRequest(method, path, body, headers) {
 export async function callApi(...parameters) {
   const response = await sendRequest(...parameters);
   return response.status === 204 ? undefined : response.json();
+}
+
+/** @param {string} path The part after `/v1`. */
+export async function fetchBlob(path) {
+  return (await sendRequest("GET", path)).blob();
 }
 
 /** Exchanges a login code in the URL for the token. After a failure an earlier token may still work. */

@@ -3,6 +3,7 @@
 /** @import { Mode, PendingPost } from "./drafts.js" */
 /** @import { Post } from "./types.js" */
 import { callApi } from "./api.js";
+import { FilePicker, UnreadablePhotoError } from "./attachments.js";
 import { describeError } from "./dialog.js";
 import { html, renderButton, setChildren } from "./dom.js";
 import { getDraft, saveDraft } from "./drafts.js";
@@ -25,14 +26,18 @@ export class Composer {
     oninput: () => this.#recordInput(),
     onkeydown: (event) => this.#handleKey(event),
   });
+  /** The key stays until the post changes, so that sending again after a lost response makes no second post. */
+  #upload = { text: "", key: "" };
+  #picker = new FilePicker(() => (this.#upload.key = generateKey()));
   #button = renderButton(messages.send, () => this.#queuePost(), "primary");
   element = html(
     "div",
     { class: "composer" },
     this.#pendingList,
+    this.#picker.element,
     this.#errorText,
     this.#modeLine,
-    html("div", { class: "row input" }, this.#input, this.#button),
+    html("div", { class: "row input" }, this.#input, this.#picker.button, this.#button),
   );
 
   /**
@@ -48,7 +53,7 @@ export class Composer {
 
   /** @param {boolean} canWrite */
   setEnabled(canWrite) {
-    this.#input.disabled = this.#button.disabled = !canWrite;
+    this.#input.disabled = this.#picker.button.disabled = this.#button.disabled = !canWrite;
     this.#input.placeholder = canWrite ? messages.writePost : messages.cannotWrite;
   }
 
@@ -77,6 +82,7 @@ export class Composer {
     if (this.#input.value !== value) this.#input.value = value;
     const label = mode.editedId ? messages.editing : mode.replyTo && messages.replyingTo(mode.repliedName ?? "");
     this.#modeLine.hidden = !label;
+    this.#picker.button.hidden = Boolean(mode.editedId);
     setChildren(this.#modeLine, [
       html("span", { class: "grow truncate" }, label),
       renderButton(messages.cancel, () => this.#setMode({}), "quiet"),
@@ -122,11 +128,31 @@ export class Composer {
 
   #queuePost() {
     const [text, { mode }] = [this.#input.value, this.#draft];
+    if (!mode.editedId && this.#picker.files.length) return void this.#sendFiles();
     if (!text.trim()) return;
     this.#draft.pendingPosts.push({ ...mode, text, key: generateKey() });
     if (!mode.editedId) this.#draft.text = "";
     this.#setMode({});
     void this.#sendPendingPosts();
+  }
+
+  /** Files cannot wait in a stored draft, so this post stays in the form until the device has it. */
+  async #sendFiles() {
+    const { text, mode } = this.#draft;
+    if (text !== this.#upload.text) this.#upload = { text, key: generateKey() };
+    [this.element.inert, this.#button.textContent] = [true, messages.sending];
+    try {
+      const form = await this.#picker.buildForm(text, mode.replyTo);
+      await callApi("POST", `/feeds/${this.#feedId}/posts/upload`, form, { "Idempotency-Key": this.#upload.key });
+      this.#picker.setFiles([]);
+      Object.assign(this.#draft, { text: "", mode: {} });
+      this.#errorText.textContent = "";
+      this.#onPublished();
+    } catch (error) {
+      this.#errorText.textContent = error instanceof UnreadablePhotoError ? error.message : describeError(error);
+    }
+    [this.element.inert, this.#button.textContent] = [false, messages.send];
+    this.#setMode(this.#draft.mode);
   }
 
   /** Sends them in order, up to the first failure. */

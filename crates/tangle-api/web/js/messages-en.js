@@ -113,6 +113,11 @@ export const english = {
   removePost: "Remove",
   removePostWarning:
     "The post is erased on members' devices when they next connect. The relays and the author's devices keep a copy for 7 days, unless set otherwise, so that an admin can restore it. Former members, earlier export files and backups still have it.",
+  attach: "Attach",
+  detach: (/** @type {string} */ name) => `Do not attach ${name}`,
+  keepOriginals: "Send photos as originals, which may show where they were taken",
+  unreadablePhoto: (/** @type {string} */ name) =>
+    `This browser cannot remove the location from ${name}. Send it as an original, or leave it out.`,
   restorePost: "Restore",
   edited: "edited",
   absentTexts: {

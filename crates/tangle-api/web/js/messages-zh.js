@@ -96,6 +96,10 @@ export const chinese = {
   removePost: "移除",
   removePostWarning:
     "成员的设备将在下次联网时清除此帖子。中继和作者的设备会保留副本 7 天（除非另有设置），以便管理员恢复。前成员的设备、此前的导出文件和备份中仍有此帖子。",
+  attach: "附件",
+  detach: (name) => `不附加 ${name}`,
+  keepOriginals: "发送原图（可能包含拍摄地点）",
+  unreadablePhoto: (name) => `此浏览器无法去除 ${name} 的位置信息。请发送原图，或不附加该文件。`,
   restorePost: "恢复",
   edited: "已编辑",
   absentTexts: {

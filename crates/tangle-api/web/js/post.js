@@ -3,6 +3,7 @@
 /** @import { Child } from "./dom.js" */
 /** @import { Post } from "./types.js" */
 import { callApi } from "./api.js";
+import { renderAttachments } from "./attachments.js";
 import { confirmAction, runAction } from "./dialog.js";
 import { html, renderAvatar, renderButton } from "./dom.js";
 import { formatTime, messages } from "./i18n.js";
@@ -42,9 +43,10 @@ export function renderPost(post, repliedPost, rights, actions) {
     { class: placeholder ? "text absent" : "text", dir: "auto" },
     ...(placeholder ? [placeholder] : renderLinks(post.text)),
   );
+  const quote = post.reply_to && renderQuote(post.reply_to, repliedPost, actions);
   return [
     renderAvatar(post.identity, post.author_name),
-    html("div", { class: "grow" }, header, post.reply_to && renderQuote(post.reply_to, repliedPost, actions), text),
+    html("div", { class: "grow" }, header, quote, text, renderAttachments(post)),
     html("div", { class: "actions" }, ...renderActions(post, rights, actions)),
   ];
 }

@@ -50,6 +50,7 @@ export interface Post {
   text: string;
   state: "original" | "edited" | "deleted" | "hidden" | "removed" | "unsupported" | "missing" | "awaiting_key";
   reply_to: string | null;
+  attachments?: { name: string; media_type: string; byte_count: number }[];
   concurrent_with_revocation: boolean;
   has_peer_copy?: boolean;
   receipt_count?: number;

@@ -9,6 +9,7 @@ mod definition;
 mod access;
 mod app;
 mod archive;
+mod attachment;
 mod contact;
 mod disk;
 mod feed;
@@ -23,6 +24,7 @@ use tangle_core::{ComposeError, Rejection, TicketError};
 pub use self::access::AccessError;
 pub use self::app::AppError;
 pub use self::archive::ArchiveError;
+pub use self::attachment::AttachmentError;
 pub use self::contact::ContactError;
 pub use self::definition::{ErrorKind, ErrorParameters};
 pub use self::disk::DiskError;
@@ -79,6 +81,7 @@ combine_errors! {
     Join(JoinRefusal),
     View(ViewError),
     Archive(ArchiveError),
+    Attachment(AttachmentError),
     Contact(ContactError),
     Disk(DiskError),
     Feed(FeedError),

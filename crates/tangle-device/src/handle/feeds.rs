@@ -41,6 +41,9 @@ impl Device {
 
     /// Signs posts, and returns their IDs once they are on this device's disk.
     pub async fn publish(&self, feed: TangleId, request: PublishRequest) -> Result<Vec<PostId>> {
+        if request.attachments.is_some() {
+            self.wait_for_capacity().await?;
+        }
         self.call_and_commit(move |node, now| node.publish(now, feed, request)).await
     }
 

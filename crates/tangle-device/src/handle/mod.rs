@@ -1,6 +1,7 @@
 //! The asynchronous handle of a running device.
 
 mod access;
+mod attachments;
 mod changes;
 #[cfg(unix)]
 mod checks;
@@ -84,6 +85,25 @@ impl Device {
         operation: impl FnOnce(&mut DeviceNode, Time) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
         self.0.driver.call(operation).await
+    }
+
+    /// Runs `operation` like [`Device::call`], once the store's queue of writes has room.
+    #[cfg(unix)]
+    async fn call_with_capacity<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut DeviceNode, Time) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        loop {
+            self.wait_for_capacity().await?;
+            match self.call(operation.clone()).await {
+                Err(crate::Error::Disk(DiskError::Busy)) => {}
+                result => return result,
+            }
+        }
+    }
+
+    async fn wait_for_capacity(&self) -> Result<()> {
+        self.0.driver.wait_for(|node| check_writes(node).map(|()| node.get_store().has_capacity().then_some(()))).await
     }
 
     /// Runs `observer` on the device's thread now and after each change, until it returns true or the device stops.

@@ -8,7 +8,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use atomic_write_file::AtomicWriteFile;
-use tangle_core::{Graph, Post, PostId, TangleId};
+use tangle_core::{Graph, Post, PostId, SliceId, TangleId};
+use tangle_store::{Audience, SliceAnswer, Source};
 
 use super::driver::run_blocking;
 use super::{Device, check_writes};
@@ -69,6 +70,18 @@ impl Device {
                 while index < count {
                     let posts = runtime.block_on(device.read_chunk(feed, index..count))?;
                     writer.write_chunk(&feed, &posts).map_err(convert_write_error)?;
+                    for (index, post) in (index..).zip(&posts) {
+                        let mut next_part = Some(1).filter(|part| is_on_demand(post, *part));
+                        while let Some(first_part) = next_part {
+                            let answer = runtime.block_on(device.read_attached_slices(post, index, first_part))?;
+                            if !answer.slices.is_empty() {
+                                writer
+                                    .write_chunk(&feed, &[post.with_slices(answer.slices)])
+                                    .map_err(convert_write_error)?;
+                            }
+                            next_part = answer.next_available.map(SliceId::get_first_index);
+                        }
+                    }
                     index += posts.len() as u32;
                 }
                 report.feed_count += 1;
@@ -89,28 +102,64 @@ impl Device {
         if posts.is_empty() { Err(DiskError::Repairing { tangle }.into()) } else { Ok(posts) }
     }
 
+    /// Reads the next stored on-demand slices of `post`, which is entry `index` of its feed.
+    async fn read_attached_slices(&self, post: &Post, index: u32, first_part: u32) -> Result<SliceAnswer> {
+        let (Some(root), feed) = (post.body().get_parts_root(), post.tangle()) else {
+            return Ok(SliceAnswer::default());
+        };
+        let ids = Vec::from_iter((first_part..root.get_on_demand_indexes().end).map(|part| root.get_group(part)));
+        self.call(move |node, _| {
+            Ok(node.get_store_mut().read_slices(&feed, (index, ids), CHUNK_BYTES, (Audience::Carrier(None), None))?)
+        })
+        .await
+    }
+
+    /// Stores the slices that `post` carries, if it is a committed entry of `feed` and not erased.
+    async fn import_slices(&self, feed: TangleId, post: Post) -> Result<()> {
+        self.call_with_capacity(move |node, _| {
+            let store = node.get_store_mut();
+            let index = store.read_graph(&feed, |graph| graph.get_index(&post.id()))?;
+            Ok(index
+                .into_iter()
+                .try_for_each(|index| store.put_parts(&feed, index, post.slices(), Source::NONE).map(drop))?)
+        })
+        .await
+    }
+
     /// Ingests and follows the feeds in the export file `path`. A truncated or damaged file changes nothing.
     pub async fn import_feeds(&self, path: &Path) -> Result<ImportReport> {
         let path = path.to_owned();
         self.read_export(run_blocking(|| File::open(path).map_err(convert_read_error)).await?).await
     }
 
-    /// Like [`import_feeds`](Self::import_feeds), from an `input` that may block. It is read twice from its start.
+    /// Like [`import_feeds`](Self::import_feeds), from an `input` that may block. It is read several times.
     pub async fn read_export(&self, input: impl Read + Seek + Send + 'static) -> Result<ImportReport> {
         let (device, runtime) = (self.clone(), tokio::runtime::Handle::current());
         let (feeds, report) = run_blocking(move || {
             let mut input = BufReader::new(input);
             input.rewind().map_err(convert_read_error)?;
             let (mut reader, mut feeds) = (ExportReader::new(&mut input)?, BTreeSet::new());
-            while let Some((feed, _)) = reader.read_chunk()? {
+            let mut has_attachments = false;
+            while let Some((feed, posts)) = reader.read_chunk()? {
                 feeds.insert(feed);
+                has_attachments |= is_attachment_chunk(&posts);
             }
             input.rewind().map_err(convert_read_error)?;
-            let (mut reader, mut pipeline) = (ExportReader::new(input)?, ImportPipeline::default());
+            let (mut reader, mut pipeline) = (ExportReader::new(&mut input)?, ImportPipeline::default());
             while let Some((feed, posts)) = reader.read_chunk()? {
-                runtime.block_on(pipeline.submit(&device, feed, posts))?;
+                if !is_attachment_chunk(&posts) {
+                    runtime.block_on(pipeline.submit(&device, feed, posts))?;
+                }
             }
-            Ok((feeds, runtime.block_on(pipeline.finish(&device))?))
+            let report = runtime.block_on(pipeline.finish(&device))?;
+            input.rewind().map_err(convert_read_error)?;
+            let mut reader = ExportReader::new(input)?;
+            while has_attachments && let Some((feed, mut posts)) = reader.read_chunk()? {
+                if is_attachment_chunk(&posts) {
+                    runtime.block_on(device.import_slices(feed, posts.remove(0)))?;
+                }
+            }
+            Ok((feeds, report))
         })
         .await?;
         self.call_and_commit(|node, now| {
@@ -143,6 +192,15 @@ pub fn create_export_file(path: &Path) -> std::io::Result<AtomicWriteFile> {
         .open(path)
 }
 
+fn is_on_demand(post: &Post, part_index: u32) -> bool {
+    post.body().get_parts_root().is_some_and(|root| root.get_on_demand_indexes().contains(&part_index))
+}
+
+/// Tells whether a chunk only repeats an earlier post, to carry some of its on-demand parts.
+fn is_attachment_chunk(posts: &[Post]) -> bool {
+    matches!(posts, [post] if post.slices().first().is_some_and(|slice| is_on_demand(post, slice.id().get_first_index())))
+}
+
 fn convert_write_error(error: std::io::Error) -> Error {
     ArchiveError::Unwritable { detail: error.to_string() }.into()
 }
@@ -159,18 +217,8 @@ impl ImportPipeline {
         if self.pending.len() >= PIPELINE_DEPTH {
             self.complete_oldest(device).await?;
         }
-        loop {
-            device
-                .0
-                .driver
-                .wait_for(|node| check_writes(node).map(|()| node.get_store().has_capacity().then_some(())))
-                .await?;
-            let posts = posts.clone();
-            match device.call(move |node, _| node.start_import(tangle, posts)).await {
-                Err(Error::Disk(DiskError::Busy)) => {}
-                result => return result.map(|import| self.pending.push_back(import)),
-            }
-        }
+        self.pending.push_back(device.call_with_capacity(move |node, _| node.start_import(tangle, posts)).await?);
+        Ok(())
     }
 
     async fn finish(mut self, device: &Device) -> Result<ImportReport> {

@@ -34,6 +34,7 @@ impl IdempotentRequest {
         for body in &request.bodies {
             hasher.update(&(body.len() as u64).to_le_bytes()).update(body);
         }
+        request.attachments.iter().for_each(|attachments| _ = hasher.update(attachments.digest()));
         let mut content_hash = [0; 16];
         hasher.finalize_xof().fill(&mut content_hash);
         Some(Self { key_hash, content_hash })

@@ -15,6 +15,7 @@ mod context;
 mod damage;
 mod dispatch;
 mod enrollment;
+mod eviction;
 mod feed_list;
 mod feed_names;
 mod gateway;
@@ -32,6 +33,7 @@ mod retention;
 mod setup;
 mod status;
 mod steps;
+mod storage;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
@@ -84,6 +86,7 @@ pub struct DeviceNode {
     idempotency: idempotency::IdempotencyKeys,
     access: access::Access,
     key_repair: key_repair::KeyRepair,
+    eviction: eviction::Eviction,
     rename: rename::Rename,
     gateway: gateway::Gateway,
     peers: peer::Peers,

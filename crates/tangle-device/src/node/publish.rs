@@ -5,7 +5,7 @@ use tangle_core::encryption::ENCRYPTION_OVERHEAD_BYTES;
 use tangle_core::limits::MAX_BODY_BYTES;
 use tangle_core::{
     ChangeBody, ChangeKind, ClearBody, ComposeError, Composer, Composition, Graph, Kind, PostId, PublicKey,
-    RequiredAncestors, SecretKey, TangleId, encode_edit,
+    RequiredAncestors, SecretKey, TangleId, encode_edit, encode_with_attachments,
 };
 use tangle_sync::{KeyStatus, Time};
 
@@ -29,11 +29,20 @@ impl DeviceNode {
             return Ok(ids);
         }
         let app_key = request.app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?;
-        let (PublishRequest { mut bodies, is_merge, .. }, signer) = (request, app_key.as_ref());
+        let (PublishRequest { mut bodies, is_merge, attachments, .. }, signer) = (request, app_key.as_ref());
         self.check_key_status()?;
         let result = match is_merge {
             true => self.sign_merge(now, feed, signer, bodies.remove(0)),
-            false => self.context.publish_bodies(now, feed, signer, Kind::Content, bodies),
+            false => match attachments {
+                Some(files) => self.sign_with_attachments(
+                    now,
+                    feed,
+                    signer,
+                    files.manifest().encode_content(&bodies[0]),
+                    files.parts().to_vec(),
+                ),
+                None => self.context.publish_bodies(now, feed, signer, Kind::Content, bodies),
+            },
         };
         self.propagate_changes(now);
         let ids = result?;
@@ -66,6 +75,24 @@ impl DeviceNode {
         } else {
             self.context.publish_bodies(now, feed, signer, Kind::Merge, vec![body])
         }
+    }
+
+    /// Signs a message with the unencrypted common part `content`, and the encrypted attachments `parts`.
+    pub(super) fn sign_with_attachments(
+        &mut self,
+        now: Time,
+        feed: TangleId,
+        signer: Option<&SecretKey>,
+        mut content: Bytes,
+        parts: Vec<Bytes>,
+    ) -> Result<Vec<PostId>> {
+        let epoch =
+            self.context.encrypt_bodies(now, feed, signer, &Kind::Content, std::slice::from_mut(&mut content))?;
+        let required = RequiredAncestors { epochs: epoch.as_slice(), ..Default::default() };
+        self.context.sign_posts(now, feed, signer, |composer, graph| {
+            let (body, parts) = encode_with_attachments(content, parts)?;
+            Ok(composer.compose_sequence(graph, vec![(Kind::Content, body)], required)?.with_parts(parts))
+        })
     }
 
     /// Signs the changes in each feed, with `app_key` or else the device's key: all of them or none. Returns their IDs.
@@ -136,7 +163,8 @@ impl DeviceNode {
 }
 
 fn check_bodies(request: &PublishRequest, max_bytes: usize) -> Result<(), FeedError> {
-    let (post_count, limit) = (request.bodies.len(), if request.is_merge { 1 } else { MAX_PUBLISH_POSTS });
+    let (post_count, limit) =
+        (request.bodies.len(), if request.is_merge || request.attachments.is_some() { 1 } else { MAX_PUBLISH_POSTS });
     match request.bodies.iter().map(Bytes::len).max() {
         None => Err(FeedError::NoPosts),
         Some(_) if post_count > limit => Err(FeedError::TooManyPosts { post_count, limit }),

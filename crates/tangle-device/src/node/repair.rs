@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tangle_core::encryption::{EncryptedBody, KeyPost};
-use tangle_core::{COMMON_PART, ChangeBody, Graph, Kind, PostBody, PostId, PublicKey, TangleId, VerifiedPost};
+use tangle_core::{
+    AttachmentManifest, COMMON_PART, ChangeBody, Graph, Kind, PostBody, PostId, PublicKey, TangleId, VerifiedPost,
+};
 use tangle_sync::Time;
 
 use super::DeviceNode;
@@ -81,9 +83,14 @@ impl DeviceNode {
         let Some(body) = body.filter(|body| !kind.is_control() && KeyPost::decode(body).is_none()) else {
             return Ok(Vec::new());
         };
+        let mut attached_parts = Vec::new();
         let content = match PostBody::from(body.clone()).get_parts_root() {
             Some(root) => {
                 let slices = self.get_store_mut().read_stranded_slices(&feed, id, root)?;
+                let parts = slices.iter().filter(|slice| slice.id().get_first_index() != COMMON_PART);
+                attached_parts
+                    .extend(parts.zip(root.get_on_demand_indexes()).map_while(|(slice, index)| slice.get_part(index)));
+                attached_parts.truncate(if attached_parts.len() == root.extra_count as usize { usize::MAX } else { 0 });
                 slices.iter().find_map(|slice| slice.get_part(COMMON_PART))
             }
             None => Some(body.clone()),
@@ -108,6 +115,20 @@ impl DeviceNode {
         }
         if kind == Kind::Merge && EncryptedBody::decode(&body).is_none() {
             return self.sign_merge(now, feed, app_key.as_ref(), body);
+        }
+        if let Some((manifest, text)) = AttachmentManifest::split_content(&content).filter(|_| kind == Kind::Content) {
+            let text = replace_reply_target(content.slice_ref(text), new_ids);
+            // Without all of its parts, only the text is posted again.
+            return match attached_parts.is_empty() {
+                true => self.context.publish_bodies(now, feed, app_key.as_ref(), kind, vec![text]),
+                false => self.sign_with_attachments(
+                    now,
+                    feed,
+                    app_key.as_ref(),
+                    manifest.encode_content(&text),
+                    attached_parts,
+                ),
+            };
         }
         let is_message = kind == Kind::Content && !self.is_feed_list(&feed);
         let content = if is_message { replace_reply_target(content, new_ids) } else { content };

@@ -3,6 +3,7 @@
 //! Only durable posts are shown. The operations are methods of [`DeviceNode`]; run them with
 //! [`Device::call`](crate::Device::call), or follow new messages with a [`PostStream`].
 
+mod attachments;
 mod deferred;
 mod events;
 mod explain;
@@ -20,6 +21,7 @@ mod types;
 mod undo;
 mod write;
 
+pub use attachments::AttachmentId;
 pub use lookup::{find_key, matches_prefix, select_unique_match};
 pub use overview::FeedOverview;
 pub use stream::PostStream;

@@ -1,7 +1,7 @@
 //! Reads and renders the committed posts of one tangle.
 
 use bytes::Bytes;
-use tangle_core::{COMMON_PART, ChangeBody, ClearBody, Graph, Post, PostId, TangleId};
+use tangle_core::{AttachmentManifest, COMMON_PART, ChangeBody, ClearBody, Graph, Post, PostId, TangleId};
 
 use super::{ChangeHistory, RenderedPost, TextState};
 use crate::body::{Body, ChangeKind, ChangedValue};
@@ -64,7 +64,7 @@ impl<'a> FeedReader<'a> {
     }
 
     /// Returns the body of `post`, which is entry `index`, or its common part if it has parts. Without it, returns why.
-    fn read_content(&mut self, post: &Post, index: u32) -> Result<Result<Bytes, TextState>> {
+    pub fn read_content(&mut self, post: &Post, index: u32) -> Result<Result<Bytes, TextState>> {
         let content = match post.body().get_parts_root() {
             Some(_) => self.node.get_store_mut().read_part(&self.feed, index, COMMON_PART)?,
             None => post.body().bytes().cloned(),
@@ -110,6 +110,7 @@ impl<'a> FeedReader<'a> {
             text: String::new(),
             state: if post.body().is_detached() { TextState::Missing } else { TextState::Unsupported },
             reply_to: None,
+            attachments: Vec::new(),
             is_concurrent_with_revocation: false,
             own_state: None,
         })
@@ -122,6 +123,7 @@ impl<'a> FeedReader<'a> {
         let is_removed = outcome.get_kind(ChangedValue::Visibility) == ChangeKind::Remove;
         let content =
             if outcome.is_deleted() || is_removed { Err(TextState::Missing) } else { self.read_content(post, index)? };
+        let manifest = content.as_ref().ok().and_then(|content| Some(AttachmentManifest::split_content(content)?.0));
         match content.map(|content| decode_text(&content)) {
             Ok(Some((text, reply_to))) => {
                 (rendered.state, rendered.text, rendered.reply_to) = (TextState::Original, text, reply_to)
@@ -141,6 +143,9 @@ impl<'a> FeedReader<'a> {
                 Ok(content) => (TextState::Edited, decode_edit(&edit_post, &content)),
                 Err(state) => (state, String::new()),
             };
+        }
+        if let Some(manifest) = manifest.filter(|_| matches!(rendered.state, TextState::Original | TextState::Edited)) {
+            rendered.attachments = manifest.attachments().to_vec();
         }
         // What the user sees is only as saved as the least saved of the own posts that produce it.
         for change in outcome.winners.into_iter().flatten() {
@@ -171,7 +176,8 @@ impl<'a> FeedReader<'a> {
 
 /// Returns the text of a message's `content`, and the post that it answers.
 fn decode_text(content: &[u8]) -> Option<(String, Option<PostId>)> {
-    let Body::Text { text, reply_to } = Body::decode(content)? else { return None };
+    let body = AttachmentManifest::split_content(content).map_or(content, |(_, body)| body);
+    let Body::Text { text, reply_to } = Body::decode(body)? else { return None };
     Some((text, reply_to))
 }
 

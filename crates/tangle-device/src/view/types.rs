@@ -1,6 +1,6 @@
 //! Posts as a reader sees them.
 
-use tangle_core::{IdentityId, PostId, PublicKey, TangleId, Verdict};
+use tangle_core::{Attachment, IdentityId, PostId, PublicKey, TangleId, Verdict};
 
 use crate::OwnPostState;
 use crate::body::ChangeKind;
@@ -19,6 +19,8 @@ pub struct RenderedPost {
     pub text: String,
     pub state: TextState,
     pub reply_to: Option<PostId>,
+    /// Empty unless `state` is `Original` or `Edited`.
+    pub attachments: Vec<Attachment>,
     pub is_concurrent_with_revocation: bool,
     /// Present if a key on this device signed the post or a change that is in effect: the least saved of those.
     pub own_state: Option<OwnPostState>,

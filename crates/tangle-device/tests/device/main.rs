@@ -3,6 +3,7 @@
 mod support;
 
 mod access;
+mod attachments;
 mod background;
 mod backlog;
 mod bodies;
@@ -11,6 +12,7 @@ mod connection;
 mod damage;
 mod encryption;
 mod erasure;
+mod eviction;
 mod feed_list;
 mod invites;
 mod keys;

@@ -272,6 +272,11 @@ impl Engine {
             || self.subscribers.list_ungrouped(tangle).into_iter().any(is_transferring)
     }
 
+    /// Tells whether this end of `channel` awaits bodies or parts, including the on-demand ones that delay no `Synced`.
+    pub fn is_fetching_bodies(&self, channel: ChannelId) -> bool {
+        self.find_active_channel(channel).is_some_and(Channel::is_fetching_bodies)
+    }
+
     /// Makes channel `id` acknowledge every commit, which by default only an acceptor does.
     pub fn enable_commit_acks(&mut self, io: &mut dyn Io, id: ChannelId) {
         if let Some(key) = self.channels.find_key(id) {

@@ -75,7 +75,7 @@ pub async fn run_export(args: ExportArgs, context: &Context) -> anyhow::Result<(
     context.output.print_result(&result, || format!("Wrote {} to {}.", format_bytes(byte_count), args.file.display()))
 }
 
-async fn download(
+pub async fn download(
     session: &Session,
     path: &str,
     mut write_chunk: impl FnMut(&[u8]) -> anyhow::Result<()>,
@@ -83,7 +83,7 @@ async fn download(
     let mut stream = session.client.open_stream(Method::GET, path).await?.into_data_stream();
     let (mut progress, mut byte_count) = (Progress::new(session.output), 0);
     while let Some(chunk) = stream.next().await {
-        let chunk = chunk.context("the export was interrupted")?;
+        let chunk = chunk.context("the transfer was interrupted")?;
         write_chunk(&chunk)?;
         byte_count += chunk.len() as u64;
         progress.update(|| format!("{} written", format_bytes(byte_count)));
@@ -101,7 +101,8 @@ pub async fn run_import(args: ImportArgs, context: &Context) -> anyhow::Result<(
         Body::from_stream(ReaderStream::with_capacity(file, READ_BUFFER_BYTES))
     };
     let import = async |session: &Session| {
-        let report = run_with_progress(session, session.client.upload("/v1/import", body)).await?;
+        let report =
+            run_with_progress(session, session.client.upload("/v1/import", "application/octet-stream", body)).await?;
         super::warnings::print_phrase_note(session).await.map(|()| report)
     };
     let report: ImportResponse = run_synced(context, import).await?;

@@ -8,7 +8,7 @@ use tangle_api::types::{Feed, Post, PostPage, PostState};
 use super::feed::REMOVAL_NOTE;
 use crate::context::Context;
 use crate::error::create_error;
-use crate::output::format::{format_count, format_time, shorten_id};
+use crate::output::format::{format_bytes, format_count, format_time, shorten_id};
 use crate::output::{Output, Palette, escape_line, escape_text, write_bytes};
 use crate::session::{EventReader, ServerOptions, Session, encode_component};
 use crate::signal::ShutdownSignal;
@@ -190,7 +190,13 @@ fn format_post(post: &Post, palette: Palette) -> String {
         PostState::Unsupported => palette.paint_dim("(this version of tangle cannot show this post)"),
     };
     let prefix = palette.paint_dim(format!("{}  {}", shorten_id(&post.id), format_time(post.timestamp)));
-    format!("{prefix}  {}{labels}\n    {body}", palette.paint_strong(escape_line(&post.author_name)))
+    // A text is indented further, so it cannot pass for a file.
+    let format_file = |(number, file): (u32, &tangle_api::types::Attachment)| {
+        format!("\n  [file {number}] {} ({})", escape_line(&file.name), format_bytes(file.byte_count.into()))
+    };
+    let files: String = (1..).zip(&post.attachments).map(format_file).collect();
+    let body = if body.is_empty() && !files.is_empty() { body } else { format!("\n    {body}") };
+    format!("{prefix}  {}{labels}{body}{files}", palette.paint_strong(escape_line(&post.author_name)))
 }
 
 /// Returns how far a post has spread, if this device signed it.

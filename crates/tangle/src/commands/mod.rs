@@ -2,6 +2,7 @@
 
 mod app;
 mod archive;
+mod attachment;
 mod cluster;
 mod completions;
 mod daemon;
@@ -31,6 +32,7 @@ pub enum Command {
     Init(init::Args),
     Post(post::PostArgs),
     Log(log::Args),
+    Download(attachment::Args),
     Edit(post::EditArgs),
     Delete(post::DeleteArgs),
     Remove(post::RemoveArgs),
@@ -69,6 +71,7 @@ impl Command {
             Self::Init(args) => init::run(args, context).await,
             Self::Post(args) => post::run_post(args, context).await,
             Self::Log(args) => log::run(args, context).await,
+            Self::Download(args) => attachment::run(args, context).await,
             Self::Edit(args) => post::run_edit(args, context).await,
             Self::Delete(args) => post::run_delete(args, context).await,
             Self::Remove(args) => post::run_remove(args, context).await,

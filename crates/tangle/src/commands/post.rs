@@ -21,6 +21,7 @@ Examples:
   tangle post Garden \"Tomatoes are in\"
   tangle post Garden < minutes.txt
   tangle post Garden --reply-to k3f9x \"I will come\"
+  tangle post Garden --attach seeds.jpg \"Who wants some?\"
   tangle post Garden --wait \"Water is off tomorrow\"      fail unless two relays have it";
 
 /// Write a post
@@ -31,11 +32,14 @@ Examples:
 pub struct PostArgs {
     /// The feed's name or ID prefix
     feed: String,
-    /// Up to 64 KiB; read from stdin if absent or `-`
+    /// Up to 64 KiB; read from stdin if `-`, or if absent without --attach
     text: Option<String>,
     /// The ID prefix of the post that this one answers
     #[arg(long, value_name = "POST")]
     reply_to: Option<String>,
+    /// Attach a file, as it is; repeat it for up to 32 files of 100 MiB together
+    #[arg(long, value_name = "FILE")]
+    attach: Vec<std::path::PathBuf>,
     /// Wait until the post is saved, and fail if the relays make no progress for 15 seconds
     #[arg(long)]
     wait: bool,
@@ -89,11 +93,17 @@ pub struct HideArgs {
 }
 
 pub async fn run_post(args: PostArgs, context: &Context) -> anyhow::Result<()> {
-    let request = CreatePostRequest { text: read_text(args.text)?, reply_to: args.reply_to };
+    let text = if args.text.is_none() && !args.attach.is_empty() { String::new() } else { read_text(args.text)? };
+    let request = CreatePostRequest { text, reply_to: args.reply_to };
+    let upload =
+        (!args.attach.is_empty()).then(|| super::attachment::encode_upload(&request, &args.attach)).transpose()?;
     let publish = async |session: &Session| {
         session.catch_up().await?;
         let path = format!("/v1/feeds/{}/posts", encode_component(&args.feed));
-        let mut post: Post = session.client.post(&path, &request).await?;
+        let mut post: Post = match upload {
+            Some((media_type, form)) => session.client.upload(&(path + "/upload"), &media_type, form.into()).await?,
+            None => session.client.post(&path, &request).await?,
+        };
         let timeout = if args.wait { Duration::MAX } else { BRIEF_TIMEOUT };
         let status = wait_until_saved(session, &mut post, timeout).await;
         // The post is on disk, so a daemon that stops now must not make the command look as if it had not posted.

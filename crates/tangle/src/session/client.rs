@@ -73,8 +73,8 @@ impl Client {
         self.send_request(method, path, None, Body::empty()).await
     }
 
-    pub async fn upload<T: DeserializeOwned>(&self, path: &str, body: Body) -> anyhow::Result<T> {
-        read_json(self.send_request(Method::POST, path, Some("application/octet-stream"), body).await?).await
+    pub async fn upload<T: DeserializeOwned>(&self, path: &str, media_type: &str, body: Body) -> anyhow::Result<T> {
+        read_json(self.send_request(Method::POST, path, Some(media_type), body).await?).await
     }
 
     /// Turns a problem response into an error with its hint.

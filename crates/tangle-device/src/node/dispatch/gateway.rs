@@ -37,13 +37,14 @@ impl DeviceNode {
         );
     }
 
-    /// A feed that is still in use stays until the next audit.
+    /// A feed that is still in use, or has posts in retention, stays until the next audit.
     fn delete_feed(&mut self, feed: TangleId) -> Result<()> {
-        if self.context.engine.list_channels(&feed).is_empty() {
+        if self.context.engine.list_channels(&feed).is_empty() && !self.get_store_mut().has_retained_bytes(&feed)? {
             self.get_store_mut().drop_tangle(&feed)?;
             self.outbox.handle_deletion(&mut self.context, feed);
             self.invites.handle_damage(&mut self.context, feed);
             self.delete_read_marker(&feed);
+            self.eviction.handle_deletion(self.context.get_store_mut(), &feed);
             self.context.delete_own_epochs(&feed);
             self.view = Default::default();
             self.update_subscription(feed);

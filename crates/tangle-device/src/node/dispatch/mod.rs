@@ -73,6 +73,7 @@ impl Node for DeviceNode {
                 self.flush_gateway(now, io);
             }
             self.propagate_changes(now);
+            self.flush_eviction(now);
             self.update_retention_clocks(now);
             if !self.parked_steps.is_empty() {
                 self.get_store_mut().delay_commit();
@@ -96,6 +97,7 @@ impl Node for DeviceNode {
             self.subscriptions.get_next_timeout(),
             self.outbox.get_next_timeout(),
             self.audit.get_next_timeout(),
+            self.eviction.get_next_timeout(),
             self.peers.get_next_timeout(),
             self.invites.get_next_timeout(),
             self.first_sync.map(|first_sync| first_sync.deadline),
@@ -148,6 +150,10 @@ impl DeviceNode {
             }
         }
         while let Some(tangle) = self.feed_list.poll_changed_tangle() {
+            // Without relays, this device may have the only other copy. A feed that was left is deleted instead.
+            let is_unfollowed =
+                self.gateway.network.is_some() && !self.is_tangle_followed(&tangle) && !self.feed_list.is_left(&tangle);
+            self.eviction.handle_following_change(self.context.get_store_mut(), tangle, is_unfollowed);
             self.invites.handle_following_change(&mut self.context, tangle);
             self.access.notices.schedule_if_unchecked(&self.context, tangle, now.monotonic);
             self.update_subscription(tangle);

@@ -199,6 +199,7 @@ impl Peers {
         if !sync.unsynced.iter().all(is_refused)
             || sync.barrier.is_some_and(|barrier| !scope.context.is_barrier_reached(barrier))
             || !sync.channels.values().all(|channel| scope.context.engine.is_delivered(*channel))
+            || sync.channels.values().any(|channel| scope.context.engine.is_fetching_bodies(*channel))
         {
             return;
         }

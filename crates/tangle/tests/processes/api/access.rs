@@ -84,7 +84,11 @@ fn an_app_token_reaches_only_its_scope() -> Result<()> {
             continue;
         }
         for (feed, post) in [(private_feed.as_str(), private_post.as_str()), ("Diary", &private_post[..8])] {
-            let path = template.replace("{feed}", feed).replace("{id}", post).replace("{key}", &owner.account.key);
+            let path = template
+                .replace("{feed}", feed)
+                .replace("{index}", "0")
+                .replace("{id}", post)
+                .replace("{key}", &owner.account.key);
             let response = send_json(&app, &method, &path, body.clone())?;
             assert!([403, 404].contains(&response.status), "{response:?}");
         }

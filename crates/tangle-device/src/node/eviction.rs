@@ -1,0 +1,219 @@
+//! Frees the space of other devices' texts and attachments: in unfollowed feeds, and over the storage budget.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{PostId, TangleId};
+use tangle_store::Store;
+use tangle_sync::Time;
+
+use super::Context;
+use super::values::{Setting, Table};
+use crate::Result;
+use crate::error::log_failure;
+
+const BUDGET: Setting<Option<u64>> = Setting::new("storage-budget/1");
+const SWEEPS: Table<Sweep> = Table::new("eviction/1/");
+/// By the ID of one of its posts.
+const FETCHES: Table<Fetch> = Table::new("fetched/1/");
+
+/// The newest entries of a followed feed, whose texts stay over any budget.
+const KEPT_ENTRY_COUNT: u32 = 100;
+const STEP_ENTRY_COUNT: u32 = 256;
+/// What was read within this time stays, so that a file larger than the budget can be read too.
+const MIN_FETCH_AGE_MS: u64 = 60_000;
+/// Beyond this number the oldest fetch is evicted under the budget too.
+const MAX_FETCH_COUNT: usize = 2048;
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Sweep {
+    /// The entries below it have been evicted.
+    end_index: u32,
+    is_unfollowed: bool,
+}
+
+/// Entries whose bytes a read has brought to this device.
+#[derive(Serialize, Deserialize)]
+struct Fetch {
+    read_time_ms: u64,
+    feed: TangleId,
+    indexes: Vec<u32>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FeedState {
+    Unfollowed,
+    Syncing,
+    /// The feed's home has all that this device has.
+    Delivered,
+}
+
+#[derive(Default)]
+pub(super) struct Eviction {
+    pub budget_bytes: Option<u64>,
+    /// The feeds that are being emptied after an unfollow, or filled again after a follow.
+    changed_feeds: BTreeSet<TangleId>,
+    /// While no step is possible: when that was found, and the context's change count then.
+    idle_since: Option<(Duration, u64)>,
+    check_time: Option<Duration>,
+    has_work: bool,
+}
+
+impl Eviction {
+    pub fn load(store: &Store) -> Self {
+        let sweeps = SWEEPS.list(store).into_iter().filter(|(_, sweep)| sweep.is_unfollowed);
+        let changed_feeds = sweeps.map(|(feed, _)| TangleId::from_bytes(feed)).collect();
+        Self { budget_bytes: BUDGET.get(store).flatten(), changed_feeds, ..Self::default() }
+    }
+
+    pub fn set_budget(&mut self, store: &mut Store, budget_bytes: Option<u64>) {
+        BUDGET.put(store, &budget_bytes);
+        // Fetches are recorded only under a budget, so a new sweep finds the earlier ones.
+        SWEEPS
+            .list(store)
+            .iter()
+            .filter(|(_, sweep)| !sweep.is_unfollowed)
+            .for_each(|(feed, _)| SWEEPS.delete(store, feed));
+        (self.budget_bytes, self.idle_since, self.has_work) = (budget_bytes, None, true);
+    }
+
+    pub fn handle_following_change(&mut self, store: &mut Store, feed: TangleId, is_unfollowed: bool) {
+        let was_unfollowed = SWEEPS.get(store, &feed.0).is_some_and(|sweep| sweep.is_unfollowed);
+        if is_unfollowed && !was_unfollowed && store.contains_tangle(&feed) {
+            SWEEPS.put(store, &feed.0, &Sweep { end_index: 0, is_unfollowed });
+        }
+        if is_unfollowed || was_unfollowed {
+            self.changed_feeds.insert(feed);
+            (self.idle_since, self.has_work) = (None, true);
+        }
+    }
+
+    pub fn handle_deletion(&mut self, store: &mut Store, feed: &TangleId) {
+        SWEEPS.delete(store, &feed.0);
+    }
+
+    /// Makes the ascending entries `indexes`, one of which is `post`, the last of the fetched ones to be evicted.
+    pub fn record_fetch(&self, store: &mut Store, now: Time, (feed, post): (TangleId, PostId), indexes: Vec<u32>) {
+        let is_recent =
+            |fetch: Fetch| fetch.indexes == indexes && now.unix_ms.abs_diff(fetch.read_time_ms) < MIN_FETCH_AGE_MS / 2;
+        if self.budget_bytes.is_some() && !FETCHES.get(store, &post.0).is_some_and(is_recent) {
+            FETCHES.put(store, &post.0, &Fetch { read_time_ms: now.unix_ms, feed, indexes });
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.has_work
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.check_time
+    }
+
+    /// Takes one step. The next one follows once its bytes have left the disk.
+    pub fn flush(&mut self, context: &mut Context, now: Time, get_state: &dyn Fn(&Context, &TangleId) -> FeedState) {
+        if let Some((time, change_count)) = self.idle_since {
+            let recheck_time = (context.change_count != change_count
+                && (self.budget_bytes.is_some() || !self.changed_feeds.is_empty()))
+            .then_some(time + RECHECK_INTERVAL);
+            self.check_time = self.check_time.into_iter().chain(recheck_time).min();
+            if self.check_time.is_none_or(|time| now.monotonic < time) {
+                return;
+            }
+        }
+        (self.idle_since, self.check_time) = (None, None);
+        if context.get_store().is_erasing() {
+            return;
+        }
+        let Some(result) = Store::try_step(context, |context| self.take_step(context, now, get_state)) else { return };
+        let has_work = log_failure("free storage", result) == Some(true);
+        if std::mem::replace(&mut self.has_work, has_work) != has_work {
+            context.record_change();
+        }
+        match has_work {
+            true => self.check_time = Some(now.monotonic + Duration::from_millis(1)),
+            false => self.idle_since = Some((now.monotonic, context.change_count)),
+        }
+    }
+
+    /// Returns false if there was none.
+    fn take_step(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        get_state: &dyn Fn(&Context, &TangleId) -> FeedState,
+    ) -> Result<bool> {
+        if let Some(&feed) = self.changed_feeds.first() {
+            if !advance_changed_feed(context, feed, get_state(context, &feed))? {
+                self.changed_feeds.remove(&feed);
+            }
+            return Ok(true);
+        }
+        let Some(budget_bytes) = self.budget_bytes else { return Ok(false) };
+        // Up to a ninth of each file may be garbage that is not worth compacting.
+        let excess_bytes = context.get_store().get_live_bytes().saturating_sub(budget_bytes / 8 * 7);
+        let is_delivered = |feed: &TangleId| get_state(context, feed) == FeedState::Delivered;
+        let (store, mut fetches) = (context.get_store(), FETCHES.list(context.get_store()));
+        let is_over_limit = excess_bytes > 0 || fetches.len() > MAX_FETCH_COUNT;
+        fetches.retain(|(_, fetch)| is_over_limit && get_state(context, &fetch.feed) != FeedState::Syncing);
+        if let Some((name, fetch)) =
+            fetches.into_iter().max_by_key(|(_, fetch)| now.unix_ms.abs_diff(fetch.read_time_ms))
+        {
+            if let Some(delay_ms) = MIN_FETCH_AGE_MS.checked_sub(now.unix_ms.abs_diff(fetch.read_time_ms)) {
+                // Old texts wait too, so that reading one large file does not cost all of them.
+                self.check_time = Some(now.monotonic + Duration::from_millis(delay_ms + 1));
+                return Ok(false);
+            }
+            evict_entries(context, fetch.feed, fetch.indexes, u64::MAX)?;
+            FETCHES.delete(context.get_store_mut(), &name);
+            return Ok(true);
+        }
+        let find_range = |feed: TangleId| {
+            let start = SWEEPS.get(store, &feed.0).unwrap_or_default().end_index;
+            let end =
+                store.get_committed_log(&feed).len().saturating_sub(KEPT_ENTRY_COUNT).min(start + STEP_ENTRY_COUNT);
+            (start < end).then_some((feed, start..end))
+        };
+        let feeds = (excess_bytes > 0).then(|| store.list_tangles()).into_iter().flatten().filter(is_delivered);
+        let Some((feed, range)) = feeds.filter_map(find_range).max_by_key(|(feed, _)| store.get_stored_bytes(feed))
+        else {
+            return Ok(false);
+        };
+        let end_index = evict_entries(context, feed, range.clone().collect(), excess_bytes)?.unwrap_or(range.end);
+        SWEEPS.put(context.get_store_mut(), &feed.0, &Sweep { end_index, is_unfollowed: false });
+        Ok(true)
+    }
+}
+
+/// Evicts more of an unfollowed feed, or requests more of one that is followed again. Returns false at the end.
+fn advance_changed_feed(context: &mut Context, feed: TangleId, state: FeedState) -> Result<bool> {
+    let Some(Sweep { end_index, is_unfollowed: true }) = SWEEPS.get(context.get_store(), &feed.0) else {
+        return Ok(false);
+    };
+    let entry_count = context.get_store().get_committed_log(&feed).len();
+    let next_index = match state {
+        FeedState::Unfollowed if end_index >= entry_count => return Ok(false),
+        FeedState::Unfollowed => entry_count.min(end_index + STEP_ENTRY_COUNT),
+        _ => end_index.saturating_sub(STEP_ENTRY_COUNT),
+    };
+    match state {
+        FeedState::Unfollowed => drop(evict_entries(context, feed, (end_index..next_index).collect(), u64::MAX)?),
+        _ => drop(context.get_store_mut().request_bodies(&feed, &Vec::from_iter(next_index..end_index))?),
+    }
+    SWEEPS.put(context.get_store_mut(), &feed.0, &Sweep { end_index: next_index, is_unfollowed: next_index > 0 });
+    Ok(true)
+}
+
+/// Like [`Store::evict_content`], but skips the posts that this device signed.
+fn evict_entries(
+    context: &mut Context,
+    feed: TangleId,
+    mut indexes: Vec<u32>,
+    target_bytes: u64,
+) -> Result<Option<u32>> {
+    context.read_own_posts(&feed, |graph, is_local_key| {
+        indexes.retain(|&index| index < graph.len() && !is_local_key(&graph.get_author(index).1))
+    })?;
+    Ok(context.get_store_mut().evict_content(&feed, &indexes, target_bytes)?)
+}

@@ -1,0 +1,131 @@
+//! A budget and an unfollow free the space of what others signed, and reading fetches it again.
+
+use std::time::Duration;
+
+use tangle_core::{PostId, TangleId};
+use tangle_device::view::{PageCursor, PostChange, TextState, encode_message};
+use tangle_device::{AccessChange, PublishRequest};
+use tangle_virtual::HostId;
+
+use crate::attachments::{FILE_BYTES, assert_downloads, count_stored_bytes, publish_file, start_feed};
+use crate::support::*;
+
+fn publish_texts(world: &mut World, host: HostId, feed: TangleId, post_count: usize) -> Vec<PostId> {
+    let request = PublishRequest {
+        bodies: vec![encode_message("x".repeat(4000), None).unwrap(); post_count],
+        ..Default::default()
+    };
+    let ids = world.call(host, |node, now| node.publish(now, feed, request)).unwrap();
+    world.network.run_for(Duration::from_secs(5));
+    ids
+}
+
+fn list_missing_ids(world: &mut World, host: HostId, feed: TangleId) -> Vec<PostId> {
+    let (mut ids, mut cursor) = (Vec::new(), None);
+    loop {
+        let page = world.call(host, |node, _| node.list_posts(feed, PageCursor::After(cursor), 100)).unwrap();
+        ids.extend(page.posts.iter().filter(|post| post.state == TextState::Missing).map(|post| post.id));
+        cursor = page.posts.last().filter(|_| page.has_more).map(|post| post.id);
+        if cursor.is_none() {
+            return ids;
+        }
+    }
+}
+
+fn set_budget(world: &mut World, host: HostId, budget_bytes: u64) {
+    world.call(host, |node, _| node.set_storage_budget(Some(budget_bytes)));
+    world.network.run_for(TIMEOUT);
+}
+
+#[test]
+fn a_budget_evicts_the_oldest_texts_of_others_once_online_and_a_read_fetches_them() {
+    let (mut world, feed, [author, reader]) = start_feed();
+    publish_texts(&mut world, reader, feed, 10);
+    let ids = publish_texts(&mut world, author, feed, 1000);
+    world.set_online(reader, false);
+    set_budget(&mut world, reader, 3_000_000);
+    assert_eq!(list_missing_ids(&mut world, reader, feed), []);
+
+    world.restart_device(reader, true);
+    world.network.run_for(TIMEOUT);
+    let disk_bytes = world.get_node(reader).get_store().get_statistics().disk_bytes;
+    assert!((1_500_000..3_000_000).contains(&disk_bytes), "{disk_bytes}");
+    let missing_ids = list_missing_ids(&mut world, reader, feed);
+    assert!(ids.starts_with(&missing_ids) && world.get_node(reader).is_current());
+
+    for _ in 0..2 {
+        assert_eq!(world.call(reader, |node, now| node.request_evicted_texts(now, feed, &ids[..50])), Ok(true));
+        world.network.run_for(Duration::from_secs(1));
+        assert_eq!(list_missing_ids(&mut world, reader, feed)[0], ids[50]);
+        set_budget(&mut world, reader, 1);
+        world.network.run_for(Duration::from_secs(60));
+        assert_eq!(list_missing_ids(&mut world, reader, feed), ids[..900]);
+    }
+}
+
+#[test]
+fn a_text_that_was_evicted_and_requested_stays_banned_after_its_deletion() {
+    let (mut world, feed, [author, reader]) = start_feed();
+    let ids = publish_texts(&mut world, author, feed, 102);
+    let posts = world.get_node(author).get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap();
+    set_budget(&mut world, reader, 1);
+    for (id, is_online) in [(ids[0], true), (ids[1], false)] {
+        world.set_online(reader, is_online);
+        assert_eq!(world.call(reader, |node, now| node.request_evicted_texts(now, feed, &[id])), Ok(true));
+        world.network.run_for(Duration::from_secs(1));
+        world.call(author, |node, now| node.change_post(now, feed, id, PostChange::Delete, None)).unwrap();
+        world.wait_until_settled(author);
+        world.set_online(reader, true);
+        world.network.run_for(Duration::from_secs(2));
+        world.call(reader, |node, _| node.start_import(feed, posts.clone())).unwrap();
+        world.network.run_for(Duration::from_secs(1));
+        assert_eq!(world.get_node(reader).get_signed_text(feed, id), Ok(None));
+    }
+}
+
+#[test]
+fn a_budget_evicts_a_fetched_file_but_neither_its_text_nor_the_authors_copy() {
+    let (mut world, feed, [author, reader]) = start_feed();
+    [author, reader].into_iter().for_each(|host| set_budget(&mut world, host, 1_000_000));
+    let id = publish_file(&mut world, author, feed);
+    world.wait_for_post_count(reader, feed, 1);
+    for _ in 0..2 {
+        assert_downloads(&mut world, reader, id);
+        world.network.run_for(Duration::from_secs(70));
+        assert!(world.get_node(reader).get_store().get_statistics().disk_bytes < 1_000_000);
+        assert_eq!(list_missing_ids(&mut world, reader, feed), []);
+    }
+    assert!(count_stored_bytes(&mut world, author, feed) > FILE_BYTES);
+}
+
+#[test]
+fn an_unfollow_frees_the_texts_of_others_and_a_follow_fetches_all_of_them() {
+    let (mut world, feed, [author, reader]) = start_feed();
+    let own_id = publish_texts(&mut world, reader, feed, 1)[0];
+    publish_texts(&mut world, author, feed, 1000);
+    world.call(reader, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert!(world.get_node(reader).get_store().get_statistics().disk_bytes < 1_000_000);
+    assert!(world.get_node(reader).get_signed_text(feed, own_id).unwrap().is_some());
+
+    world.restart_device(reader, true);
+    world.call(reader, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.wait_until_settled(reader);
+    assert_eq!(list_missing_ids(&mut world, reader, feed), []);
+}
+
+#[test]
+fn a_feed_that_was_left_stays_while_it_has_a_post_in_retention() {
+    let (mut world, feed, [admin, member]) = start_feed();
+    let id = publish_texts(&mut world, member, feed, 1)[0];
+    world.call(admin, |node, now| node.change_post(now, feed, id, PostChange::Remove, None)).unwrap();
+    world.network.run_for(TIMEOUT);
+    world.change_access(member, AccessChange::Leave { feed }).unwrap();
+    for (day_count, expected) in [(0, true), (8, false)] {
+        world.network.skip_time(Duration::from_hours(24 * day_count));
+        world.network.run_for(TIMEOUT);
+        world.restart_device(member, true);
+        world.network.run_for(TIMEOUT);
+        assert_eq!(world.get_node(member).get_store().contains_tangle(&feed), expected);
+    }
+}
