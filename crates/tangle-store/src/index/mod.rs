@@ -120,6 +120,10 @@ impl Index {
                 self.dirty_values.insert(key);
             }
             Some(Effect::Blobs(tangle, table, blobs)) => {
+                // A banned post's only copy may be one from before its tangle was dropped or truncated.
+                if table == Table::Withheld {
+                    self.force_removal_of_stale_posts();
+                }
                 self.change_tangle(tangle).stored_bytes += u64::from(location.length);
                 for (index, blob) in blobs {
                     self.put_row(tangle, table, index, blob.as_ref().map_or(Cell::new(None), encode_row));

@@ -137,6 +137,7 @@ impl Store {
         let work =
             move || (reader.map_or(Ok(Erased::default()), |reader| erase_in_place(&reader, &erasures)), erasures);
         Some(create_task(work, move |store, (erased, erasures)| {
+            store.index.tree.get_reader().get_disk().discard_prefetched_reads();
             let Erased { tables, slots } = erased?;
             slots.iter().for_each(|(file, slot)| store.index.add_garbage(*file, slot.length));
             if store.index.tangles.contains_key(&number) {

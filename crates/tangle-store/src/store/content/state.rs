@@ -112,6 +112,11 @@ impl TangleReader {
             state.demand = demand.map(|blob| postcard::from_bytes(&blob.unwrap_or_default()).unwrap_or_default());
             if state.root.is_some() {
                 state.slice_ids = self.list_slices(&state.id)?;
+            } else if self.find_blob(Table::Erased, state.index)?.is_some()
+                && self.find_blob(Table::Bodies, state.index)?.is_none()
+            {
+                // A prefetched read may be older than the erasure.
+                state.body = state.body.to_detached();
             }
         }
         Ok(result.map(|()| states))
