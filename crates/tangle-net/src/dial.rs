@@ -12,9 +12,6 @@ use tangle_sync::{ConnectionId, DisconnectReason};
 use crate::limits::{ADDRESS_ATTEMPT_DELAY, CONNECT_TIMEOUT, RESOLVE_TIMEOUT};
 use crate::session::describe_failure;
 
-/// Sends the first flight in the SYN instead of on QUIC.
-pub(crate) const USES_FAST_OPEN: bool = true;
-
 pub(crate) struct Attempt {
     pub socket: TcpStream,
     pub address: SocketAddr,
@@ -65,9 +62,8 @@ impl Dial {
         }
         while let Some(address) = untried_addresses.pop_front_if(|_| self.attempts.is_empty() || now > self.timer_time)
         {
-            match connect_with_fast_open(address, id, registry) {
-                Ok((socket, true)) => return Ok(Some(Attempt { socket, address })),
-                Ok((socket, false)) => self.attempts.push(Attempt { socket, address }),
+            match TcpStream::connect(address).and_then(|socket| register_socket(socket, id, registry)) {
+                Ok(socket) => self.attempts.push(Attempt { socket, address }),
                 Err(error) => last_error = error,
             }
             self.timer_time = now + if untried_addresses.is_empty() { CONNECT_TIMEOUT } else { ADDRESS_ATTEMPT_DELAY };
@@ -78,18 +74,6 @@ impl Dial {
             false => Ok(None),
         }
     }
-}
-
-/// Also returns whether the kernel has a cookie for `address`, and so waits for the first write.
-fn connect_with_fast_open(address: SocketAddr, id: ConnectionId, registry: &Registry) -> io::Result<(TcpStream, bool)> {
-    let socket = socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::STREAM, None)?;
-    socket.set_nonblocking(true)?;
-    nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::TcpFastOpenConnect, &true)?;
-    let has_cookie = match socket.connect(&address.into()) {
-        Err(error) if error.raw_os_error() == Some(nix::libc::EINPROGRESS) => false,
-        result => result.map(|()| true)?,
-    };
-    Ok((register_socket(TcpStream::from_std(socket.into()), id, registry)?, has_cookie))
 }
 
 /// Sets the options of a connection's socket, and registers it under `id`.

@@ -22,6 +22,8 @@ use crate::limits::{
 use crate::quic::{JoinRegistration, QuicStream};
 use crate::session::JoinToken;
 
+const MOVES_TO_TCP: bool = false;
+
 /// The use of the TCP socket while a connection has a QUIC path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum TcpState {
@@ -87,7 +89,7 @@ impl Network {
     /// Sends the first flight to `address` on QUIC, and returns whether it did.
     pub(super) fn start_quic(&mut self, id: ConnectionId, address: SocketAddr) -> bool {
         let is_early = self.connections.get(&id).is_some_and(|connection| connection.session.is_early_client());
-        if !is_early || crate::dial::USES_FAST_OPEN || self.now < self.quic.pause_end_time {
+        if !is_early || self.now < self.quic.pause_end_time {
             return false;
         }
         let result = self.quic.connect(self.now, id, address, &self.registry);
@@ -190,7 +192,8 @@ impl Network {
         let Some(connection) = self.connections.get_mut(&id).map(Box::as_mut) else { return };
         let Some(path) = connection.quic.as_deref_mut() else { return };
         let Some(endpoint) = self.quic.endpoints.get_mut(&get_endpoint_id(id, connection.is_inbound)) else { return };
-        let may_move = path.tcp_state == TcpState::Joined
+        let may_move = MOVES_TO_TCP
+            && path.tcp_state == TcpState::Joined
             && connection.phase == Phase::Open
             && (connection.is_inbound || path.stream.is_input_finished);
         let is_move_due = may_move && path.stream.get_handoff_time() <= self.now;

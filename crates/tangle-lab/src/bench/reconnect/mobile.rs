@@ -98,8 +98,6 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     let Some(outer_namespace) = &args.outer_namespace else { return restart_in_new_namespace(find_unshare_options()?) };
     let (harness, phone_count) = (create_harness()?, args.links.len() * args.device_count);
     let router = Router::create(&harness, phone_count, outer_namespace)?;
-    // Linux accepts no data in a SYN by default, and only root can change that.
-    std::fs::write("/proc/sys/net/ipv4/tcp_fastopen", "0x403")?;
     if args.tcp_only {
         drop_udp_and_fast_open()?;
     }
