@@ -36,7 +36,7 @@ pub const MAX_STORED_TICKETS: usize = 1024;
 pub const MAX_CACHED_NAMES: usize = 4096;
 
 /// The most inbound connections of one event loop that are on QUIC, at about 40 kB each. Further ones start on TCP.
-pub const MAX_QUIC_CONNECTIONS: usize = 50_000;
+pub const MAX_QUIC_CONNECTIONS: usize = 512;
 
 /// The rate at which one event loop computes handshakes for addresses that may be forged.
 pub const UNVALIDATED_QUIC_RATE: Rate = Rate::per_second(250, 250);

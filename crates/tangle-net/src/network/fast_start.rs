@@ -22,8 +22,6 @@ use crate::limits::{
 use crate::quic::{JoinRegistration, QuicStream};
 use crate::session::JoinToken;
 
-const MOVES_TO_TCP: bool = false;
-
 /// The use of the TCP socket while a connection has a QUIC path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum TcpState {
@@ -192,8 +190,7 @@ impl Network {
         let Some(connection) = self.connections.get_mut(&id).map(Box::as_mut) else { return };
         let Some(path) = connection.quic.as_deref_mut() else { return };
         let Some(endpoint) = self.quic.endpoints.get_mut(&get_endpoint_id(id, connection.is_inbound)) else { return };
-        let may_move = MOVES_TO_TCP
-            && path.tcp_state == TcpState::Joined
+        let may_move = path.tcp_state == TcpState::Joined
             && connection.phase == Phase::Open
             && (connection.is_inbound || path.stream.is_input_finished);
         let is_move_due = may_move && path.stream.get_handoff_time() <= self.now;

@@ -201,7 +201,7 @@ impl QuicStream {
         // Until the server has answered, a ping would be padded to a whole datagram.
         if (self.connection.side().is_server() || !self.connection.is_handshaking())
             && std::mem::replace(&mut self.sent_frame_count, frame_count) != frame_count
-            && now < self.start_time + 4 * QUIET_DURATION
+            && now < self.start_time + MAX_QUIC_DURATION
         {
             self.probe_times = [1, 2].map(|count| now + count * TAIL_PROBE_DELAY);
         }
