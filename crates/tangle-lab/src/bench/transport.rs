@@ -86,7 +86,11 @@ fn derive_key(seed: u64, role: &str) -> SecretKey {
 
 fn start_node(seed: u64, role: &str) -> anyhow::Result<RunningNode<TimingNode>> {
     let secret_key = derive_key(seed, role);
-    let options = TransportOptions { listen_address: Some("127.0.0.1:0".into()), ..TransportOptions::new(secret_key) };
+    let options = TransportOptions {
+        listen_address: Some("127.0.0.1:0".into()),
+        accepts_quic: true,
+        ..TransportOptions::new(secret_key)
+    };
     let node = TimingNode { connections: Vec::new(), latencies_ms: Vec::new(), closed_count: 0 };
     Ok(Transport::bind(options)?.start(node)?)
 }

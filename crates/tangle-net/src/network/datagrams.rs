@@ -51,6 +51,8 @@ pub(super) struct QuicSockets {
     pub scheduled_writes: BTreeSet<ConnectionId>,
     /// Outbound connections start on TCP until this time.
     pub pause_end_time: Duration,
+    /// Whether TCP has answered the last first flight sooner than QUIC.
+    pub is_tcp_preferred: bool,
     unvalidated_bucket: TokenBucket,
 }
 
@@ -63,6 +65,7 @@ impl QuicSockets {
             readable_endpoints: BTreeSet::new(),
             scheduled_writes: BTreeSet::new(),
             pause_end_time: Duration::ZERO,
+            is_tcp_preferred: false,
             unvalidated_bucket: TokenBucket::default(),
         }
     }

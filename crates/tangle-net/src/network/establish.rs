@@ -54,7 +54,7 @@ impl Network {
         dial.set_addresses(addresses);
         match addresses.first() {
             // The timer sends the SYN after the datagrams, so on a narrow link it is also answered after them.
-            Some(&address) if self.start_quic(id, address) => self.arm_timer(id),
+            Some(&address) if self.start_quic(id, address) && !self.quic.is_tcp_preferred => self.arm_timer(id),
             _ => self.poll_dial(id),
         }
     }

@@ -165,6 +165,7 @@ impl Network {
     fn choose_quic(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let Some(path) = connection.quic.as_mut().filter(|path| !path.is_chosen) else { return };
+        self.quic.is_tcp_preferred = false;
         (path.is_chosen, connection.unsent_bytes) = (true, Vec::new());
         connection.remote_ip = path.remote_address.ip().to_canonical();
         connection.handshake_start_time = path.stream.start_time;
@@ -181,6 +182,7 @@ impl Network {
     pub(super) fn choose_tcp(&mut self, id: ConnectionId) {
         if self.connections.get(&id).and_then(|connection| connection.quic.as_ref()).is_some_and(|path| !path.is_chosen)
         {
+            self.quic.is_tcp_preferred = true;
             self.end_quic(id);
         }
     }
