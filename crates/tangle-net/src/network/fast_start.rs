@@ -104,6 +104,7 @@ impl Network {
         let Some(path) = connection.quic.as_mut().filter(|path| !path.is_tcp_in_use()) else { return };
         match path.join_token {
             Some(token) if connection.is_inbound => {
+                path.stream.mark_address_validated();
                 path.join_registration.get_or_insert_with(|| self.quic.register_join_token(token, id));
             }
             _ if connection.socket.is_none() => {}

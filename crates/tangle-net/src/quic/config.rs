@@ -14,7 +14,7 @@ use crate::limits::{
 
 /// The packets are those of QUIC version 1, but without TLS.
 const VERSION: u32 = u32::from_be_bytes(*b"TNGL");
-/// A sender that is not on the path cannot guess this many random bytes, and so cannot forge a packet.
+/// A sender that is not on the path cannot guess this many random bytes, and so cannot disturb a connection.
 const CONNECTION_ID_BYTES: usize = 8;
 const TOKEN_LOG_HASH_COUNT: u32 = 4;
 

@@ -49,7 +49,7 @@ pub(super) struct Rates {
     pub first_window: AtomicU64,
     /// Whether an earlier overflow has set `first_window`.
     pub is_first_window_measured: AtomicBool,
-    /// The highest delivery rate at which a queue has overflowed, or 0.
+    /// The lowest delivery rate at which a queue has overflowed, or 0.
     pub overflow: AtomicU64,
 }
 
@@ -112,7 +112,9 @@ impl CongestionWindow {
     /// Sets the window to the measured bandwidth-delay product, plus a queue unless one has overflowed.
     fn reduce_window(&mut self, has_overflowed: bool) {
         if has_overflowed {
-            self.rates.overflow.fetch_max(self.delivery_rate as u64, Ordering::Relaxed);
+            // Acknowledgements that arrive in a burst inflate a sample.
+            let (previous, rate) = (self.rates.overflow.load(Ordering::Relaxed), self.delivery_rate as u64);
+            self.rates.overflow.store(if previous == 0 { rate } else { rate.min(previous) }, Ordering::Relaxed);
         }
         let gain = if has_overflowed { 1.0 } else { WINDOW_GAIN };
         let product = self.delivery_rate * self.min_round_trip.unwrap_or_default().as_secs_f64();

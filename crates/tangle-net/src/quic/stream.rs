@@ -112,9 +112,12 @@ impl QuicStream {
             self.rates.first_window.store(rate.min(self.max_first_rate), Ordering::Relaxed);
         }
         self.connection.streams().accept(Dir::Bi);
-        // The handshake ends with a packet to the connection ID that the server has sent to the client's address.
-        let is_validated = !self.connection.is_handshaking() && !self.connection.is_closed();
-        self.send_allowance = self.send_allowance.filter(|_| !is_validated).map(|allowance| allowance + length);
+        self.send_allowance = self.send_allowance.map(|allowance| allowance + length);
+    }
+
+    /// Only the session's handshake proves the address. One forged datagram can hold both of QUIC's handshake packets.
+    pub fn mark_address_validated(&mut self) {
+        self.send_allowance = None;
     }
 
     /// Returns the number of bytes that it has copied to `buffer`.

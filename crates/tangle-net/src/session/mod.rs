@@ -272,7 +272,7 @@ impl Session {
     }
 
     fn receive_record(&mut self, record: &[u8], deliver: &mut impl FnMut(Received)) -> Result<(), SessionError> {
-        let (kind, content) = parse_record(record)?;
+        let ((kind, content), previous_length) = (parse_record(record)?, self.partial_frame.len());
         match (kind, self.handshake.as_deref()) {
             (RecordKind::Data, None) | (RecordKind::EarlyData, Some(Handshake { early_client: Some(_), .. })) => {
                 self.receiving.open_record(content, &mut self.partial_frame)?;
@@ -297,8 +297,11 @@ impl Session {
             }
             _ => return Err(SessionError::UnexpectedRecord),
         }
-        if !self.is_authenticated && self.partial_frame.len() > MAX_EARLY_BYTES {
-            return Err(SessionError::TooMuchEarlyData);
+        if let Some(handshake) = self.handshake.as_mut().filter(|_| kind == RecordKind::EarlyData) {
+            handshake.early_byte_count += self.partial_frame.len() - previous_length;
+            if handshake.early_byte_count > MAX_EARLY_BYTES {
+                return Err(SessionError::TooMuchEarlyData);
+            }
         }
         while self.is_authenticated
             && let Some(frame) = decode_frame(&mut self.partial_frame)?
@@ -334,7 +337,10 @@ impl Session {
             }
         })?;
         // The client's answer contains its own key, so it checks the server's first.
-        if let (Role::Client { expected_key: Some(expected) }, Some(payload)) = (handshake.role, payload)
+        if let (
+            Role::Client { expected_key: Some(expected) } | Role::EarlyClient { server_key: expected, .. },
+            Some(payload),
+        ) = (handshake.role, payload)
             && payload.key != expected
         {
             return Err(SessionError::UnexpectedKey { actual: payload.key, expected });

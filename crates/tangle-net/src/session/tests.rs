@@ -152,6 +152,16 @@ fn urgent_frame_leaves_at_the_next_frame_boundary() {
 }
 
 #[test]
+fn early_data_past_the_limit_is_refused_despite_a_valid_ticket() {
+    let config = create_config(2);
+    let (mut client, mut server) = (create_early_client(&config), create_server(&config));
+    queue_frame(&mut client, &[7; MAX_EARLY_BYTES]);
+    transfer_flight(&mut client, &mut server).unwrap();
+    client.handshake.as_mut().unwrap().early_byte_count = 0;
+    assert!(transfer_flight(&mut client, &mut server).unwrap_err().to_string().contains("exceeds the limit"));
+}
+
+#[test]
 fn removed_early_record_is_detected() {
     let config = create_config(2);
     let (mut client, mut server) = (create_early_client(&config), create_server(&config));

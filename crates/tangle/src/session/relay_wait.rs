@@ -15,6 +15,8 @@ pub const BRIEF_TIMEOUT: Duration = Duration::from_secs(3);
 const BRIEF_CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long a wait that the user asked for goes on while the attempts to connect fail.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long it goes on while an attempt is pending. Without UDP, the slowest links take over 15 s to connect.
+const PENDING_CONNECT_TIMEOUT: Duration = Duration::from_secs(40);
 /// How long any wait goes on without progress. It covers a relay failover.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Transferring this much counts as progress. It takes 4 s at 32 kbit/s, and heartbeats take minutes to reach it.
@@ -68,7 +70,7 @@ impl RelayWait {
             if status.is_revoked
                 || !(status.is_connected || may_connect)
                 || started_at.elapsed() > timeout
-                || progressed_at.elapsed() > STALL_TIMEOUT
+                || progressed_at.elapsed() > if status.is_connected { STALL_TIMEOUT } else { PENDING_CONNECT_TIMEOUT }
             {
                 return Ok(status);
             }
