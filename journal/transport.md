@@ -1,5 +1,7 @@
 # The transport
 
+[fast-start.md](fast-start.md) later replaced TLS with Noise, and added QUIC.
+
 ## Problem
 
 A relay holds 10,000 mostly idle connections and its cost is writes; a device must be nearly free when idle; and a
