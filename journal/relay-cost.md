@@ -56,3 +56,15 @@ In `bench city` a post has 40 to 70 followers, and costs three verifications, co
 profile. No function of the program has over 4%. Against 8faa72f, side by side, the kernel's time was equal and the program's had nearly
 doubled. QUIC was the largest new part, since a device in a busy feed stayed on it. The rest was spread over votes,
 paged graphs, allocation and the lack of link-time optimization.
+
+Devices now leave QUIC despite live posts, and a gap remains. Deliveries per relay CPU-second in
+`bench city --duration-s 22 --round-trip-ms 40`, in three runs side by side on the busy machine:
+
+| Build | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| 8faa72f, with link-time optimization | 14,300 | 16,500 | 17,300 |
+| Now, `--profile dist`, with it | 11,400 | 14,400 | 14,400 |
+| Now, `--release`, without it | 10,700 | 13,700 | 13,700 |
+
+In six earlier pairs, `--release` made 21% to 36% fewer than 8faa72f. Allocation has 11% of the program's time, and no caller over a
+twentieth of that.
