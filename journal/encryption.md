@@ -31,6 +31,9 @@ answer on average. A uniform delay of the same 4 s would give 240 answers.
   Two of 20,000 simulated seeds showed it. The device now checks its own new epoch like any other.
 - **An event without text.** A gap is routine when a grant races with a rotation, and a program that read only `post` events never
   got those texts. Holding the stream would let one member delay everyone's events. The event is postponed instead.
+- **A share for each pair of a concurrent epoch and a grant.** In a fault run, a feed of 60 members got 4,905 shares, about 40 for
+  each racing grant. A share is now due only for a member without an envelope, and a granter without a usable epoch announces one
+  instead. A grant beside many usable concurrent epochs still costs a post for each; one share for several epochs would end that.
 - **Three insertions for a new feed.** Damage to that commit took the epoch, and the root's spare copy no longer saved the feed.
   The root, the epoch and the name are now one composition, and the copy has all three.
 - **An old parent in every post.** The test for causal order stopped early only if no concurrent post had an older parent. The
@@ -54,3 +57,4 @@ A rotation for 2,000 people takes 276 ms, about 135 µs for each. `hpke` compute
 using more cores, would need our own HPKE code or a job that seals.
 
 With 1.5 buckets for each envelope, a follower got 773 bytes in the median and 1,026 at most, and the writer uploaded 182 kB.
+With 3 buckets the figures were 805, 974 and 198 kB, so we kept 1.5: only the largest bucket gains.

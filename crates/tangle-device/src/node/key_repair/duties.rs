@@ -1,5 +1,7 @@
 //! The shares that a device posts without a request.
 
+use std::collections::BTreeSet;
+
 use tangle_core::encryption::Audience;
 use tangle_core::{Graph, Kind, PostId, TangleId};
 use tangle_sync::Time;
@@ -7,6 +9,16 @@ use tangle_sync::Time;
 use crate::Result;
 use crate::node::Context;
 use crate::node::keyring::EpochRow;
+
+/// If this device's grants need shares of more epochs, and none is usable, a new epoch replaces them all.
+const MAX_SHARED_EPOCHS: usize = 2;
+
+/// A `grant` or an `add_key` whose subjects need a share.
+struct Target {
+    id: PostId,
+    audience: Audience,
+    is_own_grant: bool,
+}
 
 /// Shares each held epoch that no other opens: with the subjects of the grants and app keys that are not in its past, if
 /// this device signed either post, and with the person's identity epoch, if it was sealed to single keys.
@@ -22,12 +34,19 @@ pub(super) fn share_due_epochs(context: &mut Context, now: Time, feed: TangleId)
         return Ok(false);
     }
     context.scan_key_posts(feed)?;
+    let mut duties = Vec::new();
     for row in context.get_key_rows(feed).list_heads()? {
         let (targets, served_count) = list_targets(context, &row)?;
-        for (target, audience) in targets {
-            if !context.get_key_rows(feed).has_share(row.index, &target)? {
-                context.share_epoch(now, &row, Some(target), &audience)?;
-            }
+        duties.push((select_unserved_targets(context, &row, targets)?, served_count, row));
+    }
+    let own_grant_count =
+        duties.iter().filter(|(targets, ..)| targets.iter().any(|target| target.is_own_grant)).count();
+    if own_grant_count > MAX_SHARED_EPOCHS && context.ensure_feed_epoch(now, feed)? {
+        return share_due_epochs(context, now, feed);
+    }
+    for (targets, served_count, row) in duties {
+        for Target { id, audience, .. } in targets {
+            context.share_epoch(now, &row, Some(id), &audience)?;
         }
         if row.needs_reseal && context.identity.is_live_device() {
             context.share_epoch(now, &row, None, &Audience::Key(identity, own_key))?;
@@ -37,6 +56,49 @@ pub(super) fn share_due_epochs(context: &mut Context, now: Time, feed: TangleId)
         }
     }
     Ok(true)
+}
+
+/// Keeps the targets with a member for whom the epoch `row` has no envelope yet. Racing grants often name the same people.
+fn select_unserved_targets(
+    context: &mut Context,
+    row: &EpochRow,
+    targets: Vec<(PostId, Audience)>,
+) -> Result<Vec<Target>> {
+    let (feed, own_key) = (row.epoch.origin.tangle, context.key);
+    let (mut selected, mut served_members) = (Vec::new(), BTreeSet::new());
+    for (id, audience) in targets {
+        if context.get_key_rows(feed).has_share(row.index, &id)? {
+            continue;
+        }
+        if matches!(audience, Audience::Key(..)) {
+            selected.push(Target { id, audience, is_own_grant: false });
+            continue;
+        }
+        let (is_own_grant, members) = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
+            let past = graph.get_past(row.index);
+            let recipients = past.list_audience_members(&audience).into_iter();
+            // Envelopes for single keys may be of no use to the devices that the grant links.
+            let recipients =
+                BTreeSet::from_iter(recipients.filter(|member| past.find_identity_epoch(member).is_some()));
+            let members = graph.get_next_past().list_audience_members(&audience).into_iter();
+            let list_changes =
+                |member| Vec::from_iter(graph.list_role_changes(&member).into_iter().map(|index| graph.get_id(index)));
+            let members =
+                members.filter(|member| !recipients.contains(member)).map(|member| (member, list_changes(member)));
+            (graph.get_index(&id).is_some_and(|index| graph.get_author(index).1 == own_key), Vec::from_iter(members))
+        })?;
+        let mut has_unserved_member = false;
+        for (member, role_changes) in members {
+            let mut is_served = !served_members.insert(member);
+            // The subject of this device's grant does not depend on another's share, which may be wrong.
+            for change in role_changes.iter().filter(|_| !is_own_grant) {
+                is_served = is_served || context.get_key_rows(feed).has_share(row.index, change)?;
+            }
+            has_unserved_member |= !is_served;
+        }
+        selected.extend(has_unserved_member.then_some(Target { id, audience, is_own_grant }));
+    }
+    Ok(selected)
 }
 
 /// Lists the posts whose subjects this device must give the epoch `row`, and returns its next `served_count`.

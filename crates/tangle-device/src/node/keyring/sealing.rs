@@ -74,6 +74,15 @@ impl Context {
         Ok(epoch)
     }
 
+    /// Announces an epoch unless this device holds a usable one. Returns whether it did.
+    pub(in crate::node) fn ensure_feed_epoch(&mut self, now: Time, feed: TangleId) -> Result<bool> {
+        let is_needed = self.find_usable_epoch(feed)?.is_none();
+        if is_needed {
+            self.announce_feed_epoch(now, feed)?;
+        }
+        Ok(is_needed)
+    }
+
     /// Announces an epoch that is sealed to all members, and that encrypts the held epochs which no other opens.
     pub(super) fn announce_feed_epoch(&mut self, now: Time, feed: TangleId) -> Result<()> {
         self.ensure_identity_epoch(now)?;

@@ -190,6 +190,39 @@ fn event_of_a_post_in_a_gap_comes_once_with_its_text_and_holds_up_no_other() {
     assert_eq!(read_events(&mut world, start).0, [fifth, fourth]);
 }
 
+/// ```text
+/// third ── revoke ─┬─ epoch ── post             (each of 10 writers)
+///                  └─ 21 grants, 20 revokes     (the owner, all for one person)
+/// ```
+#[test]
+fn racing_epochs_and_grants_cost_at_most_one_key_post_for_each_epoch() {
+    for are_writers_last in [false, true] {
+        let mut world = World::start();
+        let ([owner, newcomer], writers) =
+            ([(); 2].map(|()| world.add_person()), [(); 11].map(|()| world.add_person()));
+        let feed = world.create_rotated_feed(owner, &writers);
+        world.revoke_role(owner, feed, writers[10]);
+        world.network.run_for(Duration::from_secs(1));
+        let (owners, writers) = ([owner], &writers[..10]);
+        let (first, last) = if are_writers_last { (&owners[..], writers) } else { (writers, &owners[..]) };
+        last.iter().for_each(|&host| world.set_online(host, false));
+        writers.iter().for_each(|&writer| _ = world.publish_text(writer, feed, "fourth"));
+        for _ in 0..20 {
+            world.add_member(owner, feed, newcomer, Role::Reader);
+            world.revoke_role(owner, feed, newcomer);
+        }
+        world.add_member(owner, feed, newcomer, Role::Reader);
+        world.network.run_for(Duration::from_secs(1));
+        let earlier_count = 14 + world.count_key_posts(owner, feed)[1];
+        first.iter().for_each(|&host| world.stop_when_settled(host));
+        last.iter().for_each(|&host| world.set_online(host, true));
+        assert!(world.wait_for_texts(newcomer, feed, &[&HISTORY[..], &["fourth"; 10]].concat()) < IMMEDIATE);
+        world.network.run_for(Duration::from_secs(15));
+        let counts = world.count_key_posts(newcomer, feed);
+        assert!(counts.iter().sum::<usize>() <= earlier_count + 10, "{counts:?}");
+    }
+}
+
 #[test]
 fn epoch_with_withheld_envelopes_holds_up_nobody() {
     let mut world = World::start();

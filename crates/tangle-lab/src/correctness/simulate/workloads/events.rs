@@ -47,7 +47,10 @@ fn read_events(world: &mut World, host: HostId) -> Result<()> {
                 "{address} repeats the event of post {}",
                 post.id
             );
-            let is_message = world.feeds.iter().any(|(feed, _)| *feed == post.feed) || !post.text.is_empty();
+            let is_message = world.feeds.iter().any(|(feed, _)| *feed == post.feed)
+                || !post.text.is_empty()
+                || post.state == tangle_device::view::TextState::AwaitingKey
+                    && !world.network.get_node::<DeviceNode>(host).is_feed_list(&post.feed);
             ensure!(is_message, "{address} has an event for post {}, which is no message", post.id);
         }
         client.cursor = batch.sequence;
