@@ -231,6 +231,8 @@ fn a_downlink_that_is_narrower_than_the_uplink_overflows_only_once() -> Result<(
     scene.link.set_asymmetric_conditions(create_conditions(50_000.0, 400.0), create_conditions(400.0, 400.0));
     // The posts fill about 250 packets.
     for max_overflow_count in [250, 0] {
+        // Until the relay has learnt of the close, it would also send the posts on the previous connection.
+        std::thread::sleep(Duration::from_secs(2));
         scene.publish_posts(&scene.laptop, 1000)?;
         let seconds = scene.time_reconnect()?;
         let overflow_count = scene.link.download.overflow_count.swap(0, Ordering::Relaxed);
