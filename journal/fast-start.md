@@ -20,9 +20,9 @@ is ahead becomes valid later, after the relay has already acted on it. A single-
 | --- | --- |
 | TCP and TLS | 75e18b5 |
 | Noise IK on TCP, which is also the fallback | `bench mobile --tcp-only` |
-| Noise IK on TCP Fast Open | "Try TCP Fast Open in place of QUIC" |
-| Noise IK on QUIC | "Try staying on QUIC, instead of TCP Fast Open" |
-| **Noise IK on QUIC, and then on TCP** | Chosen |
+| Noise IK on TCP Fast Open | 8947b82 |
+| Noise IK on QUIC | d7c0bd0 |
+| **Noise IK on QUIC, and then on TCP** | Chosen; measured at da2da10 |
 
 Median reconnect in ms, with 20 / 1,000 missed posts, by `bench mobile` on a 32-core AMD EPYC VM. TCP used BBR. The last two
 rows are medians of three alternating runs. The TLS figures for the busy and poor links are from one run beside builds.

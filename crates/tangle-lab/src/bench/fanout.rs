@@ -1,4 +1,4 @@
-//! One relay that delivers to thousands of connections, against a bare server with one TLS write per delivery.
+//! One relay that delivers to thousands of connections, against a bare server with one write per delivery.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -25,7 +25,7 @@ use crate::output::Output;
 pub enum Benchmark {
     /// The main job on relay and device processes, on one machine or on many.
     City(Box<city::Args>),
-    /// Deliveries per relay CPU-second, against a bare TLS server.
+    /// Deliveries per relay CPU-second, against a bare server.
     Fanout(fanout::Args),
     /// One relay from the socket to the receipt, against signature verification alone.
     Ingest(ingest::Args),

@@ -1,4 +1,4 @@
-//! Reconnect to current on real devices, against a new TLS connection that downloads the same bytes over the same link.
+//! Reconnect to current on real devices, against a new TCP connection that downloads the same bytes over the same link.
 
 use std::time::{Duration, Instant};
 
