@@ -52,6 +52,7 @@ pub(crate) use self::context::Context;
 pub use self::enrollment::{Enrollment, EnrollmentNode, RecoveryRequest};
 pub use self::invite::{PairingGrant, get_invite_network};
 pub use self::keyring::Plaintext;
+pub(crate) use self::outbox::Outbox;
 pub use self::peer::SyncId;
 
 /// Posts that a key on this device signed.
@@ -80,7 +81,7 @@ pub struct DeviceNode {
     commits: commit::Commits,
     feed_list: feed_list::FeedList,
     subscriptions: subscriptions::Subscriptions,
-    outbox: outbox::Outbox,
+    pub(crate) outbox: Outbox,
     audit: audit::Audit,
     damage_log: damage::DamageLog,
     idempotency: idempotency::IdempotencyKeys,

@@ -45,14 +45,19 @@ impl DeferredEvents {
 
 impl DeviceNode {
     /// Removes the postponed ones from the `events` of one arrival, or puts them at their late arrival.
-    pub(super) fn apply_deferrals(&mut self, feed: TangleId, is_late: bool, events: &mut Vec<PostEvent>) -> Result<()> {
+    pub(super) fn apply_deferrals(
+        &mut self,
+        feed: TangleId,
+        is_body_arrival: bool,
+        events: &mut Vec<PostEvent>,
+    ) -> Result<()> {
         let is_awaiting =
             |event: &PostEvent| event.kind == EventKind::Post && event.post.state == TextState::AwaitingKey;
         let may_defer = events.iter().any(is_awaiting) && !self.is_revoked() && self.context.find_role(feed)?.is_some();
         let stored = DEFERRALS.get(self.get_store(), &feed.0).unwrap_or_default();
         let mut deferrals = stored.clone();
         events.retain_mut(|event| match deferrals.iter_mut().find(|(id, _)| *id == event.post.id) {
-            Some((_, state)) if is_late => {
+            Some((_, state)) if is_body_arrival => {
                 if [Deferral::Released, Deferral::Placed(event.sequence)].contains(state) {
                     (*state, event.kind) = (Deferral::Placed(event.sequence), EventKind::Post);
                 }

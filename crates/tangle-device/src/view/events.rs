@@ -19,7 +19,7 @@ impl DeviceNode {
         self.get_store_mut().renumber_lost_posts(after_sequence);
         while remaining_count > 0
             && count_text_bytes(&batch) < MAX_EVENT_BATCH_TEXT_BYTES
-            && let Some((mut arrival, is_late)) = self.find_next_arrival(batch.sequence)?
+            && let Some((mut arrival, is_body_arrival)) = self.find_next_arrival(batch.sequence)?
         {
             if feeds.is_none_or(|feeds| feeds.contains(&arrival.tangle)) && self.has_messages(&arrival.tangle)? {
                 // The texts' sizes are unknown before a read, so the reads start small.
@@ -27,7 +27,9 @@ impl DeviceNode {
                 arrival.range.end = arrival.range.end.min(arrival.range.start + read_count as u32);
                 remaining_count -= arrival.range.len();
                 let previous_count = batch.events.len();
-                self.read_feed(arrival.tangle, |reader| reader.append_events(&arrival, is_late, &mut batch.events))?;
+                self.read_feed(arrival.tangle, |reader| {
+                    reader.append_events(&arrival, is_body_arrival, &mut batch.events)
+                })?;
                 let mut new_events = batch.events[previous_count..].iter();
                 if let Some(offset) =
                     new_events.position(|event| matches!(event.post.state, TextState::Missing | TextState::AwaitingKey))
@@ -38,7 +40,7 @@ impl DeviceNode {
                     return Ok(EventBatch { sequence, has_more: false, awaited_feed: Some(arrival.tangle), ..batch });
                 }
                 let mut new_events = batch.events.split_off(previous_count);
-                self.apply_deferrals(arrival.tangle, is_late, &mut new_events)?;
+                self.apply_deferrals(arrival.tangle, is_body_arrival, &mut new_events)?;
                 batch.events.append(&mut new_events);
             } else {
                 // A whole run is skipped in one step, so that a backlog does not delay another feed's events.
@@ -72,12 +74,15 @@ impl DeviceNode {
 }
 
 impl FeedReader<'_> {
-    fn append_events(&mut self, arrival: &Arrival, is_late: bool, events: &mut Vec<PostEvent>) -> Result<()> {
+    fn append_events(&mut self, arrival: &Arrival, is_body_arrival: bool, events: &mut Vec<PostEvent>) -> Result<()> {
         let mut entries = Vec::new();
         let mut subject_indexes = Vec::new();
         for (sequence, index) in (arrival.first_sequence..).zip(arrival.range.clone()) {
             if let Some((kind, subject_index)) = self.classify_entry(index)? {
-                entries.push((sequence, if is_late && kind == EventKind::Post { EventKind::Update } else { kind }));
+                entries.push((
+                    sequence,
+                    if is_body_arrival && kind == EventKind::Post { EventKind::Update } else { kind },
+                ));
                 subject_indexes.push(subject_index);
             }
         }
@@ -106,7 +111,7 @@ impl FeedReader<'_> {
         let post = self.read_posts(&[index])?.remove(0);
         let Some((_, target)) = Change::decode(index, post.body().bytes_or_empty()) else {
             let is_key_post = KeyPost::decode(post.body().bytes_or_empty()).is_some();
-            let is_awaited = is_key_post && self.node.context.is_awaited_key_post(self.feed, index)?;
+            let is_awaited = is_key_post && self.context.is_awaited_key_post(self.feed, index)?;
             return Ok(is_awaited.then_some((EventKind::Key, index)));
         };
         let target_index = self.read_graph(|graph| {

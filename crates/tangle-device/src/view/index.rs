@@ -42,13 +42,13 @@ pub(crate) struct OutcomeCache {
 
 impl FeedReader<'_> {
     pub fn get_row<T: DeserializeOwned>(&mut self, table: Table, key: &[u8]) -> Result<Option<T>> {
-        let row = self.node.get_store_mut().get_row(&self.feed, &table.create_key(key))?;
+        let row = self.context.get_store_mut().get_row(&self.feed, &table.create_key(key))?;
         row.map(|row| self.decode_row(&row)).transpose()
     }
 
     /// Returns the values of the rows whose keys start with `prefix`, in the order of the keys.
     pub fn scan_rows<T: DeserializeOwned>(&mut self, table: Table, prefix: &[u8]) -> Result<Vec<T>> {
-        let rows = self.node.get_store_mut().list_rows(&self.feed, &table.create_key(prefix))?;
+        let rows = self.context.get_store_mut().list_rows(&self.feed, &table.create_key(prefix))?;
         rows.iter().map(|(_, row)| self.decode_row(row)).collect()
     }
 
@@ -59,28 +59,28 @@ impl FeedReader<'_> {
     /// Deletes the row if `value` is `None`.
     pub fn put_row(&mut self, table: Table, key: &[u8], value: Option<&impl Serialize>) {
         let value = value.map(|value| postcard::to_stdvec(value).expect("postcard supports the rows' types").into());
-        let store = self.node.get_store_mut();
+        let store = self.context.get_store_mut();
         let entry_count = self.entry_count.max(store.get_row_entry_count(&self.feed));
         store.put_rows(&self.feed, entry_count, [(table.create_key(key), value)]);
     }
 
     /// Returns the changes that count for the message at `target_index`, in log order.
     pub fn list_changes(&mut self, target_index: u32) -> Result<Vec<Change>> {
-        Ok(self.node.get_store_mut().list_changes(&self.feed, target_index)?)
+        Ok(self.context.get_store_mut().list_changes(&self.feed, target_index)?)
     }
 
     /// Like [`list_changes`](Self::list_changes), without the superseded ones.
     pub fn list_relevant_changes(&mut self, target_index: u32) -> Result<Vec<Change>> {
-        Ok(self.node.get_store_mut().list_relevant_changes(&self.feed, target_index)?)
+        Ok(self.context.get_store_mut().list_relevant_changes(&self.feed, target_index)?)
     }
 
     /// Returns the log indexes of the messages that may have changes.
     pub fn list_changed_messages(&mut self) -> Result<BTreeSet<u32>> {
-        Ok(self.node.get_store_mut().list_changed_messages(&self.feed)?)
+        Ok(self.context.get_store_mut().list_changed_messages(&self.feed)?)
     }
 
     pub fn get_outcome(&mut self, target_index: u32) -> Result<ChangeOutcome> {
-        if let Some(outcome) = self.node.view.outcomes.get(&target_index) {
+        if let Some(outcome) = self.cache.outcomes.get(&target_index) {
             return Ok(*outcome);
         }
         let changes = self.list_relevant_changes(target_index)?;
@@ -88,10 +88,10 @@ impl FeedReader<'_> {
             return Ok(ChangeOutcome::default());
         }
         let outcome = self.read_graph(|graph| ChangeOutcome::compute(graph, &changes))?;
-        if self.node.view.outcomes.len() >= MAX_CACHED_OUTCOME_COUNT {
-            self.node.view.outcomes.clear();
+        if self.cache.outcomes.len() >= MAX_CACHED_OUTCOME_COUNT {
+            self.cache.outcomes.clear();
         }
-        self.node.view.outcomes.insert(target_index, outcome);
+        self.cache.outcomes.insert(target_index, outcome);
         Ok(outcome)
     }
 
@@ -100,8 +100,8 @@ impl FeedReader<'_> {
         let version =
             self.read_graph(|graph| Some((graph.tangle(), graph.len(), graph.get_id(graph.len().checked_sub(1)?))))?;
         self.entry_count = version.map_or(0, |(_, entry_count, _)| entry_count);
-        if self.node.view.version != version {
-            self.node.view = OutcomeCache { version, outcomes: BTreeMap::new() };
+        if self.cache.version != version {
+            *self.cache = OutcomeCache { version, outcomes: BTreeMap::new() };
         }
         let mut scanned_count = self.get_row(Table::ScannedCount, &[])?.unwrap_or(0);
         let mut named_identities = BTreeSet::new();

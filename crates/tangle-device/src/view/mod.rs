@@ -82,7 +82,14 @@ impl DeviceNode {
     }
 
     fn read_feed<T>(&mut self, feed: TangleId, read: impl FnOnce(&mut FeedReader<'_>) -> Result<T>) -> Result<T> {
-        read(&mut FeedReader::open(self, feed)?)
+        if !self.get_store().contains_tangle(&feed) {
+            return Err(crate::error::ViewError::EmptyFeed { feed }.into());
+        }
+        let expects_bodies = self.expects_bodies(&feed);
+        let Self { context, outbox, view: cache, .. } = self;
+        let mut reader = FeedReader { context, outbox, cache, feed, expects_bodies, entry_count: 0 };
+        reader.scan_new_entries()?;
+        read(&mut reader)
     }
 }
 

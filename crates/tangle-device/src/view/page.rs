@@ -18,9 +18,10 @@ impl DeviceNode {
         if self.is_feed_followed(&feed) && !self.get_store().contains_tangle(&feed) {
             return Ok(Page { posts: Vec::new(), has_more: false, sequence });
         }
+        let indexes =
+            self.read_feed(feed, |reader| reader.read_graph(|graph| list_page_indexes(graph, cursor, limit + 1))?)?;
+        self.fetch_missing_bodies(&feed, &indexes[..limit.min(indexes.len())])?;
         self.read_feed(feed, |reader| {
-            let indexes = reader.read_graph(|graph| list_page_indexes(graph, cursor, limit + 1))??;
-            reader.node.fetch_missing_bodies(&feed, &indexes[..limit.min(indexes.len())])?;
             let mut posts = Vec::new();
             let mut text_bytes = 0;
             for chunk in indexes[..limit.min(indexes.len())].chunks(READ_CHUNK_POST_COUNT) {

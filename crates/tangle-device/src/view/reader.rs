@@ -3,31 +3,26 @@
 use bytes::Bytes;
 use tangle_core::{AttachmentManifest, COMMON_PART, ChangeBody, ClearBody, Graph, Post, PostId, TangleId};
 
-use super::{ChangeHistory, RenderedPost, TextState};
+use super::{ChangeHistory, OutcomeCache, RenderedPost, TextState};
 use crate::body::{Body, ChangeKind, ChangedValue};
 use crate::error::ViewError;
-use crate::{DeviceNode, Plaintext, Result};
+use crate::node::{Context, Outbox};
+use crate::{Plaintext, Result};
 
 /// A tangle whose rows cover its committed log.
 pub(super) struct FeedReader<'a> {
-    pub node: &'a mut DeviceNode,
+    pub context: &'a mut Context,
+    pub outbox: &'a Outbox,
+    pub cache: &'a mut OutcomeCache,
     pub feed: TangleId,
+    /// See [`DeviceNode::expects_bodies`](crate::DeviceNode::expects_bodies).
+    pub expects_bodies: bool,
     pub entry_count: u32,
 }
 
-impl<'a> FeedReader<'a> {
-    /// Fails if the store has no post of `feed`.
-    pub fn open(node: &'a mut DeviceNode, feed: TangleId) -> Result<Self> {
-        if !node.get_store().contains_tangle(&feed) {
-            return Err(ViewError::EmptyFeed { feed }.into());
-        }
-        let mut reader = Self { node, feed, entry_count: 0 };
-        reader.scan_new_entries()?;
-        Ok(reader)
-    }
-
+impl FeedReader<'_> {
     pub fn read_graph<T>(&mut self, read: impl FnOnce(&Graph) -> T) -> Result<T> {
-        Ok(self.node.get_store_mut().read_graph(&self.feed, read)?)
+        Ok(self.context.get_store_mut().read_graph(&self.feed, read)?)
     }
 
     /// Returns the log index of the content post `id`.
@@ -37,7 +32,7 @@ impl<'a> FeedReader<'a> {
     }
 
     pub fn read_posts(&mut self, indexes: &[u32]) -> Result<Vec<Post>> {
-        let posts = self.node.get_store_mut().read_posts_at(&self.feed, indexes)?;
+        let posts = self.context.get_store_mut().read_posts_at(&self.feed, indexes)?;
         self.check_complete(posts, indexes)
     }
 
@@ -51,7 +46,7 @@ impl<'a> FeedReader<'a> {
     /// Returns the text of the message or edit at `index`, also if it is only retained, or `None` if the device lacks it
     /// or its key. The text is empty if this version cannot decode it.
     pub fn read_text(&mut self, index: u32) -> Result<Option<String>> {
-        let store = self.node.get_store_mut();
+        let store = self.context.get_store_mut();
         let Some((_, mut content)) = store.read_retained_bodies(&self.feed, &[index], usize::MAX, None)?.pop() else {
             return Ok(None);
         };
@@ -66,18 +61,18 @@ impl<'a> FeedReader<'a> {
     /// Returns the body of `post`, which is entry `index`, or its common part if it has parts. Without it, returns why.
     pub fn read_content(&mut self, post: &Post, index: u32) -> Result<Result<Bytes, TextState>> {
         let content = match post.body().get_parts_root() {
-            Some(_) => self.node.get_store_mut().read_part(&self.feed, index, COMMON_PART)?,
+            Some(_) => self.context.get_store_mut().read_part(&self.feed, index, COMMON_PART)?,
             None => post.body().bytes().cloned(),
         };
-        if content.is_none() && !self.node.expects_bodies(&self.feed) {
-            self.node.get_store_mut().watch_missing_entry(&self.feed, index);
+        if content.is_none() && !self.expects_bodies {
+            self.context.get_store_mut().watch_missing_entry(&self.feed, index);
         }
         content.map_or(Ok(Err(TextState::Missing)), |content| self.decrypt_content(post, content))
     }
 
     /// A malformed ciphertext gives no bytes.
     fn decrypt_content(&mut self, post: &Post, content: Bytes) -> Result<Result<Bytes, TextState>> {
-        Ok(match self.node.context.decrypt_body(post, content)? {
+        Ok(match self.context.decrypt_body(post, content)? {
             Plaintext::AwaitingKey => Err(TextState::AwaitingKey),
             plaintext => Ok(plaintext.into_bytes().unwrap_or_default()),
         })
@@ -89,7 +84,7 @@ impl<'a> FeedReader<'a> {
         let mut rendered_posts = Vec::with_capacity(posts.len());
         for (post, &index) in posts.iter().zip(indexes) {
             let mut rendered = self.render_header(post)?;
-            rendered.own_state = self.node.get_own_post_state(&post.tangle(), &post.id());
+            rendered.own_state = self.outbox.find_own_post_state(self.context, &post.tangle(), &post.id());
             if matches!(post.kind(), tangle_core::Kind::Content) {
                 self.render_text(post, index, &mut rendered)?;
             }
@@ -150,7 +145,7 @@ impl<'a> FeedReader<'a> {
         // What the user sees is only as saved as the least saved of the own posts that produce it.
         for change in outcome.winners.into_iter().flatten() {
             let id = self.read_graph(|graph| graph.get_id(change.index))?;
-            let states = [rendered.own_state, self.node.get_own_post_state(&self.feed, &id)];
+            let states = [rendered.own_state, self.outbox.find_own_post_state(self.context, &self.feed, &id)];
             rendered.own_state =
                 states.into_iter().flatten().min_by_key(|state| (state.receipt_count, state.has_peer_copy));
         }

@@ -190,8 +190,8 @@ impl FeedReader<'_> {
             self.read_graph(|graph| (graph.get_author(change.index), change.is_signer_revoked(graph, None)))?;
         // Until a key notice is posted, only the identity log knows that an own key is revoked.
         Ok(is_revoked
-            || (identity == self.node.get_identity()
-                && self.node.context.identity.log.get_principal(&key) == Err(tangle_core::PrincipalError::Revoked)))
+            || (identity == self.context.identity.id
+                && self.context.identity.log.get_principal(&key) == Err(tangle_core::PrincipalError::Revoked)))
     }
 
     /// Removes the changes of this feed from `unmatched_ids`.

@@ -46,7 +46,7 @@ pub(crate) struct ChangeDraft {
 impl FeedReader<'_> {
     /// Checks that this device's key, or `app_key`, may change `value` of the message at `target_index`.
     pub fn check_change(&mut self, target_index: u32, value: ChangedValue, app_key: Option<PublicKey>) -> Result<()> {
-        let (identity, key) = (self.node.get_identity(), app_key.unwrap_or(self.node.get_key()));
+        let (identity, key) = (self.context.identity.id, app_key.unwrap_or(self.context.key));
         Ok(self.read_graph(|graph| {
             let signer = ChangeSigner { identity, key, is_app: app_key.is_some(), role: graph.get_role(&identity) };
             signer.check_change(value, graph.get_author(target_index)).map_err(convert_denial)

@@ -36,7 +36,7 @@ struct UnreadTangle {
 }
 
 #[derive(Default)]
-pub(super) struct Outbox {
+pub(crate) struct Outbox {
     /// None is empty.
     tangles: BTreeMap<TangleId, TangleOutbox>,
     locations: HashMap<PostId, (TangleId, u32)>,
@@ -97,6 +97,27 @@ impl Outbox {
 
     pub fn poll_changed_tangle(&mut self) -> Option<TangleId> {
         self.changed_tangles.pop_first()
+    }
+
+    /// See [`DeviceNode::get_own_post_state`].
+    pub fn find_own_post_state(&self, context: &mut Context, tangle: &TangleId, post: &PostId) -> Option<OwnPostState> {
+        let is_own = self.locations.contains_key(post)
+            || self.tangles.get(tangle).is_some_and(|outbox| outbox.held_posts.contains_key(post))
+            || context
+                .get_store_mut()
+                .read_graph(tangle, |graph| graph.get_index(post).map(|index| graph.get_author(index).1))
+                .is_ok_and(|key| key.is_some_and(|key| context.is_local_key(&key)));
+        if is_own && self.unread_tangles.contains_key(tangle) {
+            let bounds = self.bounds.get(tangle).cloned().flatten().unwrap_or_default();
+            let is_outside_bounds = context.get_store_mut().read_graph(tangle, |graph| {
+                let ranges = bounds.list_ranges(graph);
+                graph.get_index(post).is_some_and(|index| !ranges.iter().any(|range| range.contains(&index)))
+            });
+            if is_outside_bounds.unwrap_or(false) {
+                return Some(OwnPostState { receipt_count: 2, is_saved: true, has_peer_copy: false });
+            }
+        }
+        is_own.then(|| self.get_post_state(tangle, post))
     }
 
     /// Returns the state of a committed `post` that this device signed.
@@ -365,23 +386,7 @@ pub(super) fn send_receipt_requests(io: &mut dyn Io, gateway: ConnectionId, post
 impl DeviceNode {
     /// Returns the state of `post` in `tangle`, or `None` if it is not a valid or unsaved post that this device signed.
     pub fn get_own_post_state(&mut self, tangle: &TangleId, post: &PostId) -> Option<OwnPostState> {
-        let outbox = &self.outbox;
-        let is_own = outbox.locations.contains_key(post)
-            || outbox.tangles.get(tangle).is_some_and(|outbox| outbox.held_posts.contains_key(post))
-            || (self.context.get_store_mut())
-                .read_graph(tangle, |graph| graph.get_index(post).map(|index| graph.get_author(index).1))
-                .is_ok_and(|key| key.is_some_and(|key| self.context.is_local_key(&key)));
-        if is_own && outbox.unread_tangles.contains_key(tangle) {
-            let bounds = outbox.bounds.get(tangle).cloned().flatten().unwrap_or_default();
-            let is_outside_bounds = self.context.get_store_mut().read_graph(tangle, |graph| {
-                let ranges = bounds.list_ranges(graph);
-                graph.get_index(post).is_some_and(|index| !ranges.iter().any(|range| range.contains(&index)))
-            });
-            if is_outside_bounds.unwrap_or(false) {
-                return Some(OwnPostState { receipt_count: 2, is_saved: true, has_peer_copy: false });
-            }
-        }
-        is_own.then(|| outbox.get_post_state(tangle, post))
+        self.outbox.find_own_post_state(&mut self.context, tangle, post)
     }
 
     /// Returns the number of own posts that lack two receipts.
