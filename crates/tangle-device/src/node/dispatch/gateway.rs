@@ -4,7 +4,6 @@ use tangle_core::{Receipt, TangleId};
 use tangle_sync::{ControlMessage, EngineEvent, Frame, FrameError, Io, Time, admit_all};
 
 use crate::Result;
-use crate::error::log_failure;
 use crate::node::DeviceNode;
 use crate::node::audit::Finding;
 use crate::node::gateway::GatewayEvent;
@@ -22,7 +21,19 @@ impl DeviceNode {
         for finding in self.audit.flush(&mut self.context, now, io, receipt_connection.filter(|_| is_answered)) {
             match finding {
                 Finding::LacksOwnPosts(tangle) => self.update_subscription(tangle),
-                Finding::Deletable(feed) => drop(log_failure("delete a feed that was left", self.delete_feed(feed))),
+                Finding::Deletable(feed) => {
+                    let audited_count = self.get_store().get_committed_log(&feed).len();
+                    self.run_step(now, feed, "delete a feed that was left", move |node, _| {
+                        // The feed may have changed while this step was parked.
+                        let entry_count =
+                            node.get_store_mut().read_uncommitted_graph(&feed, tangle_core::Graph::len)?;
+                        if entry_count == audited_count && node.feed_list.is_left(&feed) {
+                            node.delete_feed(feed)
+                        } else {
+                            Ok(())
+                        }
+                    })
+                }
             }
         }
         self.subscriptions.flush(&mut self.context, now, io, connection.zip(self.gateway.get_salt()), &mut self.outbox);

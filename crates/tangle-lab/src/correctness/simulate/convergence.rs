@@ -228,7 +228,10 @@ impl World {
                 extra.len(),
                 &extra[..extra.len().min(3)]
             );
-            self.check_bodies(host, tangle)?;
+            // An unfollowed feed's bodies are evicted, also while it is synced for an upload.
+            if feeds.contains(tangle) || feed_list == Some(*tangle) {
+                self.check_bodies(host, tangle)?;
+            }
             let is_current = self.network.get_node::<DeviceNode>(host).is_tangle_current(tangle);
             ensure!(is_current || ids.is_empty(), "tangle {tangle} is not current");
         }

@@ -114,7 +114,10 @@ fn check_parts(world: &mut World) -> Result<()> {
         let history = world.ledger.model.list_control_posts();
         for host in world.list_hosts(Machine::is_awake_device) {
             let is_current = world.network.get_node::<DeviceNode>(host).is_tangle_current(&tangle);
-            hosts.extend((is_current && world.can_read(host, tangle, &history, &history)).then_some(host));
+            // Convergence decides who must have the header.
+            let has_header = world.ledger.get_ids(host, &tangle).contains(&id);
+            hosts
+                .extend((is_current && has_header && world.can_read(host, tangle, &history, &history)).then_some(host));
         }
         for host in hosts {
             let has_text = read_served_content(world, host, edit).is_some();
