@@ -3,7 +3,7 @@
 ## Problem
 
 When an uplink returned, each device reconciled with the relays by itself, and every one moved the same backlog in both
-directions. With 100 devices on 1 Mbit/s and 5,000 posts on each side, release 0.1.1 took 504 s and 114 MB. The posts are 3 MB.
+directions. With 100 devices on 1 Mbit/s and 5,000 posts on each side, release 0.1.1 took 504 s and 114 MB in an earlier measurement on four cores. The posts are 3 MB.
 
 ## Design
 
