@@ -80,7 +80,7 @@ impl StoreOptions {
     pub fn for_relay() -> Self {
         Self {
             max_graph_memory_bytes: 288 << 20,
-            max_graph_page_bytes: 80 << 20,
+            max_graph_page_bytes: 32 << 20,
             max_held_bytes: 2 << 30,
             tracks_arrivals: false,
             index_cache_bytes: 16 << 20,

@@ -182,7 +182,7 @@ impl Disk for FileDisk {
         #[cfg(target_os = "linux")]
         if matches!(name, FileName::Run(..)) {
             // Neighbouring rows belong to the same tangle, and cost little more in the same request.
-            const READ_AROUND_BYTES: u64 = 64 << 10;
+            const READ_AROUND_BYTES: u64 = 16 << 10;
             let (start, length) = (offset - offset % READ_AROUND_BYTES, std::num::NonZero::new(READ_AROUND_BYTES));
             let _ = rustix::fs::fadvise(&*file, start, length, rustix::fs::Advice::WillNeed);
         }
