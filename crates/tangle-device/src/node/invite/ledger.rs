@@ -25,6 +25,8 @@ pub(super) struct Ledger {
     ids_by_feed: BTreeSet<(TangleId, InviteId)>,
     ids_by_mailbox: BTreeMap<MailboxId, InviteId>,
     unread_indexes: BTreeMap<TangleId, u32>,
+    /// Set after a failed read, since the end of its job causes a flush that would start the next.
+    pub retry_time: Option<std::time::Duration>,
     /// The generation of the keys that the unopened envelopes were last tried with.
     key_generation: Option<u64>,
     /// Whether a record has changed since the mailboxes were last updated.
@@ -47,6 +49,7 @@ impl Ledger {
             ids_by_feed: BTreeSet::new(),
             ids_by_mailbox: BTreeMap::new(),
             unread_indexes: unread_indexes.map(|(feed, index)| (TangleId::from_bytes(feed), index)).collect(),
+            retry_time: None,
             key_generation: None,
             has_changed: true,
         };
@@ -144,11 +147,18 @@ impl Ledger {
     }
 
     /// Applies the unread posts that are on disk. Returns the feeds in which one concerned an invite.
-    pub fn read_posts(&mut self, context: &mut Context) -> Vec<TangleId> {
+    pub fn read_posts(&mut self, context: &mut Context, now: tangle_sync::Time) -> Vec<TangleId> {
+        self.retry_time.take_if(|time| *time <= now.monotonic);
+        if self.retry_time.is_some() {
+            return Vec::new();
+        }
         let unread_indexes = self.unread_indexes.clone();
         let read_feed = |(feed, first_index)| {
             // The flush after the load repeats a parked read.
             let result = Store::try_step(context, |context| self.read_feed(context, feed, first_index))?;
+            if result.is_err() {
+                self.retry_time = Some(now.monotonic + crate::limits::READ_RETRY_INTERVAL);
+            }
             log_failure("read the invites of a feed", result)?.then_some(feed)
         };
         unread_indexes.into_iter().filter_map(read_feed).collect()

@@ -115,6 +115,7 @@ impl Invites {
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let timeouts = [
+            self.ledger.retry_time,
             self.sharing.get_next_timeout(),
             self.answerer.get_next_timeout(),
             self.joins.get_next_timeout(),
@@ -213,7 +214,7 @@ impl Invites {
         connectivity: &Connectivity,
         feed_list: &mut FeedList,
     ) {
-        self.ledger.read_posts(context).into_iter().for_each(|feed| self.sharing.schedule_feed(feed, false));
+        self.ledger.read_posts(context, now).into_iter().for_each(|feed| self.sharing.schedule_feed(feed, false));
         self.ledger.retry_envelopes(context);
         self.answerer.discard_requests(|id| {
             self.ledger.get_record(id).is_none_or(|record| !feed_list.is_followed(&record.feed))

@@ -52,10 +52,11 @@ impl Requests {
             (self.round_count, self.round_time) = (0, None);
             return Ok(None);
         }
-        if self.round_time.take_if(|time| *time <= now.monotonic).is_some() {
-            self.round_count += 1;
+        if self.round_time.is_some_and(|time| time <= now.monotonic) {
             tracing::debug!(feed = %due_gaps[0].epoch.origin.tangle, gap_count = self.gap_count, "requesting epochs");
             due_gaps.into_iter().try_for_each(|gap| context.request_epoch(now, gap))?;
+            // A parked round stays due.
+            (self.round_count, self.round_time) = (self.round_count + 1, None);
         }
         // The answer to one device's request serves the person's other devices, which therefore wait for different times.
         let delay = HOUR.min(KEY_REQUEST_DELAY * 2u32.saturating_pow(self.round_count));
@@ -74,20 +75,20 @@ impl Requests {
         if now.monotonic >= self.quota_end_time {
             (self.answer_counts, self.quota_end_time) = (BTreeMap::new(), now.monotonic + HOUR);
         }
-        let (previous_times, own_identity) = (std::mem::take(&mut self.answer_times), context.identity.id);
+        let (mut answer_times, own_identity) = (BTreeMap::new(), context.identity.id);
         for request in requests.into_iter().filter(|request| !request.answerers.contains(&own_identity)) {
             let row = context.get_key_rows(feed).get_epoch(request.epoch_index)?;
             let Some(row) = row.filter(|row| row.secret.is_some()) else { continue };
             let read = |graph: &Graph| (graph.get_author(request.index), graph.get_member_count());
             let ((identity, key), member_count) = context.get_store_mut().read_uncommitted_graph(&feed, read)?;
             let answer_count = self.answer_counts.entry(identity).or_default();
-            let time = match previous_times.get(&request.id) {
+            let time = match self.answer_times.get(&request.id) {
                 _ if *answer_count >= MAX_KEY_ANSWERS_PER_HOUR => self.quota_end_time,
                 Some(time) => *time,
                 None => now.monotonic + draw_answer_delay(&mut context.rng, member_count * DEVICES_PER_MEMBER),
             };
             if time > now.monotonic {
-                self.answer_times.insert(request.id, time);
+                answer_times.insert(request.id, time);
             } else if context.share_epoch(now, &row, Some(request.id), &Audience::Key(identity, key))? {
                 tracing::debug!(%feed, request = %request.id, "answered a request for an epoch");
                 *answer_count += 1;
@@ -95,6 +96,7 @@ impl Requests {
                 context.get_key_rows(feed).put_request(&RequestRow { answer_count: 0, ..request });
             }
         }
+        self.answer_times = answer_times;
         Ok(self.answer_times.values().copied().min())
     }
 }
