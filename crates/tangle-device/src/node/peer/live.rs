@@ -12,7 +12,7 @@ use tangle_core::TangleId;
 use tangle_store::Store;
 use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, EngineEvent, Reader, Salt, Time};
 
-use super::authentication::is_reader;
+use super::authentication::check_access;
 use super::flooding::Flooding;
 use super::selection::{ChannelState, Purpose};
 use super::standby::Standby;
@@ -68,6 +68,8 @@ pub(super) struct LiveChannel {
     access: Option<Access>,
     /// Whether the peer passes this end's read check.
     pub is_peer_reader: bool,
+    /// False while the first read check is parked.
+    is_checked: bool,
     pub flooding: Flooding,
 }
 
@@ -78,8 +80,12 @@ impl LivePeer {
     }
 
     pub fn add_channel(&mut self, store: &mut Store, reader: &Reader, tangle: TangleId, id: ChannelId) {
-        let is_peer_reader = is_reader(store, reader, &tangle);
-        self.channels.insert(tangle, LiveChannel { id, access: None, is_peer_reader, flooding: Flooding::default() });
+        let result = check_access(store, reader, &tangle);
+        let (is_peer_reader, is_checked) = (result == Some(true), result.is_some());
+        self.channels.insert(
+            tangle,
+            LiveChannel { id, access: None, is_peer_reader, is_checked, flooding: Flooding::default() },
+        );
     }
 
     /// Also returns when the state ends by itself. `backlog_time` is when `tangle` last received a backlog.
@@ -102,6 +108,7 @@ impl LivePeer {
             (Some(LiveChannel { access: Some(Access::Full), is_peer_reader: true, .. }), _) => {
                 (ChannelState::Forwarding, None)
             }
+            (Some(LiveChannel { is_checked: false, .. }), _) => (ChannelState::Syncing, None),
             (Some(_), _) => (ChannelState::Declined, None),
         }
     }
@@ -143,8 +150,8 @@ impl LivePeer {
         };
         let mut has_changed = false;
         for (tangle, channel) in channels {
-            let is_reader =
-                super::authentication::check_access(store, reader, tangle).unwrap_or(channel.is_peer_reader);
+            let Some(is_reader) = check_access(store, reader, tangle) else { continue };
+            has_changed |= !std::mem::replace(&mut channel.is_checked, true);
             has_changed |= std::mem::replace(&mut channel.is_peer_reader, is_reader) != is_reader;
         }
         has_changed
