@@ -60,6 +60,21 @@ membership and took 94% of the aged relay's fill; 7bcafb2 forks without them.
 Page reads from cold, at 200 members and 2,000 posts, and at ten times both: the read check 8 and 10, an old checkpoint 1
 and 1, the newest page with labels 19 and 20, an old label 9 and 9, composing and inserting 16 and 20.
 
+## The relay's cache at full size
+
+`bench aged-relay` under 1 GB, one run for each cell: 14 days, and after the slash the year. The variants were patches on
+78aeb1d. Successive runs share a data set, so the host's own cache may favour the later ones.
+
+| Cached pages, read-around | Saved p99, ms | Slowest save, ms | Reconnect p99, ms | CPU share | RSS, MB |
+| --- | --- | --- | --- | --- | --- |
+| 80 MiB, 64 KiB | 21 / 24 | 38 / 62 | 41 / 45 | 0.34 / 0.37 | 345 / 345 |
+| 40 MiB, 64 KiB | 26 / - | 55 / - | 43 / - | 0.38 / - | 299 / - |
+| 40 MiB, 16 KiB | - / 22 | - / 155 | - / 40 | - / 0.32 | - / 301 |
+| 32 MiB, 16 KiB (a8749ba) | 21 / 19 | 94 / 148 | 34 / 34 | 0.29 / 0.28 | 298 / 292 |
+
+The smaller read-around lowers the percentiles and raises the maximum. Before it, the kernel's side of the read threads
+was 30% of the CPU time, so fewer misses are what the remaining targets need.
+
 ## Wrong guesses
 
 `bench aged-relay --day-count 1 --feed-count 1000 --person-count 14000`, from a cold page cache:

@@ -108,6 +108,13 @@ The variants were patches on 7c3e7ff, chosen by environment variables, and are i
 
 Huge pages, thin link-time optimization and a longer replay before a graph gets pages gained nothing beyond the noise.
 
+Three alternating runs on that VM, in thousands of posts a second, and two of `bench backlog`:
+
+| Version | Zipf, 1 core | Zipf, 6 cores | Hot feed, 1 core | Hot feed, 6 cores | Backlog converged |
+| --- | --- | --- | --- | --- | --- |
+| 8faa72f | 45 (37-48) | 127 (123-142) | 60 (59-76) | 322 (300-348) | 0.50, 0.53 s |
+| 78aeb1d; the backlog at 4d55b9b | 31 (30-45) | 87 (81-91) | 58 (55-68) | 274 (249-282) | 0.77, 0.90 s |
+
 ## Not built
 
 - **Several event loops, sharded by tangle.** This is what 6 times on Zipf needs. Rendezvous placement already shards
