@@ -30,9 +30,11 @@ impl Record {
         Some(Self { is_corrected: true, is_head_restored: true, ..Self::decode(restored.into(), file, offset)? })
     }
 
-    /// The record must have been read whole.
+    /// The record must have been read whole. `release_tangle` erases the copy with all slots, which is not damage.
     pub fn has_damaged_head_copy(&self) -> bool {
+        let Location { head_length, length, .. } = self.location;
         self.has_head_copy()
+            && self.bytes[head_length as usize..length as usize].iter().any(|byte| *byte != 0)
             && find_copy(&self.bytes, self.location).is_none_or(|copy| copy.get_marker() != self.get_marker())
     }
 }

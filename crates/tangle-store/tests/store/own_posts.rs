@@ -86,3 +86,20 @@ fn damage_to_the_commit_before_a_failed_one_is_no_torn_write() {
     store.run_until_idle().unwrap();
     assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..=SETUP_COUNT));
 }
+
+#[test]
+fn freed_record_of_a_dropped_tangle_is_not_damage() {
+    let (disk, dropped, kept) = (create_disk(), Feed::new(1, 10, 1000), Feed::new(2, 200, 1000));
+    let mut store = Store::open(disk.clone(), Default::default()).unwrap();
+    store.set_own_identity(&dropped.posts[0].id());
+    for feed in [&dropped, &kept] {
+        store.insert_verified(feed.id, feed.posts.clone(), SOURCE).unwrap();
+    }
+    store.run_until_idle().unwrap();
+    store.drop_tangle(&dropped.id).unwrap();
+    store.run_until_idle().unwrap();
+
+    assert!(find_bytes(&disk, &dropped.posts[SETUP_COUNT].signature().0).is_none());
+    assert!(disk.list_files().unwrap().contains(&FileName::Segment(1)), "a compaction removed the freed record");
+    assert!(!store.finish_log_check(store.start_log_check().run().unwrap()));
+}
