@@ -55,7 +55,7 @@ impl Outbox {
     pub(super) fn read_tangle(&mut self, context: &mut Context, tangle: TangleId) {
         match self.try_read_tangle(context, tangle) {
             Ok(()) => drop(self.unread_tangles.remove(&tangle)),
-            Err(error) => self.mark_unread(tangle, context.get_store().get_committed_log(&tangle).len(), error),
+            Err(error) => self.mark_unread(tangle, context.get_store().get_uncommitted_count(&tangle), error),
         }
         self.report_unsaved_range(context, &tangle);
         self.changed_tangles.insert(tangle);
@@ -96,8 +96,12 @@ impl Outbox {
         Ok(())
     }
 
+    /// `entry_count` includes uncommitted entries, such as those that a repair has inserted again.
     pub(super) fn mark_unread(&mut self, tangle: TangleId, entry_count: u32, error: Error) {
+        let candidate_count = self.count_bounded_entries(&tangle, entry_count).max(1);
         if let Some(unread) = self.unread_tangles.get_mut(&tangle) {
+            // A repair may have widened the bounds.
+            unread.candidate_count = unread.candidate_count.max(candidate_count);
             if !error.is_loading() {
                 unread.error = error;
             }
@@ -105,7 +109,6 @@ impl Outbox {
             if !error.is_loading() {
                 tracing::warn!(%tangle, %error, "cannot read the outbox; the tangle's own posts count as unsaved");
             }
-            let candidate_count = self.count_bounded_entries(&tangle, entry_count).max(1);
             self.unread_tangles.insert(tangle, UnreadTangle { error, candidate_count });
             self.read_retry_time = Some(Duration::ZERO);
             self.changed_tangles.insert(tangle);
@@ -124,7 +127,7 @@ impl Outbox {
                 self.changed_tangles.insert(tangle);
             }
             Ok(ids) => ids.iter().for_each(|id| _ = outbox.held_posts.remove(id)),
-            Err(error) => self.mark_unread(tangle, context.get_store().get_committed_log(&tangle).len(), error.into()),
+            Err(error) => self.mark_unread(tangle, context.get_store().get_uncommitted_count(&tangle), error.into()),
         }
     }
 }
