@@ -29,6 +29,8 @@ pub(super) struct TangleOutbox {
     pub held_posts: BTreeMap<PostId, Option<u64>>,
     /// Asked for again until it is saved, so that a long upload under constant publishing still yields receipts.
     oldest_requested_index: Option<u32>,
+    /// The value of `oldest_requested_index` at the last repeated request.
+    last_repeated_index: Option<u32>,
     /// Whether a home lacks a body of this tangle, so that its receipts cover only the posts that they name.
     pub names_every_post: bool,
     /// The channels that were opened since the last receipt.
@@ -82,8 +84,15 @@ impl TangleOutbox {
             let older = self.posts.range(..newest_index).take(MAX_NAMED_POSTS);
             return older.map(|(_, post)| post.id).chain([newest.id]).collect();
         }
-        match self.oldest_requested_index.and_then(|index| self.posts.get(&index)) {
-            Some(oldest) if is_repeat && oldest.id != newest.id => return vec![oldest.id, newest.id],
+        match self.oldest_requested_index.and_then(|index| self.posts.get_key_value(&index)) {
+            Some((&index, oldest)) if is_repeat => {
+                // The relays may have refused the post at `index`, and accepted earlier ones.
+                let is_stalled = self.last_repeated_index.replace(index) == Some(index);
+                let first = self.posts.values().next().filter(|_| is_stalled);
+                let mut ids = Vec::from_iter(first.into_iter().chain([oldest, newest]).map(|post| post.id));
+                ids.dedup();
+                return ids;
+            }
             Some(_) => {}
             None => self.oldest_requested_index = Some(newest_index),
         }
@@ -139,4 +148,21 @@ pub(super) fn list_own_posts(
         (index, UnsavedPost { id: graph.get_id(index), timestamp, relay: None })
     };
     (range.start..range.end.min(graph.len())).filter(is_own).map(describe_post).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stalled_request_also_names_the_first_unsaved_post() {
+        let ids = [0, 1, 2].map(|byte| PostId::from_bytes([byte; 32]));
+        let posts = (0..).zip(ids.map(|id| UnsavedPost { id, timestamp: 0, relay: None })).collect();
+        let mut outbox = TangleOutbox { posts, ..TangleOutbox::default() };
+        assert_eq!(outbox.select_requests(3, false), [ids[2]]);
+        assert_eq!(outbox.select_requests(3, true), [ids[2]]);
+        assert_eq!(outbox.select_requests(3, true), [ids[0], ids[2]]);
+        outbox.posts.remove(&0);
+        assert_eq!(outbox.select_requests(3, true), [ids[1], ids[2]]);
+    }
 }
