@@ -88,6 +88,21 @@ fn erasure_also_removes_the_copy_from_when_the_post_was_held() {
 }
 
 #[test]
+fn a_body_that_is_supplied_twice_before_its_commit_leaves_no_copy_after_erasure() {
+    let (disk, feed) = (create_disk(), create_feed(1));
+    let mut store = open_store(&disk);
+    ingest_posts(&mut store, feed.id, feed.get_posts(..).iter().map(Post::without_body).collect());
+    for _ in 0..2 {
+        store.put_bodies(&feed.id, vec![(3, create_text("body", 3))]).unwrap();
+    }
+    store.run_until_idle().unwrap();
+    assert!(find_bytes(&disk, b"<body of entry 3>").is_some());
+    store.erase_bodies(&feed.id, &[3]).unwrap();
+    store.run_until_idle().unwrap();
+    assert_eq!(find_bytes(&disk, b"<body of entry 3>"), None);
+}
+
+#[test]
 fn a_damaged_part_is_missing_until_it_is_stored_again() {
     let (disk, feed) = (create_disk(), create_feed_with_parts(1, |_| true));
     let (mut store, part) = (open_store(&disk), create_text("part", 3));

@@ -278,8 +278,7 @@ impl Store {
                     owner.is_some_and(|owner| message.is_restored_by(graph, owner)),
                 )
             })?;
-            let is_new = |winner: &&Change| new_range.contains(&winner.index) || winner.is_legacy;
-            let new_winners = Vec::from_iter(message.winners.iter().filter(is_new).map(|winner| winner.index));
+            let is_new = |winner: &Change| new_range.contains(&winner.index) || winner.is_legacy;
             for &index in &message.indexes {
                 let verdict = match message.last_erasing_change {
                     _ if message.is_banned() => {
@@ -289,7 +288,9 @@ impl Store {
                     _ => Verdict::Lifted { is_restored_here },
                 };
                 verdicts.insert(index, verdict);
-                causes.insert(index, new_winners.clone());
+                // A new edit needs a retention period even if those of the winners have ended or never started.
+                let winners = message.winners.iter().filter(|winner| is_new(winner) || new_range.contains(&index));
+                causes.insert(index, Vec::from_iter(winners.map(|winner| winner.index)));
             }
         }
         // The bodies of messages that never had a ban need no read.

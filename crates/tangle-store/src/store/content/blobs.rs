@@ -35,6 +35,11 @@ impl TangleReader {
         Some(&self.pending_blobs.as_ref()?.get(&(table, index))?.0)
     }
 
+    /// Returns the supplied body of entry `index` while it awaits its commit, unless its erasure is pending too.
+    pub(super) fn get_pending_body(&self, index: u32) -> Option<&Bytes> {
+        self.get_pending_blob(Table::Bodies, index)?.as_ref().filter(|_| !self.erasures.indexes.contains(&index))
+    }
+
     /// Like `read_blob`, but includes the changes that await their commit.
     pub(super) fn read_latest_blob(&self, table: Table, index: u32) -> io::Result<Option<Option<Bytes>>> {
         self.get_pending_blob(table, index)

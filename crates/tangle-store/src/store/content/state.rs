@@ -100,6 +100,7 @@ impl TangleReader {
                     (post.id(), false, post.tangle() != self.id, (post.signature(), post.body().clone()))
                 }
             };
+            let body = self.get_pending_body(index).map_or(body, |bytes| bytes.clone().into());
             byte_count += body.bytes_or_empty().len();
             let (root, is_withheld) = (body.get_parts_root().filter(|_| !is_linked), withheld.contains(&index));
             let (slice_ids, demand) = Default::default();
@@ -114,6 +115,7 @@ impl TangleReader {
                 state.slice_ids = self.list_slices(&state.id)?;
             } else if self.find_blob(Table::Erased, state.index)?.is_some()
                 && self.find_blob(Table::Bodies, state.index)?.is_none()
+                && self.get_pending_body(state.index).is_none()
             {
                 // A prefetched read may be older than the erasure.
                 state.body = state.body.to_detached();
