@@ -24,7 +24,8 @@ const harness = new Harness({ after: (cleanup) => cleanups.push(cleanup) });
 
 function measureDownload(directory) {
   const names = readdirSync(directory, { recursive: true }).filter((name) => /\.(?!br$)\w+$/.test(name));
-  const sumSizes = (compress) => names.reduce((sum, name) => sum + compress(readFileSync(join(directory, name))).length, 0);
+  const sumSizes = (compress) =>
+    names.reduce((sum, name) => sum + compress(readFileSync(join(directory, name))).length, 0);
   return { brotli_bytes: sumSizes(brotliCompressSync), gzip_bytes: sumSizes(gzipSync) };
 }
 
