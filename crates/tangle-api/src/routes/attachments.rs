@@ -36,7 +36,10 @@ pub async fn upload_post(
 ) -> ApiResult<Json<Post>> {
     let feed = caller.resolve_feed(&feed).await?;
     let (post, files) = read_form(request).await?;
-    let attachments = if files.is_empty() { None } else { Some(caller.device.encrypt_attachments(files).await?) };
+    if files.is_empty() {
+        return Err(ApiError::invalid_input("the form has no field `file`"));
+    }
+    let attachments = Some(caller.device.encrypt_attachments(files).await?);
     let ids = publish_posts(&caller, feed, &query, &headers, vec![post], attachments).await?;
     Ok(Json(read_post(&caller, feed, ids[0]).await?.post))
 }

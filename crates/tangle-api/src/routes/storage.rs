@@ -35,7 +35,7 @@ pub async fn get_storage(caller: Caller) -> ApiResult<Json<Storage>> {
 }
 
 /// Changes the storage settings of this device.
-#[utoipa::path(patch, path = "/v1/storage", request_body = StorageRequest, responses((status = 200, body = Storage)))]
+#[utoipa::path(patch, path = "/v1/storage", request_body = Option<StorageRequest>, responses((status = 200, body = Storage)))]
 pub async fn change_storage(caller: Caller, JsonBody(request): JsonBody<StorageRequest>) -> ApiResult<Json<Storage>> {
     let change = move |node: &mut DeviceNode, _| {
         request.retention_s.inspect(|&seconds| node.set_retention(Duration::from_secs(seconds.into())));
