@@ -57,6 +57,8 @@ pub(super) struct DeclineBackoff {
     pub retry_time: Duration,
     /// Whether a commit has since let the neighbor pass the read check, which causes one probe.
     is_probe_scheduled: bool,
+    /// The tangle's committed length at the last such probe.
+    probed_entry_count: Option<u32>,
 }
 
 impl DeclineBackoff {
@@ -67,6 +69,22 @@ impl DeclineBackoff {
             let backoff = (now - *self.first_time.get_or_insert(now)).clamp(DECLINE_BACKOFF.start, DECLINE_BACKOFF.end);
             (self.retry_time, self.is_probe_scheduled) = (now + backoff, false);
         }
+    }
+
+    /// Ends the backoff of a reader, at most once for each decline and each `entry_count`. Returns whether it did.
+    ///
+    /// A load repeats the last commit's handling, and a retry can cause a load. Without the limit for `entry_count`,
+    /// a reader that keeps declining would be retried without delay.
+    fn try_schedule_probe(&mut self, entry_count: u32, is_reader: impl FnOnce() -> bool) -> bool {
+        let is_due = self.first_time.is_some()
+            && !self.is_probe_scheduled
+            && self.probed_entry_count != Some(entry_count)
+            && is_reader();
+        if is_due {
+            (self.is_probe_scheduled, self.retry_time) = (true, Duration::ZERO);
+            self.probed_entry_count = Some(entry_count);
+        }
+        is_due
     }
 }
 
@@ -95,16 +113,34 @@ impl Neighbors {
 
     /// After a commit to `tangle`, returns the neighbors with a declined channel that now pass its read check, once each.
     pub fn take_new_readers(&mut self, store: &mut Store, tangle: &TangleId) -> Vec<PublicKey> {
-        let mut keys = Vec::new();
+        let (mut keys, entry_count) = (Vec::new(), store.get_committed_log(tangle).len());
         for (key, neighbor) in &mut self.0 {
-            if let Some(backoff @ DeclineBackoff { first_time: Some(_), is_probe_scheduled: false, .. }) =
-                neighbor.common_tangles.get_mut(tangle)
-                && is_reader(store, &neighbor.reader, tangle)
+            if let Some(backoff) = neighbor.common_tangles.get_mut(tangle)
+                && backoff.try_schedule_probe(entry_count, || is_reader(store, &neighbor.reader, tangle))
             {
-                (backoff.is_probe_scheduled, backoff.retry_time) = (true, Duration::ZERO);
                 keys.push(*key);
             }
         }
         keys
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn backoff_ends_once_for_each_entry_count() {
+        let mut backoff = DeclineBackoff::default();
+        backoff.record_state(Duration::ZERO, ChannelState::Declined);
+        assert!(!backoff.try_schedule_probe(7, || false));
+        assert!(backoff.try_schedule_probe(7, || true));
+
+        backoff.record_state(Duration::ZERO, ChannelState::Declined);
+        assert!(!backoff.try_schedule_probe(7, || true));
+        assert_eq!(backoff.retry_time, DECLINE_BACKOFF.start);
+
+        assert!(backoff.try_schedule_probe(8, || true));
+        assert_eq!(backoff.retry_time, Duration::ZERO);
     }
 }
