@@ -6,7 +6,7 @@ use axum::Json;
 use tangle_device::DeviceNode;
 
 use crate::caller::Caller;
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
 use crate::extract::JsonBody;
 use crate::types::*;
 
@@ -37,6 +37,9 @@ pub async fn get_storage(caller: Caller) -> ApiResult<Json<Storage>> {
 /// Changes the storage settings of this device.
 #[utoipa::path(patch, path = "/v1/storage", request_body = Option<StorageRequest>, responses((status = 200, body = Storage)))]
 pub async fn change_storage(caller: Caller, JsonBody(request): JsonBody<StorageRequest>) -> ApiResult<Json<Storage>> {
+    if request.budget_bytes > Some(i64::MAX as u64) {
+        return Err(ApiError::invalid_input(format!("budget_bytes exceeds {}", i64::MAX)));
+    }
     let change = move |node: &mut DeviceNode, _| {
         request.retention_s.inspect(|&seconds| node.set_retention(Duration::from_secs(seconds.into())));
         request.budget_bytes.inspect(|&bytes| node.set_storage_budget((bytes > 0).then_some(bytes)));
