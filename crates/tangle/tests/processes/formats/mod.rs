@@ -2,8 +2,6 @@
 //!
 //! The fixture's keys protect nothing. Its roster names a port that is no longer ours, so devices stay offline.
 
-mod writer;
-
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};

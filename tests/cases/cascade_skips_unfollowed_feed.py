@@ -1,0 +1,85 @@
+# Expected failure: added_members \[\]
+"""`device revoke --cascade` leaves the member that the device added to a feed that the person does not follow.
+
+Steps: Wu owns Garden and has unfollowed it. While her phone is off, her laptop follows Garden, grants Mallory the
+role admin, and unfollows again; all of that is saved. The phone then runs `device revoke LAPTOP --cascade` online.
+Expected: Mallory is removed: "`--cascade` covers what the subject added".
+With the bug: "Revoked the device", with is_confirmed true and no added members. Mallory stays admin and gets a post
+saved.
+--control keeps Garden followed.
+"""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from harness import Network, find_binary, require, run_command
+
+IS_CONTROL = "--control" in sys.argv
+os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
+
+
+def create_command(data_directory: Path, *arguments: object) -> list[str]:
+    return [find_binary("tangle"), "--data-dir", str(data_directory), *map(str, arguments)]
+
+
+def run_cli(data_directory: Path, *arguments: object, stdin: str = "") -> subprocess.CompletedProcess[str]:
+    command = create_command(data_directory, *arguments)
+    return subprocess.run(command, input=stdin, capture_output=True, text=True, timeout=120)
+
+
+def run_json(data_directory: Path, *arguments: object, stdin: str = "") -> dict:
+    return json.loads(
+        run_command("tangle", *arguments, "--data-dir", data_directory, "--json", stdin=stdin, timeout=120)
+    )
+
+
+def create_identity(network: Network, name: str) -> tuple[Path, dict]:
+    """Returns the data directory and the output of `init` for a synced device without a daemon."""
+    data_directory = network.directory / name
+    created = run_json(data_directory, "init", "--name", name, "--network", network.ticket)
+    run_json(data_directory, "sync")
+    return data_directory, created
+
+
+def link_device(inviter: Path, data_directory: Path, *options: str) -> dict:
+    """Pairs data_directory with inviter, neither with a daemon, and returns the output of `init --link`."""
+    command = create_command(inviter, "--json", "device", "invite", *options)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as process:
+        try:
+            linked = run_json(data_directory, "init", "--link", json.loads(process.stdout.readline())["ticket"])
+            process.wait(30)
+        finally:
+            process.kill()
+    return linked
+
+
+def main() -> None:
+    with Network(3) as network:
+        phone, _ = create_identity(network, "Wu")
+        accomplice, created = create_identity(network, "Mallory")
+        feed, laptop = run_json(phone, "feed", "create", "Garden")["id"], network.directory / "laptop"
+        laptop_key = link_device(phone, laptop)["key"]
+        if not IS_CONTROL:
+            run_json(phone, "feed", "unfollow", feed)
+        run_json(laptop, "feed", "follow", feed)
+        run_json(laptop, "feed", "grant", feed, created["identity"], "--role", "admin")
+        if not IS_CONTROL:
+            run_json(laptop, "feed", "unfollow", feed)
+        run_json(laptop, "sync")
+
+        revocation = run_json(phone, "device", "revoke", laptop_key, "--cascade")
+        warnings = [warning["code"] for warning in run_json(phone, "sync")["access_warnings"]]
+        run_json(accomplice, "feed", "follow", feed)
+        post = run_cli(accomplice, "post", feed, "after the cascade", "--wait")
+        require(
+            post.returncode != 0,
+            f"Mallory: {post.stdout.strip()!r}; the revocation had is_confirmed {revocation['is_confirmed']} and "
+            f"added_members {revocation['added_members']}; access_warnings: {warnings}",
+        )
+
+
+if __name__ == "__main__":
+    main()

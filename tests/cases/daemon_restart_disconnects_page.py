@@ -1,0 +1,58 @@
+# Expected failure: the URL changed from|the page's token got HTTP 401
+"""The origin and token of an open web page must still work after the daemon restarts.
+
+Steps: start `tangle daemon` without --api, and redeem a web login as the page does. Stop the daemon with SIGTERM,
+start it again, and repeat the page's GET /v1/status with the page's origin and token. Do the same with a fixed --api
+port. --control omits the restarts.
+Expected: 200 in both cases, so that the page reconnects.
+With the bug: without --api, the daemon has another port. With a fixed port, the answer is 401.
+"""
+
+import http.client
+import os
+import socket
+import sys
+import urllib.parse
+
+from harness import Device, Network, require
+
+os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
+os.environ.pop("TANGLE_API", None)
+
+
+def redeem_web_login(device: Device) -> str:
+    code = device.call("POST", "/web-logins")["path"].partition("#login=")[2]
+    return device.call("POST", "/web-logins/redemptions", {"code": code})["token"]
+
+
+def request_status_code(url: str, token: str) -> int:
+    connection = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=10)
+    try:
+        connection.request("GET", "/v1/status", headers={"Authorization": f"Bearer {token}"})
+        return connection.getresponse().status
+    finally:
+        connection.close()
+
+
+def restart_daemon(device: Device) -> None:
+    device.process.terminate()
+    device.process.wait()
+    device.start()
+
+
+with Network(3) as network:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        fixed_address = f"127.0.0.1:{listener.getsockname()[1]}"
+    failures = []
+    for label, api_arguments in {"default --api": [], "fixed --api": ["--api", fixed_address]}.items():
+        device = network.create_person("Owner")
+        device.arguments = ["daemon", "--no-discovery", *api_arguments]
+        restart_daemon(device)
+        page_url, page_token = device.api["url"], redeem_web_login(device)
+        if "--control" not in sys.argv:
+            restart_daemon(device)
+        if device.api["url"] != page_url:
+            failures.append(f"{label}: the URL changed from {page_url} to {device.api['url']}")
+        elif (status_code := request_status_code(page_url, page_token)) != 200:
+            failures.append(f"{label}: the page's token got HTTP {status_code}, expected 200")
+    require(not failures, "; ".join(failures))

@@ -1,0 +1,95 @@
+# Expected failure: feeds have is_current true without
+# Racy: the failure depends on the random placement of feeds or devices
+"""An added relay whose disk is replaced counts as a newcomer that never saved anything, and feeds are current without
+saved posts.
+
+Steps: three relays, and a fourth from `add-relay`, which catches up. Relay 0 stops, and posts are saved on the
+homes 1 and 3, while relay 2 runs. Relays 1 and 3 stop. Relay 3 starts with an empty data directory, and relay 0
+with its disk. The operator adds relay 4. A new device follows the feeds.
+Expected: the feeds are not current before relay 1 returns, since only it has the posts.
+With the bug: the feeds whose homes became 0, 3 and 4 have is_current true without the saved post.
+--control has relay 3 in the first roster.
+"""
+
+import json
+import os
+import socket
+import sys
+import time
+
+from harness import Network, Node, require, run_command
+
+os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
+
+IS_CONTROL = "--control" in sys.argv
+FEED_COUNT = 160
+
+
+def run_network_command(network, *arguments):
+    return json.loads(
+        run_command("tangle", "network", *arguments, "--network-dir", network.directory / "config", "--json")
+    )
+
+
+def add_relay(network):
+    """Adds a relay to the roster, starts it, and returns its address."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    added = run_network_command(network, "add-relay", address)
+    network.ticket = added["network"]
+    network.relays.append(
+        Node(network.directory / f"relay-{len(network.relays)}", ["relay", "--config", added["config"]])
+    )
+    network.relays[-1].start()
+    time.sleep(1.5)
+    return address
+
+
+def stop_relays(network, *indexes):
+    for index in indexes:
+        network.relays[index].kill()
+    time.sleep(1.5)
+
+
+def save_second_posts(network, author, feeds, home_addresses):
+    """Saves a post in each feed whose homes include home_addresses, stops the author, and returns those feeds."""
+    selected_feeds = []
+    for feed in feeds:
+        if home_addresses <= {home["address"] for home in run_network_command(network, "homes", feed)["homes"]}:
+            author.publish_post(feed, "second", wait_saved=True)
+            selected_feeds.append(feed)
+    author.kill()
+    time.sleep(1.5)
+    return selected_feeds
+
+
+with Network(4 if IS_CONTROL else 3) as network:
+    addresses = [report["address"] for report in run_network_command(network, "status", "--wait", "30s")["relays"]]
+    author = network.create_person("Author")
+    feeds = [author.create_feed(f"Feed {index}", is_public=True) for index in range(FEED_COUNT)]
+    for feed in feeds:
+        author.publish_post(feed, "first", wait_saved=True)
+    run_network_command(network, "status", "--wait", "30s")
+
+    if not IS_CONTROL:
+        addresses.append(add_relay(network))
+        run_network_command(network, "status", "--wait", "30s")
+    stop_relays(network, 0)
+    feeds = save_second_posts(network, author, feeds, {addresses[1], addresses[3]})
+    stop_relays(network, 1, 3)
+    network.relays[3].wipe()
+    network.relays[3].start()
+    network.relays[0].start()
+    time.sleep(1.5)
+    add_relay(network)
+    time.sleep(3)
+
+    reader = network.create_person("Reader")
+    for feed in feeds:
+        reader.follow_feed(feed)
+    time.sleep(5)
+    states = [reader.get_feed(feed) for feed in feeds]
+    stale_count = sum(bool(state.get("is_current")) and state["post_count"] < 2 for state in states)
+    require(
+        stale_count == 0, f"{stale_count} of {len(feeds)} feeds have is_current true without their saved second post"
+    )

@@ -1,0 +1,102 @@
+# Requires: root nft
+# Expected failure: is_current True with 0 of 1 saved posts
+# Racy: the failure depends on timing
+"""A home that misses a post through a short packet loss vouches for an empty disk, and a reader is current without it.
+
+Steps: three relays, each in a network namespace. Packets between home C and the other two are dropped for under a
+second. Meanwhile homes A and B save a post. B restarts with an empty disk, and A, which keeps running, is cut off.
+C is then reachable again. A member that was offline connects.
+Expected: the member is not current, since only A has the post. This is neither case of "What `is_current` cannot
+see": no snapshot is restored, and A is never stopped.
+With the bug: `is_current: true` without the saved post. `--control` drops C's packets for 3 s, so that C notices.
+"""
+
+import json
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from harness import Device, run_command
+from lan import CLONE_NEWNET, LIBC, Namespace, Relay, check_result, poll_until
+
+HOSTS = [f"10.50.{index}.2" for index in range(3)]
+
+
+def start_device(name):
+    created = run_command(
+        "tangle", "init", "--name", name, "--network", ticket, "--data-dir", directory / name, "--json"
+    )
+    nodes.append(Device(directory / name, json.loads(created)))
+    nodes[-1].start()
+    return nodes[-1]
+
+
+def isolate_relays(*indexes):
+    rules = "".join(f"ip saddr {HOSTS[index]} drop; ip daddr {HOSTS[index]} drop; " for index in indexes)
+    chains = "".join(
+        f"chain {hook} {{ type filter hook {hook} priority 0; {rules} }}\n" for hook in ("forward", "output")
+    )
+    router.run_program("nft", "-f", "-", stdin=f"flush ruleset\ntable inet cut {{\n{chains}}}\n")
+
+
+def run_attempt(index):
+    """Returns whether the reader was current without the post."""
+    run_command("tangle", "network", "status", "--network-dir", directory / "config", "--wait", "1m")
+    author, reader = start_device(f"author-{index}"), start_device(f"reader-{index}")
+    feed = author.create_feed("garden")
+    author.add_members(feed, [reader])
+    time.sleep(4)
+    reader.set_online(False)
+    first = HOSTS.index(author.get_status()["relay_address"].split(":")[0])
+    second, third = (first + 1) % 3, (first + 2) % 3
+    isolate_relays(third)
+    author.publish_post(feed, "saved", wait_saved=True)
+    author.kill()
+    time.sleep(3 * ("--control" in sys.argv))
+    isolate_relays(first, third)
+    relays[second].wipe()
+    relays[second].start()
+    isolate_relays(first)
+    reader.set_online(True)
+    poll_until(lambda: reader.get_feed(feed)["is_current"], 10)
+    state = reader.get_feed(feed)
+    print(f"is_current {state['is_current']} with {state['post_count']} of 1 saved posts")
+    reader.kill()
+    isolate_relays()
+    return state["is_current"] and not state["post_count"]
+
+
+router, directory, nodes = Namespace(), Path(tempfile.mkdtemp(prefix="tangle-bar-")), []
+check_result(LIBC.setns(router.descriptor, CLONE_NEWNET))
+Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+try:
+    ticket = json.loads(
+        run_command(
+            "tangle",
+            "network",
+            "init",
+            "--output-dir",
+            directory / "config",
+            *[f"{host}:7400" for host in HOSTS],
+            "--json",
+        )
+    )["network"]
+    for index, host in enumerate(HOSTS):
+        namespace = Namespace()
+        router.run_ip(
+            f"link add port{index} type veth peer name eth0 netns {namespace.path}",
+            f"addr add 10.50.{index}.1/24 dev port{index}",
+            f"link set port{index} up",
+        )
+        namespace.run_ip(f"addr add {host}/24 dev eth0", "link set eth0 up", f"route add default via 10.50.{index}.1")
+        nodes.append(Relay(namespace, directory / f"relay-{index}", directory / "config" / f"relay-{index}.toml"))
+        nodes[-1].start()
+    relays = list(nodes)
+    # The killed relay's kernel sometimes retransmits the post to the third home.
+    sys.exit(any(run_attempt(index) for index in range(2 if "--control" in sys.argv else 5)))
+finally:
+    for node in nodes:
+        node.kill()
+    shutil.rmtree(directory, ignore_errors=True)

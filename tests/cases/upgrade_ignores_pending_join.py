@@ -1,0 +1,46 @@
+# Requires: TANGLE_OLD_BINARY
+# Expected failure: the admin grants the pending request
+"""A request to join that waits at the relays during the upgrade from 0.1.1 is never answered.
+
+Steps: under 0.1.1 (TANGLE_OLD_BINARY), an admin creates an invite and stops. A newcomer asks to join, is told that
+the request is pending, and stops. The relays and the admin are upgraded, and the admin starts.
+Expected: the admin grants the role within 10 s, as 0.1.1 does after a restart.
+With the bug: the admin ignores the stored request. The newcomer must upgrade and connect, and an admin must then
+run again before the invite expires. CHANGELOG.md names no such step.
+--control restarts 0.1.1 instead of upgrading.
+"""
+
+import os
+import sys
+import time
+
+import harness
+from harness import Network, require, wait_until
+
+os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
+
+find_new_binary = harness.find_binary
+harness.find_binary = lambda name: os.environ["TANGLE_OLD_BINARY"]
+
+with Network(3) as network:
+    admin, newcomer = network.create_person("Admin"), network.create_person("Newcomer")
+    feed = admin.create_feed("Garden")
+    ticket = admin.call("POST", f"/feeds/{feed}/invites", {})["ticket"]
+    wait_until(lambda: admin.get_status()["unsaved_count"] == 0, "the feed is saved")
+    admin.kill()
+    state = newcomer.call("POST", "/joins", {"ticket": ticket, "timeout_s": 1})["state"]
+    require(state == "pending", f"the join has state {state}, expected pending")
+    time.sleep(1)
+    for node in [newcomer, *network.relays]:
+        node.process.terminate()
+        node.process.wait()
+
+    if "--control" not in sys.argv:
+        harness.find_binary = find_new_binary
+    for node in [*network.relays, admin]:
+        node.start()
+    wait_until(
+        lambda: len(admin.call("GET", f"/feeds/{feed}/members")["members"]) == 2,
+        "the admin grants the pending request",
+        15,
+    )
