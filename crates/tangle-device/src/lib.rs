@@ -23,7 +23,7 @@ pub use error::{Error, ErrorKind, InviteError, JoinRefusal, Result};
 pub use export_file::{ExportReader, ExportWriter};
 #[cfg(unix)]
 pub use handle::create_export_file;
-pub use handle::{Device, parse_contacts, sleep};
+pub use handle::{Device, PendingIdentity, parse_contacts, sleep};
 #[cfg(not(unix))]
 pub use handle::{FilePool, mount_file_pool};
 pub use node::{

@@ -9,6 +9,7 @@ mod directory;
 mod driver;
 mod feeds;
 mod keys;
+mod pending_identity;
 mod platform;
 mod setup;
 #[cfg(unix)]
@@ -28,6 +29,7 @@ use tokio::sync::watch;
 
 pub use self::access::parse_contacts;
 use self::driver::{Driver, run_blocking};
+pub use self::pending_identity::PendingIdentity;
 pub use self::platform::sleep;
 #[cfg(not(unix))]
 pub use self::platform::{FilePool, mount_file_pool};

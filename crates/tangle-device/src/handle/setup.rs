@@ -11,12 +11,14 @@ use super::directory::{
     read_key, start_key_replacement, write_key,
 };
 use super::driver::{Driver, run_blocking};
-use super::{Device, SharedState};
+use super::{Device, PendingIdentity, SharedState};
 use crate::error::{DiskError, log_failure};
 use crate::{DeviceNode, DeviceOptions, EnrollmentNode, Error, RecoveryPhrase, RecoveryRequest, Result};
 
 impl Device {
     /// Creates an identity named `name`, its first device and its personal feed. Needs no connection.
+    ///
+    /// A crash before the caller has shown the phrase loses it. [`PendingIdentity`] returns it before the commit.
     pub async fn create(
         data_directory: &Path,
         name: &str,
@@ -34,16 +36,9 @@ impl Device {
         network: Option<NetworkTicket>,
         options: DeviceOptions,
     ) -> Result<(Self, RecoveryPhrase)> {
-        let (data_directory, name) = (data_directory.to_owned(), name.to_owned());
-        run_blocking(move || {
-            let store = open_uninitialized_store(&data_directory)?;
-            let secret_key = DeviceNode::derive_device_key(&seed);
-            let (transport, node_options) = bind_transport(&secret_key, &options)?;
-            write_key(&data_directory, &secret_key)?;
-            let (node, phrase) = DeviceNode::create(get_time(), store, seed, &name, network, node_options)?;
-            Ok((Self::start(&data_directory, transport, node, &options)?, phrase))
-        })
-        .await
+        let pending = PendingIdentity::create_from_seed(data_directory, seed, name, network, options).await?;
+        let phrase = pending.get_phrase().clone();
+        Ok((pending.commit().await?, phrase))
     }
 
     /// Becomes a device of the identity that issued `ticket` with [`Device::invite_device`], and fetches the person's
@@ -139,7 +134,7 @@ impl Device {
         Ok(device)
     }
 
-    fn start(
+    pub(super) fn start(
         data_directory: &Path,
         transport: Transport,
         mut node: DeviceNode,

@@ -108,7 +108,7 @@ impl DeviceNode {
     }
 
     /// Commits on the calling thread. Only for a node that no driver runs yet.
-    pub(super) fn commit_blocking(&mut self, now: Time) -> Result<()> {
+    pub(crate) fn commit_blocking(&mut self, now: Time) -> Result<()> {
         self.propagate_changes(now);
         for event in self.get_store_mut().run_until_idle()? {
             self.handle_store_event(now, event);

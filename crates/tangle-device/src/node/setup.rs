@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{
-    Graph, IdentityId, KeyLevel, Kind, NetworkTicket, PublicKey, SecretKey, SignedRoster, VerifiedPost,
+    Graph, IdentityId, KeyLevel, Kind, NetworkTicket, PublicKey, SecretKey, SignedRoster, TangleId, VerifiedPost,
     create_identity_root, sign_consent,
 };
 use tangle_store::{Store, StoreError};
@@ -59,6 +59,20 @@ impl DeviceNode {
         network: Option<NetworkTicket>,
         options: NodeOptions,
     ) -> Result<(Self, RecoveryPhrase)> {
+        let (mut node, phrase) = Self::create_uncommitted(now, store, seed, name, network, options)?;
+        node.commit_blocking(now)?;
+        Ok((node, phrase))
+    }
+
+    /// Does what [`DeviceNode::create`] does, but writes nothing to the disk.
+    pub(crate) fn create_uncommitted(
+        now: Time,
+        store: Store,
+        seed: [u8; 32],
+        name: &str,
+        network: Option<NetworkTicket>,
+        options: NodeOptions,
+    ) -> Result<(Self, RecoveryPhrase)> {
         let name = check_name("display name", name)?;
         let phrase = RecoveryPhrase::from_seed(&seed);
         let recovery_key = phrase.derive_recovery_key();
@@ -66,8 +80,11 @@ impl DeviceNode {
         let mut node = Self::initialize(store, Self::derive_device_key(&seed), vec![root], network, None, options)?;
         node.add_own_key(now, &recovery_key)?;
         node.create_first_feeds(now, &recovery_key, Some(name))?;
-        node.commit_blocking(now)?;
         Ok((node, phrase))
+    }
+
+    pub(crate) fn get_personal_feed(&self) -> Option<TangleId> {
+        self.context.identity.personal_feed
     }
 
     /// Returns the device key that [`DeviceNode::create`] derives from `seed`.

@@ -2,18 +2,18 @@
 
 use std::io::{BufRead, IsTerminal};
 
-use anyhow::Context as _;
+use anyhow::{Context as _, anyhow};
 use serde_json::json;
 use tangle_api::types::{AccessWarningCode, DeviceKey};
 use tangle_core::NetworkTicket;
-use tangle_device::{AccessWarning, Device, DeviceOptions, RecoveryPhrase};
+use tangle_device::{AccessWarning, Device, DeviceOptions, PendingIdentity, RecoveryPhrase};
 
 use super::feed::{format_join, join_feed};
 use super::warnings::format_access_warning;
 use crate::context::Context;
 use crate::input::{join_ticket, read_stdin};
 use crate::output::format::{format_count, format_table, format_time, format_variant, quote_argument, shorten_id};
-use crate::output::{Progress, escape_line, print_to_stderr};
+use crate::output::{Progress, escape_line, print_to_stderr, write_bytes, write_line};
 use crate::session::{PeerOptions, Session, get_brief_options};
 
 const EXAMPLES: &str = "\
@@ -107,47 +107,56 @@ async fn create_identity(
     // A mistyped or expired invite must fail before the identity exists, so that the user can repeat the command.
     let invite_network = invite.as_deref().map(tangle_device::get_invite_network).transpose()?.flatten();
     let options = if invite.is_some() { get_brief_options(context) } else { DeviceOptions::offline() };
-    let (device, phrase) =
-        Device::create(&context.get_data_directory()?, name, network.or(invite_network), options).await?;
-    let report_identity = async |session: &Session| {
-        let status = device.get_status().await?;
-        let personal_feed = device.get_feed(status.personal_feed.context("the identity has no personal feed")?).await?;
-        let mut result = json!({
-            "identity": status.identity,
-            "key": status.key,
-            "personal_feed": personal_feed.id,
-            "recovery_phrase": phrase.to_string(),
+    let pending =
+        PendingIdentity::create(&context.get_data_directory()?, name, network.or(invite_network), options).await?;
+    let personal_feed = pending.get_personal_feed().context("the identity has no personal feed")?;
+    // The phrase is stored nowhere, so it is printed before the commit. The outcome of a join follows in the same
+    // JSON object, which stays open until then.
+    let is_object_open = context.output.is_json && invite.is_some();
+    let output = if context.output.is_json {
+        let object = json!({
+            "identity": pending.get_identity(),
+            "key": pending.get_key(),
+            "personal_feed": personal_feed,
+            "recovery_phrase": pending.get_phrase().to_string(),
         });
-        // The phrase is shown only this once, so it is printed whatever becomes of the invite.
-        context.output.print_text(&format_new_identity(name, &phrase, &personal_feed.name.unwrap_or_default()))?;
-        let join = match &invite {
-            Some(invite) => join_feed(session, invite).await.map(Some),
-            None => Ok(None),
-        };
-        if let Ok(Some(join)) = &join {
-            result["join"] = json!(join);
-            context.output.print_text(&format!("\n{}", format_join(join)))?;
-        }
-        if context.output.is_json {
-            context.output.print_result(&result, String::new)?;
-        }
-        join.map(drop).context("the identity was created, but it did not join the feed")
+        if is_object_open { object.to_string().trim_end_matches('}').to_owned() } else { format!("{object}\n") }
+    } else {
+        format_phrase(pending.get_phrase())
     };
-    Session::from_device(context, device.clone(), None).await?.run(report_identity).await
+    // A closed stdout is an error here, unlike in other commands.
+    write_bytes(output.as_bytes())
+        .map_err(|error| anyhow!("no identity was created, because its 24 words cannot be printed: {error:#}"))?;
+    let commit_and_join = async {
+        let device = pending.commit().await.context("no identity was created, so discard the 24 words")?;
+        let report_identity = async |session: &Session| {
+            let feed_name = device.get_feed(personal_feed).await?.name.unwrap_or_default();
+            let (name, feed_name) = (escape_line(name), quote_argument(&feed_name));
+            context.output.print_text(&format!(
+                "Created the identity of {name}.\nYour first post: tangle post {feed_name} \"Hello\""
+            ))?;
+            let Some(invite) = &invite else { return Ok(()) };
+            let join =
+                join_feed(session, invite).await.context("the identity was created, but it did not join the feed")?;
+            if is_object_open {
+                write_bytes(format!(",\"join\":{}", json!(join)).as_bytes())?;
+            }
+            context.output.print_text(&format!("\n{}", format_join(&join)))
+        };
+        Session::from_device(context, device.clone(), None).await?.run(report_identity).await
+    };
+    let result = commit_and_join.await;
+    result.and(if is_object_open { write_line("}") } else { Ok(()) })
 }
 
-fn format_new_identity(name: &str, phrase: &RecoveryPhrase, feed_name: &str) -> String {
+fn format_phrase(phrase: &RecoveryPhrase) -> String {
     let phrase = phrase.to_string();
     let words: Vec<_> = phrase.split(' ').zip(1..).map(|(word, number)| format!("{number:>4}. {word:8}")).collect();
     let rows: Vec<_> = words.chunks(4).map(|row| row.concat().trim_end().to_owned()).collect();
     format!(
-        "Created the identity of {}.\n\n\
-         Write down these 24 words. They recover the identity when every device is lost, and are not shown again.\n\
-         Whoever has them owns the identity.\n\n{}\n\n\
-         Your first post: tangle post {} \"Hello\"",
-        escape_line(name),
-        rows.join("\n"),
-        quote_argument(feed_name)
+        "Write down these 24 words. They recover the identity when every device is lost, and are not shown again.\n\
+         Whoever has them owns the identity.\n\n{}\n\n",
+        rows.join("\n")
     )
 }
 
