@@ -1,5 +1,4 @@
 # Requires: chromium browser-app
-# Expected failure: are lost after the read errors
 """In a browser, one transient read error counts as proof of data loss, and the store discards intact data.
 
 The File System Standard has `FileSystemSyncAccessHandle.read` return the bytes read so far, or 0, if the read

@@ -61,7 +61,14 @@ impl SlotPool for BrowserPool {
 
     fn read_at(&self, slot: u32, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let byte_count = self.0.read_at(slot, offset as f64, buffer).map_err(convert_error)?;
-        if byte_count == buffer.len() { Ok(()) } else { Err(ErrorKind::UnexpectedEof.into()) }
+        // `read` also returns a short count when it fails, so only the file's length proves that bytes are gone.
+        if byte_count == buffer.len() {
+            Ok(())
+        } else if offset + buffer.len() as u64 > self.get_length(slot)? {
+            Err(ErrorKind::UnexpectedEof.into())
+        } else {
+            Err(io::Error::other(format!("read {byte_count} of {} bytes at offset {offset}", buffer.len())))
+        }
     }
 
     fn write_at(&self, slot: u32, offset: u64, data: &[u8]) -> io::Result<()> {
