@@ -1,5 +1,4 @@
 # Requires: cc
-# Expected failure: in the timeline after the restart: False
 # Racy: the failure depends on timing
 """An erasure's `fdatasync` consumes the write error of a concurrent commit, which is then acknowledged and lost.
 

@@ -7,7 +7,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
-use super::{Disk, FileName};
+use super::{Disk, FileName, Overwrite};
 use crate::limits::MAX_OPEN_FILES;
 use crate::private_file::{PRIVATE_FILE_MODE, create_private_directory};
 use crate::store::blocking::assert_may_block;
@@ -130,12 +130,13 @@ impl FileDisk {
         Self::check_path(&self.directory_file, &self.directory)
     }
 
+    fn check_writable(&self) -> io::Result<()> {
+        if self.lock.is_none() { Err(io::ErrorKind::ReadOnlyFilesystem.into()) } else { self.check_directory() }
+    }
+
     /// Returns the path of a file whose directory entry is about to change.
     fn close_file(&self, name: FileName) -> io::Result<PathBuf> {
-        if self.lock.is_none() {
-            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
-        }
-        self.check_directory()?;
+        self.check_writable()?;
         let open_files = &mut *self.lock_open_files();
         open_files.files.remove(&name);
         open_files.unsynced.remove(&name);
@@ -155,6 +156,18 @@ impl Drop for FileDisk {
 #[cfg(target_os = "linux")]
 fn read_without_waiting(file: &File, offset: u64, buffer: &mut [u8]) -> rustix::io::Result<usize> {
     rustix::io::preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, rustix::io::ReadWriteFlags::NOWAIT)
+}
+
+fn zero_range(file: &File, offset: u64, length: u64) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{FallocateFlags, fallocate};
+
+        if fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length).is_ok() {
+            return Ok(());
+        }
+    }
+    file.write_all_at(&vec![0; length as usize], offset)
 }
 
 fn get_write_options() -> OpenOptions {
@@ -210,12 +223,21 @@ impl Disk for FileDisk {
         }
     }
 
-    #[cfg(target_os = "linux")]
     fn erase_range(&self, name: FileName, offset: u64, length: u64) -> io::Result<()> {
-        use rustix::fs::{FallocateFlags, fallocate};
+        zero_range(&*self.open_file(name)?, offset, length)
+    }
 
-        fallocate(self.open_file(name)?, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length)
-            .or_else(|_| self.write_at(name, offset, &vec![0; length as usize]))
+    /// Opens the file again, because Linux reports a writeback error only once for each open file description.
+    fn overwrite_durably(&self, name: FileName, overwrites: &[Overwrite]) -> io::Result<()> {
+        self.check_writable()?;
+        let path = self.get_path(name);
+        let file = get_write_options().open(&path)?;
+        overwrites.iter().try_for_each(|overwrite| match *overwrite {
+            Overwrite::Zeros { offset, length } => zero_range(&file, offset, length),
+            Overwrite::Byte { offset, value } => file.write_all_at(&[value], offset),
+        })?;
+        file.sync_data()?;
+        Self::check_path(&file, &path)
     }
 
     /// Tolerates a file that the lock's holder truncates or replaces meanwhile, as it does during an online backup.

@@ -97,6 +97,13 @@ impl fmt::Display for FileName {
     }
 }
 
+/// A change of existing bytes of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overwrite {
+    Zeros { offset: u64, length: u64 },
+    Byte { offset: u64, value: u8 },
+}
+
 /// A flat directory with POSIX durability: contents are durable after `sync_file`, names after `sync_directory`.
 pub trait Disk: Send + Sync {
     /// Lists the store's files in ascending order.
@@ -124,6 +131,16 @@ pub trait Disk: Send + Sync {
     /// Zeroes a range of a file, and frees its space where the system can.
     fn erase_range(&self, name: FileName, offset: u64, length: u64) -> io::Result<()> {
         self.write_at(name, offset, &vec![0; length as usize])
+    }
+
+    /// Applies `overwrites` and syncs the file. Another thread may be appending to it, and that thread's `sync_file` must
+    /// still report each failed write.
+    fn overwrite_durably(&self, name: FileName, overwrites: &[Overwrite]) -> io::Result<()> {
+        overwrites.iter().try_for_each(|overwrite| match *overwrite {
+            Overwrite::Zeros { offset, length } => self.erase_range(name, offset, length),
+            Overwrite::Byte { offset, value } => self.write_at(name, offset, &[value]),
+        })?;
+        self.sync_file(name)
     }
 
     /// Reads from `offset` to the end of the file.

@@ -6,6 +6,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use tangle_core::PostId;
 
+use crate::disk::Overwrite;
 use crate::entry::{Entry, EntryDecoder};
 use crate::index::schema::{Blob, Extent, Table, decode_row, get_space};
 use crate::log::reader::ReadMode;
@@ -72,12 +73,12 @@ pub(crate) fn erase_in_place(reader: &TangleReader, erasures: &[Erasure]) -> io:
         }
     }
     slots.extend(tables.values().flatten().map(|(_, blob)| (blob.file, blob.slot)));
-    let (disk, mut files) = (&reader.tree.get_disk().disk, BTreeSet::new());
+    let (disk, mut overwrites) = (&reader.tree.get_disk().disk, BTreeMap::<_, Vec<_>>::new());
     for (file, slot) in slots.iter().chain(&superseded_slots) {
-        disk.erase_range(file.get_name(), slot.offset.into(), slot.length.into())?;
-        files.insert(file.get_name());
+        let zeros = Overwrite::Zeros { offset: slot.offset.into(), length: slot.length.into() };
+        overwrites.entry(file.get_name()).or_default().push(zeros);
     }
-    files.into_iter().try_for_each(|name| disk.sync_file(name))?;
+    overwrites.into_iter().try_for_each(|(name, overwrites)| disk.overwrite_durably(name, &overwrites))?;
     // Makes the removal of compacted files durable.
     disk.sync_directory()?;
     Ok(Erased { tables, slots })
