@@ -1,5 +1,4 @@
 # Requires: cc
-# Expected failure: post_count is \d+, expected at least
 """Past 128 MiB, a device discards held posts that an earlier import had accepted. Needs cc.
 
 Steps, with two devices and no relay:

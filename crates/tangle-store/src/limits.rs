@@ -10,7 +10,7 @@ pub const ROW_VERSION: u32 = 5 + tangle_core::PAGE_FORMAT_VERSION;
 pub const MAX_BATCH_POSTS: usize = 1024;
 /// Missing ancestors in one ingest report.
 pub const MAX_REPORTED_MISSING: usize = 4096;
-/// Held bytes that a tangle may have even when the store-wide limit is reached, so that ordinary sync goes on.
+/// Held bytes that one author may have in a tangle even when the store-wide limit is reached, so that ordinary sync goes on.
 pub const RESERVED_HELD_BYTES: usize = 256 << 10;
 /// The most recent rejections of a tangle that survive a restart.
 pub const MAX_STORED_REJECTIONS: usize = 100_000;

@@ -17,7 +17,8 @@ pub struct StoreOptions {
     pub max_inline_page_reads: u32,
     /// `submit` fails with `Busy` while this many bytes await verification or commit.
     pub max_pending_bytes: usize,
-    /// Past this size a tangle's held posts are discarded without a verdict, those of unknown keys first.
+    /// Past this size of one author's held posts in a tangle, new ones are refused. All authors together may have twice
+    /// as much, as [`Graph::list_excess_held_posts`](tangle_core::Graph::list_excess_held_posts) describes.
     pub max_held_bytes_per_tangle: usize,
     /// Past this size, in all tangles together, posts that would be held are refused.
     pub max_held_bytes: usize,

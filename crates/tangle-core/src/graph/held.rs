@@ -4,7 +4,6 @@
 //! are available. Such identity posts are authorized only when a feed post needs them, so that a stranger
 //! cannot add to a feed's permanent state.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::{HashMap, HashSet};
@@ -239,33 +238,40 @@ impl Graph {
         }
     }
 
-    /// If the held posts exceed a limit, discards them down to 7/8 of both limits and returns their IDs.
-    /// Posts of keys that the log does not know go first, then those of the keys with the most held
-    /// posts, so that neither a stranger nor one member can displace the posts of the others.
-    /// After a page fault, nothing has been discarded.
-    pub fn trim_held(&mut self, max_count: usize, max_bytes: usize) -> Vec<PostId> {
-        let (mut count, mut byte_count) = (self.held.slot_by_id.len(), self.held.byte_count);
-        if count <= max_count && byte_count <= max_bytes {
+    /// Returns the IDs of those of the newly held `posts` that exceed their author's share. The caller discards them.
+    ///
+    /// Each identity has a share for the keys that the log knows, and all other keys have one together. A share is
+    /// `max_share_bytes`, less half of what the other shares hold. So no author can use up the room of the others, and
+    /// all shares together stay below twice `max_share_bytes`.
+    pub fn list_excess_held_posts(&self, posts: &[VerifiedPost], max_share_bytes: usize) -> Vec<PostId> {
+        if posts.is_empty() || self.held.byte_count <= max_share_bytes {
             return Vec::new();
         }
-        let mut bytes_by_key: HashMap<_, usize> = HashMap::default();
-        for post in self.held.iterate_posts() {
-            *bytes_by_key.entry(post.header().key).or_default() += estimate_held_bytes(post);
+        let mut share_by_author = HashMap::default();
+        let mut find_share = |post: &Post| {
+            let (identity, key) = (post.identity(), post.header().key);
+            let find_identity = || self.authority.find_subject(&identity, &key.0).map(|_| identity);
+            *share_by_author.entry((identity, key)).or_insert_with(find_identity)
+        };
+        let new_ids = HashSet::from_iter(posts.iter().map(|post| post.id()));
+        let (new_posts, earlier_posts): (Vec<_>, Vec<_>) =
+            self.held.iterate_posts().partition(|post| new_ids.contains(&post.id()));
+        let mut bytes_by_share: HashMap<_, usize> = HashMap::default();
+        for post in earlier_posts {
+            *bytes_by_share.entry(find_share(post)).or_default() += estimate_held_bytes(post);
         }
-        let mut candidates: Vec<&VerifiedPost> = self.held.iterate_posts().collect();
-        candidates.sort_by_cached_key(|post| {
-            let key = post.header().key;
-            (self.authority.find_subject(&post.identity(), &key.0).is_some(), Reverse(bytes_by_key[&key]))
-        });
-        let mut ids = Vec::new();
-        for post in candidates {
-            if count <= max_count - max_count / 8 && byte_count <= max_bytes - max_bytes / 8 {
-                break;
+        // A repair or a lower limit can leave a share above `max_share_bytes`.
+        let mut total_bytes: usize = bytes_by_share.values().map(|bytes| max_share_bytes.min(*bytes)).sum();
+        let is_excess = |post: &&VerifiedPost| {
+            let (share_bytes, post_bytes) =
+                (bytes_by_share.entry(find_share(post)).or_default(), estimate_held_bytes(post));
+            let other_bytes = total_bytes - max_share_bytes.min(*share_bytes);
+            let has_room = *share_bytes + post_bytes + other_bytes / 2 <= max_share_bytes;
+            if has_room {
+                (*share_bytes, total_bytes) = (*share_bytes + post_bytes, total_bytes + post_bytes);
             }
-            (count, byte_count) = (count - 1, byte_count - estimate_held_bytes(post));
-            ids.push(post.id());
-        }
-        self.discard_held(&ids);
-        ids
+            !has_room
+        };
+        new_posts.into_iter().filter(is_excess).map(|post| post.id()).collect()
     }
 }

@@ -38,7 +38,8 @@ impl Store {
         Ok(())
     }
 
-    /// Queues newly held posts and new rejections for the next commit, within the held limits.
+    /// Queues newly held posts and new rejections for the next commit. Past a held limit it refuses new posts, and
+    /// never discards one that it has accepted.
     pub(super) fn queue_held(
         &mut self,
         tangle: &TangleId,
@@ -47,22 +48,17 @@ impl Store {
         submission: &mut Submission,
     ) {
         let is_store_full = self.index.held_bytes as usize >= self.options.max_held_bytes;
-        let (max_bytes, may_wait) = (self.options.max_held_bytes_per_tangle, crate::store::blocking::may_block());
+        let max_share_bytes =
+            self.options.max_held_bytes_per_tangle.min(if is_store_full { RESERVED_HELD_BYTES } else { usize::MAX });
         let loaded = self.get_loaded_mut(tangle).expect("the graph is open");
         let graph = &mut loaded.graph;
-        let offered_count = posts.len();
-        let (mut is_trimmed, mut lacks_pages) = (false, false);
-        if is_store_full && graph.get_held_bytes() > RESERVED_HELD_BYTES.min(max_bytes) {
-            graph.discard_held(&posts.drain(..).map(|post| post.id()).collect::<Vec<_>>());
-        } else if offered_count > 0 && graph.get_held_bytes() > max_bytes {
-            // The graph discards strangers' posts first, so they cannot crowd out a member's. The margin amortizes it.
-            loaded.pages.start_call(may_wait);
-            lacks_pages = catch_page_fault(|| graph.trim_held(usize::MAX, max_bytes - max_bytes / 8)).is_err();
-            if lacks_pages {
-                graph.discard_held(&posts.iter().map(|post| post.id()).collect::<Vec<_>>());
-            }
+        let (offered_count, mut lacks_pages) = (posts.len(), false);
+        if offered_count > 0 {
+            loaded.pages.start_call(crate::store::blocking::may_block());
+            let excess_ids = catch_page_fault(|| graph.list_excess_held_posts(&posts, max_share_bytes));
+            lacks_pages = excess_ids.is_err();
+            graph.discard_held(&excess_ids.unwrap_or_else(|_| posts.iter().map(|post| post.id()).collect()));
             posts.retain(|post| graph.get_held_post(&post.id()).is_some());
-            is_trimmed = true;
         }
         if is_store_full {
             rejections.clear();
@@ -73,7 +69,7 @@ impl Store {
 
         let StoredCounts { post_count, rejection_count } = loaded.stored_counts;
         let is_mostly_stale = post_count + posts.len() > 2 * graph.get_held_count() + rejection_count / 8;
-        if is_trimmed || is_mostly_stale || rejection_count > 2 * MAX_STORED_REJECTIONS {
+        if is_mostly_stale || rejection_count > 2 * MAX_STORED_REJECTIONS {
             self.rewrite_held(tangle);
         } else {
             self.queue_held_record(tangle, posts.into_iter().map(Post::from).collect(), rejections);

@@ -63,6 +63,39 @@ fn held_limits_bound_storage_and_do_not_block_valid_posts() {
 }
 
 #[test]
+fn past_a_held_limit_new_posts_are_refused_and_accepted_ones_stay() {
+    // root <- 3 <- 4 <- ... <- 62, where 3 arrives last.
+    for (max_held_bytes_per_tangle, max_held_bytes) in [(300_000, usize::MAX), (usize::MAX, 100_000)] {
+        let options = StoreOptions { max_held_bytes_per_tangle, max_held_bytes, ..StoreOptions::for_relay() };
+        let (disk, feed) = (create_disk(), Feed::new(1, 60, 10_000));
+        let mut store = Store::open(disk.clone(), options.clone()).unwrap();
+        let first = ingest_posts(&mut store, feed.id, [feed.get_posts(..3), feed.get_posts(4..24)].concat());
+        let second = ingest_posts(&mut store, feed.id, feed.get_posts(24..));
+        assert_eq!((first.held_count, second.held_count + second.refused_count), (20, 39));
+        assert!(second.refused_count > 0, "{second:?}");
+
+        let mut store = Store::open(disk, options).unwrap();
+        ingest_posts(&mut store, feed.id, feed.get_posts(3..4));
+        assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..24 + second.held_count as usize));
+    }
+}
+
+#[test]
+fn a_stranger_at_a_held_limit_leaves_room_for_a_member() {
+    for (max_held_bytes_per_tangle, max_held_bytes) in [(300_000, usize::MAX), (usize::MAX, 100_000)] {
+        let options = StoreOptions { max_held_bytes_per_tangle, max_held_bytes, ..StoreOptions::for_relay() };
+        let (feed, stranger) = (Feed::new(1, 6, 10_000), Feed::new(2, 0, 0));
+        let mut store = Store::open(create_disk(), options).unwrap();
+        ingest_posts(&mut store, feed.id, feed.get_posts(..SETUP_COUNT));
+        let header = Header { tangle: Some(feed.id), ..stranger.build_header(vec![PostId([9; 32])]) };
+        let sign_orphan = |number| Post::from(stranger.sign_header(header.clone(), vec![number; 10_000]));
+        ingest_posts(&mut store, feed.id, (0..50).map(sign_orphan).collect());
+        assert!(ingest_posts(&mut store, feed.id, (50..100).map(sign_orphan).collect()).refused_count > 0);
+        assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(SETUP_COUNT + 1..)).held_count, 5);
+    }
+}
+
+#[test]
 fn a_large_release_lets_another_tangle_commit_first() {
     let (mut store, large, small) = (open_store(&create_disk()), Feed::new(1, 20_000, 0), Feed::new(2, 1, 0));
     let held = [&large.posts[..SETUP_COUNT], &large.posts[SETUP_COUNT + 1..]].concat();

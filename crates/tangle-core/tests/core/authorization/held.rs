@@ -62,26 +62,38 @@ fn a_stranger_adds_nothing_that_cannot_be_discarded() {
         [&stranger, &impostor]
             .map(|device| peer.forge_post(device, Kind::Merge, Some(root), &[root], &[stranger.key_proof])),
     );
-    assert_eq!(peer.feed.insert(posts).rejected.len(), 2);
-    assert_eq!(peer.feed.trim_held(0, usize::MAX).len(), 3);
+    let outcome = peer.feed.insert(posts);
+    let excess_ids = peer.feed.list_excess_held_posts(&outcome.held, 0);
+    assert_eq!((outcome.rejected.len(), excess_ids.len()), (2, 3));
+    peer.feed.discard_held(&excess_ids);
     assert_eq!(peer.feed.get_held_count(), 0);
 }
 
 #[test]
-fn trimming_discards_strangers_first_and_then_the_busiest_key() {
+fn only_new_posts_exceed_a_share_and_a_full_share_leaves_room_for_the_others() {
     let (mut peer, owner) = Peer::new(1);
-    let (missing, stranger) = (PostId([9; 32]), peer.create_person().phone);
-    let chains = [(&owner.phone, 10), (&owner.laptop, 100), (&stranger, 5)]
-        .map(|(device, count)| forge_chain(&mut peer, device, missing, count));
-    peer.feed.insert(chains.concat());
-    assert_eq!(peer.feed.trim_held(115, usize::MAX), []);
-    assert_eq!(peer.feed.trim_held(80, usize::MAX).len(), 45);
-    let held_counts = chains.each_ref().map(|chain| chain.iter().filter(|post| peer.feed.contains(&post.id())).count());
-    assert_eq!(held_counts, [10, 60, 0]);
-    assert!(
-        peer.feed.list_missing_ancestors().contains(&chains[1][39].id()),
-        "a discarded ancestor is requested again"
-    );
+    let (missing, strangers) = (PostId([9; 32]), [peer.create_person().phone, peer.create_person().phone]);
+    let first = forge_chain(&mut peer, &strangers[0], missing, 1);
+    peer.feed.insert(first);
+    let max_share_bytes = 40 * peer.feed.get_held_bytes();
+    // All unknown keys have one share, and so have all keys of one identity.
+    for (device, expected_count) in [(&strangers[0], 39), (&strangers[1], 0), (&owner.phone, 20), (&owner.laptop, 0)] {
+        let chain = forge_chain(&mut peer, device, PostId([8; 32]), 50);
+        let held = peer.feed.insert(chain.clone()).held;
+        let excess_ids = peer.feed.list_excess_held_posts(&held, max_share_bytes);
+        assert_eq!(excess_ids, Vec::from_iter(chain[expected_count..].iter().map(|post| post.id())));
+        peer.feed.discard_held(&excess_ids);
+    }
+    assert_eq!((peer.feed.get_held_count(), peer.feed.list_missing_ancestors()), (60, vec![PostId([8; 32]), missing]));
+}
+
+#[test]
+fn a_discarded_ancestor_is_requested_again() {
+    let (mut peer, owner) = Peer::new(1);
+    let chain = forge_chain(&mut peer, &owner.phone, PostId([9; 32]), 2);
+    peer.feed.insert(chain.clone());
+    peer.feed.discard_held(&[chain[0].id()]);
+    assert_eq!(peer.feed.list_missing_ancestors(), [chain[0].id()]);
 }
 
 #[test]
