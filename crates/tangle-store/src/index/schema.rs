@@ -28,6 +28,8 @@ pub(crate) const WATCHED_RANGE_PREFIX: &[u8] = b"\xffwatched/";
 pub(crate) const OWN_KEY_KEY: &[u8] = b"\xffkey";
 pub(crate) const RETENTION_PREFIX: &[u8] = b"\xffretention/";
 pub(crate) const RUNNING_TIME_KEY: &[u8] = b"\xffrunning-time";
+pub(crate) const UNPROCESSED_PREFIX: &[u8] = b"\xffunprocessed/";
+pub(crate) const COPIED_REVOCATIONS_KEY: &[u8] = b"\xffcopied-revocations";
 pub(crate) const OWN_IDENTITY_KEY: &[u8] = b"\xffidentity";
 
 /// The state of the whole log at `end`, which the index's manifest and the catalog both store.

@@ -88,6 +88,11 @@ impl CommitQueue {
         self.last_needed_number
     }
 
+    /// Returns the number of the open commit, without making it happen.
+    pub fn get_open_number(&self) -> u64 {
+        self.started_number + 1
+    }
+
     /// Makes a commit start the segment after `segment`.
     pub fn request_sealing(&mut self, segment: u32) {
         self.sealed_segment = Some(segment);
@@ -239,6 +244,10 @@ impl Store {
         }
         let number = self.begin_write(tangle);
         let mut former_sequences = self.recognize_lost_posts(*tangle, number, &posts).into_iter();
+        if posts.iter().any(|post| post.kind().is_control()) {
+            let end_index = self.get_loaded(tangle).expect("the graph is loaded").graph.len();
+            self.mark_unprocessed(*tangle, end_index - posts.len() as u32..end_index);
+        }
         let epoch = self.index.get_epoch(number);
         let graph = &self.tangles[tangle].loaded.as_ref().expect("the graph is loaded").graph;
         let commits = &mut self.commits;

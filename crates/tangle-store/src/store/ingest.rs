@@ -204,10 +204,20 @@ impl Store {
     pub fn insert_verified(
         &mut self,
         tangle: TangleId,
-        mut posts: Vec<VerifiedPost>,
+        posts: Vec<VerifiedPost>,
         source: Source,
     ) -> Result<SubmissionId> {
         self.prepare_insertion(tangle, &posts)?;
+        self.insert_prefetched(tangle, posts, source)
+    }
+
+    /// Inserts posts after [`prefetch_insertion`](Self::prefetch_insertion), even if the store is full or busy.
+    pub(super) fn insert_prefetched(
+        &mut self,
+        tangle: TangleId,
+        mut posts: Vec<VerifiedPost>,
+        source: Source,
+    ) -> Result<SubmissionId> {
         // These posts come from no socket, so they get their priority here.
         let priority = if posts.len() <= CHUNK_POSTS { Priority::Live } else { Priority::Bulk };
         let mut submission = self.start_submission(source, priority);
@@ -234,6 +244,10 @@ impl Store {
         if self.steps.current.as_ref().is_none_or(|step| !step.is_admitted) {
             self.check_capacity(true)?;
         }
+        self.prefetch_insertion(tangle, posts)
+    }
+
+    pub(super) fn prefetch_insertion(&mut self, tangle: TangleId, posts: &[VerifiedPost]) -> Result<()> {
         if let Some(tangle) = self.steps.current.as_ref().and_then(|step| step.awaited_tangle) {
             return Err(StoreError::Loading { tangle });
         } else if self.damaged_tangles.contains(&tangle) {

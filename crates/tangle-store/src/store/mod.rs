@@ -23,6 +23,7 @@ mod revocations;
 mod root_copies;
 mod rows;
 pub(crate) mod steps;
+mod unprocessed;
 mod values;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -84,6 +85,10 @@ pub struct Store {
     /// Tangles that await repair. Nothing is inserted into them.
     damaged_tangles: BTreeSet<TangleId>,
     lost_posts: BTreeMap<TangleNumber, LostPosts>,
+    /// `None` until `track_control_posts` is called.
+    unprocessed: Option<unprocessed::UnprocessedRanges>,
+    /// The tangles that `copy_missed_revocations` has yet to read, once it has started.
+    revocation_scan: Option<revocations::RevocationScan>,
     events: VecDeque<StoreEvent>,
     open_report: OpenReport,
     /// See [`Store::set_own_identity`].

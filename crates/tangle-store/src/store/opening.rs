@@ -74,6 +74,8 @@ impl Store {
             maintenance: Default::default(),
             damaged_tangles: Default::default(),
             lost_posts: Default::default(),
+            unprocessed: None,
+            revocation_scan: None,
             events: Default::default(),
             own_identity: index.values.get(OWN_IDENTITY_KEY).and_then(|bytes| Some(PostId(*bytes.first_chunk()?))),
             open_report: OpenReport { was_empty, ..report },
@@ -113,6 +115,7 @@ impl Store {
     /// Commits what is pending and records a clean shutdown. No job may be in flight.
     pub fn close(mut self) -> Result<()> {
         self.start_shutdown();
+        self.commit_deferred_values();
         self.run_until_idle()?;
         if self.writer.is_some() {
             self.write_all_graphs();

@@ -53,6 +53,18 @@ impl Store {
         self.unsynced.get_value(key)
     }
 
+    /// Deletes a value in the next commit that has another cause.
+    pub(super) fn delete_value_deferred(&mut self, key: &[u8]) {
+        let commit_number = self.commits.get_open_number();
+        self.commits.values.insert(key.to_vec(), (None, commit_number));
+    }
+
+    pub(super) fn commit_deferred_values(&mut self) {
+        if !self.commits.values.is_empty() {
+            self.commits.request_commit();
+        }
+    }
+
     fn change_value(&mut self, key: &[u8], value: Option<Vec<u8>>) {
         if self.get_value(key) != value.as_deref() {
             let commit_number = self.commits.request_commit();
