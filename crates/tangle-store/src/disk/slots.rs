@@ -3,7 +3,7 @@
 //!
 //! Slots 0 and 1 each hold the table of names: a CRC-32, then a generation and each name's slot, in postcard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -39,6 +39,8 @@ struct NameTable {
 pub struct SlotDisk<P> {
     pool: P,
     table: Mutex<NameTable>,
+    /// The slots without a name that may still have the bytes of a removed file.
+    freed_slots: Mutex<BTreeSet<u32>>,
 }
 
 impl<P: SlotPool> SlotDisk<P> {
@@ -53,11 +55,16 @@ impl<P: SlotPool> SlotDisk<P> {
         if table.is_none() && (TABLE_SLOT_COUNT..pool.get_slot_count()).any(has_data) {
             return Err(io::Error::new(ErrorKind::InvalidData, "both copies of the table of file names are damaged"));
         }
-        let disk = Self { pool, table: Mutex::new(table.unwrap_or_default()) };
+        let table = table.unwrap_or_default();
+        let is_freed = |&slot: &u32| !table.slots.values().any(|named| *named == slot) && has_data(slot);
+        let freed_slots = Mutex::new((TABLE_SLOT_COUNT..pool.get_slot_count()).filter(is_freed).collect());
+        let disk = Self { pool, table: Mutex::new(table), freed_slots };
         if copies[0] != copies[1] {
             let intact_slot = copies.iter().position(|copy| decode_table(copy).is_some()).unwrap_or(1);
             disk.write_table(&disk.lock_table(), [1 - intact_slot as u32, intact_slot as u32])?;
         }
+        // After a failure, `sync_directory` tries again.
+        _ = disk.clear_freed_slots();
         Ok(disk)
     }
 
@@ -82,6 +89,19 @@ impl<P: SlotPool> SlotDisk<P> {
         self.table.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn lock_freed_slots(&self) -> MutexGuard<'_, BTreeSet<u32>> {
+        self.freed_slots.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn clear_freed_slots(&self) -> io::Result<()> {
+        let mut slots = self.lock_freed_slots();
+        while let Some(&slot) = slots.first() {
+            self.pool.set_length(slot, 0)?;
+            slots.remove(&slot);
+        }
+        Ok(())
+    }
+
     fn find_slot(&self, name: impl ToString) -> io::Result<u32> {
         Ok(*self.lock_table().slots.get(&name.to_string()).ok_or(ErrorKind::NotFound)?)
     }
@@ -92,13 +112,15 @@ impl<P: SlotPool> SlotDisk<P> {
             // Data without any table then proves damage.
             self.change_table(|_| None)?;
         }
-        let used_slots = std::collections::BTreeSet::from_iter(self.lock_table().slots.values().copied());
+        let used_slots = BTreeSet::from_iter(self.lock_table().slots.values().copied());
         let slot = (TABLE_SLOT_COUNT..).find(|slot| !used_slots.contains(slot)).unwrap_or_default();
         self.pool.reserve_slot(slot);
         if slot >= self.pool.get_slot_count() {
             return Err(io::Error::new(ErrorKind::StorageFull, "every slot of the file pool is in use"));
         }
-        self.pool.set_length(slot, 0).map(|()| slot)
+        self.pool.set_length(slot, 0)?;
+        self.lock_freed_slots().remove(&slot);
+        Ok(slot)
     }
 
     /// `change` returns the slot that has lost its name.
@@ -108,7 +130,8 @@ impl<P: SlotPool> SlotDisk<P> {
         let freed_slot = change(&mut changed.slots);
         self.write_table(&changed, [0, 1])?;
         *table = changed;
-        freed_slot.map_or(Ok(()), |slot| self.pool.set_length(slot, 0))
+        self.lock_freed_slots().extend(freed_slot);
+        self.clear_freed_slots()
     }
 
     /// Writes both copies in turn, so that a crash tears at most one, and damage to one brings no old names back.
@@ -175,9 +198,9 @@ impl<P: SlotPool> Disk for SlotDisk<P> {
         self.remove_named_file(&name.to_string())
     }
 
-    /// Each change of a name is already durable.
+    /// Each change of a name is already durable, but a removal may have left its bytes.
     fn sync_directory(&self) -> io::Result<()> {
-        Ok(())
+        self.clear_freed_slots()
     }
 
     fn generate_marker(&self) -> [u8; 8] {
@@ -226,7 +249,9 @@ mod tests {
             })
         }
         fn set_length(&self, slot: u32, length: u64) -> io::Result<()> {
-            self.change_slot(slot, |bytes, _| bytes.resize(length as usize, 0))
+            self.change_slot(slot, |bytes, is_torn| {
+                bytes.resize(if is_torn && length == 0 { bytes.len() } else { length as usize }, 0)
+            })
         }
         fn sync_slot(&self, _: u32) -> io::Result<()> {
             Ok(())
@@ -251,6 +276,25 @@ mod tests {
             pool.remaining_change_count.store(isize::MAX, Ordering::Relaxed);
             let content = SlotDisk::open(&pool).unwrap().read_to_end(FileName::Catalog, 0).unwrap_or(vec![0; 9]);
             assert!(content == [confirmed_count; 9] || content == [confirmed_count + 1; 9], "{change_count}");
+        }
+    }
+
+    #[test]
+    fn an_interrupted_removal_keeps_the_name_or_leaves_no_bytes() {
+        for (change_count, is_reopened) in (0..8).flat_map(|count| [(count, false), (count, true)]) {
+            let pool = create_pool(isize::MAX);
+            let mut disk = SlotDisk::open(&pool).unwrap();
+            disk.replace_file(FileName::Pack(1), b"erased text").unwrap();
+            pool.remaining_change_count.store(change_count, Ordering::Relaxed);
+            _ = disk.remove_file(FileName::Pack(1));
+            pool.remaining_change_count.store(isize::MAX, Ordering::Relaxed);
+            if is_reopened {
+                disk = SlotDisk::open(&pool).unwrap();
+            } else {
+                disk.sync_directory().unwrap();
+            }
+            let has_bytes = pool.slots.lock().unwrap().iter().any(|bytes| bytes == b"erased text");
+            assert_eq!(has_bytes, disk.get_length(FileName::Pack(1)).is_ok(), "change_count {change_count}");
         }
     }
 

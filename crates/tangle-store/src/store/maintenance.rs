@@ -6,7 +6,7 @@ use std::io;
 use super::Store;
 use super::reclamation::Reclamation;
 use super::repair::Repair;
-use crate::disk::FileName;
+use crate::disk::{Disk, FileName};
 use crate::index::catalog::Catalog;
 use crate::job::Task;
 use crate::maintenance::scrub::{MAX_SCRUB_STEP_TANGLES, ScrubCursor, scrub_records};
@@ -45,6 +45,8 @@ pub(super) struct Maintenance {
     pub awaited_commit: u64,
     /// Whether a compaction gets the next step, if a merge of rows wants it too.
     prefers_compaction: bool,
+    /// The obsolete segments and packs that could not be removed. No erasure completes while they exist.
+    pub unremoved_files: Vec<FileName>,
     pub reclamation: Reclamation,
     pub repair: Repair,
     scrub_cursor: ScrubCursor,
@@ -111,6 +113,7 @@ impl Store {
         let task = if self.maintenance.prefers_compaction { self.start_compaction_step() } else { None };
         task.or_else(|| self.rows.tree.start_merge(max_bytes).map(create_row_task))
             .or_else(|| self.start_compaction_step())
+            .or_else(|| self.retry_removal())
     }
 
     fn start_removal(&mut self) -> Option<MaintenanceTask> {
@@ -124,10 +127,27 @@ impl Store {
         let disk = (!names.is_empty() || !memtables.is_empty()).then(|| self.disk.clone())?;
         let work = move || {
             drop(memtables);
-            // A file that a failure or a crash leaves is found again when the store is opened.
-            names.into_iter().for_each(|name| drop(disk.remove_file(name)));
+            remove_files(&*disk, names)
         };
-        Some(create_task(work, |_, ()| Ok(())))
+        Some(create_task(work, |store, names| {
+            store.maintenance.unremoved_files.extend(names);
+            Ok(())
+        }))
+    }
+
+    /// It comes after all other tasks, so that a file that can never be removed delays none of them for long.
+    fn retry_removal(&mut self) -> Option<MaintenanceTask> {
+        let is_due = !self.maintenance.unremoved_files.is_empty() && self.is_erasing();
+        let (names, disk) = is_due.then(|| (self.maintenance.unremoved_files.clone(), self.disk.clone()))?;
+        Some(create_task(
+            move || remove_files(&*disk, names),
+            |store, names| {
+                let result =
+                    names.first().map_or(Ok(()), |name| Err(io::Error::other(format!("cannot remove {name}"))));
+                store.maintenance.unremoved_files = names;
+                result
+            },
+        ))
     }
 
     fn start_index_flush(&mut self) -> Option<MaintenanceTask> {
@@ -233,6 +253,16 @@ impl Store {
             self.commits.request_commit();
         }
     }
+}
+
+/// Returns those that remain and may have posts. Any other file that a failure or a crash leaves is found again when
+/// the store is opened.
+fn remove_files(disk: &dyn Disk, mut names: Vec<FileName>) -> Vec<FileName> {
+    names.retain(|&name| {
+        let is_left = disk.remove_file(name).is_err_and(|error| error.kind() != io::ErrorKind::NotFound);
+        is_left && matches!(name, FileName::Segment(_) | FileName::Pack(_))
+    });
+    names
 }
 
 fn create_index_task(task: MergeTask) -> MaintenanceTask {

@@ -95,6 +95,7 @@ impl Store {
         reclamation.is_compacting()
             || !reclamation.compacted_files.is_empty()
             || !reclamation.unused_files.is_empty()
+            || !self.maintenance.unremoved_files.is_empty()
             || self.index.tree.has_retired_files()
             || self.index.header.files.values().any(|usage| usage.is_compaction_forced)
     }

@@ -88,6 +88,32 @@ fn erasure_also_removes_the_copy_from_when_the_post_was_held() {
 }
 
 #[test]
+fn an_erasure_that_needs_a_compaction_leaves_no_bytes_whichever_call_fails() {
+    let feed = create_feed(2);
+    for failing_call in 0.. {
+        let disk = create_disk();
+        let mut store = open_store(&disk);
+        ingest_posts(&mut store, feed.id, feed.get_posts(4..));
+        ingest_posts(&mut store, feed.id, feed.get_posts(..4));
+        store.erase_bodies(&feed.id, &[4]).unwrap();
+        let call = disk.get_call_count() + failing_call;
+        disk.set_failing_calls(call..call + 1);
+        for seconds in 0..10 {
+            store.advance_retention(std::time::Duration::from_secs(seconds));
+            store.retry_writes();
+            _ = store.run_until_idle();
+        }
+        let has_failed = disk.get_call_count() > call;
+        disk.set_failing_calls(0..0);
+        assert!(!store.is_erasing(), "failing_call {failing_call}");
+        assert_eq!(find_bytes(&disk, b"<body of entry 4>"), None, "failing_call {failing_call}");
+        if !has_failed {
+            break;
+        }
+    }
+}
+
+#[test]
 fn a_body_that_is_supplied_twice_before_its_commit_leaves_no_copy_after_erasure() {
     let (disk, feed) = (create_disk(), create_feed(1));
     let mut store = open_store(&disk);
