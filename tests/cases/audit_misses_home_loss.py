@@ -1,6 +1,4 @@
 # Requires: root
-# Expected failure: the current follower has 0 of 1 posts
-# Racy: the failure depends on timing
 """A connected author never uploads a saved post of an unfollowed feed again after the feed's homes lose their disks.
 
 Steps: seven relays in a private network namespace. The author saves a post in a public feed whose homes are neither

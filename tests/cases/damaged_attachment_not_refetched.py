@@ -1,5 +1,3 @@
-# Expected failure: download of file \d+ exited 1
-# Racy: the failure depends on timing
 """One flipped bit on one of three relays makes a saved attachment unreadable.
 
 Steps: save three posts with a file of 1 MiB each, and stop the author. Wait until the replica channels are idle. On

@@ -1,5 +1,3 @@
-# Expected failure: the saved attachment of post \w+ is lost
-# Racy: the failure depends on timing
 """`network status --wait` passes while a refilled relay lacks the attachments, so a rolling disk replacement loses
 them.
 

@@ -1,5 +1,3 @@
-# Expected failure: the admin grants the pending request
-# Racy: the failure depends on timing
 """`network status --wait` passes while a replaced disk lacks the pending join requests, so a rolling replacement loses
 them.
 

@@ -1,6 +1,4 @@
 # Requires: root
-# Expected failure: on the substitute:
-# Racy: the failure depends on timing
 """Homes that return take a saved post from its substitute without its attachment, so nobody can download the file.
 
 Steps: four relays in a private network namespace. Two of a feed's three homes are stopped. The author posts a file

@@ -35,5 +35,5 @@ pub use placement::list_homes;
 pub use server::{RelayServer, ServerError, back_up_relay, check_relay, record_run};
 pub use shard::{ShardBatch, ShardDriver, ShardNode, ShardReport};
 pub use slowness::SlowResource;
-pub use status::{Counters, DuplicateRelay, RelayStatus};
+pub use status::{Counters, DuplicateRelay, RelayStatus, StatusDetails};
 pub use tangle_sync::is_clock_wrong;

@@ -10,7 +10,7 @@ use tangle_sync::{Features, MailboxId, MailboxRemoval, Reader, Refusal};
 use crate::replication::RepairMessage;
 use crate::revoked_keys::FilterMessage;
 use crate::slowness::SlowResource;
-use crate::status::RelayStatus;
+use crate::status::{RelayStatus, StatusDetails};
 
 /// A gateway's name for one device connection.
 pub(crate) type SessionId = u64;
@@ -63,6 +63,8 @@ pub(crate) enum RelayMessage {
     IncarnationRequest,
     Incarnation(u64),
     RevokedKeys(FilterMessage),
+    /// Precedes `Status`, whose encoding cannot grow within protocol 3.
+    StatusDetails(StatusDetails),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -148,6 +150,11 @@ pub(crate) enum MailboxRepair {
         message: Bytes,
         retention: Duration,
     },
+    /// Follows offers and copies. The receiver answers `Confirm` once all that it has stored so far is durable.
+    RequestConfirmation,
+    Confirm,
+    /// The receiver has confirmed all that the sender had for it when the connection began.
+    Complete,
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,

@@ -61,6 +61,17 @@ pub struct RelayStatus {
     /// This relay's wall clock minus the median of the relays' clocks; `None` until another relay has reported.
     pub clock_offset_ms: Option<i64>,
     pub counters: Counters,
+    #[serde(skip)]
+    pub details: StatusDetails,
+}
+
+/// The part of a status that has a message of its own. It has its default for a relay that does not send it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatusDetails {
+    /// Whether another relay has yet to confirm that it has this one's mailbox messages.
+    pub is_copying_mailboxes: bool,
+    /// The unreachable relays that may have the only copy of something saved in one of this relay's tangles.
+    pub irreplaceable_relays: Vec<PublicKey>,
 }
 
 /// A second process that runs with the key of a relay.

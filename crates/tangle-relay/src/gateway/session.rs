@@ -57,7 +57,7 @@ pub(super) struct Session {
 impl Session {
     /// Tells whether [`Gateway::reroute_session`] may have anything to do.
     pub fn may_move(&mut self, mesh: &Mesh, lost: &BTreeSet<RelayId>) -> bool {
-        !self.mailboxes.is_empty() || self.needs_authenticator(mesh, lost)
+        !self.mailboxes.is_empty() || !self.receipt_relays.is_disjoint(lost) || self.needs_authenticator(mesh, lost)
     }
 
     fn needs_authenticator(&mut self, mesh: &Mesh, lost: &BTreeSet<RelayId>) -> bool {

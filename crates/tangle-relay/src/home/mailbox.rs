@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tangle_store::Store;
 use tangle_sync::{ConnectionId, MailboxId, MailboxRemoval, RefusalCode, hash_mailbox_message};
 
+use super::mailbox_confirmations::Confirmations;
 use super::mailbox_repair::MailboxScan;
 use super::mailbox_usage::{MESSAGE_OVERHEAD_BYTES, MailboxUsage, Origin};
 use super::{Client, decode_number, list_clients_on};
@@ -29,6 +30,7 @@ pub(super) struct Mailboxes {
     /// `remove_expired_messages` first fills it at the start.
     pub usage: MailboxUsage,
     pub scan: MailboxScan,
+    pub confirmations: Confirmations,
 }
 
 impl Mailboxes {

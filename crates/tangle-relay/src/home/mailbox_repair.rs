@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::mailbox::{Mailboxes, get_message_key, list_message_names, split_value};
 use crate::context::Context;
 use crate::limits::{BATCH_TANGLES, MAILBOX_OFFER_INTERVAL, MAILBOX_RETENTION, MAX_MAILBOX_REPAIR_QUEUE_BYTES};
-use crate::mesh::CachedHomes;
+use crate::mesh::{CachedHomes, Mesh};
 use crate::message::{MailboxRepair, MessageName, RelayMessage};
 use crate::placement::RelayId;
 
@@ -18,6 +18,8 @@ use crate::placement::RelayId;
 pub(super) struct MailboxScan {
     pub is_due: bool,
     earliest_start_time: Duration,
+    /// The roster under which the last pass began.
+    roster_version: u64,
     /// The next slice of the running pass.
     next_byte: Option<u8>,
 }
@@ -26,9 +28,10 @@ impl Mailboxes {
     /// Offers about [`BATCH_TANGLES`] messages, if a pass runs or is due.
     pub fn send_offers(&mut self, context: &mut Context) {
         let (scan, now) = (&mut self.scan, context.now.monotonic);
+        let (roster_version, earliest_start_time) = (context.mesh.get_roster_version(), now + MAILBOX_OFFER_INTERVAL);
+        scan.is_due |= scan.roster_version != roster_version;
         if scan.is_due && scan.next_byte.is_none() && now >= scan.earliest_start_time {
-            *scan =
-                MailboxScan { is_due: false, earliest_start_time: now + MAILBOX_OFFER_INTERVAL, next_byte: Some(0) };
+            *scan = MailboxScan { is_due: false, earliest_start_time, roster_version, next_byte: Some(0) };
         }
         let mut names = Vec::new();
         while let Some(byte) = scan.next_byte.filter(|_| names.len() < BATCH_TANGLES) {
@@ -46,6 +49,21 @@ impl Mailboxes {
             for names in names.chunks(BATCH_TANGLES) {
                 context.send_to_relay(relay, &RelayMessage::Mailbox(MailboxRepair::Offer(names.to_vec())));
             }
+            self.confirmations.request_confirmation(context, relay);
+        }
+        self.announce_completions(context);
+    }
+
+    /// Tells whether a message may not have been offered to all of its relays since the last change of the view.
+    pub fn has_pending_offers(&self, mesh: &Mesh) -> bool {
+        let scan = &self.scan;
+        self.usage.get_total_bytes() > 0
+            && (scan.is_due || scan.next_byte.is_some() || scan.roster_version != mesh.get_roster_version())
+    }
+
+    pub fn announce_completions(&mut self, context: &mut Context) {
+        if !self.has_pending_offers(context.mesh) {
+            self.confirmations.announce_completions(context);
         }
     }
 
@@ -58,7 +76,16 @@ impl Mailboxes {
                     context.send_to_relay(relay, &RelayMessage::Mailbox(MailboxRepair::Request(names)));
                 }
             }
-            MailboxRepair::Request(names) => self.send_copies(context, relay, &names),
+            MailboxRepair::Request(names) => {
+                self.send_copies(context, relay, &names);
+                self.confirmations.request_confirmation(context, relay);
+            }
+            MailboxRepair::RequestConfirmation => self.confirmations.handle_request(context, relay),
+            MailboxRepair::Confirm => {
+                self.confirmations.handle_confirmation(relay);
+                self.announce_completions(context);
+            }
+            MailboxRepair::Complete => self.confirmations.handle_completion(relay),
             MailboxRepair::Copy { mailbox, message, retention } => {
                 if let Err(reason) =
                     self.store_message(context, mailbox, message, (None, retention.min(MAILBOX_RETENTION)))

@@ -9,6 +9,7 @@ mod evidence;
 mod grace_period;
 mod link_offers;
 mod mailbox;
+mod mailbox_confirmations;
 mod mailbox_repair;
 mod mailbox_usage;
 mod receipts;
@@ -27,6 +28,7 @@ use self::authentication::Authenticator;
 use self::mailbox::Mailboxes;
 use self::receipts::ReceiptIssuer;
 use crate::context::Context;
+use crate::mesh::Mesh;
 use crate::message::{MailboxRepair, RelayMessage, SessionId, SessionRequest, SessionResponse};
 use crate::placement::RelayId;
 use crate::replication::Replication;
@@ -117,7 +119,29 @@ impl Home {
         self.mailboxes.scan.is_due = true;
     }
 
-    pub fn handle_disconnected(&mut self, replication: &mut Replication, peer_connection: ConnectionId) {
+    pub fn is_copying_mailboxes(&self, mesh: &Mesh) -> bool {
+        self.mailboxes.has_pending_offers(mesh) || self.mailboxes.confirmations.is_any_awaited(mesh)
+    }
+
+    /// Returns why the home is not ready, if it is not.
+    pub fn find_problem(&self) -> Option<&'static str> {
+        self.mailboxes.confirmations.is_refilling().then_some("catching up with the other relays' invite messages")
+    }
+
+    pub fn handle_connected(&mut self, context: &mut Context, replication: &Replication, relay: RelayId) {
+        let is_starting = replication.find_problem(context.mesh).is_some() || self.find_problem().is_some();
+        self.mailboxes.scan.is_due = true;
+        self.mailboxes.confirmations.add_relay(context.mesh, relay, is_starting);
+        self.mailboxes.announce_completions(context);
+    }
+
+    pub fn handle_disconnected(
+        &mut self,
+        replication: &mut Replication,
+        relay: RelayId,
+        peer_connection: ConnectionId,
+    ) {
+        self.mailboxes.confirmations.remove_relay(relay);
         self.authenticator.remove_gateway(replication, peer_connection);
         self.mailboxes.remove_gateway(peer_connection);
     }
@@ -129,6 +153,7 @@ impl Home {
                 self.authenticator.answer_clients(context, replication, tangle);
                 self.apply_control_posts(context, tangle, range.clone());
             }
+            StoreEvent::BarrierReached { barrier } => self.mailboxes.confirmations.handle_barrier(context, *barrier),
             StoreEvent::Loaded { tangle } => {
                 for (tangle, range) in std::mem::take(&mut self.parked_commits) {
                     self.apply_control_posts(context, &tangle, range);

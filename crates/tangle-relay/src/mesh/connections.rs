@@ -132,7 +132,7 @@ impl Mesh {
     fn send_hello(&self, io: &mut dyn Io, connection: ConnectionId) {
         let (roster_version, health) = (self.get_roster_version(), self.get_health(RelayId::LOCAL));
         let hello = RelayMessage::PeerHello {
-            features: Features::SUPPORTED,
+            features: Features::SUPPORTED_BY_RELAYS,
             incarnation: self.incarnation,
             roster_version,
             health,
@@ -149,7 +149,7 @@ impl Mesh {
         options: &RelayOptions,
         relay: RelayId,
         (connection, info): (ConnectionId, &ConnectionInfo),
-        (incarnation, health): (u64, Health),
+        (incarnation, features, health): (u64, Features, Health),
     ) -> bool {
         let is_local_key_lower = self.get_key(RelayId::LOCAL) < self.get_key(relay);
         let peer = &mut self.peers[relay.to_index()];
@@ -191,7 +191,8 @@ impl Mesh {
         } else {
             tracing::info!(relay = %peer.key, address = peer.address, "peer connection established");
         }
-        peer.peer_connection = Some(PeerConnection::new(connection, info.salt, incarnation, info.is_outbound));
+        peer.peer_connection =
+            Some(PeerConnection::new(connection, info.salt, (incarnation, features), info.is_outbound));
         (peer.health, peer.failure_count) = (health, 0);
         if peer.is_silent {
             peer.rejoin_time = Some(now + get_attempt_timeout(options));

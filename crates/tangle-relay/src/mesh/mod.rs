@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{PublicKey, SignedRoster};
-use tangle_sync::{ConnectionId, Io, Salt, send_relay_message};
+use tangle_sync::{ConnectionId, Features, Io, Salt, send_relay_message};
 
 use self::absence::{Absence, AbsenceStage};
 use self::duplicates::DuplicateDetector;
@@ -28,6 +28,8 @@ use crate::placement::{Placement, RelayId};
 pub(crate) struct PeerConnection {
     pub id: ConnectionId,
     pub salt: Salt,
+    /// Those of the other relay's `PeerHello`.
+    pub features: Features,
     incarnation: u64,
     is_outbound: bool,
     /// The ID of the read on channel 0.
@@ -35,9 +37,9 @@ pub(crate) struct PeerConnection {
 }
 
 impl PeerConnection {
-    fn new(id: ConnectionId, salt: Salt, incarnation: u64, is_outbound: bool) -> Self {
+    fn new(id: ConnectionId, salt: Salt, (incarnation, features): (u64, Features), is_outbound: bool) -> Self {
         let first_read_id = u64::from_le_bytes(blake3::keyed_hash(&salt, b"read ID").as_bytes().as_chunks().0[0]);
-        Self { id, salt, incarnation, is_outbound, first_read_id }
+        Self { id, salt, features, incarnation, is_outbound, first_read_id }
     }
 
     /// Names a proxied channel to third relays. Both ends compute the same ID, and no other connection has it.
@@ -143,7 +145,8 @@ impl Peer {
 
 impl Mesh {
     pub fn new(key: PublicKey, roster: SignedRoster, mut rng: ChaCha8Rng) -> Self {
-        let peer_connection = PeerConnection::new(ConnectionId::LOOPBACK, rng.random(), 0, true);
+        let peer_connection =
+            PeerConnection::new(ConnectionId::LOOPBACK, rng.random(), (0, Features::SUPPORTED_BY_RELAYS), true);
         let health = Health { is_writable: true, ..Health::default() };
         let local = Peer {
             peer_connection: Some(peer_connection),

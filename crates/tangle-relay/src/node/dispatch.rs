@@ -87,10 +87,10 @@ impl Roles {
         };
         let is_operator = info.peer_key == context.mesh.get_roster().operator_key;
         match message {
-            RelayMessage::PeerHello { features: _, incarnation, roster_version, health } => {
+            RelayMessage::PeerHello { features, incarnation, roster_version, health } => {
                 // An unlisted key stays unassigned: it may be a new relay, which is about to send a newer roster.
                 let relay = context.mesh.find_listed_relay(&info.peer_key).filter(|&id| id != RelayId::LOCAL);
-                let (io, options, hello) = (&mut *context.io, context.options, (incarnation, health));
+                let (io, options, hello) = (&mut *context.io, context.options, (incarnation, features, health));
                 if relay.is_some_and(|relay| {
                     context.mesh.accept_peer(context.now.monotonic, io, options, relay, (connection, &info), hello)
                 }) {
@@ -124,6 +124,7 @@ impl Roles {
                     &context.options.limits,
                     *context.counters,
                 );
+                send_relay_message(context.io, connection, &RelayMessage::StatusDetails(status.details.clone()));
                 send_relay_message(context.io, connection, &RelayMessage::Status(Box::new(status)));
             }
             RelayMessage::ReserveRoster { version, reservation_id } if is_operator => {
@@ -195,6 +196,7 @@ impl Roles {
             | RelayMessage::Incarnation(_)
             | RelayMessage::StatusRequest
             | RelayMessage::Status(_)
+            | RelayMessage::StatusDetails(_)
             | RelayMessage::ReserveRoster { .. }
             | RelayMessage::Bootstrap => {
                 return Err(Violation::Unexpected);
@@ -274,12 +276,13 @@ impl Roles {
                     FleetClock::send_report(context, relay);
                     self.revoked_keys.send_summary(context, relay);
                     self.replication.handle_connected(context, relay);
+                    self.home.handle_connected(context, &self.replication, relay);
                     relay
                 }
                 MeshEvent::Disconnected(relay, peer_connection) => {
                     context.counters.lost_link_count += 1;
                     self.gateway.handle_disconnected(context, relay, peer_connection);
-                    self.home.handle_disconnected(&mut self.replication, peer_connection);
+                    self.home.handle_disconnected(&mut self.replication, relay, peer_connection);
                     self.replication.handle_disconnected(context, relay, peer_connection);
                     relay
                 }
@@ -298,6 +301,7 @@ impl Roles {
     /// Returns whether there was an event.
     pub(super) fn handle_engine_events(&mut self, context: &mut Context) -> bool {
         let mut has_events = false;
+        context.engine.take_finished_fetches().iter().for_each(|tangle| self.replication.handle_finished_fetch(tangle));
         while let Some(event) = context.engine.poll_event() {
             has_events = true;
             match event {

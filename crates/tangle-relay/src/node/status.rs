@@ -13,7 +13,7 @@ use crate::mesh::Mesh;
 use crate::message::Health;
 use crate::placement::{RelayId, can_hold_all_copies};
 use crate::shard::ShardRouter;
-use crate::status::{Counters, RelayStatus};
+use crate::status::{Counters, RelayStatus, StatusDetails};
 
 impl Roles {
     /// Makes the other relays route around this one while its commits fail or hang.
@@ -87,7 +87,7 @@ impl Roles {
         } else if !mesh.is_in_service(RelayId::LOCAL) {
             Some("the roster lists this relay as draining, or not at all".to_owned())
         } else {
-            self.replication.find_problem().map(str::to_owned)
+            self.replication.find_problem(mesh).or_else(|| self.home.find_problem()).map(str::to_owned)
         }
     }
 
@@ -130,6 +130,10 @@ impl Roles {
             write_failure_count: statistics.write_failure_count,
             damage_count: statistics.damage_count,
             counters,
+            details: StatusDetails {
+                is_copying_mailboxes: self.home.is_copying_mailboxes(mesh),
+                irreplaceable_relays: self.replication.list_irreplaceable_relays(mesh),
+            },
             ..RelayStatus::default()
         };
         self.replication.count_copies((mesh, engine), now, &mut status);

@@ -9,8 +9,8 @@ use tangle_net::{NetError, Transport, TransportOptions};
 use tangle_sync::{ConnectionId, Event, Frame, Io, Node, Time, send_relay_message};
 
 use super::{NetworkStatus, RelayReport};
-use crate::RelayStatus;
 use crate::message::RelayMessage;
+use crate::{RelayStatus, StatusDetails};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -25,6 +25,8 @@ struct OperatorNode {
     command: Option<RelayMessage>,
     /// The roster index of each connection; `None` before the first flush.
     indexes: Option<BTreeMap<ConnectionId, usize>>,
+    /// What each connection has sent ahead of its status.
+    details: BTreeMap<ConnectionId, StatusDetails>,
     answers: mpsc::Sender<Answer>,
 }
 
@@ -35,9 +37,11 @@ impl Node for OperatorNode {
             Event::Frame { connection, frame } => {
                 let Ok(Frame::Relay(payload)) = Frame::decode(connection, &frame) else { return };
                 match postcard::from_bytes(&payload) {
-                    Ok(RelayMessage::Status(status)) if status.roster_version >= self.roster.roster.version => {
+                    Ok(RelayMessage::Status(mut status)) if status.roster_version >= self.roster.roster.version => {
+                        status.details = self.details.remove(&connection).unwrap_or_default();
                         (connection, Ok(status))
                     }
+                    Ok(RelayMessage::StatusDetails(details)) => return drop(self.details.insert(connection, details)),
                     Ok(RelayMessage::RosterVersion(_)) => {
                         send_relay_message(io, connection, &RelayMessage::Roster(self.roster.clone()));
                         return send_relay_message(io, connection, &RelayMessage::StatusRequest);
@@ -91,7 +95,7 @@ pub(super) fn send_command(
     command: Option<RelayMessage>,
 ) -> Result<(NetworkStatus, Option<SignedRoster>), NetError> {
     let (answers, receiver) = mpsc::channel();
-    let node = OperatorNode { roster: roster.clone(), command, indexes: None, answers };
+    let node = OperatorNode { roster: roster.clone(), command, indexes: None, details: BTreeMap::new(), answers };
     let running = Transport::bind(TransportOptions::new(key.clone()))?.start(node)?;
     let error = Some(format!("no answer within {QUERY_TIMEOUT:?}"));
     let create_report = |relay: &RelayInfo| RelayReport { relay: relay.clone(), status: None, error: error.clone() };

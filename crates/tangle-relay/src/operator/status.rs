@@ -52,6 +52,12 @@ impl NetworkStatus {
         self.relays.iter().find(|report| report.relay.key == *key)
     }
 
+    /// Tells whether the unreachable relay with `key` may have the only copy of something that was saved.
+    pub fn is_irreplaceable(&self, key: &PublicKey) -> bool {
+        let mut statuses = self.relays.iter().filter_map(|report| report.status.as_ref());
+        statuses.any(|status| status.details.irreplaceable_relays.contains(key))
+    }
+
     pub fn count_saving_relays(&self) -> usize {
         self.relays.iter().filter(|report| report.can_save_posts()).count()
     }
@@ -70,6 +76,7 @@ impl NetworkStatus {
                 let is_ready = status.problem.is_none() && (status.is_store_complete || reachable_count < relays.len());
                 (is_ready || report.relay.is_draining)
                     && !status.has_overdue_commit()
+                    && !status.details.is_copying_mailboxes
                     && status.connected_relay_count == reachable_count as u64
             })
         };

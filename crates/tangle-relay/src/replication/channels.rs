@@ -149,7 +149,8 @@ impl Replication {
         let replica = state.get_or_add_replica(relay);
         (replica.channel, replica.is_synced, replica.unacknowledged) = (Some(channel), false, None);
         replica.direction = if sends_posts { Direction::Both } else { Direction::Inbound };
-        replica.opened_count = context.engine.get_store().get_committed_log(tangle).len();
+        replica.opened_count = Some(context.engine.get_store().get_committed_log(tangle).len());
+        replica.content.iter_mut().for_each(|content| content.is_awaited = false);
         if !sends_posts {
             context.engine.set_receive_only(context.io, channel);
         }
@@ -166,9 +167,12 @@ impl Replication {
         let active = context.mesh.list_active(&tangle.0, &mut state.homes);
         let mut obsolete = Vec::new();
         for (peer, channel) in state.peers.iter().filter_map(|peer| Some((peer, peer.channel?))) {
-            let (is_active, is_fetched) = (active.contains(&peer.relay), channel.is_opener && peer.is_synced);
+            let is_active = active.contains(&peer.relay);
+            let is_fetched = channel.is_opener && peer.is_synced && peer.content.is_none();
             let is_obsolete = match peer.direction {
-                Direction::Both => is_fetched && !is_active && !is_handing_off && context.engine.is_delivered(channel),
+                Direction::Both => {
+                    is_fetched && !is_active && !is_handing_off && context.engine.has_delivered_content(channel)
+                }
                 Direction::Inbound => is_fetched || is_active || is_handing_off,
                 Direction::Outbound => channel.is_opener && !is_handing_off,
             };
@@ -240,10 +244,10 @@ impl Replication {
             self.peers[relay.to_index()].lag_time = Some(context.now.monotonic);
             state.retry_time = context.now.monotonic + REPLICA_RETRY_DELAY;
         }
-        // The peer has fetched this copy. It holds more, so another offer would only make it fetch again, for ever.
+        // The peer has fetched this copy with its content. It holds more, so another offer would only make it fetch again, for ever.
         let count = context.engine.get_store().get_committed_log(tangle).len();
         let direction =
-            state.find_replica(relay).filter(|found| found.opened_count == count).map(|found| found.direction);
+            state.find_replica(relay).filter(|found| found.opened_count == Some(count)).map(|found| found.direction);
         let is_fetched = *reason == CloseReason::Finished && direction == Some(Direction::Outbound);
         // Each fetch would also postpone the handoff, which delivers the whole copy.
         let awaits_handoff = direction.is_some()

@@ -33,6 +33,8 @@ pub(super) struct Epoch {
     pub is_isolated: bool,
     /// Whether the relay has fetched all inventories since it last forgot its currentness.
     is_caught_up: bool,
+    /// Whether it has also fetched their content.
+    has_fetched_content: bool,
     fetched_roster_version: u64,
     /// Whether something has changed that `update_progress` depends on.
     pub is_progress_stale: bool,
@@ -57,7 +59,7 @@ impl Replication {
     /// Forgets what the relay knew about being current, after a start, a pause, an isolation or a failed write.
     /// Channels cannot take back `is_current`, so all are closed, and their peers open them again.
     pub fn forget_currentness(&mut self, context: &mut Context) {
-        self.epoch.is_caught_up = false;
+        (self.epoch.is_caught_up, self.epoch.has_fetched_content) = (false, false);
         self.local.forget_currentness(context.mesh);
         self.publish_health(context);
         for (tangle, state) in self.tangles.iterate_states() {
@@ -144,6 +146,7 @@ impl Replication {
             return;
         }
         let is_fetching = mesh.list_peers().any(|relay| get_peer(relay).missing_count > 0);
+        let is_fetching_content = mesh.list_peers().any(|relay| !get_peer(relay).inventory_content_tangles.is_empty());
         let fetched = mesh.list_peers().filter_map(|relay| Some((relay, get_peer(relay).find_fetched_evidence()?)));
         let fetched: Vec<_> = fetched.collect();
         let absent_count = mesh.list_peers().count() - fetched.len();
@@ -153,14 +156,14 @@ impl Replication {
         if absent_count == 0 {
             self.former_homes.forget_removed_relays(store, mesh);
         }
-        if !is_fetching && !std::mem::replace(&mut self.epoch.is_caught_up, true) {
+        if !is_fetching_content && !std::mem::replace(&mut self.epoch.has_fetched_content, true) {
             tracing::info!(tangle_count = self.tangles.len(), "caught up with the reachable relays");
             if !self.local.is_store_complete(mesh) {
                 tracing::warn!(absent_count, "the disk is new, and may lack posts that only unreachable relays have");
             }
         }
         if !is_fetching {
-            self.epoch.fetched_roster_version = mesh.get_roster_version();
+            (self.epoch.is_caught_up, self.epoch.fetched_roster_version) = (true, mesh.get_roster_version());
             self.publish_health(context);
         }
     }
@@ -290,11 +293,17 @@ impl Replication {
     }
 
     /// Returns why the relay is not current for its share, if it is not.
-    pub fn find_problem(&self) -> Option<&'static str> {
+    pub fn find_problem(&self, mesh: &Mesh) -> Option<&'static str> {
+        let is_unfilled = || {
+            let has_peers = mesh.list_peers().next().is_some() && !mesh.is_provisional();
+            has_peers && mesh.list_peers().all(|relay| !self.local.claim.complete.is_fetched(relay))
+        };
         if self.epoch.is_isolated {
             Some("at least half of the relays are silent")
+        } else if mesh.get_connected_count() == 1 && is_unfilled() {
+            Some("the disk is new, and no other relay is reachable to fill it")
         } else {
-            (!self.epoch.is_caught_up).then_some("catching up with the other relays")
+            (!self.epoch.has_fetched_content).then_some("catching up with the other relays")
         }
     }
 }

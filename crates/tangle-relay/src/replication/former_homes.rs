@@ -115,6 +115,11 @@ impl FormerHomes {
         homes.contains(&RelayId::LOCAL) && gaps.is_some_and(|gaps| homes.iter().all(|home| !gaps.contains(home)))
     }
 
+    /// Tells whether a removed relay may have saved a post together with `relay` that this relay lacks.
+    pub fn has_removal_gap(&self, relay: RelayId) -> bool {
+        self.removal_gaps.values().any(|gaps| gaps.contains(&relay))
+    }
+
     /// Selects the former homes of `tangle`. A removed relay gets an ID that the mesh does not have.
     pub fn select_relays(&self, mesh: &Mesh, tangle: &TangleId, is_eligible: impl Fn(RelayId) -> bool) -> RelaySet {
         self.placement.as_ref().unwrap_or(mesh.get_placement()).select_relays(&tangle.0, is_eligible)

@@ -51,7 +51,7 @@ impl Replication {
         }
         let state = self.tangles.get_or_add_state(tangle);
         let is_confirmed = |relay: &RelayId| {
-            let channel = state.get_channel(*relay).filter(|&channel| context.engine.is_delivered(channel));
+            let channel = state.get_channel(*relay).filter(|&channel| context.engine.has_delivered_content(channel));
             channel
                 .and_then(|channel| context.engine.get_stream_offsets(channel))
                 .is_some_and(|found| found.has_sent_log)

@@ -8,6 +8,7 @@ use tangle_core::{Checkpoint, Graph, TangleId};
 use tangle_store::Store;
 
 use super::Replication;
+use super::content::lacks_content;
 use super::former_homes::list_removed_relays;
 use super::message::{InventoryRequest, Offer, OfferKind, RepairMessage};
 use super::peers::InventoryPhase;
@@ -34,18 +35,20 @@ impl Replication {
         let state = self.tangles.get_or_add_state(&tangle);
         state.demand_time = context.now.monotonic;
         if state.peers.is_empty() && has_offered_posts(context.engine.get_store_mut(), &offer) {
-            return self.confirm_offer(relay, &offer);
+            self.outbox.get_batch(relay).confirmations.push(tangle);
+            return self.accept_posts(&offer);
         }
         let (replica, peer) = (state.get_or_add_replica(relay), &mut self.peers[relay.to_index()]);
         peer.missing_count += usize::from(offer.kind == OfferKind::Inventory && !replica.has_inventory_offer());
         peer.offered_tangles.insert(tangle);
         offer.kind = replica.offer.as_ref().map_or(offer.kind, |earlier| earlier.kind.min(offer.kind));
-        replica.offer = Some(offer);
+        let kind = replica.offer.insert(offer).kind;
+        self.add_content_fetch(context.now.monotonic, (relay, &tangle), Some(kind));
         self.resolve_offers(context, &tangle);
         self.schedule.mark_due(&tangle);
     }
 
-    /// Confirms the offers whose posts are here, or that a synced channel is bringing.
+    /// Ends the first stage of the offers whose posts are here, or that a synced channel is bringing, and then the second.
     pub(super) fn resolve_offers(&mut self, context: &mut Context, tangle: &TangleId) {
         let Some(state) = self.tangles.find_state_mut(tangle) else { return };
         let mut resolved = Vec::new();
@@ -61,12 +64,12 @@ impl Replication {
                 peer.missing_count -= 1;
                 self.epoch.is_progress_stale |= peer.missing_count == 0;
             }
-            self.confirm_offer(relay, &offer);
+            self.accept_posts(&offer);
         }
+        self.resolve_content_fetches(context, tangle);
     }
 
-    fn confirm_offer(&mut self, relay: RelayId, offer: &Offer) {
-        self.outbox.get_batch(relay).confirmations.push(offer.tangle);
+    fn accept_posts(&mut self, offer: &Offer) {
         if offer.is_current {
             self.inherit_currentness(&offer.tangle);
         }
@@ -74,9 +77,8 @@ impl Replication {
 
     /// Forgets the offer of `tangle` from `relay`, if `is_discarded` holds for its kind.
     pub(super) fn discard_offer(&mut self, relay: RelayId, tangle: &TangleId, is_discarded: fn(OfferKind) -> bool) {
-        let mut replicas = self.tangles.find_state_mut(tangle).into_iter().flat_map(|state| &mut state.peers);
-        if replicas.any(|found| found.relay == relay && found.offer.take_if(|offer| is_discarded(offer.kind)).is_some())
-        {
+        if self.remove_content_fetch((relay, tangle), is_discarded).is_some() {
+            self.tangles.get_or_add_state(tangle).get_or_add_replica(relay).offer = None;
             self.peers[relay.to_index()].offered_tangles.remove(tangle);
             self.schedule.mark_due_in_background(tangle);
         }
@@ -161,7 +163,7 @@ impl Replication {
 /// Tells whether the offered set is the committed log here or, as far as that is cheap to see, a part of it.
 fn has_offered_posts(store: &mut Store, offer: &Offer) -> bool {
     // A checkpoint does not show which bodies its relay has, but a channel fetches them.
-    if !matches!(store.find_newest_missing_body(&offer.tangle, u32::MAX), Ok(None)) {
+    if lacks_content(store, &offer.tangle) {
         return false;
     }
     if offer.heads.is_empty() || offer.count >= store.get_committed_log(&offer.tangle).len() {

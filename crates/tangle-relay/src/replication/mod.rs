@@ -2,7 +2,7 @@
 //!
 //! New posts travel over replica `channels`, which are opened on use. Everything else is found by offers of
 //! checkpoints (`inventory`) to a tangle's `targets`, for which a `scan` visits the tangles that a change concerns.
-//! One idempotent step (`reconcile`) starts whatever a tangle needs, such as a repair or a `handoff`.
+//! A copy includes the `content` of its posts. One idempotent step (`reconcile`) starts whatever a tangle needs, such as a repair or a `handoff`.
 //!
 //! `currentness` decides what the relay claims about its copy in an `epoch`. That depends on each relay's `disk`, whose
 //! `history` shows a rollback, on reported `absences` and on the tangle's `former_homes`. A device's read also needs a
@@ -10,6 +10,7 @@
 
 mod absences;
 mod channels;
+mod content;
 mod coverage;
 mod currentness;
 mod disk;
@@ -120,6 +121,11 @@ impl Replication {
 
     pub fn handle_disconnected(&mut self, context: &mut Context, relay: RelayId, peer_connection: ConnectionId) {
         let mut is_lagging = !self.peers[relay.to_index()].offered_tangles.is_empty();
+        if !self.peers[relay.to_index()].content_tangles.is_empty()
+            || context.engine.is_fetching_from_relay(peer_connection)
+        {
+            self.doubt_content(context, relay);
+        }
         for (channel, tangle) in context.engine.remove_connection(peer_connection) {
             let state = self.tangles.find_state(&tangle).filter(|state| state.get_channel(relay) == Some(channel));
             is_lagging |= state.is_some_and(|state| !state.is_synced_with(relay));
@@ -230,6 +236,10 @@ impl Replication {
                 }
                 self.offer_commit(context, tangle);
             }
+            StoreEvent::BodiesCommitted { tangle, .. } | StoreEvent::PartsCommitted { tangle, .. } => {
+                self.offer_content(context, tangle);
+            }
+            StoreEvent::BodiesNeeded { tangle, .. } => self.request_content(context, tangle),
             StoreEvent::Ingested { tangle, submission, .. } => {
                 if self.ingest_barriers.get(tangle) == Some(submission) {
                     self.ingest_barriers.remove(tangle);

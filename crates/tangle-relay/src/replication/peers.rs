@@ -15,6 +15,8 @@ pub(super) struct Evidence {
     pub claim: StoreClaim<Coverage>,
     /// The accepted claim of completeness. What was fetched under it counts even after the relay's disk is replaced.
     pub accepted: Option<Coverage>,
+    /// Whether the connection ended before the relay's content was fetched.
+    pub lacks_content: bool,
 }
 
 impl Evidence {
@@ -53,6 +55,9 @@ pub(super) struct PeerState {
     pub offered_tangles: BTreeSet<TangleId>,
     /// How many of those came in an inventory.
     pub missing_count: usize,
+    /// The tangles of which the relay may have content that this one lacks, and those that came in an inventory.
+    pub content_tangles: BTreeSet<TangleId>,
+    pub inventory_content_tangles: BTreeSet<TangleId>,
     /// The tangle that the relay's next `Open` hands off.
     pub announced_handoff: Option<TangleId>,
 }
@@ -62,21 +67,24 @@ impl PeerState {
         self.inventory != InventoryPhase::Awaited
     }
 
-    /// Returns the evidence once everything that the inventory offered is here.
+    /// Returns the evidence once everything that the inventory offered is here, with its content.
     pub fn find_fetched_evidence(&self) -> Option<&Evidence> {
-        self.evidence.as_ref().filter(|_| self.missing_count == 0)
+        self.evidence.as_ref().filter(|evidence| !evidence.lacks_content && self.inventory_content_tangles.is_empty())
     }
 
     pub fn record_claim(&mut self, claim: StoreClaim<Coverage>, health: Health) {
         let accepted = self.evidence.take().and_then(|earlier| earlier.accepted);
-        (self.inventory, self.evidence) = (InventoryPhase::Unverified, Some(Evidence { claim, accepted }));
+        (self.inventory, self.evidence) =
+            (InventoryPhase::Unverified, Some(Evidence { claim, accepted, lacks_content: false }));
         self.verify_claim(health);
     }
 
     /// Accepts or discards the claim of completeness if `health` decides that. Returns whether it accepted it.
     pub fn verify_claim(&mut self, health: Health) -> bool {
         let is_decided = self.inventory == InventoryPhase::Unverified && (health.is_caught_up || health.has_damage);
-        let Some(Evidence { claim, accepted }) = self.evidence.as_mut().filter(|_| is_decided) else { return false };
+        let Some(Evidence { claim, accepted, .. }) = self.evidence.as_mut().filter(|_| is_decided) else {
+            return false;
+        };
         self.inventory = InventoryPhase::Verified;
         let is_accepted = !health.has_damage
             && accepted.as_ref().is_none_or(|old| old.get_unvouched_count() > claim.complete.get_unvouched_count());
@@ -86,11 +94,11 @@ impl PeerState {
         is_accepted
     }
 
-    /// Forgets the connection, and returns the tangles of the open offers.
+    /// Forgets the connection, and returns the tangles that were still to be fetched.
     pub fn disconnect(&mut self) -> BTreeSet<TangleId> {
         // An inventory that was not fetched in full is no evidence.
         let evidence = self.evidence.take().filter(|_| self.missing_count == 0);
         let next = Self { request_number: self.request_number, evidence, lag_time: self.lag_time, ..Self::default() };
-        std::mem::replace(self, next).offered_tangles
+        std::mem::replace(self, next).content_tangles
     }
 }

@@ -19,7 +19,7 @@ use crate::placement::RelayId;
 enum Need {
     /// A device waits, or is served by a relay that is not a home: channels to all active relays stay open.
     Serving,
-    /// Another relay has offered posts that are missing here.
+    /// Another relay may have posts or content that are missing here.
     Repair,
     /// The copy belongs elsewhere, and is dropped once three other relays have it.
     Handoff,
@@ -38,13 +38,14 @@ impl Replication {
         self.close_obsolete_channels(context, tangle, need == Need::Handoff);
         let state = self.tangles.get_or_add_state(tangle);
         let has_slot = match need {
-            Need::Repair => {
+            // Large files must not keep the slots from the posts of other tangles.
+            Need::Repair if state.peers.iter().any(Replica::needs_transfer) => {
                 let stored_count = context.engine.get_store().get_committed_log(tangle).len();
                 let (kind, byte_count) = state.classify_repair(context.mesh, tangle, stored_count);
                 self.transfers.request_slot(tangle, kind, byte_count)
             }
             Need::Handoff => self.transfers.request_slot(tangle, TransferKind::Handoff, 0),
-            Need::Serving | Need::None => {
+            Need::Serving | Need::Repair | Need::None => {
                 self.transfers.release_slot(tangle);
                 false
             }
@@ -52,8 +53,8 @@ impl Replication {
         // One source at a time: after the first has been fetched, the other offers usually match.
         let is_idle = !state.is_fetching();
         let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
-        let sources = state.peers.iter().filter(|peer| peer.offer.is_some() && is_idle).map(|peer| peer.relay);
-        let source = sources.min_by_key(|relay| !homes.contains(relay));
+        let sources = state.peers.iter().filter(|peer| peer.needs_transfer() && peer.channel.is_none() && is_idle);
+        let source = sources.map(|peer| peer.relay).min_by_key(|relay| !homes.contains(relay));
         match (need, source) {
             (Need::Serving, Some(relay)) => _ = self.open_channel(context, tangle, relay, None),
             (Need::Serving, None) if state.peers.iter().all(|peer| peer.offer.is_none()) => {
@@ -108,7 +109,7 @@ impl Replication {
         if is_writable && self.local.is_damaged(tangle) {
             return Need::Serving;
         }
-        if is_writable && state.peers.iter().any(|peer| peer.offer.is_some()) {
+        if is_writable && state.peers.iter().any(|peer| peer.content.is_some()) {
             return Need::Repair;
         }
         if is_home {
@@ -126,7 +127,8 @@ impl Replication {
         let is_idle = context.now.monotonic >= state.activity_time + REPLICA_IDLE_TIMEOUT;
         let needs_posts = context.mesh.list_available(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
         let unused = state.peers.iter().filter(|peer| is_idle || (peer.is_synced && !needs_posts));
-        let channels = unused.filter_map(|peer| peer.channel).filter(|&channel| context.engine.is_delivered(channel));
+        let channels =
+            unused.filter_map(|peer| peer.channel).filter(|&channel| context.engine.has_delivered_content(channel));
         for channel in channels.filter(|channel| channel.is_opener).collect::<Vec<_>>() {
             self.close_channel(context, tangle, channel);
         }
@@ -135,7 +137,7 @@ impl Replication {
     /// Sets the tangle's timer, or forgets a tangle that is neither stored nor used.
     fn schedule_next_reconciliation(&mut self, context: &mut Context, tangle: &TangleId, need: Need) {
         let (state, now) = (self.tangles.get_or_add_state(tangle), context.now.monotonic);
-        state.peers.retain(|peer| peer.channel.is_some() || peer.offer.is_some());
+        state.peers.retain(|peer| peer.channel.is_some() || peer.content.is_some());
         state.peers.shrink_to_fit();
         let is_stored = context.engine.get_store().contains_tangle(tangle);
         let is_used = need != Need::None

@@ -2,18 +2,35 @@
 
 use std::time::Duration;
 
+use tangle_core::PublicKey;
 use tangle_sync::Engine;
 
 use super::Replication;
 use super::tangles::{LocalCopy, Replica};
 use crate::limits::MAX_COUNTED_COPY_LAG;
 use crate::mesh::Mesh;
-use crate::placement::RelayId;
+use crate::placement::{RelayId, can_hold_all_copies};
 use crate::status::RelayStatus;
 
 impl Replication {
     pub fn is_store_complete(&self, mesh: &Mesh) -> bool {
         self.local.is_store_complete(mesh)
+    }
+
+    /// Lists the unreachable relays that may have saved something, together with a second home of one of this relay's
+    /// tangles, for which no reachable relay has vouched.
+    pub fn list_irreplaceable_relays(&self, mesh: &Mesh) -> Vec<PublicKey> {
+        let has_gap = |absent: RelayId, partner: RelayId| {
+            let keys = [RelayId::LOCAL, absent, partner].map(|relay| mesh.get_key(relay));
+            self.local.claim.current.has_gap(absent, partner)
+                && !self.absences.covers_pair(mesh, absent, partner)
+                && can_hold_all_copies(&mesh.get_roster().roster, |relay| keys.contains(&relay.key))
+        };
+        let is_irreplaceable = |&absent: &RelayId| {
+            self.former_homes.has_removal_gap(absent) || mesh.list_peers().any(|partner| has_gap(absent, partner))
+        };
+        let absent_relays = mesh.list_peers().filter(|&relay| mesh.get_connection(relay).is_none());
+        absent_relays.filter(is_irreplaceable).map(|relay| mesh.get_key(relay)).collect()
     }
 
     /// Counts the tangles that lack copies. It visits all of them at once, so it uses only what is cached with each.
@@ -34,7 +51,7 @@ impl Replication {
             })
         };
         for (tangle, state) in self.tangles.iterate_states() {
-            let is_behind = self.local.is_damaged(tangle) || state.peers.iter().any(Replica::has_inventory_offer);
+            let is_behind = self.local.is_damaged(tangle) || state.peers.iter().any(|peer| peer.is_ahead(engine, now));
             if is_behind {
                 let offered_count = state.peers.iter().filter_map(|peer| Some(peer.offer.as_ref()?.count)).max();
                 let stored_count = engine.get_store().get_committed_log(tangle).len();

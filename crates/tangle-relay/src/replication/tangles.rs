@@ -7,6 +7,7 @@ use indexmap::IndexMap;
 use tangle_core::TangleId;
 use tangle_sync::{ChannelId, Readiness};
 
+use super::content::ContentFetch;
 use super::message::{Offer, OfferKind};
 use crate::limits::SYNCING_TIMEOUT;
 use crate::mesh::{CachedHomes, Mesh, Targets};
@@ -21,20 +22,23 @@ pub(super) enum Direction {
     Outbound,
 }
 
-/// The relation of one tangle to one other relay, while there is a channel or an open offer.
+/// The relation of one tangle to one other relay, while there is a channel or something to fetch.
 #[derive(Debug)]
 pub(super) struct Replica {
     pub relay: RelayId,
     pub channel: Option<ChannelId>,
-    /// Whether this relay has got everything that the peer had when `channel` was opened.
+    /// Whether this relay has got the posts that the peer had when `channel` was opened, and the content that every
+    /// reader needs.
     pub is_synced: bool,
     pub direction: Direction,
-    /// The durable count here when `channel` was opened.
-    pub opened_count: u32,
+    /// The durable count here when `channel` was opened; `None` if content has been committed since.
+    pub opened_count: Option<u32>,
     /// The time of a commit that the peer has not acknowledged, and the bytes that `channel` had carried before it.
     pub unacknowledged: Option<(Duration, u64)>,
     /// The peer's checkpoint, until this relay has its posts.
     pub offer: Option<Offer>,
+    /// Set whenever `offer` is, and outlasts it.
+    pub content: Option<ContentFetch>,
 }
 
 impl Replica {
@@ -121,9 +125,10 @@ impl TangleState {
                 channel: None,
                 is_synced: false,
                 direction: Direction::Both,
-                opened_count: 0,
+                opened_count: None,
                 unacknowledged: None,
                 offer: None,
+                content: None,
             });
             self.peers.len() - 1
         });
@@ -138,9 +143,9 @@ impl TangleState {
         self.find_replica(relay).is_some_and(|replica| replica.is_synced)
     }
 
-    /// Tells whether a channel is still in its first transfer.
+    /// Tells whether a channel is still in its first transfer to this relay.
     pub fn is_fetching(&self) -> bool {
-        self.peers.iter().any(|peer| peer.channel.is_some() && !peer.is_synced)
+        self.peers.iter().any(|peer| peer.channel.is_some() && !peer.is_synced && peer.direction != Direction::Outbound)
     }
 
     /// Turns `Syncing` into `Stale` once a device has waited for too long.

@@ -59,7 +59,6 @@ impl Replication {
     /// Follows a commit of new posts.
     pub(super) fn offer_commit(&mut self, context: &mut Context, tangle: &TangleId) {
         let (state, now) = (self.tangles.get_or_add_state(tangle), context.now.monotonic);
-        state.activity_time = now;
         for replica in &mut state.peers {
             let channel = replica.channel.filter(|&id| !context.engine.is_delivered(id));
             if let Some(offsets) = channel.and_then(|channel| context.engine.get_stream_offsets(channel)) {
@@ -67,6 +66,13 @@ impl Replication {
                 replica.unacknowledged.get_or_insert((now, offsets.sent_bytes));
             }
         }
+        self.offer_copy(context, tangle);
+    }
+
+    /// Offers the copy of `tangle`, which has grown, to the relays that should have it and have no channel.
+    pub(super) fn offer_copy(&mut self, context: &mut Context, tangle: &TangleId) {
+        let state = self.tangles.get_or_add_state(tangle);
+        state.activity_time = context.now.monotonic;
         if matches!(state.copy, LocalCopy::Empty | LocalCopy::HandedOff) {
             if std::mem::replace(&mut state.copy, LocalCopy::Stored) == LocalCopy::HandedOff {
                 self.schedule.mark_due(tangle);

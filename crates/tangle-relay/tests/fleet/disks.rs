@@ -116,3 +116,15 @@ fn a_disk_whose_last_commit_is_unreadable_does_not_count_as_kept() {
         fleet.wait_until_current(0, &get_tangle(0), 2);
     }
 }
+
+#[test]
+fn a_new_disk_is_not_ready_while_all_other_relays_refuse_connections() {
+    let mut fleet = Fleet::start(3);
+    fleet.save_posts(&[0, 1, 2], create_posts(0, &[1]));
+    (1..3).for_each(|index| fleet.kill_relay(index));
+    fleet.wipe_relay(0);
+    fleet.start_relay(0);
+    fleet.assert_during(Duration::from_secs(20), |fleet| fleet.get_node(0).find_problem().is_some());
+    fleet.start_relay(1);
+    fleet.wait_until(|fleet| fleet.get_node(0).find_problem().is_none());
+}

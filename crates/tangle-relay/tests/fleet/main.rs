@@ -2,11 +2,14 @@
 
 mod authentication;
 mod connections;
+mod content;
 mod currentness;
 mod devices;
 mod disks;
 mod fleet;
+mod mailboxes;
 mod reads;
+mod removal;
 mod repair;
 mod repair_cost;
 mod rosters;

@@ -28,7 +28,7 @@ impl Engine {
         let (id, tangle, was_delivered) = (channel.id, channel.tangle, channel.is_delivered());
         let (connection, _guard) = (connections.get_or_insert(id.connection), tangle_store::Store::forbid_blocking());
         let context = &mut Context { io, store, connection, decoding, readers, refills, scan_budget, events };
-        let was_transferring = channel.is_transferring_bodies();
+        let (was_transferring, was_fetch_awaited) = (channel.is_transferring_bodies(), channel.is_fetch_awaited());
         let result = action(channel, context).and_then(|()| channel.advance(context));
 
         match result {
@@ -48,6 +48,9 @@ impl Engine {
         let has_ended_transfer = was_transferring && !channel.is_transferring_bodies();
         if id.is_opener && (!was_delivered || has_ended_transfer) && channel.is_delivered() {
             events.push_back(EngineEvent::Delivered { channel: id, tangle });
+        }
+        if was_fetch_awaited && !channel.is_fetch_awaited() {
+            self.finished_fetches.push(tangle);
         }
         if channel.is_ack_due() || channel.is_fetching_bodies() {
             self.flow_control_channels.insert(key);

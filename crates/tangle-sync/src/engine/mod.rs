@@ -70,6 +70,8 @@ pub struct Engine {
     /// Channels whose decoded posts wait for room in the store.
     blocked_channels: BTreeSet<ChannelKey>,
     foreground_tangle: Option<TangleId>,
+    /// The tangles in which an awaited fetch has finished.
+    finished_fetches: Vec<TangleId>,
     events: VecDeque<EngineEvent>,
 }
 
@@ -89,6 +91,7 @@ impl Engine {
             loaded_tangles: Vec::new(),
             blocked_channels: BTreeSet::new(),
             foreground_tangle: None,
+            finished_fetches: Vec::new(),
             events: VecDeque::new(),
         }
     }
@@ -275,6 +278,37 @@ impl Engine {
     /// Tells whether this end of `channel` awaits bodies or parts, including the on-demand ones that delay no `Synced`.
     pub fn is_fetching_bodies(&self, channel: ChannelId) -> bool {
         self.find_active_channel(channel).is_some_and(Channel::is_fetching_bodies)
+    }
+
+    /// Tells whether this end awaits bodies or parts from a relay on any channel of `connection`.
+    pub fn is_fetching_from_relay(&self, connection: ConnectionId) -> bool {
+        let mut channels =
+            self.channels.list_keys(connection).into_iter().filter_map(|key| self.channels.get_active(key));
+        channels.any(|channel| channel.reader == Reader::Relay && channel.is_fetching_bodies())
+    }
+
+    /// Makes [`is_fetch_awaited`](Self::is_fetch_awaited) hold until channel `id` has committed the answers to all that
+    /// it has to request now. [`take_finished_fetches`](Self::take_finished_fetches) then lists its tangle.
+    pub fn await_fetch(&mut self, id: ChannelId) {
+        self.channels.find_key(id).and_then(|key| self.channels.expand(key)).into_iter().for_each(Channel::await_fetch);
+    }
+
+    pub fn is_fetch_awaited(&self, channel: ChannelId) -> bool {
+        self.find_active_channel(channel).is_some_and(Channel::is_fetch_awaited)
+    }
+
+    pub fn take_finished_fetches(&mut self) -> Vec<TangleId> {
+        std::mem::take(&mut self.finished_fetches)
+    }
+
+    /// Returns the time from which `channel` has had unfinished requests for bodies or parts, if it has any.
+    pub fn get_fetch_start_time(&self, channel: ChannelId) -> Option<Duration> {
+        self.find_active_channel(channel)?.get_fetch_start_time()
+    }
+
+    /// Tells whether the peer has committed all posts, and fetched all bodies and parts, that `channel` has for it.
+    pub fn has_delivered_content(&self, channel: ChannelId) -> bool {
+        self.find_active_channel(channel).is_some_and(|found| found.is_delivered() && !found.is_transferring_bodies())
     }
 
     /// Makes channel `id` acknowledge every commit, which by default only an acceptor does.

@@ -15,8 +15,12 @@ impl Features {
     /// The opener sends only the causal past of a revocation, to which a relay applies separate quotas. It is set in
     /// that channel's `Open` alone, and needs no answer.
     pub const REVOCATION_UPLOAD: Self = Self(1 << 6);
+    /// A relay confirms the mailbox messages that another one offers. It is set in `PeerHello` alone.
+    pub const MAILBOX_CONFIRMATIONS: Self = Self(1 << 8);
     /// The features of this release.
     pub const SUPPORTED: Self = Self::REFERENCES.union(Self::HEADERS_FIRST);
+    /// The features of a peer connection between relays of this release.
+    pub const SUPPORTED_BY_RELAYS: Self = Self::SUPPORTED.union(Self::MAILBOX_CONFIRMATIONS);
 
     pub const fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0

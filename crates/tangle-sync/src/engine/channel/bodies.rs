@@ -8,7 +8,7 @@ use tangle_core::{IdPrefix, SliceId};
 use tangle_store::Supply;
 
 use super::answers::{Answers, find_entries};
-use super::fetch::{BodyFetch, Request, Requested, StoredAnswer, Urgency};
+use super::fetch::{BodyFetch, FetchRound, Request, Requested, StoredAnswer, Urgency};
 use super::ranges::RangeQueue;
 use super::receiver::ReceiveState;
 use super::{Channel, Context, Result, Scope, check_store_capacity};
@@ -50,7 +50,11 @@ impl Channel {
     /// Makes what the entries `range` lack the next to be requested.
     pub fn fetch_bodies(&mut self, range: Range<u32>) {
         if self.may_fetch_bodies() && self.phase.is_streaming() {
-            let queue = &mut self.bodies.fetch.get_or_insert_default().queues[Urgency::Required as usize];
+            let fetch = self.bodies.fetch.get_or_insert_default();
+            if !fetch.has_queued_demands() {
+                fetch.round = FetchRound { number: fetch.round.number + 1, start_time: None };
+            }
+            let queue = &mut fetch.queues[Urgency::Required as usize];
             // A part of a longer range goes ahead of the rest of it.
             let is_inside = |last: &Range<u32>| last.start <= range.start && range.end < last.end;
             match queue.ranges.last().is_some_and(is_inside) && queue.ranges.len() < MAX_FETCH_QUEUE_RANGES {
@@ -80,14 +84,29 @@ impl Channel {
         let request_count = self.bodies.fetch.as_ref().map_or(0, |fetch| fetch.requests.len());
         if self.may_fetch_bodies() && self.phase.is_streaming() && request_count < MAX_BODY_REQUESTS {
             let (content, urgency) = (Requested::Bodies(Vec::new()), Urgency::OnDemand);
-            let request = Request { content, urgency, byte_count: 0, send_time: Duration::ZERO, is_timed: false };
-            self.bodies.fetch.get_or_insert_default().requests.push_back(request);
+            let fetch = self.bodies.fetch.get_or_insert_default();
+            let (round, send_time) = (fetch.round, Duration::ZERO);
+            fetch.requests.push_back(Request { round, content, urgency, byte_count: 0, send_time, is_timed: false });
             self.send_message(context, &ChannelMessage::FetchBodies(Vec::new()));
         }
     }
 
     pub fn is_fetching_bodies(&self) -> bool {
         self.bodies.fetch.is_some()
+    }
+
+    /// Makes [`is_fetch_awaited`](Self::is_fetch_awaited) hold until the present demands are answered and committed.
+    pub fn await_fetch(&mut self) {
+        self.bodies.fetch.iter_mut().for_each(|fetch| fetch.awaited_round = Some(fetch.round.number));
+    }
+
+    pub fn is_fetch_awaited(&self) -> bool {
+        self.bodies.fetch.as_ref().is_some_and(|fetch| fetch.awaited_round.is_some())
+    }
+
+    /// Returns the start of the oldest round of requests that is unfinished.
+    pub fn get_fetch_start_time(&self) -> Option<Duration> {
+        self.bodies.fetch.as_ref()?.find_oldest_round()?.start_time
     }
 
     pub(super) fn may_fetch_bodies(&self) -> bool {
@@ -98,6 +117,7 @@ impl Channel {
     /// Requests as much as the channel's share of the window holds, and reports what has waited for the fetch.
     pub fn request_bodies(&mut self, context: &mut Context, now: Duration) -> Result {
         while let Some(fetch) = &mut self.bodies.fetch {
+            fetch.round.start_time.get_or_insert(now);
             let window_bytes = context.connection.update_share(self.key, &mut fetch.weight);
             let urgency =
                 if fetch.queues[Urgency::Required as usize].is_empty() { Urgency::OnDemand } else { Urgency::Required };
@@ -107,6 +127,8 @@ impl Channel {
                 && in_flight_bytes + uncommitted_bytes < MAX_UNCOMMITTED_BODY_BYTES
                 && fetch.requests.len() < MAX_BODY_REQUESTS;
             if !has_room || fetch.queues[urgency as usize].is_empty() {
+                let oldest_round = fetch.find_oldest_round();
+                fetch.awaited_round.take_if(|awaited| oldest_round.is_none_or(|round| round.number > *awaited));
                 match (fetch.has_work(Urgency::Required), fetch.has_work(Urgency::OnDemand)) {
                     (true, _) => {}
                     (false, false) => self.finish_fetch(context),
@@ -124,7 +146,8 @@ impl Channel {
             };
             if let Some((content, message, byte_count)) = request {
                 let is_timed = in_flight_bytes + byte_count >= window_bytes;
-                fetch.requests.push_back(Request { content, urgency, byte_count, send_time: now, is_timed });
+                let round = fetch.round;
+                fetch.requests.push_back(Request { round, content, urgency, byte_count, send_time: now, is_timed });
                 fetch.requested_bytes += byte_count;
                 self.send_message(context, &message);
             }
@@ -184,12 +207,12 @@ impl Channel {
 
     fn store_answer(&mut self, context: &mut Context, supply: Supply, admission: &mut Admission) -> Result {
         let fetch = self.bodies.fetch.as_mut().ok_or(Violation::UnexpectedMessage)?;
-        let Request { urgency, send_time, is_timed, .. } =
+        let Request { round, urgency, send_time, is_timed, .. } =
             fetch.requests.pop_front().ok_or(Violation::UnexpectedMessage)?;
         if is_timed {
             context.connection.answered_request_time = Some(send_time);
         }
-        let answer = StoredAnswer { urgency, byte_count: supply.count_bytes(), is_release: supply.is_release() };
+        let answer = StoredAnswer { round, urgency, byte_count: supply.count_bytes(), is_release: supply.is_release() };
         if answer.byte_count > 0 {
             let (store, tangle, uploader, posts) = (&mut *context.store, &self.tangle, &self.reader, &mut Vec::new());
             let mut upload = Upload {

@@ -22,7 +22,17 @@ pub(super) enum Requested {
     Slices(u32, Vec<SliceId>),
 }
 
+/// The demands that were queued between two moments at which both queues were empty. A fetch that new demands keep
+/// alive still finishes each round.
+#[derive(Clone, Copy, Default)]
+pub(super) struct FetchRound {
+    pub number: u64,
+    /// `None` until the round's first turn to send requests.
+    pub start_time: Option<Duration>,
+}
+
 pub(super) struct Request {
+    pub round: FetchRound,
     pub content: Requested,
     pub urgency: Urgency,
     pub byte_count: u64,
@@ -33,6 +43,7 @@ pub(super) struct Request {
 
 /// An answer that awaits its commit.
 pub(super) struct StoredAnswer {
+    pub round: FetchRound,
     pub urgency: Urgency,
     pub byte_count: u64,
     pub is_release: bool,
@@ -74,6 +85,10 @@ impl FetchQueue {
 pub(super) struct BodyFetch {
     /// By urgency.
     pub queues: [FetchQueue; 2],
+    /// The round of `queues`, or the last one if they are empty.
+    pub round: FetchRound,
+    /// The number of a round that the engine's owner awaits, until that round has finished.
+    pub awaited_round: Option<u64>,
     pub requests: VecDeque<Request>,
     pub requested_bytes: u64,
     pub uncommitted: VecDeque<StoredAnswer>,
@@ -91,6 +106,17 @@ impl BodyFetch {
         !self.queues[urgency as usize].is_empty()
             || self.requests.iter().any(|request| request.urgency == urgency)
             || self.uncommitted.iter().any(|answer| answer.urgency == urgency)
+    }
+
+    pub fn has_queued_demands(&self) -> bool {
+        !self.queues.iter().all(FetchQueue::is_empty)
+    }
+
+    /// Returns the oldest round that still has something to request, receive or commit.
+    pub fn find_oldest_round(&self) -> Option<FetchRound> {
+        let uncommitted_round = self.uncommitted.front().map(|answer| answer.round);
+        let requested_round = self.requests.front().map(|request| request.round);
+        uncommitted_round.or(requested_round).or(self.has_queued_demands().then_some(self.round))
     }
 
     /// Advances the queue of `urgency` past its newest missing entries. Returns the request for them, if they are bodies.

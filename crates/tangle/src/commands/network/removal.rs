@@ -86,17 +86,25 @@ fn wait_for_handoff(directory: &mut NetworkDirectory, relay: &RelayInfo, context
 /// Returns `None` once the relay has handed off everything or, if it is down, the others have restored its copies.
 fn describe_remaining_work(status: &NetworkStatus, report: &RelayReport) -> Option<String> {
     Some(match &report.status {
+        Some(relay) if relay.substitute_count == 0 && relay.details.is_copying_mailboxes => {
+            "The relay has yet to hand off its pending invite messages.".to_owned()
+        }
         Some(relay) if relay.substitute_count == 0 && relay.channel_count == 0 => return None,
         Some(relay) => format!(
             "The relay has yet to hand off {} feeds and identity logs, each to three relays of which two are its homes.",
             relay.substitute_count
         ),
-        None if status.is_fully_replicated => return None,
         None if status.may_have_unreachable_tangles => {
             "The unreachable relays may have the only copies of some feeds. \
             Start them, or give up this relay's copies with --force."
                 .to_owned()
         }
+        None if status.is_irreplaceable(&report.relay.key) => {
+            "The relay is unreachable, and may have the only copies of posts or files that it saved together with a \
+            relay that is down or has a new disk. Start it, or give up its copies with --force."
+                .to_owned()
+        }
+        None if status.is_fully_replicated => return None,
         None => format!("The relay is unreachable, and {} feeds are short of copies.", status.under_replicated_count),
     })
 }

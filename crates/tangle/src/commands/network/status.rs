@@ -86,6 +86,7 @@ fn describe_state(status: &RelayStatus, is_draining: bool) -> String {
         let (tangle_count, post_count) = (status.pending_repair_count, status.pending_repair_post_count);
         parts.push(format!("{tangle_count} tangles with {post_count} posts left to fetch"));
     }
+    parts.extend(status.details.is_copying_mailboxes.then(|| "copying pending invite messages".to_owned()));
     parts.extend(status.slow_resource.map(|resource| match resource {
         SlowResource::Network => "slow network".to_owned(),
         SlowResource::Cpu => "short of CPU time".to_owned(),

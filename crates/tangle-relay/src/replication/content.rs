@@ -1,0 +1,152 @@
+//! The content of a copy: the bodies and parts of its posts, such as files, edits and envelopes.
+//!
+//! An offer has two stages. Its posts and the content that every reader needs make the tangle current. The copy is whole
+//! only after the second stage, in which this relay asks the offering one for everything else that it lacks. That stage
+//! ends with the answers, so a part that no relay has delays nothing. Confirmations, claims, readiness and the status
+//! all wait for it.
+
+use std::time::Duration;
+
+use tangle_core::TangleId;
+use tangle_store::Store;
+use tangle_sync::Engine;
+
+use super::Replication;
+use super::message::OfferKind;
+use super::tangles::{LocalCopy, Replica};
+use crate::context::Context;
+use crate::limits::{JOINT_SILENCE_WINDOW, MAX_COUNTED_COPY_LAG};
+use crate::placement::RelayId;
+
+/// Exists while another relay may have content of a tangle that this one lacks.
+#[derive(Debug)]
+pub(super) struct ContentFetch {
+    pub kind: OfferKind,
+    /// Whether the other relay awaits a confirmation.
+    is_offered: bool,
+    start_time: Duration,
+    /// Whether the present channel has been told to report the end of its fetch.
+    pub is_awaited: bool,
+}
+
+/// Tells whether a post of `tangle` may lack its body or a part.
+pub(super) fn lacks_content(store: &Store, tangle: &TangleId) -> bool {
+    !matches!(store.find_newest_missing_body(tangle, u32::MAX), Ok(None))
+}
+
+impl Replica {
+    /// Tells whether posts or content must be fetched from this relay, and no channel has begun to bring the content.
+    pub fn needs_transfer(&self) -> bool {
+        self.offer.is_some() || (self.content.is_some() && !self.is_synced)
+    }
+
+    /// Tells whether this relay may have something that the local copy should have by `now`. A substitute's first copy
+    /// is paced, and the relay that offers it counts it as absent.
+    pub fn is_ahead(&self, engine: &Engine, now: Duration) -> bool {
+        let is_overdue = |start_time| now >= start_time + MAX_COUNTED_COPY_LAG;
+        match self.content.as_ref().map(|content| (content.kind, content.start_time)) {
+            Some((OfferKind::Inventory, _)) => true,
+            Some((OfferKind::Update, start_time)) if is_overdue(start_time) => true,
+            _ => self.channel.and_then(|channel| engine.get_fetch_start_time(channel)).is_some_and(is_overdue),
+        }
+    }
+}
+
+impl Replication {
+    /// Records that `relay` may have content of `tangle` that this relay lacks. `offer_kind` is set if it has said so.
+    pub(super) fn add_content_fetch(
+        &mut self,
+        now: Duration,
+        (relay, tangle): (RelayId, &TangleId),
+        offer_kind: Option<OfferKind>,
+    ) {
+        let kind = offer_kind.unwrap_or(OfferKind::Update);
+        let replica = self.tangles.get_or_add_state(tangle).get_or_add_replica(relay);
+        let content =
+            replica.content.get_or_insert(ContentFetch { kind, is_offered: false, start_time: now, is_awaited: false });
+        (content.kind, content.is_awaited) = (content.kind.min(kind), false);
+        content.is_offered |= offer_kind.is_some();
+        let peer = &mut self.peers[relay.to_index()];
+        peer.content_tangles.insert(*tangle);
+        peer.inventory_content_tangles.extend((kind == OfferKind::Inventory).then_some(*tangle));
+    }
+
+    /// Ends the fetch of `tangle` from `relay`, if `is_removed` holds for its kind, and returns it.
+    pub(super) fn remove_content_fetch(
+        &mut self,
+        (relay, tangle): (RelayId, &TangleId),
+        is_removed: fn(OfferKind) -> bool,
+    ) -> Option<ContentFetch> {
+        let replica = self.tangles.find_state_mut(tangle)?.peers.iter_mut().find(|peer| peer.relay == relay)?;
+        let content = replica.content.take_if(|content| is_removed(content.kind))?;
+        let peer = &mut self.peers[relay.to_index()];
+        peer.content_tangles.remove(tangle);
+        self.epoch.is_progress_stale |=
+            peer.inventory_content_tangles.remove(tangle) && peer.inventory_content_tangles.is_empty();
+        Some(content)
+    }
+
+    /// Ends the fetches that can bring nothing more, and confirms their offers.
+    pub(super) fn resolve_content_fetches(&mut self, context: &mut Context, tangle: &TangleId) {
+        let Some(state) = self.tangles.find_state_mut(tangle) else { return };
+        let mut resolved = Vec::new();
+        for replica in state.peers.iter_mut().filter(|replica| replica.offer.is_none()) {
+            let Some(content) = &mut replica.content else { continue };
+            let channel = replica.channel.filter(|_| replica.is_synced);
+            if let Some(channel) = channel.filter(|_| !content.is_awaited) {
+                content.is_awaited = true;
+                context.engine.await_fetch(channel);
+            }
+            // A channel that has just ended has no fetch either.
+            let is_fetched = |channel| {
+                context.engine.get_tangle(channel).is_some()
+                    && !context.engine.is_fetch_awaited(channel)
+                    && !context.engine.is_refusing_uploads(channel)
+            };
+            if channel.map_or_else(|| !lacks_content(context.engine.get_store(), tangle), is_fetched) {
+                resolved.push(replica.relay);
+            }
+        }
+        for relay in resolved {
+            if self.remove_content_fetch((relay, tangle), |_| true).is_some_and(|content| content.is_offered) {
+                self.outbox.get_batch(relay).confirmations.push(*tangle);
+            }
+        }
+    }
+
+    pub fn handle_finished_fetch(&mut self, tangle: &TangleId) {
+        self.schedule.mark_due(tangle);
+    }
+
+    /// Asks the other holders of `tangle` for content that has begun to be missing, as after damage or a restore.
+    pub(super) fn request_content(&mut self, context: &Context, tangle: &TangleId) {
+        let Some(state) = self.tangles.find_state_mut(tangle).filter(|state| state.copy != LocalCopy::Empty) else {
+            return;
+        };
+        let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
+        relays.extend(state.targets.relays.iter().copied());
+        relays.retain(|relay| *relay != RelayId::LOCAL && context.mesh.is_available(*relay));
+        relays.into_iter().for_each(|relay| self.add_content_fetch(context.now.monotonic, (relay, tangle), None));
+        self.schedule.mark_due(tangle);
+    }
+
+    /// Follows a commit of content, which no checkpoint shows.
+    pub(super) fn offer_content(&mut self, context: &mut Context, tangle: &TangleId) {
+        let state = self.tangles.get_or_add_state(tangle);
+        state.peers.iter_mut().for_each(|replica| replica.opened_count = None);
+        self.offer_copy(context, tangle);
+    }
+
+    /// Follows the loss of `relay` while content from it was under way. This relay then cannot vouch for what that one
+    /// has saved, also together with a relay that was lost just before.
+    pub(super) fn doubt_content(&mut self, context: &Context, relay: RelayId) {
+        for other in context.mesh.list_peers() {
+            let peer = &mut self.peers[other.to_index()];
+            if other == relay || peer.loss_time.is_some_and(|time| context.now.monotonic <= time + JOINT_SILENCE_WINDOW)
+            {
+                peer.evidence.iter_mut().for_each(|evidence| evidence.lacks_content = true);
+                self.local.claim.current.set_unknown(other, true);
+            }
+        }
+    }
+}
