@@ -1,5 +1,3 @@
-# Expected failure: the phone deletes the feed that it left
-# Racy: the failure depends on timing
 """A left feed is never deleted on a device that receives a concurrent unfollow after the leave.
 
 Steps: the phone runs `feed leave Garden` offline. The laptop runs `feed unfollow Garden`. Both then run daemons

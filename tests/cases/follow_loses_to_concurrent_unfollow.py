@@ -1,4 +1,3 @@
-# Expected failure: expected Garden on phone and laptop
 """A follow loses to a concurrent unfollow if the following device has not received that unfollow.
 
 Steps: phone and laptop follow Garden. The laptop runs `feed unfollow Garden`. The phone, offline, then runs

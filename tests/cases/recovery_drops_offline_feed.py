@@ -1,4 +1,3 @@
-# Expected failure: knows no feed "Trip"
 """A feed that a device created offline disappears from that device after its key is revoked and it is recovered in
 place.
 

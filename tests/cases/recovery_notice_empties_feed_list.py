@@ -1,4 +1,3 @@
-# Expected failure: after each recovery, got
 """`device notify` after a recovery without a network removes the earlier feeds from the feed list.
 
 Steps: Wu has saved posts in her personal feed, in her own feed Diary, and in Garden, which she shares with Zhao.

@@ -46,7 +46,10 @@ impl DeviceNode {
             result?;
         }
         for tangle in self.get_store().list_tangles() {
-            let is_listed = self.is_tangle_followed(&tangle) || self.feed_list.unfollowed.contains(&tangle);
+            // A feed that only ignored entries name may be a thief's choice, so it needs a role.
+            let is_listed = self.is_tangle_followed(&tangle)
+                || self.feed_list.has_entry(&tangle)
+                || (self.feed_list.unfollowed.contains(&tangle) && self.context.find_role(tangle)?.is_none());
             if !is_listed && self.get_store_mut().read_graph(&tangle, Graph::is_feed)? {
                 self.follow_feed(now, tangle)?;
                 report.followed_feeds.push(tangle);

@@ -113,3 +113,52 @@ fn a_feed_that_was_left_is_deleted_on_every_device_once_three_relays_have_it() {
     [phone, laptop].into_iter().for_each(|device| _ = world.wait_for_post_count(device, feed, 10));
     world.wait_until_settled(laptop);
 }
+
+/// ```text
+/// follow ─┬─ unfollow     laptop
+///         └─ follow       phone, which still follows the feed
+/// ```
+#[test]
+fn a_repeated_follow_beats_an_unfollow_that_has_not_arrived() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let (feed, laptop) = (world.create_feed(phone), world.link_device(phone));
+    world.network.run_for(2 * SECOND);
+    world.set_online(phone, false);
+    world.call(laptop, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.call(phone, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.set_online(phone, true);
+    world.network.run_for(2 * SECOND);
+    assert!(world.get_node(phone).is_feed_followed(&feed) && world.get_node(laptop).is_feed_followed(&feed));
+}
+
+#[test]
+fn offline_key_notices_keep_the_saved_follows_of_the_revoked_key() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let laptop = world.link_device(phone);
+    world.network.run_for(2 * SECOND);
+    world.set_online(phone, false);
+    let (feed, key) = (world.create_feed(laptop), world.get_node(laptop).get_key());
+    world.wait_until_settled(laptop);
+    world.call(phone, |node, now| node.revoke_keys(now, &[key]).and(node.post_key_notices(now))).unwrap();
+    world.set_online(phone, true);
+    world.wait_until(phone, |node| node.is_feed_followed(&feed) && !node.has_pending_notices());
+}
+
+#[test]
+fn a_revoked_device_keeps_its_offline_feed_and_a_repair_on_another_device_follows_it() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let laptop = world.link_device(phone);
+    world.network.run_for(2 * SECOND);
+    world.set_online(laptop, false);
+    let (feed, list) = (world.create_feed(laptop), world.get_node(laptop).get_feed_list_id().unwrap());
+    world.revoke_device(phone, laptop);
+    let posts = world.get_node(phone).get_store_mut().read_posts(&list, 0..u32::MAX, usize::MAX).unwrap();
+    world.call(laptop, |node, _| node.start_import(list, posts)).unwrap();
+    world.set_online(laptop, true);
+    world.network.run_for(10 * SECOND);
+    assert!(world.get_node(laptop).is_feed_followed(&feed) && !world.get_node(phone).is_feed_followed(&feed));
+    assert_eq!(world.call(phone, |node, now| node.repair_posts(now)).unwrap().followed_feeds, [feed]);
+}

@@ -140,8 +140,13 @@ impl DeviceNode {
     }
 
     /// Posts the pending key notices without waiting to catch up, and returns their IDs.
+    ///
+    /// A notice in a feed list voids the revoked keys' entries that this device lacks. So it waits for the relays, unless
+    /// there are none and no recovery has missed the list.
     pub fn post_key_notices(&mut self, now: Time) -> Result<Vec<PostId>> {
-        let feeds: Vec<_> = self.access.notices.iterate_pending_feeds().copied().collect();
+        let includes_lists = self.gateway.network.is_none() && self.feed_list.lists.len() == 1;
+        let pending = self.access.notices.iterate_pending_feeds().copied();
+        let feeds = Vec::from_iter(pending.filter(|feed| includes_lists || !self.feed_list.is_list(feed)));
         let result = self.access.notices.post_notices(&mut self.context, now, &feeds);
         self.propagate_changes(now);
         result

@@ -216,7 +216,8 @@ impl DeviceNode {
                     self.context.record_change();
                 }
                 PeerEvent::FeedFound(feed) => self.run_step(now, feed, "follow a feed", move |node, now| {
-                    node.context.find_role(feed)?.map_or(Ok(()), |_| node.follow_feed(now, feed))
+                    let role = node.context.find_role(feed)?.filter(|_| !node.is_feed_followed(&feed));
+                    role.map_or(Ok(()), |_| node.follow_feed(now, feed))
                 }),
                 PeerEvent::PostCopied { .. } | PeerEvent::CarriedReceipt { .. } if !self.has_room_for_steps() => {}
                 PeerEvent::PostCopied { tangle, post } => {

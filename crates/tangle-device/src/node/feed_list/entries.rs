@@ -11,7 +11,9 @@ use crate::Result;
 use crate::node::values::Table;
 use crate::node::{Context, Plaintext};
 
-const SNAPSHOTS: Table<ListEntries> = Table::new("feed-list/1/");
+const SNAPSHOTS: Table<ListEntries> = Table::new("feed-list/2/");
+/// Its layout lacks the indexes of the leaves and of the ignored own follows. The list's posts give all of it again.
+const VERSION_1_SNAPSHOTS: Table<()> = Table::new("feed-list/1/");
 /// A start reads at most this many posts of a list, and one more for each eight of its feeds.
 const MAX_SNAPSHOT_LAG: u32 = 256;
 /// The posts whose bodies are in memory at a time.
@@ -66,8 +68,10 @@ pub(super) struct ListEntries {
     follows: BTreeMap<TangleId, Vec<u32>>,
     /// The feeds of the entries that are concurrent with the revocation of their key.
     ignored_feeds: BTreeSet<TangleId>,
-    /// The feeds whose last entry is a leave.
-    left_feeds: BTreeSet<TangleId>,
+    /// Like `follows`, for the ignored follows that an earlier or revoked key of this device signed.
+    ignored_own_follows: BTreeMap<TangleId, Vec<u32>>,
+    /// Like `follows`, for the leaves.
+    leaves: BTreeMap<TangleId, Vec<u32>>,
     snapshot_count: u32,
     /// By epoch, one of the entries that were skipped for lack of it.
     #[serde(skip)]
@@ -85,7 +89,15 @@ impl ListEntries {
 
     /// Returns whether the list follows `feed`, or `None` if none of its entries for `feed` counts.
     pub fn is_followed(&self, feed: &TangleId) -> Option<bool> {
-        self.follows.get(feed).map(|follows| !follows.is_empty())
+        match self.ignored_own_follows.contains_key(feed) {
+            true => Some(true),
+            false => self.follows.get(feed).map(|follows| !follows.is_empty()),
+        }
+    }
+
+    /// Tells whether the list follows `feed` only on this device, by an entry that the other devices ignore.
+    pub fn is_followed_only_locally(&self, feed: &TangleId) -> bool {
+        self.ignored_own_follows.contains_key(feed) && self.follows.get(feed).is_none_or(Vec::is_empty)
     }
 
     pub fn has_locked_entries(&self) -> bool {
@@ -93,7 +105,7 @@ impl ListEntries {
     }
 
     pub fn is_left(&self, feed: &TangleId) -> bool {
-        self.left_feeds.contains(feed)
+        self.leaves.contains_key(feed)
     }
 
     /// Lists the feeds that any entry names, the earliest followed first.
@@ -126,6 +138,7 @@ impl ListEntries {
         {
             self.snapshot_count = self.count;
             SNAPSHOTS.put(context.get_store_mut(), &list.0, self);
+            VERSION_1_SNAPSHOTS.delete(context.get_store_mut(), &list.0);
         }
         Ok(())
     }
@@ -159,17 +172,11 @@ impl ListEntries {
                     self.locked_posts.entry(post.header().parents[0]).or_insert_with(|| post.detach());
                 }
                 let Some(entry) = plaintext.into_bytes().and_then(|body| Entry::decode(&body)) else { continue };
-                let (follows, id) = context
-                    .get_store_mut()
-                    .read_graph(list, |graph| (self.evaluate_entry(graph, *index, entry), graph.get_id(*index)))?;
-                match follows {
-                    Some(follows) => {
-                        self.follows.insert(entry.feed, follows);
-                        self.left_feeds.remove(&entry.feed);
-                        self.left_feeds.extend((entry.action == Action::Leave).then_some(entry.feed));
-                    }
-                    None => drop(self.ignored_feeds.insert(entry.feed)),
-                }
+                let is_own = context.is_local_key(&post.header().key);
+                let (update, id) = context.get_store_mut().read_graph(list, |graph| {
+                    (self.evaluate_entry(graph, *index, entry, is_own), graph.get_id(*index))
+                })?;
+                self.apply_update(entry.feed, update);
                 (self.count, self.anchor) = (index + 1, Some(id));
                 feeds.push(entry.feed);
             }
@@ -178,14 +185,42 @@ impl ListEntries {
         Ok(())
     }
 
-    /// Returns the feed's follows after `entry`, or `None` if it does not count.
-    fn evaluate_entry(&self, graph: &Graph, index: u32, entry: Entry) -> Option<Vec<u32>> {
-        if graph.is_concurrent_with_revocation(index) {
-            return None;
+    /// `is_own` tells whether a key of this device signed `entry`.
+    fn evaluate_entry(&self, graph: &Graph, index: u32, entry: Entry, is_own: bool) -> FeedUpdate {
+        let is_ignored = graph.is_concurrent_with_revocation(index);
+        let replace_indexes = |indexes: &BTreeMap<TangleId, Vec<u32>>, is_added: bool| {
+            let earlier = indexes.get(&entry.feed).into_iter().flatten().copied();
+            Vec::from_iter(earlier.filter(|&other| !graph.is_in_past(other, index)).chain(is_added.then_some(index)))
+        };
+        let is_follow = entry.action == Action::Follow;
+        FeedUpdate {
+            follows: (!is_ignored).then(|| replace_indexes(&self.follows, is_follow)),
+            leaves: (!is_ignored).then(|| replace_indexes(&self.leaves, entry.action == Action::Leave)),
+            ignored_own_follows: (!is_ignored || is_own)
+                .then(|| replace_indexes(&self.ignored_own_follows, is_ignored && is_follow)),
         }
-        let mut follows = self.follows.get(&entry.feed).cloned().unwrap_or_default();
-        follows.retain(|&follow| !graph.is_in_past(follow, index));
-        follows.extend((entry.action == Action::Follow).then_some(index));
-        Some(follows)
     }
+
+    fn apply_update(&mut self, feed: TangleId, update: FeedUpdate) {
+        match update.follows {
+            Some(follows) => drop(self.follows.insert(feed, follows)),
+            None => drop(self.ignored_feeds.insert(feed)),
+        }
+        for (table, indexes) in
+            [(&mut self.leaves, update.leaves), (&mut self.ignored_own_follows, update.ignored_own_follows)]
+        {
+            match indexes {
+                Some(indexes) if indexes.is_empty() => drop(table.remove(&feed)),
+                Some(indexes) => drop(table.insert(feed, indexes)),
+                None => {}
+            }
+        }
+    }
+}
+
+/// One feed's values in the fields of [`ListEntries`] after an entry. `None` leaves a value as it is.
+struct FeedUpdate {
+    follows: Option<Vec<u32>>,
+    leaves: Option<Vec<u32>>,
+    ignored_own_follows: Option<Vec<u32>>,
 }

@@ -73,6 +73,11 @@ impl FeedList {
             && self.find_deciding_list(feed).is_some_and(|(list, _)| self.entries[&list].is_left(feed))
     }
 
+    /// Tells whether an entry that is not ignored, or a local change, says if `feed` is followed.
+    pub fn has_entry(&self, feed: &TangleId) -> bool {
+        self.local_changes.contains_key(feed) || self.find_deciding_list(feed).is_some()
+    }
+
     pub fn has_locked_entries(&self) -> bool {
         self.entries.values().any(ListEntries::has_locked_entries)
     }
@@ -103,6 +108,7 @@ impl FeedList {
         self.changed_tangles.pop_first()
     }
 
+    /// Follows `feed`, unless it is followed.
     pub fn follow(&mut self, context: &mut Context, now: Time, feed: TangleId) -> Result<()> {
         if self.is_followed(&feed) {
             return Ok(());
@@ -110,6 +116,15 @@ impl FeedList {
         self.check_capacity()?;
         if context.identity.feed_lists.contains(&feed) || self.is_other_id(context, &feed)? {
             return Err(FeedError::NotAFeed { id: feed }.into());
+        }
+        self.add_entry(context, now, Entry { feed, action: Action::Follow });
+        Ok(())
+    }
+
+    /// Like [`follow`](Self::follow), but always writes an entry, which beats an unfollow that has not arrived yet.
+    pub fn write_follow(&mut self, context: &mut Context, now: Time, feed: TangleId) -> Result<()> {
+        if !self.is_followed(&feed) {
+            return self.follow(context, now, feed);
         }
         self.add_entry(context, now, Entry { feed, action: Action::Follow });
         Ok(())
@@ -139,7 +154,14 @@ impl FeedList {
         feeds.extend(self.local_changes.keys());
         let is_read = |(list, count)| self.entries.get(&list).is_none_or(|entries| entries.get_count() >= count);
         self.local_changes.retain(|_, change| !change.position.is_some_and(is_read));
-        feeds.into_iter().for_each(|feed| self.update_feed(context, feed));
+        for feed in feeds {
+            let list = self.find_deciding_list(&feed).filter(|_| context.identity.is_live_device());
+            if list.is_some_and(|(list, _)| self.entries[&list].is_followed_only_locally(&feed)) {
+                // After a recovery in place, the new key repeats what the revoked one had followed offline.
+                self.local_changes.entry(feed).or_insert(LocalChange { action: Action::Follow, position: None });
+            }
+            self.update_feed(context, feed);
+        }
         let result: Result<()> = results.into_iter().collect();
         if result.is_err() || self.local_changes.values().any(|change| change.position.is_none()) {
             self.retry_time.get_or_insert_default();
@@ -278,7 +300,7 @@ impl DeviceNode {
 
     /// Follows `feed` on all of the person's devices. An ID that turns out to be an identity's is unfollowed again.
     pub fn follow_feed(&mut self, now: Time, feed: TangleId) -> Result<()> {
-        let result = self.feed_list.follow(&mut self.context, now, feed);
+        let result = self.feed_list.write_follow(&mut self.context, now, feed);
         self.propagate_changes(now);
         result
     }
