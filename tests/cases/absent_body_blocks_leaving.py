@@ -1,4 +1,3 @@
-# Expected failure: after it; expected under a tenth
 """One post whose file never arrived keeps every member who leaves the feed from freeing its disk space.
 
 Steps: 3 relays. A writer posts a file offline, passes the post to the owner in a direct sync, which carries no

@@ -1,5 +1,3 @@
-# Expected failure: posts without a text, by client
-# Racy: the failure depends on timing
 """Of two overlapping reads of evicted texts on an online device, the second returns `missing` without waiting.
 
 Steps: 3 relays. A member with a budget of 1 MB has evicted most of 6,000 texts. Four clients page through the feed

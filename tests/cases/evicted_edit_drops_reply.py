@@ -1,4 +1,3 @@
-# Expected failure: expected reply_to
 """An edited reply has `reply_to: null` for good on a device whose storage budget has evicted its original body.
 
 Steps: 3 relays. A writer saves a post, a reply of 500 bytes, an edit of that reply, and 300 later posts. A reader

@@ -1,5 +1,4 @@
 # Variants: --unfollow
-# Expected failure: the reader has the post's text
 """Leaving or unfollowing a feed evicts texts that no relay has yet.
 
 Steps: without a relay connection, an author posts 500 bytes and syncs directly with a member. The post has

@@ -273,6 +273,13 @@ pub struct ExportReport {
     pub feed_count: u64,
     pub post_count: u64,
     pub byte_count: u64,
+    /// The texts that the file lacks although the relays should have them: evicted ones that could not be fetched, and
+    /// those of an unfinished download.
+    pub unfetched_text_count: u64,
+    /// The texts that the file lacks because no relay or peer has supplied them.
+    pub missing_text_count: u64,
+    /// The posts whose files this device has not downloaded completely.
+    pub absent_attachment_count: u64,
 }
 
 /// The result of an import.

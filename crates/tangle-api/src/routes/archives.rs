@@ -1,10 +1,11 @@
 //! Export and import. An import passes through a file without a name, which a killed process cannot leave behind.
 
 use axum::Json;
-use axum::body::{Body, Bytes};
-use axum::http::header;
+use axum::body::Body;
+use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::IntoResponse;
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt};
+use http_body_util::BodyExt;
 use tangle_device::Error;
 use tangle_device::error::DiskError;
 use tokio::fs::File;
@@ -19,6 +20,7 @@ use crate::types::*;
 const CHUNK_BYTES: usize = 256 * 1024;
 
 /// Streams an archive of one feed or of all followed feeds. It holds the signed posts, without the text of deleted ones.
+/// It fetches evicted texts. With `TE: trailers`, the trailer `Tangle-Export-Report` counts what the archive lacks.
 #[utoipa::path(
     get,
     path = "/v1/export",
@@ -33,12 +35,18 @@ pub async fn export_feeds(caller: Caller, Query(query): Query<ExportQuery>) -> A
     let checked_feeds = feeds.clone();
     caller.device.call(move |node, _| checked_feeds.iter().try_for_each(|feed| node.check_followed(feed))).await?;
     let (reader, writer) = tokio::io::duplex(CHUNK_BYTES);
-    let export =
-        tokio::spawn(async move { caller.device.write_export(feeds, SyncIoBridge::new(writer)).await.map(drop) });
+    let export = tokio::spawn(async move {
+        caller.device.write_export(feeds, SyncIoBridge::new(writer)).await.map(|(report, _)| report)
+    });
     // A failure aborts the response, so that no client takes a part of the archive for all of it.
-    let end = stream::once(async { export.await?.map(|()| Bytes::new()).map_err(std::io::Error::other) });
-    let body = Body::from_stream(ReaderStream::with_capacity(reader, CHUNK_BYTES).chain(end));
-    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body))
+    let build_trailers = async {
+        let report = export.await.map_err(axum::Error::new)?.map_err(axum::Error::new)?;
+        let value = serde_json::to_string(&report).map_err(axum::Error::new)?.parse().map_err(axum::Error::new)?;
+        Ok(HeaderMap::from_iter([(HeaderName::from_static(EXPORT_REPORT_TRAILER), value)]))
+    };
+    let body = Body::from_stream(ReaderStream::with_capacity(reader, CHUNK_BYTES));
+    let headers = [(header::CONTENT_TYPE, "application/octet-stream"), (header::TRAILER, EXPORT_REPORT_TRAILER)];
+    Ok((headers, Body::new(body.with_trailers(build_trailers.map(Some)))))
 }
 
 /// Ingests and follows the feeds of an archive. A damaged archive changes nothing.

@@ -142,6 +142,9 @@ pub enum Severity {
     Error,
 }
 
+/// The trailer of `GET /v1/export`. Its value is a [`tangle_device::ExportReport`] as JSON.
+pub const EXPORT_REPORT_TRAILER: &str = "tangle-export-report";
+
 /// The query of `GET /v1/export`, which streams an archive as `application/octet-stream`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

@@ -1,10 +1,9 @@
 //! Attaching files to a message, and reading the files and the evicted texts that a device fetches on demand.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tangle_core::{EncryptedAttachments, NewAttachment};
+use tangle_core::{EncryptedAttachments, Graph, NewAttachment, TangleId};
 
 use super::Device;
 use super::driver::run_blocking;
@@ -21,22 +20,40 @@ impl Device {
     /// Fetches the evicted texts among `posts` of one feed. Returns whether there were any, so that rendering the posts
     /// again may give more.
     pub async fn fetch_evicted_texts(&self, posts: &[RenderedPost]) -> Result<bool> {
-        let ids = Vec::from_iter(posts.iter().filter(|post| post.state == TextState::Missing).map(|post| post.id));
-        let Some(feed) = posts.first().filter(|_| !ids.is_empty()).map(|post| post.feed) else { return Ok(false) };
-        let requested_ids = ids.clone();
-        if !self.call(move |node, now| node.request_evicted_texts(now, feed, &requested_ids)).await? {
+        // The original text has the `reply_to` of an edited or hidden post.
+        let may_be_evicted =
+            |post: &&RenderedPost| matches!(post.state, TextState::Missing | TextState::Edited | TextState::Hidden);
+        let candidates = posts.iter().filter(may_be_evicted);
+        let candidates = Vec::from_iter(candidates.map(|post| (post.id, (post.state, post.reply_to))));
+        let Some(feed) = posts.first().filter(|_| !candidates.is_empty()).map(|post| post.feed) else {
             return Ok(false);
-        }
-        let check_fetch = move |node: &mut DeviceNode| {
-            let store = node.get_store_mut();
-            let indexes = store
-                .read_graph(&feed, |graph| BTreeSet::from_iter(ids.iter().filter_map(|id| graph.get_index(id))))?;
-            let newest_missing = store.find_newest_missing_body(&feed, indexes.last().map_or(0, |index| index + 1))?;
-            let is_fetching = node.is_transferring_bodies(&feed)
-                || (node.is_relay_expected() && node.is_feed_followed(&feed) && !node.is_tangle_synced(&feed));
-            Ok((!is_fetching || newest_missing < indexes.first().copied()).then_some(()))
         };
-        self.wait_until(TEXT_TIMEOUT, check_fetch).await.map(|_| true)
+        let request = move |node: &mut DeviceNode, now| {
+            let list_indexes =
+                |graph: &Graph| Vec::from_iter(candidates.iter().filter_map(|(id, _)| graph.get_index(id)));
+            let indexes = node.get_store_mut().read_graph(&feed, list_indexes)?;
+            let evicted = node.request_evicted_entries(now, feed, &indexes)?;
+            // The fetch of an overlapping read may have ended since `posts` were rendered.
+            let (has_budget, mut has_changed) = (node.get_storage_budget().is_some(), !evicted.is_empty());
+            for (id, shown) in candidates.iter().filter(|(_, shown)| has_budget || shown.0 == TextState::Missing) {
+                has_changed = has_changed
+                    || node.get_post(feed, *id)?.stored.is_some_and(|(post, _)| (post.state, post.reply_to) != *shown);
+            }
+            Ok((evicted, has_changed))
+        };
+        let (evicted, has_changed) = self.call(request).await?;
+        if !evicted.is_empty() {
+            self.wait_for_texts(feed, evicted).await?;
+        }
+        Ok(has_changed)
+    }
+
+    /// Waits until the requested entries `indexes` have their texts, or no peer can send them, up to `TEXT_TIMEOUT`.
+    pub(super) async fn wait_for_texts(&self, feed: TangleId, indexes: Vec<u32>) -> Result<()> {
+        let check_fetch = move |node: &mut DeviceNode| {
+            Ok((!node.is_fetching_texts(&feed) || node.list_evicted_entries(feed, &indexes)?.is_empty()).then_some(()))
+        };
+        self.wait_until(TEXT_TIMEOUT, check_fetch).await.map(drop)
     }
 
     /// Prepares `files` for [`PublishRequest::attachments`](crate::PublishRequest::attachments), off the device's thread.

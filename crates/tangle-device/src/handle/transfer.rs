@@ -4,6 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
 use std::io::{BufReader, Read, Seek, Write};
+use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
@@ -31,8 +32,16 @@ struct ImportPipeline {
     previously_held: BTreeMap<TangleId, BTreeSet<PostId>>,
 }
 
+#[derive(Default)]
+struct ExportState {
+    report: ExportReport,
+    /// The last feed whose fetch made no progress before its timeout.
+    stalled_feed: Option<TangleId>,
+}
+
 impl Device {
-    /// Writes `feeds`, or all followed feeds if it is empty, to the file `path`, which it replaces atomically.
+    /// Writes `feeds`, or all followed feeds if it is empty, to the file `path`, which it replaces atomically. It
+    /// fetches evicted texts, and the report counts what the file lacks.
     pub async fn export_feeds(&self, feeds: Vec<TangleId>, path: &Path) -> Result<ExportReport> {
         let path = path.to_owned();
         let file = run_blocking(move || create_export_file(&path).map_err(convert_write_error)).await?;
@@ -40,7 +49,8 @@ impl Device {
         run_blocking(move || file.commit().map(|()| report).map_err(convert_write_error)).await
     }
 
-    /// Like [`export_feeds`](Self::export_feeds), to an `output` that may block. It needs no space in the data directory.
+    /// Like [`export_feeds`](Self::export_feeds), to an `output` that may block. Only evicted texts need space in the
+    /// data directory.
     pub async fn write_export<W: Write + Send + 'static>(
         &self,
         feeds: Vec<TangleId>,
@@ -64,11 +74,11 @@ impl Device {
         let (counts, device, runtime) = (counts.await?, self.clone(), tokio::runtime::Handle::current());
         run_blocking(move || {
             let mut writer = ExportWriter::new(output).map_err(convert_write_error)?;
-            let mut report = ExportReport::default();
+            let mut export = ExportState::default();
             for (feed, count) in counts.into_iter().filter(|(_, count)| *count > 0) {
                 let mut index = 0;
                 while index < count {
-                    let posts = runtime.block_on(device.read_chunk(feed, index..count))?;
+                    let posts = runtime.block_on(export.read_chunk(&device, feed, index..count))?;
                     writer.write_chunk(&feed, &posts).map_err(convert_write_error)?;
                     for (index, post) in (index..).zip(&posts) {
                         let mut next_part = Some(1).filter(|part| is_on_demand(post, *part));
@@ -84,22 +94,13 @@ impl Device {
                     }
                     index += posts.len() as u32;
                 }
-                report.feed_count += 1;
-                report.post_count += u64::from(count);
+                export.report.feed_count += 1;
+                export.report.post_count += u64::from(count);
             }
             let (output, byte_count) = writer.finish().map_err(convert_write_error)?;
-            Ok((ExportReport { byte_count, ..report }, output))
+            Ok((ExportReport { byte_count, ..export.report }, output))
         })
         .await
-    }
-
-    /// Reads the first posts of the non-empty `range` of committed entries.
-    pub(super) async fn read_chunk(&self, tangle: TangleId, range: std::ops::Range<u32>) -> Result<Vec<Post>> {
-        let read = move |node: &mut DeviceNode, _| {
-            Ok(node.get_store_mut().read_posts_with_slices(&tangle, range, CHUNK_BYTES)?)
-        };
-        let posts = self.call(read).await?;
-        if posts.is_empty() { Err(DiskError::Repairing { tangle }.into()) } else { Ok(posts) }
     }
 
     /// Reads the next stored on-demand slices of `post`, which is entry `index` of its feed.
@@ -207,6 +208,52 @@ fn convert_write_error(error: std::io::Error) -> Error {
 
 fn convert_read_error(error: std::io::Error) -> Error {
     ArchiveError::Unreadable { detail: error.to_string() }.into()
+}
+
+impl ExportState {
+    /// Reads the first posts of the non-empty `range` of committed entries. It fetches their evicted texts, and counts what
+    /// they still lack.
+    async fn read_chunk(&mut self, device: &Device, feed: TangleId, range: Range<u32>) -> Result<Vec<Post>> {
+        let mut awaited = Vec::new();
+        loop {
+            let (range, stalled_feed) = (range.clone(), self.stalled_feed);
+            let read = move |node: &mut DeviceNode, now| {
+                let store = node.get_store_mut();
+                let posts = store.read_posts_with_slices(&feed, range.clone(), CHUNK_BYTES)?;
+                let may_lack_bytes = |post: &Post| post.body().is_detached() || post.body().get_parts_root().is_some();
+                let entries = range.zip(&posts).filter(|(_, post)| may_lack_bytes(post));
+                let absent = store.list_absent_content(&feed, &Vec::from_iter(entries.map(|(index, _)| index)))?;
+                let is_syncing = node.is_relay_expected() && !node.is_tangle_synced(&feed);
+                let has_source = node.is_relay_expected() || !node.context.engine.list_channels(&feed).is_empty();
+                // Unreachable relays cost one timeout, and not one for each feed.
+                let may_fetch = has_source && stalled_feed.is_none_or(|stalled| stalled != feed && !is_syncing);
+                if may_fetch {
+                    node.request_evicted_entries(now, feed, &absent.evicted_texts)?;
+                }
+                Ok((posts, absent, is_syncing, may_fetch))
+            };
+            let (posts, absent, is_syncing, may_fetch) = device.call(read).await?;
+            if posts.is_empty() {
+                return Err(DiskError::Repairing { tangle: feed }.into());
+            }
+            if may_fetch && !absent.evicted_texts.is_empty() {
+                if absent.evicted_texts != awaited {
+                    awaited = absent.evicted_texts;
+                    device.wait_for_texts(feed, awaited.clone()).await?;
+                    continue;
+                }
+                if device.call(move |node, _| Ok(node.is_fetching_texts(&feed))).await? {
+                    self.stalled_feed = Some(feed);
+                }
+            }
+            let ExportReport { unfetched_text_count, missing_text_count, absent_attachment_count, .. } =
+                &mut self.report;
+            *unfetched_text_count += absent.evicted_texts.len() as u64;
+            *absent_attachment_count += absent.files.len() as u64;
+            *(if is_syncing { unfetched_text_count } else { missing_text_count }) += absent.missing_texts.len() as u64;
+            return Ok(posts);
+        }
+    }
 }
 
 impl ImportPipeline {

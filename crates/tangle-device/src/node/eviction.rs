@@ -1,6 +1,8 @@
 //! Frees the space of other devices' texts and attachments: in unfollowed feeds, and over the storage budget.
+//! It frees only what the relays have confirmed by receipts.
 
 use std::collections::BTreeSet;
+use std::task::Poll;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -9,6 +11,7 @@ use tangle_store::Store;
 use tangle_sync::Time;
 
 use super::Context;
+use super::audit::Audit;
 use super::values::{Setting, Table};
 use crate::Result;
 use crate::error::log_failure;
@@ -48,6 +51,13 @@ pub(super) enum FeedState {
     Syncing,
     /// The feed's home has all that this device has.
     Delivered,
+}
+
+/// What a step knows of the relays.
+pub(super) struct Relays<'a> {
+    pub audit: &'a mut Audit,
+    pub relay_count: usize,
+    pub get_state: &'a dyn Fn(&Context, &TangleId) -> FeedState,
 }
 
 #[derive(Default)]
@@ -103,6 +113,11 @@ impl Eviction {
         }
     }
 
+    /// Makes the next flush try a step, because one may have waited for the relays.
+    pub fn resume_steps(&mut self) {
+        self.idle_since = None;
+    }
+
     pub fn has_work(&self) -> bool {
         self.has_work
     }
@@ -112,7 +127,7 @@ impl Eviction {
     }
 
     /// Takes one step. The next one follows once its bytes have left the disk.
-    pub fn flush(&mut self, context: &mut Context, now: Time, get_state: &dyn Fn(&Context, &TangleId) -> FeedState) {
+    pub fn flush(&mut self, context: &mut Context, now: Time, relays: &mut Relays) {
         if let Some((time, change_count)) = self.idle_since {
             let recheck_time = (context.change_count != change_count
                 && (self.budget_bytes.is_some() || !self.changed_feeds.is_empty()))
@@ -126,7 +141,7 @@ impl Eviction {
         if context.get_store().is_erasing() {
             return;
         }
-        let Some(result) = Store::try_step(context, |context| self.take_step(context, now, get_state)) else { return };
+        let Some(result) = Store::try_step(context, |context| self.take_step(context, now, relays)) else { return };
         let has_work = log_failure("free storage", result) == Some(true);
         if std::mem::replace(&mut self.has_work, has_work) != has_work {
             context.record_change();
@@ -138,14 +153,10 @@ impl Eviction {
     }
 
     /// Returns false if there was none.
-    fn take_step(
-        &mut self,
-        context: &mut Context,
-        now: Time,
-        get_state: &dyn Fn(&Context, &TangleId) -> FeedState,
-    ) -> Result<bool> {
-        if let Some(&feed) = self.changed_feeds.first() {
-            if !advance_changed_feed(context, feed, get_state(context, &feed))? {
+    fn take_step(&mut self, context: &mut Context, now: Time, relays: &mut Relays) -> Result<bool> {
+        for &feed in &self.changed_feeds {
+            let Poll::Ready(has_advanced) = advance_changed_feed(context, feed, relays)? else { continue };
+            if !has_advanced {
                 self.changed_feeds.remove(&feed);
             }
             return Ok(true);
@@ -153,6 +164,10 @@ impl Eviction {
         let Some(budget_bytes) = self.budget_bytes else { return Ok(false) };
         // Up to a ninth of each file may be garbage that is not worth compacting.
         let excess_bytes = context.get_store().get_live_bytes().saturating_sub(budget_bytes / 8 * 7);
+        let get_state = |context, feed: &TangleId| match relays.audit.is_unanswered(feed) {
+            true => FeedState::Syncing,
+            false => (relays.get_state)(context, feed),
+        };
         let is_delivered = |feed: &TangleId| get_state(context, feed) == FeedState::Delivered;
         let (store, mut fetches) = (context.get_store(), FETCHES.list(context.get_store()));
         let is_over_limit = excess_bytes > 0 || fetches.len() > MAX_FETCH_COUNT;
@@ -165,7 +180,9 @@ impl Eviction {
                 self.check_time = Some(now.monotonic + Duration::from_millis(delay_ms + 1));
                 return Ok(false);
             }
-            evict_entries(context, fetch.feed, fetch.indexes, u64::MAX)?;
+            if evict_entries(context, relays, fetch.feed, &fetch.indexes, u64::MAX)?.is_pending() {
+                return Ok(false);
+            }
             FETCHES.delete(context.get_store_mut(), &name);
             return Ok(true);
         }
@@ -180,40 +197,56 @@ impl Eviction {
         else {
             return Ok(false);
         };
-        let end_index = evict_entries(context, feed, range.clone().collect(), excess_bytes)?.unwrap_or(range.end);
+        let Poll::Ready(next_index) =
+            evict_entries(context, relays, feed, &Vec::from_iter(range.clone()), excess_bytes)?
+        else {
+            return Ok(false);
+        };
+        let end_index = next_index.unwrap_or(range.end);
         SWEEPS.put(context.get_store_mut(), &feed.0, &Sweep { end_index, is_unfollowed: false });
         Ok(true)
     }
 }
 
 /// Evicts more of an unfollowed feed, or requests more of one that is followed again. Returns false at the end.
-fn advance_changed_feed(context: &mut Context, feed: TangleId, state: FeedState) -> Result<bool> {
+fn advance_changed_feed(context: &mut Context, feed: TangleId, relays: &mut Relays) -> Result<Poll<bool>> {
     let Some(Sweep { end_index, is_unfollowed: true }) = SWEEPS.get(context.get_store(), &feed.0) else {
-        return Ok(false);
+        return Ok(Poll::Ready(false));
     };
     let entry_count = context.get_store().get_committed_log(&feed).len();
-    let next_index = match state {
-        FeedState::Unfollowed if end_index >= entry_count => return Ok(false),
-        FeedState::Unfollowed => entry_count.min(end_index + STEP_ENTRY_COUNT),
-        _ => end_index.saturating_sub(STEP_ENTRY_COUNT),
+    let next_index = match (relays.get_state)(context, &feed) {
+        FeedState::Unfollowed if end_index >= entry_count => return Ok(Poll::Ready(false)),
+        FeedState::Unfollowed => {
+            let next_index = entry_count.min(end_index + STEP_ENTRY_COUNT);
+            if evict_entries(context, relays, feed, &Vec::from_iter(end_index..next_index), u64::MAX)?.is_pending() {
+                return Ok(Poll::Pending);
+            }
+            next_index
+        }
+        _ => {
+            let next_index = end_index.saturating_sub(STEP_ENTRY_COUNT);
+            context.get_store_mut().request_bodies(&feed, &Vec::from_iter(next_index..end_index))?;
+            next_index
+        }
     };
-    match state {
-        FeedState::Unfollowed => drop(evict_entries(context, feed, (end_index..next_index).collect(), u64::MAX)?),
-        _ => drop(context.get_store_mut().request_bodies(&feed, &Vec::from_iter(next_index..end_index))?),
-    }
     SWEEPS.put(context.get_store_mut(), &feed.0, &Sweep { end_index: next_index, is_unfollowed: next_index > 0 });
-    Ok(true)
+    Ok(Poll::Ready(true))
 }
 
-/// Like [`Store::evict_content`], but skips the posts that this device signed.
+/// Like [`Store::evict_content`], but skips the posts that this device signed and those that the relays lack. It is
+/// pending until they have answered.
 fn evict_entries(
     context: &mut Context,
+    relays: &mut Relays,
     feed: TangleId,
-    mut indexes: Vec<u32>,
+    indexes: &[u32],
     target_bytes: u64,
-) -> Result<Option<u32>> {
+) -> Result<Poll<Option<u32>>> {
+    let Some(mut indexes) = relays.audit.select_confirmed_entries(context, feed, indexes, relays.relay_count)? else {
+        return Ok(Poll::Pending);
+    };
     context.read_own_posts(&feed, |graph, is_local_key| {
         indexes.retain(|&index| index < graph.len() && !is_local_key(&graph.get_author(index).1))
     })?;
-    Ok(context.get_store_mut().evict_content(&feed, &indexes, target_bytes)?)
+    Ok(Poll::Ready(context.get_store_mut().evict_content(&feed, &indexes, target_bytes)?))
 }

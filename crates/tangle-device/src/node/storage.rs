@@ -3,7 +3,7 @@
 use tangle_core::{PostId, TangleId};
 use tangle_sync::Time;
 
-use super::eviction::FeedState;
+use super::eviction::{FeedState, Relays};
 use super::{Context, DeviceNode};
 use crate::Result;
 
@@ -19,19 +19,37 @@ impl DeviceNode {
     }
 
     pub fn is_evicting(&self) -> bool {
-        self.eviction.has_work() || self.get_store().is_erasing()
+        self.eviction.has_work() || self.audit.has_queries() || self.get_store().is_erasing()
     }
 
-    /// Starts to fetch those of the texts of `posts` that were evicted, and returns whether there are any.
+    /// Starts to fetch those of the texts of `posts` that were evicted, and returns whether there are any. That
+    /// includes those that an earlier call has requested, and that have not arrived.
     pub fn request_evicted_texts(&mut self, now: Time, feed: TangleId, posts: &[PostId]) -> Result<bool> {
         let store = self.get_store_mut();
         let indexes =
             store.read_graph(&feed, |graph| Vec::from_iter(posts.iter().filter_map(|id| graph.get_index(id))))?;
-        let indexes = store.request_bodies(&feed, &indexes)?;
-        let Some(&first_index) = indexes.first() else { return Ok(false) };
-        let post = store.read_graph(&feed, |graph| graph.get_id(first_index))?;
-        self.record_fetch(now, (feed, post), indexes);
-        Ok(true)
+        Ok(!self.request_evicted_entries(now, feed, &indexes)?.is_empty())
+    }
+
+    /// Like [`request_evicted_texts`](Self::request_evicted_texts) for log indexes. Returns the evicted ones, ascending.
+    pub(crate) fn request_evicted_entries(&mut self, now: Time, feed: TangleId, indexes: &[u32]) -> Result<Vec<u32>> {
+        let evicted = self.list_evicted_entries(feed, indexes)?;
+        let Some(&first_index) = evicted.first() else { return Ok(evicted) };
+        let post = self.get_store_mut().read_graph(&feed, |graph| graph.get_id(first_index))?;
+        if !self.get_store_mut().request_bodies(&feed, &evicted)?.is_empty() {
+            self.record_fetch(now, (feed, post), evicted.clone());
+        }
+        Ok(evicted)
+    }
+
+    pub(crate) fn list_evicted_entries(&mut self, feed: TangleId, indexes: &[u32]) -> Result<Vec<u32>> {
+        Ok(self.get_store_mut().list_absent_content(&feed, indexes)?.evicted_texts)
+    }
+
+    /// Tells whether a relay or a direct peer may yet send the requested texts of `feed`.
+    pub(crate) fn is_fetching_texts(&self, feed: &TangleId) -> bool {
+        self.is_transferring_bodies(feed)
+            || (self.is_relay_expected() && self.is_feed_followed(feed) && !self.is_tangle_synced(feed))
     }
 
     pub(crate) fn record_fetch(&mut self, now: Time, post: (TangleId, PostId), indexes: Vec<u32>) {
@@ -39,11 +57,13 @@ impl DeviceNode {
     }
 
     pub(super) fn flush_eviction(&mut self, now: Time) {
-        let Self { eviction, context, feed_list, subscriptions, .. } = self;
-        eviction.flush(context, now, &|Context { engine, .. }, feed| match feed_list.is_followed(feed) {
+        let Self { eviction, context, feed_list, subscriptions, audit, gateway, .. } = self;
+        let relay_count = gateway.roster.as_ref().map_or(usize::MAX, |signed| signed.roster.relays.len());
+        let get_state = &|Context { engine, .. }: &Context, feed: &TangleId| match feed_list.is_followed(feed) {
             false => FeedState::Unfollowed,
             true if subscriptions.is_current(feed) && subscriptions.is_delivered(engine, feed) => FeedState::Delivered,
             true => FeedState::Syncing,
-        });
+        };
+        eviction.flush(context, now, &mut Relays { audit, relay_count, get_state });
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tangle_core::{PostId, TangleId};
 use tangle_device::view::{PageCursor, PostChange, TextState, encode_message};
 use tangle_device::{AccessChange, PublishRequest};
-use tangle_virtual::HostId;
+use tangle_virtual::{HostId, Stop};
 
 use crate::attachments::{FILE_BYTES, assert_downloads, count_stored_bytes, publish_file, start_feed};
 use crate::support::*;
@@ -127,5 +127,41 @@ fn a_feed_that_was_left_stays_while_it_has_a_post_in_retention() {
         world.restart_device(member, true);
         world.network.run_for(TIMEOUT);
         assert_eq!(world.get_node(member).get_store().contains_tangle(&feed), expected);
+    }
+}
+
+#[test]
+fn a_text_that_no_relay_has_survives_an_unfollow_and_a_leave_until_it_is_uploaded() {
+    for is_leaving in [false, true] {
+        let (mut world, feed, [reader, carrier]) = start_feed();
+        let author = world.link_device(reader);
+        world.network.run_for(TIMEOUT);
+        [author, carrier].into_iter().for_each(|host| world.set_online(host, false));
+        let id = publish_texts(&mut world, author, feed, 1)[0];
+        world.sync_directly(carrier, author).unwrap();
+        world.network.stop_node(author, Stop::Kill);
+        match is_leaving {
+            true => drop(world.call(carrier, |node, now| node.leave_feed(now, feed)).unwrap()),
+            false => world.call(carrier, |node, now| node.unfollow_feed(now, feed)).unwrap(),
+        }
+        world.network.run_for(TIMEOUT);
+        assert!(world.get_node(carrier).get_signed_text(feed, id).unwrap().is_some());
+
+        world.set_online(carrier, true);
+        world.network.run_for(TIMEOUT);
+        assert!(world.get_node(reader).get_signed_text(feed, id).unwrap().is_some());
+        assert_eq!(world.get_node(carrier).get_signed_text(feed, id).ok().flatten(), None);
+    }
+}
+
+#[test]
+fn a_text_that_was_requested_offline_still_counts_as_evicted() {
+    let (mut world, feed, [author, reader]) = start_feed();
+    let ids = publish_texts(&mut world, author, feed, 102);
+    set_budget(&mut world, reader, 1);
+    for (is_online, expected) in [(false, true), (false, true), (true, false)] {
+        world.set_online(reader, is_online);
+        world.network.run_for(Duration::from_secs(2));
+        assert_eq!(world.call(reader, |node, now| node.request_evicted_texts(now, feed, &ids[..2])), Ok(expected));
     }
 }

@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
 use axum::body::Body;
-use axum::http::Method;
-use futures_util::StreamExt;
+use axum::http::{HeaderMap, Method};
+use http_body_util::BodyExt;
 use serde_json::json;
-use tangle_api::types::ImportResponse;
+use tangle_api::types::{EXPORT_REPORT_TRAILER, ImportResponse};
+use tangle_device::ExportReport;
 use tokio_util::io::ReaderStream;
 
 use super::sync::run_with_progress;
@@ -28,7 +29,9 @@ const READ_BUFFER_BYTES: usize = 256 * 1024;
 
 /// Write feeds to a file that another device can import
 ///
-/// The file has no secret keys, but whoever has it can read its posts. Deleted posts are left out.
+/// The file has no secret keys, but whoever has it can read its posts. Deleted posts are left out, and so are
+/// files that this device has not downloaded. Evicted texts are fetched; if that fails, the file is still written, and the
+/// exit code is 1.
 #[derive(clap::Args)]
 #[command(after_help = EXPORT_EXAMPLES)]
 pub struct ExportArgs {
@@ -63,32 +66,88 @@ pub async fn run_export(args: ExportArgs, context: &Context) -> anyhow::Result<(
     let query = args.feed.map(|feed| format!("?feed={}", encode_component(&feed))).unwrap_or_default();
     let path = format!("/v1/export{query}");
     if is_stdout {
-        return run_synced(context, async |session| download(session, &path, write_bytes).await.map(drop)).await;
+        let report = run_synced(context, async |session| download_export(session, &path, write_bytes).await).await?;
+        return check_export(&report, context);
     }
     // The file gets its name only when it is complete and on disk.
     let write_context = || format!("cannot write {}", args.file.display());
     let mut file = tangle_device::create_export_file(&args.file).with_context(write_context)?;
     let write_chunk = |chunk: &[u8]| file.write_all(chunk).with_context(write_context);
-    let byte_count = run_synced(context, async |session| download(session, &path, write_chunk).await).await?;
+    let report = run_synced(context, async |session| download_export(session, &path, write_chunk).await).await?;
     file.commit().with_context(write_context)?;
-    let result = json!({ "file": args.file.to_string_lossy(), "byte_count": byte_count });
-    context.output.print_result(&result, || format!("Wrote {} to {}.", format_bytes(byte_count), args.file.display()))
+    let result = json!({
+        "file": args.file.to_string_lossy(),
+        "byte_count": report.byte_count,
+        "unfetched_text_count": report.unfetched_text_count,
+        "missing_text_count": report.missing_text_count,
+        "absent_attachment_count": report.absent_attachment_count,
+    });
+    let format_text = || format!("Wrote {} to {}.", format_bytes(report.byte_count), args.file.display());
+    context.output.print_result(&result, format_text)?;
+    check_export(&report, context)
+}
+
+/// Names what the export lacks, and fails if the relays should have some of those texts.
+fn check_export(report: &ExportReport, context: &Context) -> anyhow::Result<()> {
+    if report.absent_attachment_count > 0 {
+        let posts = format_count(report.absent_attachment_count, "post");
+        context.output.print_note(&format!("The export lacks the files of {posts}, which are not downloaded."));
+    }
+    if report.missing_text_count > 0 {
+        let texts = format_count(report.missing_text_count, "text");
+        context.output.print_note(&format!("The export lacks {texts} that no relay or device has supplied."));
+    }
+    if report.unfetched_text_count > 0 {
+        let texts = format_count(report.unfetched_text_count, "text");
+        return Err(create_error(
+            format!("the export is written, but lacks {texts} that could not be fetched from the relays"),
+            "run `tangle sync`, and export again while the device is online",
+        ));
+    }
+    Ok(())
+}
+
+async fn download_export(
+    session: &Session,
+    path: &str,
+    write_chunk: impl FnMut(&[u8]) -> anyhow::Result<()>,
+) -> anyhow::Result<ExportReport> {
+    let (byte_count, trailers) = download_with_trailers(session, path, write_chunk).await?;
+    match trailers.get(EXPORT_REPORT_TRAILER) {
+        Some(value) => serde_json::from_slice(value.as_bytes()).context("the export's report is malformed"),
+        None => {
+            session.output.print_note("The daemon is older than this command, so the export may lack evicted texts.");
+            Ok(ExportReport { byte_count, ..ExportReport::default() })
+        }
+    }
 }
 
 pub async fn download(
     session: &Session,
     path: &str,
-    mut write_chunk: impl FnMut(&[u8]) -> anyhow::Result<()>,
+    write_chunk: impl FnMut(&[u8]) -> anyhow::Result<()>,
 ) -> anyhow::Result<u64> {
-    let mut stream = session.client.open_stream(Method::GET, path).await?.into_data_stream();
-    let (mut progress, mut byte_count) = (Progress::new(session.output), 0);
-    while let Some(chunk) = stream.next().await {
-        let chunk = chunk.context("the transfer was interrupted")?;
-        write_chunk(&chunk)?;
-        byte_count += chunk.len() as u64;
-        progress.update(|| format!("{} written", format_bytes(byte_count)));
+    Ok(download_with_trailers(session, path, write_chunk).await?.0)
+}
+
+async fn download_with_trailers(
+    session: &Session,
+    path: &str,
+    mut write_chunk: impl FnMut(&[u8]) -> anyhow::Result<()>,
+) -> anyhow::Result<(u64, HeaderMap)> {
+    let mut body = session.client.open_stream(Method::GET, path).await?;
+    let (mut progress, mut byte_count, mut trailers) = (Progress::new(session.output), 0, HeaderMap::new());
+    while let Some(frame) = body.frame().await {
+        match frame.context("the transfer was interrupted")?.into_data() {
+            Ok(chunk) => {
+                write_chunk(&chunk)?;
+                byte_count += chunk.len() as u64;
+                progress.update(|| format!("{} written", format_bytes(byte_count)));
+            }
+            Err(frame) => trailers.extend(frame.into_trailers().unwrap_or_default()),
+        }
     }
-    Ok(byte_count)
+    Ok((byte_count, trailers))
 }
 
 pub async fn run_import(args: ImportArgs, context: &Context) -> anyhow::Result<()> {

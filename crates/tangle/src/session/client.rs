@@ -93,6 +93,7 @@ impl Client {
             .method(method)
             .uri(format!("{}{path}", self.url))
             .header(header::HOST, self.url.trim_start_matches("http://"))
+            .header(header::TE, "trailers")
             .header(header::AUTHORIZATION, format!("Bearer {}", self.token));
         if let Some(content_type) = content_type {
             request = request.header(header::CONTENT_TYPE, content_type);

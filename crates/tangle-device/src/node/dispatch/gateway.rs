@@ -20,7 +20,14 @@ impl DeviceNode {
         let is_answered = self.subscriptions.is_synced(&self.context.identity.id);
         for finding in self.audit.flush(&mut self.context, now, io, receipt_connection.filter(|_| is_answered)) {
             match finding {
-                Finding::LacksOwnPosts(tangle) => self.update_subscription(tangle),
+                Finding::LacksPosts(tangle) => {
+                    // A channel that is open for another reason reports no delivery again.
+                    if self.subscriptions.is_delivered(&self.context.engine, &tangle) {
+                        self.audit.finish_upload(tangle);
+                    }
+                    self.update_subscription(tangle)
+                }
+                Finding::Answered => self.eviction.resume_steps(),
                 Finding::Deletable(feed) => {
                     let audited_count = self.get_store().get_committed_log(&feed).len();
                     self.run_step(now, feed, "delete a feed that was left", move |node, _| {
@@ -162,6 +169,7 @@ impl DeviceNode {
                 }
             }
             EngineEvent::Delivered { tangle, .. } if self.audit.finish_upload(tangle) => {
+                self.eviction.resume_steps();
                 self.update_subscription(tangle)
             }
             _ => {}

@@ -2,7 +2,7 @@
 
 use tangle_core::{SliceId, TangleId};
 
-use super::state::{Demand, EntryState};
+use super::state::{Demand, EntryState, contains_slice};
 use crate::index::schema::Table;
 use crate::maintenance::erasure::Erasure;
 use crate::{Result, Store, StoreEvent};
@@ -12,7 +12,23 @@ const MIN_EVICTED_BODY_BYTES: usize = 128;
 /// The entries whose bodies are read at once.
 const MAX_READ_ENTRIES: usize = 64;
 
+/// The ascending indexes of the entries that lack bytes, and are neither deleted nor removed. Each is in one list.
+#[derive(Clone, Debug, Default)]
+pub struct AbsentContent {
+    /// Whether or not they have been requested again.
+    pub evicted_texts: Vec<u32>,
+    /// No peer has supplied them.
+    pub missing_texts: Vec<u32>,
+    /// Only on-demand parts are absent.
+    pub files: Vec<u32>,
+}
+
 impl EntryState {
+    fn lacks_on_demand_parts(&self) -> bool {
+        let Some(root) = self.root else { return false };
+        root.get_on_demand_indexes().any(|index| !contains_slice(&self.slice_ids, &root, root.get_group(index)))
+    }
+
     fn count_evictable_bytes(&self) -> u64 {
         let body_bytes = self.body.bytes_or_empty().len();
         match self.root {
@@ -61,6 +77,40 @@ impl Store {
             self.events.push_back(StoreEvent::BodiesNeeded { tangle: *tangle, indexes: evicted.clone() });
         }
         Ok(evicted)
+    }
+
+    /// Lists the incomplete ones of the durable entries `indexes`. A body is absent until its commit, as for a read.
+    pub fn list_absent_content(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<AbsentContent> {
+        self.apply_changes(tangle)?;
+        let (own_identity, mut absent, mut detached) = (self.own_identity, AbsentContent::default(), Vec::new());
+        let reader = self.get_reader(tangle);
+        for state in self.read_states(tangle, indexes.iter().copied(), usize::MAX)? {
+            let is_uncommitted = reader.as_ref().is_some_and(|reader| reader.get_pending_body(state.index).is_some());
+            let is_required = |id: &SliceId| {
+                state.root.is_some_and(|root| !root.get_on_demand_indexes().contains(&id.get_first_index()))
+            };
+            if is_uncommitted || state.needs_body() || state.list_missing_slices(own_identity).iter().any(is_required) {
+                absent.missing_texts.push(state.index);
+                detached.extend((state.root.is_none() && !state.is_withheld).then_some(state.index));
+            } else if !state.is_banned() && state.lacks_on_demand_parts() {
+                absent.files.push(state.index);
+            }
+        }
+        if detached.is_empty() {
+            return Ok(absent);
+        }
+        absent.evicted_texts = self.read_content(tangle, move |reader| {
+            let mut evicted = Vec::new();
+            for &index in &detached {
+                // Only the request for an evicted body makes a demand for an entry without parts.
+                if !reader.is_missing(index)? || reader.read_latest_blob(Table::Demands, index)?.is_some() {
+                    evicted.push(index);
+                }
+            }
+            Ok(evicted)
+        })?;
+        absent.missing_texts.retain(|index| absent.evicted_texts.binary_search(index).is_err());
+        Ok(absent)
     }
 
     /// Tells whether the store keeps bytes of a deleted or removed message of `tangle`, for a restore.

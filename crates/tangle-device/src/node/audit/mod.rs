@@ -1,7 +1,10 @@
-//! Checks what the homes have of the tangles that the device no longer syncs.
+//! Checks what the homes have of the tangles that the device no longer syncs, and of the bytes that it gives up.
 //!
 //! An open channel uploads whatever a home lacks, but also downloads the feed. So the device asks for new receipts for
 //! its latest posts instead, on each connection and whenever the homes change, and opens a channel only without them.
+
+mod query;
+mod release;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,19 +12,17 @@ use std::time::Duration;
 use tangle_core::{Coverage, PostId, PublicKey, Receipt, TangleId};
 use tangle_sync::{ConnectionId, Io, Time};
 
+use self::query::Query;
+use self::release::{Confirmation, Purpose};
 use super::outbox::send_receipt_requests;
 use super::{Context, take_due_timer};
 use crate::Result;
 
 /// A tangle is uploaded if two receipts for one of its own posts take longer than this.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long the receipts that only allow a deletion are awaited after the others.
-const DELETION_RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The tangles that are audited at a time. Each reads a little of its graph, on the device and on its homes.
 const BATCH_SIZE: usize = 64;
 const SAVED_RECEIPT_COUNT: usize = 2;
-/// A third relay takes the place of the device's copy.
-const DELETION_RECEIPT_COUNT: usize = 3;
 
 /// Why a tangle is audited.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,21 +34,17 @@ pub(super) enum Goal {
 
 pub(super) enum Finding {
     /// The tangle needs a channel, until [`Audit::finish_upload`].
-    LacksOwnPosts(TangleId),
+    LacksPosts(TangleId),
+    /// A query has ended, or may be repeated.
+    Answered,
     /// Three relays have every post of the tangle.
     Deletable(TangleId),
 }
 
+/// For an own post.
 struct Request {
     tangle: TangleId,
-    is_own: bool,
     relays: BTreeSet<PublicKey>,
-}
-
-impl Request {
-    fn is_unsaved(&self) -> bool {
-        self.is_own && self.relays.len() < SAVED_RECEIPT_COUNT
-    }
 }
 
 #[derive(Default)]
@@ -58,12 +55,16 @@ pub(super) struct Audit {
     parked: BTreeSet<TangleId>,
     /// The posts of the present batch that lack receipts.
     requests: BTreeMap<PostId, Request>,
-    /// The tangles of the present batch with [`Goal::Delete`], each with the length of the log that is audited.
-    deletion_candidates: BTreeMap<TangleId, u32>,
     deadline: Option<Duration>,
     uploading: BTreeSet<TangleId>,
     /// The tangles of which a home has fetched all that it lacked, since the audit last started again.
     uploaded: BTreeSet<TangleId>,
+    queries: BTreeMap<TangleId, (Purpose, Query)>,
+    confirmations: BTreeMap<TangleId, Confirmation>,
+    /// For a left feed whose heads' receipts do not cover its log, the first entry that has no receipts yet.
+    deletion_indexes: BTreeMap<TangleId, u32>,
+    /// Whether the last flush had a gateway.
+    is_connected: bool,
 }
 
 impl Audit {
@@ -77,7 +78,9 @@ impl Audit {
         self.parked.remove(&tangle);
         self.uploading.remove(&tangle);
         self.uploaded.remove(&tangle);
-        self.deletion_candidates.remove(&tangle);
+        self.queries.remove(&tangle);
+        self.confirmations.remove(&tangle);
+        self.deletion_indexes.remove(&tangle);
         if let Some(goal) = goal {
             self.goals.insert(tangle, goal);
             self.due.insert(tangle);
@@ -87,19 +90,22 @@ impl Audit {
     /// Audits every tangle again.
     pub fn restart(&mut self) {
         self.uploaded.clear();
+        self.queries.clear();
+        self.confirmations.clear();
+        self.deletion_indexes.clear();
         self.due = self.goals.keys().filter(|tangle| !self.uploading.contains(tangle)).copied().collect();
     }
 
     /// Gives up the requests of a connection that has ended.
     pub fn handle_disconnect(&mut self) {
         self.requests.clear();
-        self.deletion_candidates.clear();
     }
 
     pub fn is_in_progress(&self, is_refused: impl Fn(&TangleId) -> bool) -> bool {
         !self.due.is_empty()
             || !self.parked.is_empty()
             || self.deadline.is_some()
+            || self.has_queries()
             || !self.uploading.iter().all(is_refused)
     }
 
@@ -116,33 +122,31 @@ impl Audit {
         let was_uploading = self.uploading.remove(&tangle);
         if was_uploading {
             self.uploaded.insert(tangle);
-            self.due.insert(tangle);
+            self.due.extend(self.goals.contains_key(&tangle).then_some(tangle));
         }
         was_uploading
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.deadline
+        self.deadline.into_iter().chain(self.get_next_query_timeout()).min()
     }
 
     pub fn is_awaited(&self, receipt: &Receipt) -> bool {
-        !self.requests.is_empty() && receipt.post_ids.iter().any(|id| self.requests.contains_key(id))
+        (!self.requests.is_empty() && receipt.post_ids.iter().any(|id| self.requests.contains_key(id)))
+            || self.queries.values().any(|(_, query)| query.is_awaited(receipt))
     }
 
     /// Takes a verified receipt of a relay of the roster.
     pub fn handle_receipt(&mut self, receipt: &Receipt) {
-        let lacks_bodies = receipt.verify_coverage() != Some(Coverage::CausalPast);
+        let Some(coverage) = receipt.verify_coverage() else { return };
+        self.queries.values_mut().for_each(|(_, query)| query.add_receipt(receipt, coverage));
         for id in &receipt.post_ids {
             let Some(request) = self.requests.get_mut(id) else { continue };
             // The bodies that such a receipt leaves out may be those of earlier own posts.
-            if !lacks_bodies || self.uploaded.contains(&request.tangle) {
+            if coverage == Coverage::CausalPast || self.uploaded.contains(&request.tangle) {
                 request.relays.insert(receipt.relay_key);
             }
-            if lacks_bodies {
-                self.deletion_candidates.remove(&request.tangle);
-            }
-            let is_candidate = self.deletion_candidates.contains_key(&request.tangle);
-            if request.relays.len() >= if is_candidate { DELETION_RECEIPT_COUNT } else { SAVED_RECEIPT_COUNT } {
+            if request.relays.len() >= SAVED_RECEIPT_COUNT {
                 self.requests.remove(id);
             }
         }
@@ -158,14 +162,21 @@ impl Audit {
     ) -> Vec<Finding> {
         let mut findings = Vec::new();
         if self.deadline.is_some() && (self.requests.is_empty() || take_due_timer(&mut self.deadline, now)) {
-            self.end_batch(context, &mut findings);
+            self.end_batch(&mut findings);
             context.record_change();
         }
-        if let Some(gateway) = gateway.filter(|_| self.deadline.is_none() && !self.due.is_empty()) {
+        if std::mem::replace(&mut self.is_connected, gateway.is_some()) != gateway.is_some() {
+            let aborted = std::mem::take(&mut self.queries).into_keys();
+            self.due.extend(aborted.filter(|tangle| self.goals.contains_key(tangle)));
+            findings.push(Finding::Answered);
+        }
+        self.end_queries(context, now.monotonic, &mut findings);
+        let has_room = self.deadline.is_none() && self.queries.len() < BATCH_SIZE;
+        if let Some(gateway) = gateway.filter(|_| has_room && !self.due.is_empty()) {
             for tangle in Vec::from_iter(std::iter::from_fn(|| self.due.pop_first()).take(BATCH_SIZE)) {
                 match self.add_requests(context, tangle) {
                     Err(error) if error.is_loading() => _ = self.parked.insert(tangle),
-                    Err(_) if self.uploading.insert(tangle) => findings.push(Finding::LacksOwnPosts(tangle)),
+                    Err(_) if self.uploading.insert(tangle) => findings.push(Finding::LacksPosts(tangle)),
                     _ => {}
                 }
             }
@@ -173,42 +184,28 @@ impl Audit {
             send_receipt_requests(io, gateway, &requests);
             self.deadline = Some(now.monotonic + if requests.is_empty() { Duration::ZERO } else { RECEIPT_TIMEOUT });
         }
-        if !self.requests.values().any(Request::is_unsaved) {
-            self.deadline = self.deadline.min(Some(now.monotonic + DELETION_RECEIPT_TIMEOUT));
-        }
+        gateway.into_iter().for_each(|gateway| self.send_queries(now.monotonic, io, gateway));
         findings
     }
 
-    fn end_batch(&mut self, context: &mut Context, findings: &mut Vec<Finding>) {
+    fn end_batch(&mut self, findings: &mut Vec<Finding>) {
         self.deadline = None;
         for request in std::mem::take(&mut self.requests).into_values() {
-            self.deletion_candidates.remove(&request.tangle);
-            if request.is_unsaved() && self.uploading.insert(request.tangle) {
-                findings.push(Finding::LacksOwnPosts(request.tangle));
-            }
-        }
-        for (tangle, audited_count) in std::mem::take(&mut self.deletion_candidates) {
-            match context.get_store().get_uncommitted_count(&tangle) {
-                entry_count if entry_count == audited_count => findings.push(Finding::Deletable(tangle)),
-                // No receipt covers the posts that have arrived meanwhile.
-                _ => drop(self.due.insert(tangle)),
-            }
+            findings.extend(self.uploading.insert(request.tangle).then_some(Finding::LacksPosts(request.tangle)));
         }
     }
 
-    /// Adds the latest post of each key that signs on this device, and for a deletion the heads.
+    /// Adds the latest post of each key that signs on this device, and for a deletion a query.
     fn add_requests(&mut self, context: &mut Context, tangle: TangleId) -> Result<()> {
-        let is_candidate = self.goals.get(&tangle) == Some(&Goal::Delete);
+        if self.goals.get(&tangle) == Some(&Goal::Delete) {
+            self.add_deletion_query(context, tangle)?;
+        }
         let keys = context.other_local_keys.iter().chain([&context.key]);
-        let (posts, entry_count) = context.engine.get_store_mut().read_graph(&tangle, |graph| {
+        let ids = context.engine.get_store_mut().read_graph(&tangle, |graph| {
             let own_posts = keys.filter_map(|key| graph.get_latest_post(&context.identity.id, key));
-            let heads = is_candidate.then(|| graph.list_heads()).into_iter().flatten();
-            let posts = heads.map(|index| (index, false)).chain(own_posts.map(|index| (index, true)));
-            (Vec::from_iter(posts.map(|(index, is_own)| (graph.get_id(index), is_own))), graph.len())
+            Vec::from_iter(own_posts.map(|index| graph.get_id(index)))
         })?;
-        self.requests
-            .extend(posts.into_iter().map(|(id, is_own)| (id, Request { tangle, is_own, relays: BTreeSet::new() })));
-        self.deletion_candidates.extend((is_candidate && entry_count > 0).then_some((tangle, entry_count)));
+        self.requests.extend(ids.into_iter().map(|id| (id, Request { tangle, relays: BTreeSet::new() })));
         Ok(())
     }
 }
@@ -231,8 +228,8 @@ mod tests {
             for relay_key in [1, 2, 3].map(|seed| SecretKey::from_bytes([seed; 32])) {
                 audit.handle_receipt(&Receipt::sign_with_coverage(ids.clone(), Coverage::NamedPosts, &relay_key));
             }
-            audit.end_batch(&mut context, &mut findings);
-            assert_eq!(matches!(findings[..], [Finding::LacksOwnPosts(_)]), !is_uploaded);
+            audit.end_batch(&mut findings);
+            assert_eq!(matches!(findings[..], [Finding::LacksPosts(_)]), !is_uploaded);
             audit.finish_upload(feed);
         }
     }
@@ -244,7 +241,7 @@ mod tests {
             let feed = context.identity.personal_feed.unwrap();
             audit.set_goal(feed, Some(Goal::Delete));
             audit.add_requests(&mut context, feed).unwrap();
-            let ids = Vec::from_iter(audit.requests.keys().copied());
+            let ids = Vec::from_iter(audit.queries.get_mut(&feed).unwrap().1.start_requests(Duration::ZERO));
             (1..=3).for_each(|relay| {
                 audit.handle_receipt(&Receipt::sign(ids.clone(), &SecretKey::from_bytes([relay; 32])))
             });
@@ -255,8 +252,8 @@ mod tests {
                     })
                     .unwrap();
             }
-            audit.end_batch(&mut context, &mut findings);
-            assert_eq!(matches!(findings[..], [Finding::Deletable(_)]), !has_new_post);
+            audit.end_queries(&mut context, Duration::ZERO, &mut findings);
+            assert_eq!(matches!(findings[..], [Finding::Answered, Finding::Deletable(_)]), !has_new_post);
         }
     }
 }
