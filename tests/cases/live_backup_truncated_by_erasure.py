@@ -1,4 +1,3 @@
-# Expected failure: without durable posts
 # Racy: the failure depends on timing
 """A live `relay backup` that overlaps an erasure silently lacks durable posts, or reports a healthy relay as damaged.
 

@@ -15,6 +15,8 @@ use crate::{Result, StoreError};
 
 /// The unit in which disks lose data.
 const SECTOR_BYTES: usize = 512;
+/// A frame's random marker and checksum make its first bytes differ from what they overwrite at least this densely.
+const MAX_FRAME_CHANGE_GAP: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct BackupReport {
@@ -38,6 +40,10 @@ pub fn back_up_store(source: &dyn Disk, destination: Arc<dyn Disk>) -> Result<Ba
         copy_files(source, &*destination, &mut copied_lengths)?;
         // A file that a root file needs is deleted only after that one is replaced.
         if read_root_files(source)? != roots {
+            continue;
+        }
+        // A new segment may have the erasure of bytes that were zeroed before they were copied.
+        if find_last_segment(&source.list_files()?) > find_last_segment(copied_lengths.keys()) {
             continue;
         }
         let unsynced = read_if_intact(source, FileName::Unsynced, 0)?;
@@ -128,6 +134,46 @@ fn copy_file(source: &dyn Disk, destination: &dyn Disk, name: FileName) -> io::R
 /// next frame, which recovery takes for damage. A second read differs from it within that padding.
 fn copy_stable_prefix(source: &dyn Disk, destination: &dyn Disk, name: FileName) -> io::Result<u64> {
     let (first, second) = (source.read_to_end(name, 0)?, source.read_to_end(name, 0)?);
-    let length = first.iter().zip(&second).take_while(|(left, right)| left == right).count();
-    destination.replace_file(name, &first[..length]).map(|()| length as u64)
+    let prefix = merge_stable_prefix(first, &second);
+    destination.replace_file(name, &prefix).map(|()| prefix.len() as u64)
+}
+
+/// Cuts the `first` read of a segment where the `second` one shows a new frame.
+///
+/// Durable bytes change too, and must not end the copy. An erasure zeroes them, and only `first` is certain to include
+/// the erasure's record, so its bytes stay. A correction changes one byte, while a frame changes many.
+fn merge_stable_prefix(mut first: Vec<u8>, second: &[u8]) -> Vec<u8> {
+    first.truncate(second.len());
+    let find_change = |first: &[u8], start: usize| {
+        first[start..]
+            .iter()
+            .zip(&second[start..])
+            .position(|(old, new)| old != new && *new != 0)
+            .map(|gap| start + gap)
+    };
+    let mut next_change = find_change(&first, 0);
+    while let Some(offset) = next_change {
+        next_change = find_change(&first, offset + 1);
+        if next_change.is_some_and(|next| next - offset <= MAX_FRAME_CHANGE_GAP) {
+            first.truncate(offset);
+            break;
+        }
+        first[offset] = second[offset];
+    }
+    first
+}
+
+#[cfg(test)]
+mod tests {
+    use super::merge_stable_prefix;
+    use crate::log::writer::PADDING_BYTE;
+
+    #[test]
+    fn a_new_frame_ends_the_copy_and_an_erasure_or_a_correction_does_not() {
+        let first = [[1; 200], [PADDING_BYTE; 200], [3; 200]].concat();
+        let mut second = [[1; 200], [2; 200], [3; 200]].concat();
+        second[10..50].fill(0);
+        second[100] = 9;
+        assert_eq!(merge_stable_prefix(first, &second), [&[1; 100][..], &[9], &[1; 99]].concat());
+    }
 }
