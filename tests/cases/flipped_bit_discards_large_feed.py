@@ -1,5 +1,4 @@
 # Variants: --relay
-# Expected failure: expected 1311 posts
 """One flipped bit, which the store can correct, makes it delete most of a feed of more than 64 MiB.
 
 Steps: save 1,300 posts of 60 kB (78 MB) in a feed. Stop a reader, flip one bit in the text of the feed's 11th post

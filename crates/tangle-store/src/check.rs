@@ -11,7 +11,7 @@ use crate::index::catalog::Catalog;
 use crate::index::recovery::Recovery;
 use crate::limits::{FORMAT_VERSION, MAX_BATCH_POSTS};
 use crate::reader::TangleReader;
-use crate::salvage::Salvaged;
+use crate::salvage::{RecordState, Salvaged};
 use crate::tree::DamagedRows;
 use crate::{Result, StoreError, StoreOptions};
 
@@ -96,8 +96,8 @@ fn count_intact_posts(reader: &TangleReader, depth: CheckDepth) -> Result<(u32, 
         CheckDepth::Signatures => verify_posts(posts).0.len(),
     };
     let (mut batch, mut intact_count, mut are_all_intact) = (Vec::new(), 0, true);
-    reader.scan_posts(|_, entries, is_intact| {
-        are_all_intact &= is_intact;
+    reader.scan_posts(|_, entries, state| {
+        are_all_intact &= state == RecordState::Intact;
         batch.extend(
             entries
                 .into_iter()
@@ -106,6 +106,7 @@ fn count_intact_posts(reader: &TangleReader, depth: CheckDepth) -> Result<(u32, 
         if batch.len() >= MAX_BATCH_POSTS {
             intact_count += count_valid(std::mem::take(&mut batch));
         }
+        Ok(())
     })?;
     Ok(((intact_count + count_valid(batch)) as u32, are_all_intact))
 }

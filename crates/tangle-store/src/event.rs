@@ -47,8 +47,8 @@ pub enum StoreEvent {
     WriteFailed { error: String },
     /// A commit succeeded after `WriteFailed`.
     WriteRecovered,
-    /// The tangle's log was truncated at a damaged record. Log indexes obtained earlier are invalid, and the tangle
-    /// must be reconciled with peers again.
+    /// A damaged record was repaired, which may have truncated the tangle's log. Log indexes obtained earlier are
+    /// invalid, and the tangle must be reconciled with peers again.
     Damaged { tangle: TangleId },
 }
 

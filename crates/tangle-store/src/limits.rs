@@ -18,6 +18,8 @@ pub const MAX_STORED_REJECTIONS: usize = 100_000;
 pub const TARGET_RECORD_BYTES: usize = 32 << 10;
 /// Bytes that one maintenance job writes between two syncs.
 pub const MAX_MAINTENANCE_STEP_BYTES: usize = 1 << 20;
+/// The memory of the posts after a lost one, which a repair writes again in one frame. A frame must stay below 4 GiB.
+pub const MAX_REPAIR_BYTES: usize = 2 << 30;
 /// Bytes that one scrub job reads.
 pub const MAX_SCRUB_STEP_BYTES: usize = 1 << 20;
 /// File descriptors that a store keeps open.

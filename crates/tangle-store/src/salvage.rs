@@ -150,6 +150,16 @@ pub(crate) enum Salvaged {
     Id(PostId),
 }
 
+/// The state of a scanned record on the disk.
+#[derive(PartialEq, Eq)]
+pub(crate) enum RecordState {
+    Intact,
+    /// It is damaged, and all of its posts are valid in these corrected bytes.
+    Correctable(Bytes),
+    /// Some of its posts cannot be rebuilt.
+    Damaged,
+}
+
 #[derive(Default)]
 struct ScanResolver {
     ids: Vec<Option<PostId>>,
@@ -198,9 +208,12 @@ impl ScanResolver {
 }
 
 impl TangleReader {
-    /// Calls `visit` with each extent, what remains of its entries and whether they are all intact on the disk. It
-    /// continues past damage, and needs no graph.
-    pub fn scan_posts(&self, mut visit: impl FnMut(&Extent, Vec<(u32, Salvaged)>, bool)) -> io::Result<()> {
+    /// Calls `visit` with each extent, what remains of its entries and the state of its record. It continues past
+    /// damage, and needs no graph.
+    pub fn scan_posts(
+        &self,
+        mut visit: impl FnMut(&Extent, Vec<(u32, Salvaged)>, RecordState) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut resolver = ScanResolver::default();
         self.visit_records(0..self.indexed.count, ReadMode::Correcting, |extent, record| {
             let mut entries = Vec::new();
@@ -212,13 +225,17 @@ impl TangleReader {
                     entries.extend(resolver.add_entry(self.id, index, &entry, payload).map(|entry| (index, entry)));
                 }
             }
-            let is_corrected = record.is_some_and(|record| record.is_corrected);
-            if is_corrected {
+            let corrected = record.filter(|record| record.is_corrected);
+            if corrected.is_some() {
                 entries.retain(|(_, entry)| !matches!(entry, Salvaged::Post(post) if verify_posts(vec![post.clone()]).0.is_empty()));
             }
             let post_count = entries.iter().filter(|(_, entry)| matches!(entry, Salvaged::Post(_))).count();
-            visit(extent, entries, !is_corrected && post_count == extent.count as usize);
-            Ok(true)
+            let state = match corrected {
+                _ if post_count < extent.count as usize => RecordState::Damaged,
+                Some(record) => RecordState::Correctable(record.into_bytes()),
+                None => RecordState::Intact,
+            };
+            visit(extent, entries, state).map(|()| true)
         })
     }
 }

@@ -3,9 +3,14 @@
 //! A head describes up to a hundred posts, of which this store may have the only copy. Wider damage passes for one byte
 //! with a probability of 255 in 2^32 for each byte of length, so corrected posts must be verified again.
 
+use std::io;
+
 use bytes::Bytes;
 
-use super::record::{CHECKSUM_OFFSET, FLAGS_OFFSET, LogFile, MAX_HEADER_BYTES, Record, compute_head_checksum};
+use super::record::{
+    CHECKSUM_OFFSET, FLAGS_OFFSET, Location, LogFile, MAX_HEADER_BYTES, Record, compute_head_checksum,
+};
+use crate::disk::{Disk, Overwrite};
 use crate::serialization::compute_checksum;
 
 /// That of CRC-32, bit-reversed.
@@ -50,6 +55,18 @@ fn correct_head(bytes: &mut [u8], file: LogFile, offset: u32) -> Option<()> {
         return Some(());
     }
     correct_byte(&mut head[FLAGS_OFFSET..], actual, expected)
+}
+
+/// Durably overwrites those bytes of the record at `location` that differ from `corrected`.
+pub(crate) fn write_corrected_record(disk: &dyn Disk, location: Location, corrected: &[u8]) -> io::Result<()> {
+    let (name, start, mut stored) =
+        (location.file.get_name(), location.offset.into(), vec![0; location.length as usize]);
+    disk.read_at(name, start, &mut stored)?;
+    let differing = (start..).zip(corrected).zip(stored).filter(|((_, value), stored)| *value != stored);
+    disk.overwrite_durably(
+        name,
+        &Vec::from_iter(differing.map(|((offset, &value), _)| Overwrite::Byte { offset, value })),
+    )
 }
 
 impl Record {

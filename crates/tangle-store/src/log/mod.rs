@@ -2,7 +2,7 @@
 //!
 //! This layer knows tangles by number and treats posts as opaque bytes.
 
-mod correction;
+pub(crate) mod correction;
 pub(crate) mod frame;
 mod head_copy;
 pub(crate) mod reader;

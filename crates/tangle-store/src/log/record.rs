@@ -236,6 +236,11 @@ impl Record {
         (0..self.slots.len()).all(|index| self.get_slot(index).is_some())
     }
 
+    /// Returns the bytes that were read from the record's start on, with any corrections.
+    pub fn into_bytes(self) -> Bytes {
+        self.bytes
+    }
+
     pub fn has_head_copy(&self) -> bool {
         self.flags & HAS_HEAD_COPY != 0
     }

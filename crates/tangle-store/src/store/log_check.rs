@@ -8,6 +8,7 @@ use crate::disk::{Disk, is_data_loss};
 use crate::log::record::{Location, LogFile, Marker, TangleNumber};
 use crate::log::scanner::{RecordScanner, Scanned};
 use crate::reader::TangleReader;
+use crate::salvage::RecordState;
 
 /// A pass over the segments and packs that were durable at its creation. It can run on any thread.
 pub struct LogCheck {
@@ -53,7 +54,10 @@ impl LogCheck {
     fn check_next_tangle(&mut self) -> Result<bool> {
         let Some(reader) = self.remaining_tangles.pop() else { return Ok(false) };
         let mut intact_count = 0;
-        reader.scan_posts(|extent, _, is_intact| intact_count += if is_intact { extent.count } else { 0 })?;
+        reader.scan_posts(|extent, _, state| {
+            intact_count += if state == RecordState::Intact { extent.count } else { 0 };
+            Ok(())
+        })?;
         self.report.post_count += u64::from(reader.indexed.count);
         if intact_count < reader.indexed.count {
             self.report.damaged_tangles.push(reader.number);

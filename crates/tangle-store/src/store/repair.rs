@@ -1,8 +1,9 @@
-//! Repairs a tangle with a damaged record: truncates its log there, and inserts the intact later posts again.
+//! Repairs a tangle with a damaged record. A correctable record is overwritten in place. At any other one the log is
+//! truncated, and the intact later posts are inserted again.
 //!
 //! Those that descend from a lost post are then held, so ordinary sync fetches the lost posts and releases them.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::io;
 
 use tangle_core::{Graph, IdentityId, Post, PostId, TangleId, VerifiedPost};
@@ -11,46 +12,63 @@ use super::Store;
 use super::lost_posts::LostPosts;
 use super::maintenance::{MaintenanceTask, create_task};
 use crate::index::schema::{Extent, OWN_IDENTITY_KEY};
+use crate::limits::MAX_REPAIR_BYTES;
+use crate::log::correction::write_corrected_record;
 use crate::log::record::TangleNumber;
 use crate::operation::{Operation, estimate_post_bytes};
 use crate::reader::{StoredHeld, TangleReader};
-use crate::salvage::Salvaged;
+use crate::salvage::{RecordState, Salvaged};
 use crate::unsynced::RootCopy;
 use crate::{IncompletePost, StoreError, StoreEvent};
 
 const MAX_BACKOFF_EXPONENT: u32 = 14;
 
-/// What a scan found from the first damaged record of a tangle on.
+/// What a scan found from the first record of a tangle on that it could not correct.
 #[derive(Default)]
 struct Suffix {
     first_index: u32,
+    /// Whether the scan has corrected an earlier record.
+    follows_correction: bool,
     extents: Vec<Extent>,
-    own_posts: Vec<Post>,
-    /// The newest of the other intact posts.
-    other_posts: VecDeque<Post>,
-    other_bytes: usize,
+    posts: Vec<Post>,
+    post_bytes: usize,
     incomplete_posts: Vec<IncompletePost>,
     ids: Vec<(u32, PostId)>,
 }
 
 impl Suffix {
-    fn scan_tangle(reader: &TangleReader, own_identity: Option<IdentityId>, max_bytes: usize) -> io::Result<Self> {
+    /// Fails with `FileTooLarge` if the posts exceed `MAX_REPAIR_BYTES`.
+    fn scan_tangle(reader: &TangleReader) -> io::Result<Self> {
         let mut suffix = Self::default();
-        reader.scan_posts(|extent, entries, is_intact| {
-            if extent.first_index == suffix.first_index && is_intact {
+        reader.scan_posts(|extent, entries, state| {
+            if extent.first_index == suffix.first_index && suffix.keep_record(reader, extent, state) {
                 suffix.first_index += extent.count;
-                return;
+                return Ok(());
             }
             suffix.extents.push(*extent);
-            entries.into_iter().for_each(|(index, entry)| suffix.add_entry(index, entry, own_identity));
-            while let Some(oldest) = suffix.other_posts.pop_front_if(|_| suffix.other_bytes > max_bytes) {
-                suffix.other_bytes -= estimate_post_bytes(&oldest);
+            entries.into_iter().for_each(|(index, entry)| suffix.add_entry(index, entry));
+            if suffix.post_bytes > MAX_REPAIR_BYTES {
+                let message =
+                    format!("the posts after lost entry {} exceed {MAX_REPAIR_BYTES} bytes", suffix.first_index);
+                return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
             }
+            Ok(())
         })?;
         Ok(suffix)
     }
 
-    fn add_entry(&mut self, index: u32, entry: Salvaged, own_identity: Option<IdentityId>) {
+    /// Corrects the record on the disk if it needs that. Returns whether it is intact afterwards.
+    fn keep_record(&mut self, reader: &TangleReader, extent: &Extent, state: RecordState) -> bool {
+        let RecordState::Correctable(bytes) = state else { return state == RecordState::Intact };
+        self.follows_correction = true;
+        write_corrected_record(&*reader.tree.get_disk().disk, extent.location, &bytes)
+            .inspect_err(
+                |error| tracing::warn!(%error, "cannot correct a record in place; its posts are written again"),
+            )
+            .is_ok()
+    }
+
+    fn add_entry(&mut self, index: u32, entry: Salvaged) {
         let id = match &entry {
             Salvaged::Post(post) => post.id(),
             Salvaged::Incomplete(post) => post.id(),
@@ -58,10 +76,9 @@ impl Suffix {
         };
         self.ids.push((index, id));
         match entry {
-            Salvaged::Post(post) if Some(post.identity()) == own_identity => self.own_posts.push(post.detach()),
             Salvaged::Post(post) => {
-                self.other_bytes += estimate_post_bytes(&post);
-                self.other_posts.push_back(post.detach());
+                self.post_bytes += estimate_post_bytes(&post);
+                self.posts.push(post.detach());
             }
             Salvaged::Incomplete(post) => self.incomplete_posts.push(post),
             Salvaged::Id(_) => {}
@@ -87,6 +104,8 @@ pub(super) struct Repair {
     failure_count: u32,
     /// The store has no clock, so it backs off for a number of `poll_job` calls.
     skipped_poll_count: u32,
+    /// The tangles past `MAX_REPAIR_BYTES`. They stay damaged, with all of their records on the disk.
+    oversized_tangles: BTreeSet<TangleNumber>,
 }
 
 impl Repair {
@@ -109,8 +128,8 @@ impl Store {
         self.damaged_tangles.contains(tangle)
     }
 
-    /// Names the author of whose posts this store may have the only copy. A repair keeps all of those, whatever their
-    /// size. The setting is stored like a value.
+    /// Names the author of whose posts this store may have the only copy. Their records get a copy of the
+    /// head. The setting is stored like a value.
     pub fn set_own_identity(&mut self, identity: &IdentityId) {
         self.own_identity = Some(*identity);
         self.put_value(OWN_IDENTITY_KEY, identity.0.to_vec());
@@ -153,17 +172,23 @@ impl Store {
         self.report_damaged_numbers(numbers);
         self.open_report.is_damaged |= !self.damaged_tangles.is_empty();
         for tangle in self.damaged_tangles.clone() {
-            let scan = self.prepare_scan(&tangle)()?;
-            self.repair_tangle(scan);
+            match self.prepare_scan(&tangle)() {
+                Err(error) if error.kind() == io::ErrorKind::FileTooLarge => self.refuse_repair(&tangle, &error),
+                scan => self.repair_tangle(scan?),
+            }
         }
         Ok(())
     }
 
     /// Starts to read one damaged tangle whose earlier operations are all durable, if there is one.
     pub(super) fn start_repair_scan(&mut self) -> Option<MaintenanceTask> {
-        let is_ready = |tangle: &&TangleId| self.commits.is_durable(self.tangles[*tangle].last_commit);
-        let mut ready_tangles = self.damaged_tangles.iter().filter(is_ready);
         let repair = &mut self.maintenance.repair;
+        let is_ready = |tangle: &&TangleId| {
+            let state = &self.tangles[*tangle];
+            self.commits.is_durable(state.last_commit)
+                && state.number.is_none_or(|number| !repair.oversized_tangles.contains(&number))
+        };
+        let mut ready_tangles = self.damaged_tangles.iter().filter(is_ready);
         repair.skipped_poll_count = repair.skipped_poll_count.saturating_sub(1);
         if repair.scan.is_some() || repair.skipped_poll_count > 0 {
             return None;
@@ -172,13 +197,20 @@ impl Store {
         let tangle = *ready_tangles.nth((repair.failure_count as usize).checked_rem(ready_tangles.clone().count())?)?;
         // Compaction would merge records across the index at which the repair truncates.
         self.cancel_compaction();
-        Some(create_task(self.prepare_scan(&tangle), |store, scan| {
+        Some(create_task(self.prepare_scan(&tangle), move |store, scan| {
+            store.discard_prefetched_reads();
             match scan {
                 Ok(scan) => store.maintenance.repair.scan = Some(Box::new(scan)),
+                Err(error) if error.kind() == io::ErrorKind::FileTooLarge => store.refuse_repair(&tangle, &error),
                 Err(error) => store.maintenance.repair.record_failure(&error),
             }
             Ok(())
         }))
+    }
+
+    fn refuse_repair(&mut self, tangle: &TangleId, error: &io::Error) {
+        tracing::error!(%tangle, %error, "cannot repair a tangle; restore the store from a backup, or replace it");
+        self.maintenance.repair.oversized_tangles.extend(self.tangles.get(tangle).and_then(|state| state.number));
     }
 
     /// Repairs the tangle that has been scanned, if there is one and nothing was written to it since.
@@ -192,10 +224,9 @@ impl Store {
 
     fn prepare_scan(&self, tangle: &TangleId) -> impl FnOnce() -> io::Result<Scan> + use<> {
         let mut reader = self.get_reader(tangle).expect("only a durable tangle can be damaged");
-        let (own_identity, arrivals) = (self.own_identity, self.index.get_arrival_reader().into_owned());
-        let (max_bytes, last_commit) = (self.options.max_held_bytes_per_tangle / 2, self.tangles[tangle].last_commit);
+        let (arrivals, last_commit) = (self.index.get_arrival_reader().into_owned(), self.tangles[tangle].last_commit);
         move || {
-            let (mut suffix, held) = (Suffix::scan_tangle(&reader, own_identity, max_bytes)?, reader.read_held()?);
+            let (mut suffix, held) = (Suffix::scan_tangle(&reader)?, reader.read_held()?);
             let is_truncated = suffix.first_index < reader.indexed.count || reader.indexed.has_gap;
             reader.indexed.count = suffix.first_index;
             let mut graph = Graph::new(reader.id);
@@ -215,7 +246,7 @@ impl Store {
 
     fn repair_tangle(&mut self, scan: Scan) {
         let Scan { reader, is_truncated, suffix, lost_posts, mut held, graph, .. } = scan;
-        let (tangle, has_loss) = (&reader.id, is_truncated || held.is_damaged);
+        let (tangle, has_damage) = (&reader.id, is_truncated || held.is_damaged || suffix.follows_correction);
         if let Some(loaded) = self.get_loaded(tangle) {
             held.posts.extend(loaded.graph.list_held_posts());
         }
@@ -224,8 +255,7 @@ impl Store {
             self.truncate_tangle(&reader, &suffix.extents);
         }
         held.posts.extend(self.list_copied_root_posts(reader.number, tangle));
-        held.posts
-            .extend(suffix.other_posts.into_iter().chain(suffix.own_posts).map(VerifiedPost::from_trusted_storage));
+        held.posts.extend(suffix.posts.into_iter().map(VerifiedPost::from_trusted_storage));
         self.tangles.entry(*tangle).or_default().checkpoint = None;
         let pending_bytes = self.commits.get_pending_bytes();
         self.replace_graph(graph, held);
@@ -236,7 +266,7 @@ impl Store {
         self.maintenance.awaited_commit = self.commits.request_commit();
         (self.maintenance.is_flush_requested, self.rows.is_flush_requested) = (true, true);
         self.damaged_tangles.remove(tangle);
-        if has_loss {
+        if has_damage {
             self.maintenance.backoff_commit_count = 0;
             self.events.push_back(StoreEvent::Damaged { tangle: *tangle });
         }

@@ -338,28 +338,51 @@ fn damage_to_one_record_of_a_commit_spares_its_other_records() {
 }
 
 #[test]
-fn a_repair_keeps_all_own_posts_past_the_held_limit() {
-    let (disk, feed) = (create_disk(), Feed::new(1, 50, 1000));
-    let mut store =
-        Store::open(disk.clone(), StoreOptions { max_held_bytes_per_tangle: 10_000, ..StoreOptions::for_device() })
-            .unwrap();
-    store.set_own_identity(&feed.posts[0].id());
-    commit_one_by_one(&mut store, &feed);
-    corrupt_bytes(&disk, &feed.posts[3].id().0);
-    read_with_repair(&mut store, &feed);
-    ingest_posts(&mut store, feed.id, feed.get_posts(3..4));
-    assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
+fn a_repair_keeps_all_intact_posts_past_the_held_limit() {
+    for is_own in [true, false] {
+        let (disk, feed) = (create_disk(), Feed::new(1, 50, 1000));
+        let options = StoreOptions { max_held_bytes_per_tangle: 10_000, ..StoreOptions::for_device() };
+        let mut store = Store::open(disk.clone(), options.clone()).unwrap();
+        if is_own {
+            store.set_own_identity(&feed.posts[0].id());
+        }
+        commit_one_by_one(&mut store, &feed);
+        corrupt_bytes(&disk, &feed.posts[3].id().0);
+        read_with_repair(&mut store, &feed);
+        let mut store = Store::open(disk, options).unwrap();
+        ingest_posts(&mut store, feed.id, feed.get_posts(3..4));
+        assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
+    }
+}
+
+#[test]
+fn one_damaged_byte_is_corrected_in_place_and_no_post_is_written_again() {
+    let feed = Feed::new(1, 50, 1000);
+    for bytes in [&feed.posts[5].id().0[..], &feed.posts[5].signature().0] {
+        let disk = create_disk();
+        let mut store = open_store(&disk);
+        commit_one_by_one(&mut store, &feed);
+        let (offset, committed_count) = (find_offset(&disk, bytes), store.get_statistics().committed_post_count);
+        disk.corrupt_byte(SEGMENT, offset).unwrap();
+        assert_eq!(read_with_repair(&mut store, &feed), (feed.get_posts(..), true));
+        assert_eq!((find_offset(&disk, bytes), store.get_statistics().committed_post_count), (offset, committed_count));
+        disk.crash(0);
+        assert_eq!(check_store(disk).unwrap().problems, Vec::<String>::new());
+    }
 }
 
 #[test]
 fn posts_that_a_repair_rewrites_are_not_skipped_and_do_not_make_the_store_busy() {
-    let (disk, feed) = (create_disk(), Feed::new(1, 10, 20));
+    // root <- 3 <- 4 <- 6 <- ... <- 13
+    //    ^--- 5 (damaged)
+    let (disk, mut feed) = (create_disk(), Feed::new(1, 10, 20));
+    feed.posts.insert(5, feed.sign_content(vec![feed.id], vec![]));
     commit_without_flushes(open_store(&disk), &feed);
-    disk.corrupt_byte(SEGMENT, find_offset(&disk, &feed.posts[5].id().0)).unwrap();
+    corrupt_bytes(&disk, &feed.posts[5].signature().0);
     let mut store = Store::open(disk, StoreOptions { max_pending_bytes: 1000, ..StoreOptions::for_device() }).unwrap();
     assert!(store.has_capacity());
     assert!(matches!(store.find_next_arrival(5), Err(StoreError::Damaged { .. })));
-    assert_eq!(store.find_next_arrival(13).unwrap(), None);
+    assert_eq!(store.find_next_arrival(14).unwrap(), None);
     store.run_until_idle().unwrap();
     assert_eq!(store.find_next_arrival(5).unwrap().unwrap().range, 5..13);
 }
