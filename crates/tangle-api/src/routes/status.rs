@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use tangle_core::NetworkTicket;
+use tangle_device::DeviceNode;
 
 use crate::caller::Caller;
 use crate::convert::convert_all;
@@ -28,6 +29,10 @@ pub async fn get_status(caller: Caller, Query(query): Query<StatusQuery>) -> Api
         status.access_warnings = caller.device.call(describe).await?;
     }
     let Some(app) = caller.app else { return Ok(Json(status)) };
+    let scope = app.scope.clone();
+    let count_unsaved =
+        move |node: &mut DeviceNode, _| Ok(scope.iter().map(|feed| node.count_unsaved_posts(feed)).sum());
+    let unsaved_count = caller.device.call(count_unsaved).await?;
     Ok(Json(Status {
         identity: status.identity,
         key: app.key.to_string(),
@@ -37,7 +42,7 @@ pub async fn get_status(caller: Caller, Query(query): Query<StatusQuery>) -> Api
         is_online: status.is_online,
         is_connected: status.is_connected,
         is_current: status.is_current,
-        unsaved_count: status.unsaved_count,
+        unsaved_count,
         ..Status::default()
     }))
 }

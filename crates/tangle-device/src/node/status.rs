@@ -65,6 +65,11 @@ impl DeviceNode {
         self.gateway.get_last_error()
     }
 
+    /// Counts the posts of `feed` that this device signed and that are not saved.
+    pub fn count_unsaved_posts(&self, feed: &TangleId) -> u64 {
+        self.outbox.get_tangle_unsaved_count(feed)
+    }
+
     pub fn list_feeds(&mut self) -> Result<Vec<FeedStatus>> {
         self.list_followed_feeds().into_iter().map(|feed| self.get_feed(feed)).collect()
     }

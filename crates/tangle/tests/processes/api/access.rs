@@ -106,11 +106,16 @@ fn an_app_token_reaches_only_its_scope() -> Result<()> {
         (&created["key"], &json!(""), &Value::Null)
     );
 
+    // Without a relay, every post stays unsaved.
+    owner.api.publish(&private_feed, "outside the scope")?;
+    assert_eq!(app.get::<Value>("/v1/status")?["unsaved_count"], status["unsaved_count"]);
+
     let stream = app.open_events(None)?;
     let owner_post = owner.api.publish(&feed, "by the device")?.id;
     let app_post = app.publish(&feed, "by the app")?;
     assert_eq!((json!(app_post.key), &app_post.identity), (created["key"].clone(), &owner.account.identity));
     assert_eq!(list_post_ids(&receive_events(&stream, 2)?)?, [owner_post.clone(), app_post.id.clone()]);
+    assert_eq!(app.get::<Value>("/v1/status")?["unsaved_count"], status["unsaved_count"].as_u64().unwrap() + 2);
     assert_problem(send_json(&app, "DELETE", &format!("/v1/posts/{owner_post}"), json!({}))?, 403);
 
     owner.api.call::<Value>("DELETE", "/v1/apps/bot", Value::Null)?;
