@@ -1,5 +1,3 @@
-# Expected failure: expected the state joined, got pending
-# Racy: the failure depends on timing
 """Without a relay network, a join does not wait for the admin, whose daemon runs and is reachable.
 
 Steps: Wu has no relay network, runs a daemon, and creates an invite. Zhao runs `init --name Zhao --join TICKET`.

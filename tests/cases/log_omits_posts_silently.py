@@ -1,4 +1,3 @@
-# Expected failure: log printed \d+ of 900 posts
 """`tangle log` omits posts without a note when the newest posts have more than 8 MiB of text.
 
 Steps: publish 900 posts of 20 kB, and run `tangle log Garden`.

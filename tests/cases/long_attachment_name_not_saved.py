@@ -1,4 +1,3 @@
-# Expected failure: File name too long
 """`tangle download` fails for a file name of 248 to 255 bytes, which `tangle post --attach` accepts.
 
 Steps: post a file whose name has 82 Chinese characters and `.pdf` (250 bytes), and a second file. Download the post.

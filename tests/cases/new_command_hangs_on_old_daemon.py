@@ -1,5 +1,4 @@
 # Requires: TANGLE_OLD_BINARY
-# Expected failure: tangle status did not end
 """Every command of the new release hangs for 120 s while a daemon of 0.1.1 still runs, and names no version.
 
 Steps: a daemon of 0.1.1 (TANGLE_OLD_BINARY) runs. The user installs the new binary, and runs `tangle status`.

@@ -1,4 +1,3 @@
-# Expected failure: the daemon has is_online false
 """`tangle --offline connect TICKET` switches a running daemon offline.
 
 Steps: with a daemon running, run `tangle --offline connect TICKET`; TANGLE_OFFLINE does the same.

@@ -1,5 +1,3 @@
-# Expected failure: the daemon has stopped|the inviting device did not answer
-# Racy: the failure depends on timing
 """Commands that start while `tangle sync` runs without a daemon take it for a daemon, and fail when it exits.
 
 Steps: without a daemon, start `tangle sync`; an open invite makes it last about 1 s. Meanwhile start `log --follow`

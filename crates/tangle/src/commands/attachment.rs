@@ -1,5 +1,6 @@
 //! `tangle download`, and the upload of `tangle post --attach`.
 
+use std::fs::{File, Metadata};
 use std::io::{IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
 
@@ -16,6 +17,8 @@ use crate::output::escape_line;
 use crate::output::format::{format_bytes, format_count};
 use crate::output::write_bytes;
 use crate::session::{Session, encode_component, run_synced};
+
+const MAX_FILE_NAME_BYTES: usize = 255;
 
 /// Save the files of a post
 ///
@@ -48,7 +51,11 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
             if is_stdout {
                 download(session, &route, write_bytes).await?;
             } else {
-                saved_files.push((save_file(session, &route, &path).await?, path.to_string_lossy().into_owned()));
+                let byte_count = match args.force || path.symlink_metadata().is_err() {
+                    true => save_file(session, &route, &path).await?,
+                    false => compare_file(session, &route, &path).await?,
+                };
+                saved_files.push((byte_count, path.to_string_lossy().into_owned()));
             }
         }
         Ok(saved_files)
@@ -75,19 +82,24 @@ fn select_files(args: &Args, attachments: &[Attachment]) -> anyhow::Result<Vec<(
     {
         // No author may choose the name of a hidden file, such as a shell's profile, or one that reads as an option.
         let prefix = if attachment.name.starts_with(['.', '-']) { "_" } else { "" };
-        let mut path = if args.output.is_dir() {
-            args.output.join(format!("{prefix}{}", attachment.name))
-        } else {
-            args.output.clone()
-        };
-        if !files.is_empty() && path == args.output {
+        let mut name = format!("{prefix}{}", attachment.name);
+        let is_directory = args.output.is_dir();
+        if !is_directory && args.output.as_os_str().as_encoded_bytes().ends_with(b"/") {
+            return Err(create_error(format!("{} is not a directory", args.output.display()), "create it first"));
+        } else if !is_directory && !files.is_empty() {
             return Err(create_error("the post has several files", "give a file's number, or a directory as --output"));
         }
-        while files.iter().any(|(_, other)| *other == path) {
-            path.set_file_name(format!("{}-{}", index + 1, path.file_name().unwrap_or_default().display()));
-        }
-        if !args.force && path.symlink_metadata().is_ok() {
-            return Err(create_error(format!("{} exists", path.display()), "choose another --output, or pass --force"));
+        let path = loop {
+            let path = if is_directory { args.output.join(shorten_name(&name)) } else { args.output.clone() };
+            if files.iter().all(|(_, other)| *other != path) {
+                break path;
+            }
+            name = format!("{}-{name}", index + 1);
+        };
+        // A file of the right size may be from an interrupted download, which `compare_file` decides.
+        let is_other_file = |file: Metadata| !file.is_file() || file.len() != u64::from(attachment.byte_count);
+        if !args.force && path.symlink_metadata().is_ok_and(is_other_file) {
+            return Err(create_exists_error(&path));
         }
         files.push((index, path));
     }
@@ -101,12 +113,41 @@ fn select_files(args: &Args, attachments: &[Attachment]) -> anyhow::Result<Vec<(
     Ok(files)
 }
 
+/// Removes characters before the extension until `name` fits a file system.
+fn shorten_name(name: &str) -> String {
+    let extension_index = name.rfind('.').filter(|index| name.len() - index < MAX_FILE_NAME_BYTES / 2);
+    let (stem, extension) = name.split_at(extension_index.unwrap_or(name.len()));
+    format!("{}{extension}", &stem[..stem.floor_char_boundary(MAX_FILE_NAME_BYTES - extension.len())])
+}
+
+fn create_exists_error(path: &Path) -> anyhow::Error {
+    create_error(format!("{} exists", path.display()), "choose another --output, or pass --force")
+}
+
 /// The file gets its name only when it is complete and on disk.
 async fn save_file(session: &Session, route: &str, path: &Path) -> anyhow::Result<u64> {
     let write_context = || format!("cannot write {}", path.display());
-    let mut file = tangle_device::create_export_file(path).with_context(write_context)?;
+    // The commit goes through a name that is 8 bytes longer than the one that it is given.
+    let short_path = path.with_file_name(format!(".tangle-{:016x}", rand::random::<u64>()));
+    let mut file = tangle_device::create_export_file(&short_path).with_context(write_context)?;
     let byte_count = download(session, route, |chunk| file.write_all(chunk).with_context(write_context)).await?;
-    file.commit().with_context(write_context).map(|()| byte_count)
+    file.commit().with_context(write_context)?;
+    let rename_file = || {
+        tempfile::TempPath::try_from_path(short_path)?.persist(path)?;
+        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+    };
+    rename_file().with_context(write_context).map(|()| byte_count)
+}
+
+/// Fails unless the file at `path` is the attachment, as after an interrupted download of several files.
+async fn compare_file(session: &Session, route: &str, path: &Path) -> anyhow::Result<u64> {
+    let mut file = File::open(path).map_err(|_| create_exists_error(path))?;
+    let compare_chunk = |chunk: &[u8]| {
+        let mut stored_chunk = vec![0; chunk.len()];
+        let is_equal = file.read_exact(&mut stored_chunk).is_ok() && stored_chunk == chunk;
+        if is_equal { Ok(()) } else { Err(create_exists_error(path)) }
+    };
+    download(session, route, compare_chunk).await
 }
 
 /// Returns the media type and the body of the form that posts `request` with the files at `paths`.
@@ -122,8 +163,7 @@ pub fn encode_upload(request: &CreatePostRequest, paths: &[PathBuf]) -> anyhow::
         let is_special = |character: char| character.is_control() || ['"', '\\'].contains(&character);
         let name = path.file_name().unwrap_or_default().to_string_lossy().replace(is_special, "_");
         write!(form, "{field_start}\"file\"; filename=\"{name}\"\r\nContent-Type: {}\r\n\r\n", guess_media_type(path))?;
-        let read_file =
-            std::fs::File::open(path).and_then(|file| file.take(remaining_bytes as u64 + 1).read_to_end(&mut form));
+        let read_file = File::open(path).and_then(|file| file.take(remaining_bytes as u64 + 1).read_to_end(&mut form));
         let byte_count = read_file.with_context(|| format!("cannot read {}", path.display()))?;
         let difference = remaining_bytes.checked_sub(byte_count).filter(|_| paths.len() <= MAX_ATTACHMENTS);
         remaining_bytes = difference.context(AttachmentError::TooLarge).with_hint("attach fewer or smaller files")?;
@@ -141,5 +181,17 @@ fn guess_media_type(path: &Path) -> &'static str {
         b"webp" => "image/webp",
         b"pdf" => "application/pdf",
         _ => "application/octet-stream",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::shorten_name;
+
+    #[test]
+    fn a_prefixed_name_keeps_its_extension_within_255_bytes() {
+        assert_eq!(shorten_name("notes.txt"), "notes.txt");
+        assert_eq!(shorten_name(&format!("2-{}.pdf", "文".repeat(84))), format!("2-{}.pdf", "文".repeat(83)));
+        assert_eq!(shorten_name(&format!("_.{}", "a".repeat(254))), format!("_.{}", "a".repeat(253)));
     }
 }

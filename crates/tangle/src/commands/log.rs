@@ -91,6 +91,15 @@ async fn write_history(
     let mut page: PostPage =
         session.client.get(&format!("{path}{}", if args.all { "" } else { "&before=end" })).await?;
     let mut start = FollowStart { event_cursor: page.event_cursor.clone(), printed_ids: HashSet::new() };
+    // A page also ends at a size limit.
+    while let remaining_count @ 1.. = (args.limit as usize).saturating_sub(page.posts.len())
+        && let Some(previous) = page.previous.as_ref().filter(|_| !args.all)
+    {
+        let path = format!("/v1/feeds/{}/posts?limit={remaining_count}&before={previous}", feed.id);
+        let mut earlier_page: PostPage = session.client.get(&path).await?;
+        earlier_page.posts.append(&mut page.posts);
+        page = earlier_page;
+    }
     let is_array = session.output.is_json && !args.follow;
     let mut text = String::from(if is_array { r#"{"posts":["# } else { "" });
     let (mut separator, mut awaits_key) = ("", false);

@@ -52,7 +52,8 @@ pub struct ConnectArgs {
     ticket: Vec<String>,
 }
 
-pub async fn run_sync(args: SyncArgs, context: &Context) -> anyhow::Result<()> {
+pub async fn run_sync(mut args: SyncArgs, context: &Context) -> anyhow::Result<()> {
+    args.server.is_temporary = true;
     let session = Session::open(context, Some(&args.server)).await?;
     if args.peer.is_empty() {
         return session.run(async |session| sync_with_relays(session, !args.server.peers.no_discovery).await).await;
@@ -61,9 +62,10 @@ pub async fn run_sync(args: SyncArgs, context: &Context) -> anyhow::Result<()> {
 }
 
 pub async fn run_connect(args: ConnectArgs, context: &Context) -> anyhow::Result<()> {
-    let request =
-        NetworkRequest { is_background: None, is_online: !context.is_offline, ticket: Some(join_ticket(&args.ticket)) };
     let connect = async |session: &Session| {
+        // `--offline` leaves a running daemon as it is.
+        let is_online = !context.is_offline || session.get_status().await?.is_online;
+        let request = NetworkRequest { is_background: None, is_online, ticket: Some(join_ticket(&args.ticket)) };
         let status: Status = session.client.call_with(Method::PUT, "/v1/network", &request).await?;
         if context.is_offline {
             return context.output.print_result(&status, || "The device will use this network.".to_owned());

@@ -20,6 +20,9 @@ const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub struct ApiAddress {
     pub url: String,
     pub token: String,
+    /// See [`ServerOptions::is_temporary`](super::ServerOptions::is_temporary).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_temporary: bool,
 }
 
 /// The shared lock of a command.
@@ -31,6 +34,7 @@ pub struct ApiLease {
 pub struct ApiFile {
     path: PathBuf,
     file: File,
+    is_temporary: bool,
 }
 
 /// Returns `None` if the file is missing, malformed or being withdrawn.
@@ -58,14 +62,15 @@ impl ApiFile {
             anyhow::Ok(file.persist(&path)?)
         };
         let file = write_file().with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(Self { path, file })
+        Ok(Self { path, file, is_temporary: address.is_temporary })
     }
 
-    /// Removes the file, and waits for the commands that hold a lease.
+    /// Removes the file, and waits for the commands that hold a lease. Nobody has asked a temporary server to stop, so
+    /// it waits without a timeout.
     pub async fn withdraw(self) {
         let _ = std::fs::remove_file(&self.path);
         let deadline = Instant::now() + RELEASE_TIMEOUT;
-        while self.file.try_lock().is_err() && Instant::now() < deadline {
+        while self.file.try_lock().is_err() && (self.is_temporary || Instant::now() < deadline) {
             tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
         }
     }

@@ -12,6 +12,8 @@ mod server;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use anyhow::Context as _;
+use serde_json::Value;
 use tangle_api::types::Status;
 use tangle_device::error::DiskError;
 use tangle_device::{Device, DeviceOptions, Error};
@@ -22,7 +24,7 @@ pub use self::events::EventReader;
 pub use self::relay_wait::{BRIEF_TIMEOUT, RelayWait};
 pub use self::server::{ApiServer, PeerOptions, ServerOptions};
 use crate::context::Context;
-use crate::error::create_error;
+use crate::error::{WithHint, create_error};
 use crate::output::Output;
 
 /// How long a command waits for others that use the data directory without a daemon.
@@ -73,10 +75,11 @@ impl Session {
                 Err(Error::Disk(DiskError::Locked { .. })) => {}
                 Err(error) => return Err(error.into()),
             }
-            if let Some((client, lease)) = connect_to_daemon(&directory).await {
+            let is_long_running = server_options.is_some_and(|options| !options.is_temporary);
+            if let Some((client, lease)) = connect_to_daemon(&directory, is_long_running).await? {
                 let relay_wait = RelayWait::new(client.clone(), context.output);
                 // A long-running command must not hold up the daemon's shutdown.
-                let _lease = server_options.is_none().then_some(lease);
+                let _lease = (!is_long_running).then_some(lease);
                 return Ok(Self { client, output: context.output, device: None, server: None, relay_wait, _lease });
             }
             if started_at.elapsed() > LOCK_TIMEOUT {
@@ -99,7 +102,7 @@ impl Session {
     ) -> anyhow::Result<Self> {
         api_file::remove_stale_file(device.get_data_directory());
         let (client, server) = match server_options {
-            Some(options) => match ApiServer::start(&device, options.api).await {
+            Some(options) => match ApiServer::start(&device, options).await {
                 Ok(server) => (server.client.clone(), Some(server)),
                 Err(error) => {
                     device.shutdown().await;
@@ -164,11 +167,18 @@ pub fn get_brief_options(context: &Context) -> DeviceOptions {
     DeviceOptions { is_online: !context.is_offline, ..DeviceOptions::default() }
 }
 
-/// Returns a client for the daemon in `api.json`, if that daemon answers.
-async fn connect_to_daemon(directory: &Path) -> Option<(Client, ApiLease)> {
+/// Returns a client for the daemon in `api.json`, if that daemon answers. A long-running command takes its turn after a
+/// temporary server instead.
+async fn connect_to_daemon(directory: &Path, is_long_running: bool) -> anyhow::Result<Option<(Client, ApiLease)>> {
     const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
-    let (address, lease) = api_file::acquire_lease(directory)?;
+    let lease = api_file::acquire_lease(directory).filter(|(address, _)| !(address.is_temporary && is_long_running));
+    let Some((address, lease)) = lease else { return Ok(None) };
     let client = Client::connect(address.url, address.token);
-    tokio::time::timeout(PROBE_TIMEOUT, client.get::<Status>("/v1/status")).await.ok()?.ok()?;
-    Some((client, lease))
+    let Ok(Ok(status)) = tokio::time::timeout(PROBE_TIMEOUT, client.get::<Value>("/v1/status")).await else {
+        return Ok(None);
+    };
+    serde_json::from_value::<Status>(status)
+        .context("the running daemon is of another version than this command")
+        .with_hint("restart the daemon, so that it runs the same version as this command")?;
+    Ok(Some((client, lease)))
 }

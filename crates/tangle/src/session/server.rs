@@ -26,6 +26,9 @@ pub struct ServerOptions {
     pub api: SocketAddr,
     #[command(flatten)]
     pub peers: PeerOptions,
+    /// Whether the command ends by itself, so that no long-running command may depend on its server.
+    #[arg(skip)]
+    pub is_temporary: bool,
 }
 
 #[derive(clap::Args)]
@@ -65,8 +68,9 @@ pub struct ApiServer {
 }
 
 impl ApiServer {
-    /// Listens on `address` with a new token, and writes `api.json`.
-    pub async fn start(device: &Device, address: SocketAddr) -> anyhow::Result<Self> {
+    /// Listens with a new token, and writes `api.json`.
+    pub async fn start(device: &Device, options: &ServerOptions) -> anyhow::Result<Self> {
+        let (address, is_temporary) = (options.api, options.is_temporary);
         let listener = tokio::net::TcpListener::bind(address).await;
         let listener = listener
             .with_context(|| format!("cannot serve the API on {address}"))
@@ -75,7 +79,11 @@ impl ApiServer {
         if !address.ip().is_loopback() {
             tracing::warn!(%address, "the API is reachable from other machines, and its token travels unencrypted");
         }
-        let published = ApiAddress { url: format!("http://{}", get_connect_address(address)), token: generate_token() };
+        let published = ApiAddress {
+            url: format!("http://{}", get_connect_address(address)),
+            token: generate_token(),
+            is_temporary,
+        };
         let api_file = ApiFile::create(device.get_data_directory(), &published)?;
         let (stop_sender, stop_receiver) = oneshot::channel();
         let (device, token, stop) = (device.clone(), published.token.clone(), async { drop(stop_receiver.await) });

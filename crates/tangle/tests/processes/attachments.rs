@@ -90,6 +90,17 @@ fn no_file_name_leaves_the_output_directory_replaces_a_file_or_reaches_a_header(
     for name in ["_.profile", "豆.html", "3-豆.html"] {
         assert_eq!(std::fs::read(directory.path().join(name))?, b"<script>");
     }
-    assert_contains(&fixture.phone.run_command(&arguments)?.stderr, "exists");
+    // A repetition accepts the files that it wrote, and replaces no other.
+    std::fs::remove_file(directory.path().join("3-豆.html"))?;
+    fixture.phone.run_json(&arguments)?;
+    assert_eq!(std::fs::read(directory.path().join("3-豆.html"))?, b"<script>");
+    for other_content in ["<SCRIPT>", "<script> and more"] {
+        std::fs::write(directory.path().join("豆.html"), other_content)?;
+        assert_contains(&fixture.phone.run_command(&arguments)?.stderr, "exists");
+        assert_eq!(std::fs::read_to_string(directory.path().join("豆.html"))?, other_content);
+    }
+    let absent_directory = format!("{}/absent/", directory.path().display());
+    let output = fixture.phone.run_command(&["download", id, "1", "--output", &absent_directory])?;
+    assert_contains(&output.stderr, "is not a directory");
     Ok(())
 }

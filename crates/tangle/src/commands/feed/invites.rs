@@ -1,6 +1,6 @@
 //! `tangle feed invite`, `invites`, `withdraw` and `join`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::http::Method;
 use serde_json::json;
@@ -16,6 +16,7 @@ use crate::session::{Session, encode_component};
 
 /// Covers the standby delay of the last of the admins' devices.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(5500);
+const ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Print a code with which a newcomer joins the network and the feed
 ///
@@ -87,14 +88,22 @@ pub async fn run_join(session: &Session, args: JoinArgs) -> anyhow::Result<()> {
 pub async fn join_feed(session: &Session, ticket: &str) -> anyhow::Result<Join> {
     let mut join: Join =
         session.client.post("/v1/joins", &TicketRequest { ticket: ticket.to_owned(), timeout_s: None }).await?;
-    let check_answered = async |_: &_| {
+    let mut check_answered = async || {
         let JoinList { joins } = session.client.get("/v1/joins").await?;
         if let Some(latest) = joins.into_iter().find(|other| other.feed == join.feed) {
             join = latest;
         }
-        Ok(join.state != JoinState::Pending)
+        anyhow::Ok(join.state != JoinState::Pending)
     };
-    session.get_relay_wait().wait_until(ANSWER_TIMEOUT, check_answered).await?;
+    if session.get_status().await?.network.is_some() {
+        session.get_relay_wait().wait_until(ANSWER_TIMEOUT, async |_| check_answered().await).await?;
+    } else {
+        // Without relays, the request goes straight to the inviting device.
+        let deadline = Instant::now() + ANSWER_TIMEOUT;
+        while !check_answered().await? && Instant::now() < deadline {
+            tokio::time::sleep(ANSWER_POLL_INTERVAL).await;
+        }
+    }
     match join.state {
         JoinState::Refused => {
             return Err(create_error(format_join(&join), "ask an admin of the feed for a new invite"));
