@@ -1,5 +1,4 @@
 # Requires: TANGLE_OLD_BINARY
-# Expected failure: after the import the post has state missing
 """An import erases the text of a post whose deletion is voided, or undone, later in the same file.
 
 Steps: under 0.1.1 (TANGLE_OLD_BINARY), a stolen laptop deletes its owner's post and publishes 10,000 more. The

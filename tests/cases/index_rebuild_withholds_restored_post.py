@@ -1,5 +1,4 @@
 # Variants: --device
-# Expected failure: state: missing; is_current
 """A rebuild of the log's index makes a deleted and restored post `missing` again.
 
 Steps: save a post, delete it, and undo the deletion. It is `original` and saved. Stop the three relays, delete

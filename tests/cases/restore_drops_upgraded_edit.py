@@ -1,5 +1,4 @@
 # Requires: TANGLE_OLD_BINARY
-# Expected failure: after delete --undo the devices show
 """Restoring a post that was edited under 0.1.1 brings back its superseded text, if a newer device restores it.
 
 Steps: under 0.1.1 (TANGLE_OLD_BINARY), an author saves a post and an edit of it. Everything is upgraded. The

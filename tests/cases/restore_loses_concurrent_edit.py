@@ -1,5 +1,4 @@
 # Variants: --delete
-# Expected failure: expected the text 'edited'
 """A post stays `missing` on every device after its removal is undone, if an edit was concurrent with the removal.
 
 Steps: 3 relays. The author saves a post, goes offline and edits it. The owner removes the post. The author

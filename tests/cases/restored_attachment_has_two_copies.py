@@ -1,4 +1,3 @@
-# Expected failure: download: HTTP 503
 """After `delete` and `delete --undo`, a post is reported as saved, but the author's device no longer has its file.
 
 Steps: 2 relays, so that the three copies are exactly those of the promise. The author saves a post with a file of

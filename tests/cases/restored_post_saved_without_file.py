@@ -1,4 +1,3 @@
-# Expected failure: is_saved is true, but download exited 1
 # Racy: the failure depends on timing
 """A post that is deleted during its upload and then restored counts as saved, although no copy of its file is complete.
 

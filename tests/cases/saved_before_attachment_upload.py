@@ -1,4 +1,3 @@
-# Expected failure: bytes, expected 90000000
 # Racy: the failure depends on timing
 """A post that was once removed is reported as saved although no relay has its file.
 

@@ -1,5 +1,4 @@
 # Variants: --file
-# Expected failure: published: text True
 """A revoked device's restore publishes a deleted text and file that this device does not have.
 
 Steps: 3 relays. The author saves a post with a file. One member goes offline. The author's laptop deletes the post,

@@ -1,4 +1,3 @@
-# Expected failure: expected under 1 s
 # Racy: the failure depends on timing
 """`delete --undo` waits for its whole timeout when no relay is reachable and nothing else happens on the device.
 

@@ -1,5 +1,4 @@
 # Requires: TANGLE_OLD_BINARY
-# Expected failure: unsaved_count reaches 0 after the upgrade
 """An edit from 0.1.1 of a post that was then deleted can never be saved after the upgrade.
 
 Steps: under 0.1.1 (TANGLE_OLD_BINARY), an offline device edits one of its posts and then deletes it. The relays and

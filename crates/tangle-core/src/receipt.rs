@@ -11,9 +11,12 @@ pub enum Coverage {
     CausalPast,
     /// Only those of the named posts. A relay signs this if it lacks an earlier body, so that a withheld one blocks nobody.
     NamedPosts,
+    /// None. A relay signs this while it lacks bytes that an erasure may have destroyed. It counts only on a device that
+    /// lacks them too.
+    Headers,
 }
 
-/// States that the relay has durably stored `post_ids` with their bodies, and at least the headers of their ancestors.
+/// States that the relay has durably stored the headers of `post_ids` and their ancestors, and the bodies of its [`Coverage`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub relay_key: PublicKey,
@@ -41,7 +44,7 @@ impl Receipt {
     pub fn verify_coverage(&self) -> Option<Coverage> {
         let is_signed =
             |coverage: &Coverage| self.relay_key.verify(&build_message(&self.post_ids, *coverage), &self.signature);
-        [Coverage::CausalPast, Coverage::NamedPosts].into_iter().find(is_signed)
+        [Coverage::CausalPast, Coverage::NamedPosts, Coverage::Headers].into_iter().find(is_signed)
     }
 }
 
@@ -49,6 +52,7 @@ fn build_message(post_ids: &[PostId], coverage: Coverage) -> Vec<u8> {
     let mut message = match coverage {
         Coverage::CausalPast => b"tangle/receipt/v1\0".to_vec(),
         Coverage::NamedPosts => b"tangle/receipt/v2\0".to_vec(),
+        Coverage::Headers => b"tangle/receipt/v3\0".to_vec(),
     };
     message.extend(post_ids.iter().flat_map(|id| id.0));
     message

@@ -39,6 +39,8 @@ pub enum StoreEvent {
     PartsRequested { tangle: TangleId, index: u32 },
     /// The committed entries `indexes`, which ascend, have begun to lack their bodies or some parts.
     BodiesNeeded { tangle: TangleId, indexes: Vec<u32> },
+    /// `list_unsaved_restores` has a new restore of `tangle`.
+    RestoreUnsaved { tangle: TangleId },
     /// Everything that was inserted, put or deleted before the barrier was requested is durable.
     BarrierReached { barrier: BarrierId },
     /// The calls on `tangle` that failed with [`StoreError::Loading`](crate::StoreError::Loading) can be repeated.

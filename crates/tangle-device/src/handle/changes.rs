@@ -11,8 +11,6 @@ use crate::view::{PostChange, UndoReport};
 
 /// How long a restore waits for its texts to come from the homes and to go back to them. The transfer continues after it.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Without relays, a restore waits only for the copies on this device.
-const LOCAL_RESTORE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Device {
     /// Makes and commits a change to the message `target`, with `app_key` or else the device's key.
@@ -46,8 +44,6 @@ impl Device {
         let check_transfers = move |node: &mut crate::DeviceNode| {
             check_writes(node).map(|()| (!feeds.iter().any(|feed| node.is_transferring_bodies(feed))).then_some(()))
         };
-        let uses_relays = self.call(|node, _| Ok(node.uses_relays())).await?;
-        let timeout = if uses_relays { RESTORE_TIMEOUT } else { LOCAL_RESTORE_TIMEOUT };
-        self.wait_until(timeout, check_transfers).await.map(drop)
+        self.wait_until(RESTORE_TIMEOUT, check_transfers).await.map(drop)
     }
 }

@@ -7,10 +7,11 @@ use std::io::{BufReader, Read, Seek, Write};
 use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::time::Duration;
 
 use atomic_write_file::AtomicWriteFile;
 use tangle_core::{Graph, Post, PostId, SliceId, TangleId};
-use tangle_store::{Audience, SliceAnswer, Source};
+use tangle_store::{Audience, SliceAnswer};
 
 use super::driver::run_blocking;
 use super::{Device, check_writes};
@@ -22,6 +23,8 @@ use crate::{DeviceNode, Error, ExportReport, ImportId, ImportReport, Result};
 const PIPELINE_DEPTH: usize = 16;
 /// The posts in one submission of [`Device::import_posts`].
 const IMPORT_BATCH_POSTS: usize = 1024;
+/// How long an import waits for erased bytes to leave the disk, before it stores those that a restore brings back.
+const ERASURE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The submissions of one import that are not yet on disk, and the totals of the others.
 #[derive(Default)]
@@ -115,16 +118,20 @@ impl Device {
         .await
     }
 
-    /// Stores the slices that `post` carries, if it is a committed entry of `feed` and not erased.
-    async fn import_slices(&self, feed: TangleId, post: Post) -> Result<()> {
-        self.call_with_capacity(move |node, _| {
-            let store = node.get_store_mut();
-            let index = store.read_graph(&feed, |graph| graph.get_index(&post.id()))?;
-            Ok(index
-                .into_iter()
-                .try_for_each(|index| store.put_parts(&feed, index, post.slices(), Source::NONE).map(drop))?)
-        })
-        .await
+    /// Tells whether entries of `tangle` lack bytes, once those can be stored. An import commits chunk by chunk, so a
+    /// deletion erases a text before its restore arrives.
+    async fn has_missing_bytes(&self, tangle: TangleId) -> Result<bool> {
+        let list_missing =
+            move |node: &mut DeviceNode, _| Ok(node.get_store_mut().list_missing_bodies(&tangle, u32::MAX, 1)?);
+        if self.call(list_missing).await?.is_empty() {
+            return Ok(false);
+        }
+        let check_erasures = |node: &mut DeviceNode| check_writes(node).map(|()| (!node.is_erasing()).then_some(()));
+        self.wait_until(ERASURE_TIMEOUT, check_erasures).await.map(|_| true)
+    }
+
+    async fn import_missing_bytes(&self, tangle: TangleId, posts: Vec<Post>) -> Result<()> {
+        self.call_with_capacity(move |node, _| Ok(node.supply_imported_bytes(tangle, &posts)?)).await
     }
 
     /// Ingests and follows the feeds in the export file `path`. A truncated or damaged file changes nothing.
@@ -153,11 +160,17 @@ impl Device {
                 }
             }
             let report = runtime.block_on(pipeline.finish(&device))?;
+            let mut incomplete_feeds = BTreeSet::new();
+            for &feed in &feeds {
+                incomplete_feeds.extend(runtime.block_on(device.has_missing_bytes(feed))?.then_some(feed));
+            }
             input.rewind().map_err(convert_read_error)?;
             let mut reader = ExportReader::new(input)?;
-            while has_attachments && let Some((feed, mut posts)) = reader.read_chunk()? {
-                if is_attachment_chunk(&posts) {
-                    runtime.block_on(device.import_slices(feed, posts.remove(0)))?;
+            while (has_attachments || !incomplete_feeds.is_empty())
+                && let Some((feed, posts)) = reader.read_chunk()?
+            {
+                if is_attachment_chunk(&posts) || incomplete_feeds.contains(&feed) {
+                    runtime.block_on(device.import_missing_bytes(feed, posts))?;
                 }
             }
             Ok((feeds, report))
@@ -182,7 +195,14 @@ impl Device {
         for posts in posts.chunks(IMPORT_BATCH_POSTS) {
             pipeline.submit(self, tangle, posts.to_vec()).await?;
         }
-        pipeline.finish(self).await
+        let report = pipeline.finish(self).await?;
+        if self.has_missing_bytes(tangle).await? {
+            for posts in posts.chunks(IMPORT_BATCH_POSTS) {
+                self.import_missing_bytes(tangle, posts.to_vec()).await?;
+            }
+            self.call_and_commit(|_, _| Ok(())).await?;
+        }
+        Ok(report)
     }
 }
 

@@ -20,6 +20,10 @@ pub struct ImportId(SubmissionId);
 pub(super) struct Commits {
     imports: BTreeMap<SubmissionId, Option<IngestReport>>,
     retry_time: Option<Duration>,
+    /// The feeds whose transfers a caller has seen in progress, and whether one has seen an erasure in progress. The
+    /// store and the channels report no end of either.
+    pub awaited_transfers: BTreeSet<TangleId>,
+    is_erasure_awaited: bool,
     pub received_post_count: u64,
 }
 
@@ -31,6 +35,17 @@ impl Commits {
     pub fn retry_failed_writes(&mut self, store: &mut Store, now: Time) {
         if take_due_timer(&mut self.retry_time, now) {
             store.retry_writes();
+        }
+    }
+
+    /// Wakes the callers whose awaited transfers or erasures have ended.
+    pub fn report_ended_work(&mut self, context: &mut Context) {
+        let ended_count =
+            self.awaited_transfers.extract_if(.., |feed| !context.engine.is_transferring_bodies(feed)).count();
+        let has_ended_erasure = self.is_erasure_awaited && !context.get_store().is_erasing();
+        self.is_erasure_awaited &= !has_ended_erasure;
+        if ended_count > 0 || has_ended_erasure {
+            context.record_change();
         }
     }
 
@@ -62,9 +77,17 @@ impl DeviceNode {
         self.context.is_barrier_reached(barrier)
     }
 
-    /// Starts to ingest `posts` of `tangle` through the usual checks.
-    pub fn start_import(&mut self, tangle: TangleId, posts: Vec<Post>) -> Result<ImportId> {
+    /// Tells whether erased bytes have yet to leave the disk. The end of that counts as a change.
+    pub fn is_erasing(&mut self) -> bool {
+        self.commits.is_erasure_awaited |= self.get_store().is_erasing();
+        self.get_store().is_erasing()
+    }
+
+    /// Stores the bodies and parts of `posts` that committed entries of `tangle` lack. It fails with
+    /// `TangleInUse` while an earlier copy of one is being erased.
+    pub fn supply_imported_bytes(&mut self, tangle: TangleId, posts: &[Post]) -> tangle_store::Result<()> {
         let store = self.get_store_mut();
+        store.apply_changes(&tangle)?;
         if store.find_newest_missing_body(&tangle, u32::MAX)?.is_some() {
             let bodies = store.read_graph(&tangle, |graph| {
                 posts
@@ -79,6 +102,12 @@ impl DeviceNode {
                 store.put_parts(&tangle, index, post.slices(), IMPORT_SOURCE)?;
             }
         }
+        Ok(())
+    }
+
+    /// Starts to ingest `posts` of `tangle` through the usual checks.
+    pub fn start_import(&mut self, tangle: TangleId, posts: Vec<Post>) -> Result<ImportId> {
+        self.supply_imported_bytes(tangle, &posts)?;
         let submission = self.get_store_mut().submit(tangle, posts, IMPORT_SOURCE)?;
         self.commits.imports.insert(submission, None);
         Ok(ImportId(submission))

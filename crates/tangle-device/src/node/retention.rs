@@ -42,8 +42,11 @@ impl DeviceNode {
     }
 
     /// Tells whether texts or parts of `feed` are on their way to or from a connected peer, as they are after a restore.
-    pub fn is_transferring_bodies(&self, feed: &TangleId) -> bool {
-        self.context.engine.is_transferring_bodies(feed)
+    /// The end of that counts as a change.
+    pub fn is_transferring_bodies(&mut self, feed: &TangleId) -> bool {
+        let is_transferring = self.context.engine.is_transferring_bodies(feed);
+        self.commits.awaited_transfers.extend(is_transferring.then_some(*feed));
+        is_transferring
     }
 
     /// The time for which the device was off counts only once it is current, and so knows of any revocation that

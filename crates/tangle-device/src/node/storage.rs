@@ -47,7 +47,7 @@ impl DeviceNode {
     }
 
     /// Tells whether a relay or a direct peer may yet send the requested texts of `feed`.
-    pub(crate) fn is_fetching_texts(&self, feed: &TangleId) -> bool {
+    pub(crate) fn is_fetching_texts(&mut self, feed: &TangleId) -> bool {
         self.is_transferring_bodies(feed)
             || (self.is_relay_expected() && self.is_feed_followed(feed) && !self.is_tangle_synced(feed))
     }

@@ -149,6 +149,12 @@ impl FeedReader<'_> {
             rendered.own_state =
                 states.into_iter().flatten().min_by_key(|state| (state.receipt_count, state.has_peer_copy));
         }
+        if let Some(state) = &mut rendered.own_state
+            && !rendered.attachments.is_empty()
+            && self.context.get_store_mut().lacks_restored_parts(&self.feed, index)?
+        {
+            (state.receipt_count, state.is_saved) = (0, false);
+        }
         Ok(())
     }
 

@@ -53,10 +53,11 @@ impl FeedReader<'_> {
         })??)
     }
 
-    /// Tells whether the message at `index` has had a ban, and its text has not come back.
-    fn is_text_missing(&mut self, index: u32) -> Result<bool> {
+    /// Tells whether the message at `index` has had a ban, and its text or a part of its files has not come back.
+    fn is_content_missing(&mut self, index: u32) -> Result<bool> {
         Ok(self.get_outcome(index)?.winners[1..].iter().any(Option::is_some)
-            && self.render_posts(&[index])?[0].state == super::TextState::Missing)
+            && (self.render_posts(&[index])?[0].state == super::TextState::Missing
+                || !self.context.get_store_mut().has_all_parts(&self.feed, index)?))
     }
 
     pub fn draft_change(&mut self, target_index: u32, kind: ChangeKind, text: String) -> Result<ChangeDraft> {
@@ -105,7 +106,7 @@ impl DeviceNode {
             let is_needed = match (kind, winner.filter(|winner| winner.kind == kind)) {
                 (ChangeKind::Delete | ChangeKind::Remove, Some(winner)) => reader.is_signer_revoked(winner)?,
                 (ChangeKind::Delete, None) => true,
-                (ChangeKind::Restore, _) => outcome.is_deleted() || reader.is_text_missing(index)?,
+                (ChangeKind::Restore, _) => outcome.is_deleted() || reader.is_content_missing(index)?,
                 _ if outcome.is_deleted() => return Err(ViewError::PostDeleted { id: target }.into()),
                 (ChangeKind::Edit, _) if is_removed => return Err(ViewError::PostRemoved { id: target }.into()),
                 // It would lift the removal's ban.

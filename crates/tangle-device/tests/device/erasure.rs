@@ -11,21 +11,21 @@ use tangle_virtual::{HostId, Stop};
 use crate::support::*;
 
 const TEXT: &str = "ID number 420102199001011234";
-const EDITED_TEXT: &str = "ID number 420102199001015678";
+pub const EDITED_TEXT: &str = "ID number 420102199001015678";
 const DAY: Duration = Duration::from_hours(24);
 
 /// A public feed, so that its texts can be searched for on the disks, with one edited post by the phone.
-struct Fixture {
-    world: World,
-    feed: TangleId,
-    post: PostId,
-    admin: HostId,
-    phone: HostId,
-    laptop: HostId,
+pub struct Fixture {
+    pub world: World,
+    pub feed: TangleId,
+    pub post: PostId,
+    pub admin: HostId,
+    pub phone: HostId,
+    pub laptop: HostId,
 }
 
 impl Fixture {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let mut world = World::start();
         let [admin, phone] = [(); 2].map(|()| world.add_person());
         let feed = world.call(admin, |node, now| node.create_feed(now, "feed", true)).unwrap();
@@ -40,17 +40,17 @@ impl Fixture {
         fixture
     }
 
-    fn change_post(&mut self, host: HostId, change: PostChange) {
+    pub fn change_post(&mut self, host: HostId, change: PostChange) {
         self.world.call(host, |node, now| node.change_post(now, self.feed, self.post, change, None)).unwrap();
         self.world.network.run_for(Duration::from_secs(2));
     }
 
-    fn skip_days(&mut self, day_count: u32) {
+    pub fn skip_days(&mut self, day_count: u32) {
         self.world.network.skip_time(day_count * DAY);
         self.world.network.run_for(TIMEOUT);
     }
 
-    fn has_text(&self, host: HostId, text: &str) -> bool {
+    pub fn has_text(&self, host: HostId, text: &str) -> bool {
         let disk = self.world.relay_disks.get(host.0).unwrap_or_else(|| &self.world.devices[&host].1);
         let has_text =
             |name| disk.read_to_end(name, 0).unwrap().windows(text.len()).any(|bytes| bytes == text.as_bytes());
@@ -69,7 +69,7 @@ impl Fixture {
     }
 
     #[track_caller]
-    fn assert_state(&mut self, hosts: &[HostId], expected: TextState) {
+    pub fn assert_state(&mut self, hosts: &[HostId], expected: TextState) {
         for &host in hosts {
             let post = self.world.call(host, |node, _| node.get_post(self.feed, self.post)).unwrap().stored.unwrap().0;
             let expected_text = if expected == TextState::Edited { EDITED_TEXT } else { "" };

@@ -22,6 +22,7 @@ mod overlay;
 mod pairing;
 mod peer_limits;
 mod peers;
+mod restores;
 mod revocations;
 mod shared_uplink;
 mod slow_links;

@@ -124,9 +124,17 @@ impl ReceiptIssuer {
     /// Signs one receipt for each client and coverage.
     pub fn send_receipts(&mut self, context: &mut Context, key: &SecretKey) {
         for (client, posts) in std::mem::take(&mut self.due_posts) {
-            let mut groups = [Coverage::CausalPast, Coverage::NamedPosts].map(|coverage| (coverage, Vec::new()));
+            let mut groups =
+                [Coverage::CausalPast, Coverage::NamedPosts, Coverage::Headers].map(|coverage| (coverage, Vec::new()));
             for (tangle, post) in posts {
                 match context.engine.get_store_mut().try_read(|store| find_coverage(store, &tangle, &post)) {
+                    Poll::Ready(Ok(Some(Coverage::Headers))) => {
+                        // The bytes may still arrive, and then get a receipt of their own.
+                        self.generations[0].add_request(client, (tangle, post), true);
+                        if !context.engine.is_transferring_bodies(&tangle) {
+                            groups[Coverage::Headers as usize].1.push(post);
+                        }
+                    }
                     Poll::Ready(Ok(Some(coverage))) => groups[coverage as usize].1.push(post),
                     // The author asks again. A failed load gives its error to one caller only, so two requests that
                     // stayed parked would restart each other's loads without end.
@@ -154,6 +162,8 @@ impl ReceiptIssuer {
 
 /// Returns what a receipt for the durable `post` may cover, or `None` if it or its epoch lacks a body or a part.
 fn find_coverage(store: &mut Store, tangle: &TangleId, post: &PostId) -> tangle_store::Result<Option<Coverage>> {
+    // A restore makes its message missing.
+    store.apply_changes(tangle)?;
     if !store.may_lack_bodies(tangle) || store.load_newest_missing_body(tangle, u32::MAX)?.is_none() {
         return Ok(Some(Coverage::CausalPast));
     }
@@ -164,10 +174,11 @@ fn find_coverage(store: &mut Store, tangle: &TangleId, post: &PostId) -> tangle_
     let epoch_position =
         store.read_payloads(tangle, index..index + 1, 1)?.pop().and_then(|(_, body)| body.get_epoch_position());
     let epoch_index = store.read_graph(tangle, |graph| graph.get_parents(index).get(epoch_position?).copied())?;
-    for entry_index in epoch_index.into_iter().chain([index]) {
+    let erasable_indexes = store.list_erasable_coverage(tangle, index)?;
+    for entry_index in epoch_index.into_iter().chain([index]).chain(erasable_indexes.iter().copied()) {
         if store.load_newest_missing_body(tangle, entry_index + 1)? == Some(entry_index) {
-            // After a restore, nobody may have the bytes any more.
-            return Ok(store.was_ever_erased(tangle, index)?.then_some(Coverage::NamedPosts));
+            // After an erasure, nobody may have the bytes any more.
+            return Ok(erasable_indexes.contains(&entry_index).then_some(Coverage::Headers));
         }
     }
     Ok(Some(Coverage::NamedPosts))

@@ -129,6 +129,12 @@ impl Rebuild<'_> {
                 indexed.merge_end_index = indexed.merge_end_index.max(entries.summary.merge_end_index);
                 index.put_entry_rows(tangle, &entries, false);
             }
+            // A marker in a pack still returns. The post's release record then has it deleted again.
+            Effect::Blobs(tangle, Table::Withheld, blobs) if blobs.iter().all(|(_, blob)| blob.is_none()) => {
+                index.tangles.get(&tangle)?;
+                blobs.into_iter().for_each(|(entry, _)| index.put_row(tangle, Table::Withheld, entry, Cell::new(None)));
+                return None;
+            }
             Effect::Blobs(tangle, table, blobs) => {
                 let truncations = index.tangles.get(&tangle)?.truncations.clone();
                 for (slot_index, (blob_index, blob)) in blobs.into_iter().enumerate() {

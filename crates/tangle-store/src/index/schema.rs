@@ -25,6 +25,7 @@ pub(crate) const ERASURE_PREFIX: &[u8] = b"\xfferasure/";
 pub(crate) const LOST_POSTS_PREFIX: &[u8] = b"\xfflost/";
 pub(crate) const LATE_ARRIVAL_PREFIX: &[u8] = b"\xfflate/";
 pub(crate) const WATCHED_RANGE_PREFIX: &[u8] = b"\xffwatched/";
+pub(crate) const UNSAVED_RESTORE_PREFIX: &[u8] = b"\xffrestores/";
 pub(crate) const OWN_KEY_KEY: &[u8] = b"\xffkey";
 pub(crate) const RETENTION_PREFIX: &[u8] = b"\xffretention/";
 pub(crate) const RUNNING_TIME_KEY: &[u8] = b"\xffrunning-time";
@@ -165,6 +166,8 @@ pub(crate) enum Table {
     /// The [`Blob`]s that mark the entries with bytes to fetch, and those whose bytes are not served, by log index.
     Demands,
     Withheld,
+    /// The [`Blob`] that says which bytes of a restored post are released, by its version.
+    Releases(PostId),
 }
 
 impl Table {
@@ -177,7 +180,7 @@ impl Table {
 
     /// Returns whether the blob at `index` that was written in `epoch` belongs to a present post.
     pub fn is_blob_live(self, index: u32, epoch: u32, truncations: &Truncations) -> bool {
-        matches!(self, Self::Parts(_)) || index < truncations.get_limit(epoch)
+        matches!(self, Self::Parts(_) | Self::Releases(_)) || index < truncations.get_limit(epoch)
     }
 
     pub fn get_row<T: DeserializeOwned>(

@@ -11,6 +11,7 @@ mod ingest;
 mod loading;
 mod migration;
 mod own_posts;
+mod releases;
 mod rows;
 mod space;
 mod support;

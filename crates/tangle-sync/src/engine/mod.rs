@@ -146,7 +146,11 @@ impl Engine {
         scope: Scope,
     ) -> ChannelId {
         let (id, key) = (self.allocate_channel(connection), self.channels.allocate_key());
-        let features = self.connections.get_or_insert(connection).get_features(&options.tangle);
+        let mut features = self.connections.get_or_insert(connection).get_features(&options.tangle);
+        if !self.store.has_own_key() {
+            // Only a device restores posts.
+            features = features.difference(Features::RESTORED_PARTS);
+        }
         self.add_channel(Channel::create_opener(key, id, options, scope, features));
         self.run_channel(io, key, Channel::advance);
         id

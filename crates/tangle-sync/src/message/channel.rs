@@ -78,6 +78,9 @@ pub enum ChannelMessage<'a> {
     },
     /// From a home, after the first chunk of a long stream: the entries that are still to come in it.
     Backlog(u32),
+    /// Precedes a request for restored posts, and names the last deletion or removal of each. A receiver that lacks one
+    /// answers as if it lacked that post's bytes.
+    RequiredErasures(Vec<IdPrefix>),
     /// A message of a later release. A gateway passes it on, and the receiver skips it.
     #[serde(other)]
     Unknown,

@@ -17,8 +17,10 @@ impl Features {
     pub const REVOCATION_UPLOAD: Self = Self(1 << 6);
     /// A relay confirms the mailbox messages that another one offers. It is set in `PeerHello` alone.
     pub const MAILBOX_CONFIRMATIONS: Self = Self(1 << 8);
+    /// A device that restores a post uploads each of its parts. Without this, its common part releases the others.
+    pub const RESTORED_PARTS: Self = Self(1 << 12);
     /// The features of this release.
-    pub const SUPPORTED: Self = Self::REFERENCES.union(Self::HEADERS_FIRST);
+    pub const SUPPORTED: Self = Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS);
     /// The features of a peer connection between relays of this release.
     pub const SUPPORTED_BY_RELAYS: Self = Self::SUPPORTED.union(Self::MAILBOX_CONFIRMATIONS);
 

@@ -137,7 +137,8 @@ impl DeviceNode {
         if let Some(tangle) = self.outbox.find_receipted_tangle(receipt).filter(|_| self.has_room_for_steps()) {
             let receipt = receipt.clone();
             self.run_step(now, tangle, "apply a receipt", move |node, now| {
-                if node.outbox.handle_receipt(&mut node.context, now, &receipt, coverage)? {
+                let is_synced = |tangle: &TangleId| node.subscriptions.is_synced(tangle);
+                if node.outbox.handle_receipt(&mut node.context, now, &receipt, coverage, is_synced)? {
                     node.context.record_change();
                     if node.subscriptions.are_all_current() {
                         node.gateway.record_progress();

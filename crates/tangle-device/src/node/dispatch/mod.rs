@@ -83,6 +83,7 @@ impl Node for DeviceNode {
                 break;
             }
         }
+        self.commits.report_ended_work(&mut self.context);
     }
 
     fn get_next_timeout(&self) -> Option<Duration> {

@@ -42,6 +42,9 @@ impl DeviceNode {
                 self.outbox.handle_repair(&mut self.context, tangle);
                 self.refresh_feed_list(now, tangle);
             }
+            StoreEvent::RestoreUnsaved { tangle } => self.run_step(now, tangle, "track a restore", move |node, _| {
+                node.outbox.add_restores(&mut node.context, tangle)
+            }),
             StoreEvent::Loaded { tangle } => {
                 self.outbox.handle_load(&mut self.context, tangle);
                 self.feed_list.handle_load();

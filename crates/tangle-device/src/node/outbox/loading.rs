@@ -1,6 +1,6 @@
 //! Finds the unsaved posts in the store: at the start, after a repair, and after a failed read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tangle_core::TangleId;
@@ -27,6 +27,12 @@ impl Outbox {
         let unsaved = outbox.bounds.iter().filter(|(_, bounds)| bounds.is_some());
         for tangle in Vec::from_iter(unsaved.map(|(tangle, _)| *tangle)) {
             outbox.read_tangle(context, tangle);
+        }
+        for tangle in BTreeSet::from_iter(context.get_store().list_unsaved_restores(None).into_iter().map(|key| key.0))
+        {
+            if let Err(error) = outbox.add_restores(context, tangle) {
+                outbox.mark_unread(tangle, context.get_store().get_uncommitted_count(&tangle), error);
+            }
         }
         outbox
     }
@@ -90,6 +96,7 @@ impl Outbox {
                 self.apply_receipt(context, tangle, id, &receipt, coverage)?;
             }
         }
+        self.add_restores(context, tangle)?;
         if let Some(post) = PEER_COPIES.get(context.get_store(), &tangle.0) {
             self.add_peer_copies(context, tangle, post)?;
         }

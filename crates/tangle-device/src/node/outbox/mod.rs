@@ -9,6 +9,7 @@ mod loading;
 mod peers;
 mod posts;
 mod record;
+mod restores;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -214,15 +215,22 @@ impl Outbox {
         now: Time,
         receipt: &Receipt,
         coverage: Coverage,
+        is_synced: impl Fn(&TangleId) -> bool,
     ) -> Result<bool> {
         let mut has_progressed = false;
         for id in &receipt.post_ids {
-            let Some(&(tangle, _)) = self.locations.get(id) else { continue };
+            let Some(&(tangle, index)) = self.locations.get(id) else { continue };
+            if coverage == Coverage::Headers && !restores::is_upload_exhausted(context, &tangle, index, &is_synced)? {
+                continue;
+            }
+            // A start could not apply either kind again.
+            let is_kept = coverage != Coverage::Headers && !self.tangles[&tangle].restores.contains(&index);
             if self.apply_receipt(context, tangle, id, receipt, coverage)? {
                 has_progressed = true;
                 self.report_unsaved_range(context, &tangle);
                 let count = context.get_store().get_committed_log(&tangle).len();
-                if !self.receipts.keep_receipt(context.get_store_mut(), now, tangle, receipt)
+                if !is_kept
+                    || !self.receipts.keep_receipt(context.get_store_mut(), now, tangle, receipt)
                     || self.are_bounds_lagging(&tangle, count)
                 {
                     self.tighten_bounds(context, tangle, count);
@@ -320,16 +328,19 @@ impl Outbox {
             match coverage {
                 _ if !is_at_index => Vec::new(),
                 Coverage::CausalPast => outbox.list_confirmed_indexes(graph, index, receipt.relay_key),
-                Coverage::NamedPosts => {
+                Coverage::NamedPosts | Coverage::Headers => {
                     Vec::from_iter((outbox.posts[&index].relay != Some(receipt.relay_key)).then_some(index))
                 }
             }
         })?;
-        outbox.names_every_post |= coverage == Coverage::NamedPosts;
+        outbox.names_every_post |= coverage != Coverage::CausalPast;
         for &index in &confirmed {
             outbox.attempt_count = 0;
             if let Some(saved) = outbox.add_receipt(index, receipt.relay_key) {
                 self.locations.remove(&saved);
+                if outbox.restores.remove(&index) {
+                    context.get_store_mut().remove_unsaved_restore(&tangle, &saved);
+                }
             }
         }
         if outbox.get_count() == 0 {

@@ -25,6 +25,8 @@ pub(super) struct TangleOutbox {
     pub posts: BTreeMap<u32, UnsavedPost>,
     /// The indexes of those `posts` that a direct peer has reported as committed.
     pub peer_copies: BTreeSet<u32>,
+    /// The indexes of those `posts` that the store lists as unsaved restores. Another device may have signed them.
+    pub restores: BTreeSet<u32>,
     /// The own posts that are outside the log, because damage has taken an ancestor, with their timestamps if known.
     pub held_posts: BTreeMap<PostId, Option<u64>>,
     /// Asked for again until it is saved, so that a long upload under constant publishing still yields receipts.

@@ -3,22 +3,24 @@
 //! Every read or write of a body or a part first applies the committed changes. A message's markers follow from its
 //! changes alone, so applying one again after a crash is harmless.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::task::Poll;
 
 use foldhash::HashMap;
 use tangle_core::{
-    Change, ChangeKind, ChangeOutcome, ChangedValue, Graph, IdentityId, KeyLevel, Principal, PublicKey, Role, TangleId,
+    Change, ChangeKind, ChangeOutcome, ChangedValue, Graph, IdentityId, KeyLevel, Principal, PrincipalError, PublicKey,
+    Role, TangleId,
 };
 
-use super::state::{Demand, EntryState};
+use super::markers::Cause;
+use super::releases::Lift;
+use super::state::EntryState;
 use crate::index::schema::{OWN_KEY_KEY, Table};
 use crate::job::Task;
 use crate::log::record::{ChangeProgress, RecordKind, TangleNumber};
 use crate::operation::Operation;
-use crate::serialization::encode_value;
-use crate::{Result, Source, Store, StoreError, StoreEvent};
+use crate::{Result, Store, StoreError};
 
 /// The steps that one `poll_job` takes in the background: a few milliseconds.
 const MAX_BACKGROUND_STEPS: usize = 4;
@@ -29,6 +31,8 @@ const MAX_STEP_MESSAGES: usize = 64;
 pub(in crate::store) struct Bans {
     /// The progress of the tangles in which it is ahead of the index.
     progress: HashMap<TangleNumber, ChangeProgress>,
+    /// Where the changes ended when the tangle's work last started again.
+    reapplied_end_indexes: HashMap<TangleNumber, u32>,
     /// The tangles with changes to apply or periods to end. Those with new commits come first.
     pub(super) due_tangles: VecDeque<TangleId>,
     /// The tangles that could not be read. They are tried again after a delay.
@@ -41,12 +45,15 @@ pub(in crate::store) struct Bans {
 pub(super) struct MessageState {
     /// The message, and then its author's edits.
     pub indexes: Vec<u32>,
-    author: IdentityId,
+    pub author: IdentityId,
     /// The winners of its deletion and its visibility.
     pub winners: Vec<Change>,
+    /// The winners that have ended a deletion or a removal, in log order. It is empty during a ban.
+    pub restores: Vec<Change>,
     /// The last deletion or removal in the log.
-    last_erasing_change: Option<Change>,
-    has_legacy_deletion: bool,
+    pub last_erasing_change: Option<Change>,
+    erasure_count: u32,
+    pub has_legacy_deletion: bool,
 }
 
 impl MessageState {
@@ -56,13 +63,25 @@ impl MessageState {
         let indexes = [index].into_iter().chain(changes.iter().filter(is_edit).map(|edit| edit.index)).collect();
         let has_legacy_deletion = changes.iter().any(|change| change.is_legacy && change.kind.is_erasing());
         changes.retain(|change| change.kind.get_value() != ChangedValue::Text && change.has_right(graph, index));
-        let winners = ChangeOutcome::compute(graph, &changes).winners.into_iter().flatten().collect();
-        Self {
-            indexes,
-            author,
-            winners,
-            has_legacy_deletion,
-            last_erasing_change: changes.into_iter().rfind(|change| change.kind.is_erasing()),
+        let winners = Vec::from_iter(ChangeOutcome::compute(graph, &changes).winners.into_iter().flatten());
+        changes.retain(|change| change.kind.is_erasing());
+        let is_banned = winners.iter().any(|winner| winner.kind.is_erasing());
+        let is_restore = |winner: &Change| {
+            !is_banned && changes.iter().any(|change| change.kind.get_value() == winner.kind.get_value())
+        };
+        let mut restores = Vec::from_iter(winners.iter().copied().filter(is_restore));
+        restores.sort_unstable_by_key(|restore| restore.index);
+        let (last_erasing_change, erasure_count) = (changes.last().copied(), changes.len() as u32);
+        Self { indexes, author, winners, restores, last_erasing_change, erasure_count, has_legacy_deletion }
+    }
+
+    pub fn get_lift(&self, graph: &Graph) -> Lift {
+        Lift {
+            erasure_count: self.erasure_count,
+            erasure: self.last_erasing_change.map(|change| graph.get_id(change.index)),
+            restore: self.restores.last().map(|restore| graph.get_id(restore.index)),
+            restore_key: self.restores.last().map(|restore| get_device_key(graph, restore.index)),
+            releases_all_parts: false,
         }
     }
 
@@ -74,61 +93,55 @@ impl MessageState {
         self.winners.iter().any(|winner| winner.kind == kind)
     }
 
-    /// Returns the index below which the bytes of the banned message are kept, on a relay or on the device `owner`.
-    fn get_retained_end_index(&self, graph: &Graph, owner: Option<Owner>) -> u32 {
+    /// Tells whether the bytes of the banned message are kept, on a relay or on the device `owner`.
+    pub fn is_retained_by(&self, graph: &Graph, owner: Option<Owner>) -> bool {
         let mut erasing_winners = self.winners.iter().filter(|winner| winner.kind.is_erasing());
-        let Some(owner) = owner else {
-            return erasing_winners.map(|winner| winner.index).max().unwrap_or(0).max(self.indexes[0] + 1);
-        };
-        let is_retained = owner.identity == self.author
-            && erasing_winners.any(|winner| winner.kind == ChangeKind::Remove || !owner.has_signed(graph, winner));
-        if is_retained { u32::MAX } else { 0 }
+        owner.is_none_or(|owner| {
+            owner.identity == self.author
+                && erasing_winners
+                    .any(|winner| winner.kind == ChangeKind::Remove || !owner.has_signed(graph, winner.index))
+        })
     }
 
-    fn is_restored_by(&self, graph: &Graph, owner: Owner) -> bool {
+    pub fn is_restored_by(&self, graph: &Graph, owner: Owner) -> bool {
         self.last_erasing_change.is_some_and(|last| {
             let has_lifted =
                 |winner: &&Change| winner.index > last.index || winner.kind.get_value() == last.kind.get_value();
-            self.winners.iter().filter(has_lifted).any(|winner| owner.has_signed(graph, winner))
+            self.restores.iter().filter(has_lifted).any(|winner| owner.has_signed(graph, winner.index))
         })
     }
 }
 
 /// The device that a store belongs to.
 #[derive(Clone, Copy)]
-struct Owner {
-    identity: IdentityId,
-    key: Option<PublicKey>,
+pub(super) struct Owner {
+    pub identity: IdentityId,
+    pub key: Option<PublicKey>,
 }
 
 impl Owner {
-    /// Tells whether the device's key signed `change`, or an app key that it added.
-    fn has_signed(&self, graph: &Graph, change: &Change) -> bool {
-        let key = match graph.get_proven_rights(change.index).0 {
-            KeyLevel::App => graph.get_author(graph.get_proof_indexes(change.index).0).1,
-            _ => graph.get_author(change.index).1,
-        };
-        Some(key) == self.key
+    /// Tells whether the device's key signed entry `index`, or an app key that it added.
+    pub fn has_signed(&self, graph: &Graph, index: u32) -> bool {
+        Some(get_device_key(graph, index)) == self.key
     }
 }
 
-#[derive(Clone, Copy)]
-enum Verdict {
-    Banned {
-        message_index: u32,
-        is_retained: bool,
-    },
-    Lifted {
-        is_restored_here: bool,
-    },
-    /// A revocation has voided the message's only deletion, which version 0.1 wrote.
-    Void,
+/// Returns the key that signed entry `index` or, for an app key, the one that added it.
+fn get_device_key(graph: &Graph, index: u32) -> PublicKey {
+    match graph.get_proven_rights(index).0 {
+        KeyLevel::App => graph.get_author(graph.get_proof_indexes(index).0).1,
+        _ => graph.get_author(index).1,
+    }
 }
 
 impl Store {
     /// Names the key of the device that the store belongs to. The setting is stored like a value.
     pub fn set_own_key(&mut self, key: &PublicKey) {
         self.put_value(OWN_KEY_KEY, key.0.to_vec());
+    }
+
+    pub fn has_own_key(&self) -> bool {
+        self.get_value(OWN_KEY_KEY).is_some()
     }
 
     /// Tells whether anything of `tangle` awaits its commit, or a committed change has yet to take effect on its bytes.
@@ -199,9 +212,9 @@ impl Store {
         state: &EntryState,
         reader: Option<&Principal>,
     ) -> Result<bool> {
-        let (index, Some(reader)) = (state.index, reader.filter(|_| state.is_withheld)) else { return Ok(true) };
-        let marker = self.read_content(tangle, move |reader| reader.read_latest_blob(Table::Withheld, index))?;
-        let Some(message_index) = marker.and_then(|blob| postcard::from_bytes(&blob?).ok()) else { return Ok(false) };
+        let is_withheld = state.is_withheld || !state.withheld_slice_ids.is_empty();
+        let Some(reader) = reader.filter(|_| is_withheld) else { return Ok(true) };
+        let Some(message_index) = self.find_withheld_message(tangle, state)? else { return Ok(false) };
         self.index_changes(tangle)?;
         let message = self.read_message_state(tangle, message_index)?;
         let is_only_removed = !message.has_winner(ChangeKind::Delete)
@@ -211,6 +224,24 @@ impl Store {
             _ if reader.identity == message.author => true,
             _ => is_only_removed && graph.get_role(&reader.identity) >= Some(Role::Admin),
         })
+    }
+
+    /// Returns the log index of the message to which the withheld bytes of `state` belong.
+    pub(super) fn find_withheld_message(&mut self, tangle: &TangleId, state: &EntryState) -> Result<Option<u32>> {
+        let index = state.index;
+        if !state.is_merge {
+            return Ok(Some(index));
+        }
+        let marker = self.read_content(tangle, move |reader| reader.read_latest_blob(Table::Withheld, index))?;
+        Ok(marker.and_then(|blob| postcard::from_bytes(&blob?).ok()))
+    }
+
+    /// Tells whether this store knows that the key of `change`, or for visibility its admin role, is revoked.
+    pub(super) fn is_signer_revoked(&mut self, tangle: &TangleId, change: &Change) -> Result<bool> {
+        let ((identity, key), is_revoked) =
+            self.read_graph(tangle, |graph| (graph.get_author(change.index), change.is_signer_revoked(graph, None)))?;
+        // Until a key notice is posted, only the identity log knows of a key's revocation.
+        Ok(is_revoked || self.read_graph(&identity, |log| log.get_principal(&key) == Err(PrincipalError::Revoked))?)
     }
 
     pub(super) fn read_message_state(&mut self, tangle: &TangleId, index: u32) -> Result<MessageState> {
@@ -237,6 +268,9 @@ impl Store {
         }
         // Only the whole log decides, so that a deletion whose restore is stored too erases nothing.
         let Some(index_progress) = self.index_next_changes(tangle)? else { return Ok(false) };
+        if progress.generation > 0 && progress.count == 0 {
+            self.bans.reapplied_end_indexes.insert(number, range.end);
+        }
         let (changes, end_index) = self.read_changes(tangle, range.clone())?;
         let (range, targets) = (range.start..end_index, Vec::from_iter(changes.iter().map(|(_, target)| *target)));
         let mut messages = self.find_messages(tangle, &targets)?;
@@ -250,116 +284,15 @@ impl Store {
                 messages.extend(self.list_changed_messages(tangle)?);
             }
         }
+        let cause =
+            Cause { range, reapplied_end_index: self.bans.reapplied_end_indexes.get(&number).map_or(0, |end| *end) };
         for messages in Vec::from_iter(messages).chunks(MAX_STEP_MESSAGES) {
-            self.update_markers(tangle, messages, &range)?;
+            self.update_markers(tangle, messages, &cause)?;
         }
         progress.count = end_index;
         progress.has_legacy_deletions |= changes.iter().any(|(change, _)| change.is_legacy && change.kind.is_erasing());
         self.bans.progress.insert(number, progress);
         self.commits.push_deferred_operation(Operation::Bare(RecordKind::AppliedChanges { tangle: number, progress }));
         Ok(false)
-    }
-
-    /// Brings the markers and the bytes of the messages at `message_indexes` in line with their changes. The entries
-    /// `new_range` are the cause.
-    fn update_markers(&mut self, tangle: &TangleId, message_indexes: &[u32], new_range: &Range<u32>) -> Result<()> {
-        let key = self.get_value(OWN_KEY_KEY).and_then(|key| key.try_into().ok()).map(PublicKey);
-        let owner = self.own_identity.map(|identity| Owner { identity, key });
-        let (mut verdicts, mut causes) = (BTreeMap::new(), BTreeMap::new());
-        for &message_index in message_indexes {
-            let id = self.read_graph(tangle, |graph| graph.get_id(message_index))?;
-            if self.read_relevant_changes(tangle, &id)?.iter().all(|change| change.kind == ChangeKind::Edit) {
-                continue;
-            }
-            let message = self.read_message_state(tangle, message_index)?;
-            let (retained_end_index, is_restored_here) = self.read_graph(tangle, |graph| {
-                (
-                    message.get_retained_end_index(graph, owner),
-                    owner.is_some_and(|owner| message.is_restored_by(graph, owner)),
-                )
-            })?;
-            let is_new = |winner: &Change| new_range.contains(&winner.index) || winner.is_legacy;
-            for &index in &message.indexes {
-                let verdict = match message.last_erasing_change {
-                    _ if message.is_banned() => {
-                        Verdict::Banned { message_index, is_retained: index < retained_end_index }
-                    }
-                    None if message.has_legacy_deletion => Verdict::Void,
-                    _ => Verdict::Lifted { is_restored_here },
-                };
-                verdicts.insert(index, verdict);
-                // A new edit needs a retention period even if those of the winners have ended or never started.
-                let winners = message.winners.iter().filter(|winner| is_new(winner) || new_range.contains(&index));
-                causes.insert(index, Vec::from_iter(winners.map(|winner| winner.index)));
-            }
-        }
-        // The bodies of messages that never had a ban need no read.
-        let indexes = Vec::from_iter(verdicts.keys().copied());
-        let (withheld, missing) = self.read_content(tangle, move |reader| {
-            let mut missing = BTreeSet::new();
-            for &index in &indexes {
-                missing.extend(reader.is_missing(index)?.then_some(index));
-            }
-            Ok((reader.list_withheld(&indexes)?, missing))
-        })?;
-        verdicts.retain(|index, verdict| matches!(verdict, Verdict::Banned { .. }) || withheld.contains(index));
-
-        let own_identity = owner.map(|owner| owner.identity);
-        let (mut bans, mut fulfilled, mut released, mut demands, mut erased) =
-            <(Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>)>::default();
-        let mut retaining_changes = BTreeSet::new();
-        for mut state in self.read_states(tangle, verdicts.keys().copied(), usize::MAX)? {
-            let index = state.index;
-            match verdicts[&index] {
-                Verdict::Banned { message_index, is_retained } => {
-                    if state.root.is_some() || state.is_body_detachable() {
-                        if !state.is_banned() || missing.contains(&index) {
-                            bans.push((index, encode_value(&message_index).into()));
-                        }
-                        // The demand for an evicted body outlasts its arrival, and would count as a lifted ban.
-                        fulfilled.extend((!state.is_banned()).then_some(index));
-                    }
-                    if !is_retained && state.has_erasable_bytes() {
-                        erased.push(state);
-                        continue;
-                    }
-                }
-                Verdict::Lifted { is_restored_here: true } | Verdict::Void if state.has_erasable_bytes() => {
-                    (state.is_withheld, state.demand) = (false, None);
-                    released.push(index);
-                    match state.list_missing_slices(own_identity).is_empty() {
-                        true => fulfilled.push(index),
-                        false => demands.push((index, Demand::default())),
-                    }
-                    continue;
-                }
-                verdict => {
-                    let is_restored_here = matches!(verdict, Verdict::Lifted { is_restored_here: true });
-                    let demand = Demand { is_restored_here, ..state.demand.clone().unwrap_or_default() };
-                    demands.extend((state.demand.as_ref() != Some(&demand)).then_some((index, demand)));
-                }
-            }
-            if state.has_erasable_bytes() {
-                retaining_changes.extend(&causes[&index]);
-            }
-        }
-        self.start_retention(tangle, &retaining_changes);
-        self.put_blobs(tangle, Table::Withheld, bans);
-        self.erase_entries(tangle, &erased);
-        self.delete_blobs(tangle, Table::Demands, fulfilled);
-        self.delete_blobs(tangle, Table::Withheld, released.clone());
-        let needed = Vec::from_iter(demands.iter().map(|(index, _)| *index));
-        self.put_demands(tangle, demands);
-        if !released.is_empty() {
-            self.emit_after_commit(StoreEvent::BodiesCommitted {
-                tangle: *tangle,
-                indexes: released,
-                source: Source::NONE,
-            });
-        }
-        if !needed.is_empty() {
-            self.events.push_back(StoreEvent::BodiesNeeded { tangle: *tangle, indexes: needed });
-        }
-        Ok(())
     }
 }

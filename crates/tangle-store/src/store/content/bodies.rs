@@ -19,8 +19,12 @@ pub struct MissingBody {
     /// Present if parts are missing, and not the body.
     pub parts: Option<PartsRoot>,
     pub lacks_only_on_demand_parts: bool,
-    /// Whether this device lifted the entry's ban, and so may ask for the copies that others retain.
+    /// Whether the store asks for the copies that others retain: a device that lifted the entry's ban does, and a relay
+    /// that lacks the text of a late edit.
     pub is_restored_here: bool,
+    /// For an entry that another device has restored: the last deletion or removal. A peer that lacks that change must not
+    /// supply the bytes, since it has never withheld them.
+    pub erasure: Option<PostId>,
 }
 
 /// Verified bodies or parts that the store needs. It is valid until the next other call that changes their entries.
@@ -46,15 +50,15 @@ impl Supply {
     /// Tells whether it ends the withholding of an entry. Its source may then still withhold its own copy.
     pub fn is_release(&self) -> bool {
         match &self.content {
-            SuppliedContent::Bodies(bodies) => bodies.iter().any(|(state, _)| state.is_withheld),
-            SuppliedContent::Slices(state, _) => state.is_withheld,
+            SuppliedContent::Bodies(bodies) => bodies.iter().any(|(state, _)| state.awaits_release()),
+            SuppliedContent::Slices(state, _) => state.awaits_release(),
         }
     }
 }
 
 impl TangleReader {
     /// Yields the entries below `end_index` that lack bytes and are not banned, newest first.
-    fn scan_missing_indexes(&self, end_index: u32) -> impl Iterator<Item = io::Result<u32>> {
+    pub(super) fn scan_missing_indexes(&self, end_index: u32) -> impl Iterator<Item = io::Result<u32>> {
         let end_index = end_index.min(self.indexed.missing_end_index.get().unwrap_or(u32::MAX));
         let last_index = end_index.checked_sub(1).filter(|_| self.indexed.has_detached_entries);
         let rows = last_index.map(|index| Table::Missing.scan_rows(&self.tree.pin_version(), self.number, !index));
@@ -110,7 +114,8 @@ impl Store {
                 let first_slice = state.list_missing_slices(own_identity).first().copied();
                 if first_slice.is_none() && !state.needs_body() {
                     // A repair or a rebuilt index has brought back a fulfilled demand.
-                    complete_indexes.extend(state.demand.map(|_| state.index));
+                    complete_indexes
+                        .extend((state.demand.is_some() || state.has_late_edit_demand).then_some(state.index));
                     continue;
                 }
                 let is_on_demand = |(root, id): (PartsRoot, tangle_core::SliceId)| {
@@ -122,7 +127,12 @@ impl Store {
                     digest: state.body.compute_digest(),
                     parts: state.root,
                     lacks_only_on_demand_parts: state.root.zip(first_slice).is_some_and(is_on_demand),
-                    is_restored_here: state.is_withheld && state.demand.is_some_and(|demand| demand.is_restored_here),
+                    is_restored_here: state.is_restored_here() || state.has_late_edit_demand,
+                    erasure: if state.is_restored_here() || state.is_banned() {
+                        None
+                    } else {
+                        self.read_lift(tangle, &state)?.erasure
+                    },
                 });
             }
             self.delete_blobs(tangle, Table::Demands, complete_indexes);
@@ -202,9 +212,23 @@ impl Store {
             let body = candidates.find(|(_, body)| BodyDigest::from_bytes(body) == digest)?.1.clone();
             Some((state, body))
         };
-        let bodies = Vec::from_iter(states.into_iter().filter_map(find_body));
-        bodies.iter().try_for_each(|(state, _)| self.check_not_erasing(tangle, state))?;
+        let mut bodies = Vec::from_iter(states.into_iter().filter_map(find_body));
+        for (state, _) in &mut bodies {
+            self.check_not_erasing(tangle, state)?;
+            state.lift = self.read_lift(tangle, state)?;
+        }
         Ok(Supply { tangle: *tangle, content: SuppliedContent::Bodies(bodies) })
+    }
+
+    /// Makes `supply`, if it ends the withholding of a message that `uploader` restored, release all stored parts. The
+    /// uploader may fetch those anyway.
+    pub fn release_all_parts(&mut self, supply: &mut Supply, uploader: &Principal) -> Result<()> {
+        if let SuppliedContent::Slices(state, _) = &mut supply.content
+            && state.lift.restore_key == Some(uploader.key)
+        {
+            state.lift.releases_all_parts = self.may_fetch(&supply.tangle, state, Some(uploader))?;
+        }
+        Ok(())
     }
 
     /// Prepares and stores `bodies`, and returns whether any was needed.
@@ -237,13 +261,14 @@ impl Store {
         };
         let absent = bodies.iter().filter(|(state, _)| state.body.is_detached());
         self.put_blobs(tangle, Table::Bodies, absent.map(|(state, body)| (state.index, body.clone())).collect());
-        for table in [Table::Withheld, Table::Demands] {
-            self.delete_blobs(tangle, table, list_indexes(|state, _| state.is_withheld));
+        for (state, _) in bodies.iter().filter(|(state, _)| state.is_withheld) {
+            self.release_supplied_bytes(tangle, &mut state.clone(), &[]);
         }
+        self.delete_blobs(tangle, Table::Demands, list_indexes(|state, _| state.demand.is_some()));
         // Only a dishonest peer has passed on a clear body's header alone.
         let with_parts = list_indexes(|_, body| PostBody::from(body.clone()).get_parts_root().is_some());
         self.put_demands(tangle, with_parts.iter().map(|&index| (index, Demand::default())));
-        if !list_indexes(|state, body| state.is_merge && !state.is_withheld && ChangeBody::decode(body).is_some())
+        if !list_indexes(|state, body| state.is_merge && state.body.is_detached() && ChangeBody::decode(body).is_some())
             .is_empty()
         {
             self.restart_changes(tangle);

@@ -92,14 +92,6 @@ impl Store {
         Ok(changes)
     }
 
-    /// Tells whether entry `index` is a message with a deletion or a removal, in effect or not, or an edit of one.
-    pub fn was_ever_erased(&mut self, tangle: &TangleId, index: u32) -> Result<bool> {
-        let targets =
-            Vec::from_iter(self.read_changes(tangle, index..index + 1)?.0.into_iter().map(|(_, target)| target));
-        let message_index = self.find_messages(tangle, &targets)?.pop_first().unwrap_or(index);
-        Ok(self.list_changes(tangle, message_index)?.iter().any(|change| change.kind.is_erasing()))
-    }
-
     /// Returns the log indexes of the messages that may have changes.
     pub fn list_changed_messages(&mut self, tangle: &TangleId) -> Result<BTreeSet<u32>> {
         self.index_changes(tangle)?;

@@ -7,15 +7,20 @@
 //! | --- | --- | --- |
 //! | Not withheld | complete, or a header that awaits its body | parts are missing |
 //! | Withheld | banned: deleted or removed | the ban has lifted, and nobody has supplied the bytes since |
+//!
+//! The on-demand parts of a restored entry stay withheld after its marker has gone, each until it is supplied.
 
 mod bans;
 mod blobs;
 mod bodies;
 mod changes;
+mod coverage;
 mod erasure;
 mod eviction;
 mod late_arrivals;
+mod markers;
 mod parts;
+mod releases;
 mod retention;
 mod state;
 

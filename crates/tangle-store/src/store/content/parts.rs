@@ -67,16 +67,21 @@ pub struct SliceAnswer {
 
 /// The slices that one read of a post found, and the stored ones that are damaged.
 #[derive(Default)]
-struct FoundSlices {
-    slices: Vec<PartSlice>,
-    damaged_ids: Vec<u32>,
+pub(super) struct FoundSlices {
+    pub slices: Vec<PartSlice>,
+    pub damaged_ids: Vec<u32>,
     is_any_absent: bool,
     visited_count: usize,
 }
 
 impl TangleReader {
     /// Reads those of the slices `ids` that are stored, at least one and then up to `max_bytes`.
-    fn read_slices(&self, post: &PostWithParts, ids: &[SliceId], max_bytes: usize) -> io::Result<FoundSlices> {
+    pub(super) fn read_slices(
+        &self,
+        post: &PostWithParts,
+        ids: &[SliceId],
+        max_bytes: usize,
+    ) -> io::Result<FoundSlices> {
         let (mut found, mut byte_count) = (FoundSlices::default(), 0);
         for &id in ids {
             let slice = self.read_slice((&post.id, &post.root), id, &mut found.damaged_ids)?;
@@ -230,13 +235,16 @@ impl Store {
         max_bytes: usize,
         (audience, retained_for): (Audience, Option<&Principal>),
     ) -> Result<SliceAnswer> {
-        let Some(state @ EntryState { id, root: Some(root), .. }) = self.read_state(tangle, index)? else {
+        let Some(mut state @ EntryState { id, root: Some(root), .. }) = self.read_state(tangle, index)? else {
             return Ok(SliceAnswer::default());
         };
         let is_incomplete_epoch =
             root.is_addressed && state.demand.is_some() && matches!(audience, Audience::Reader(_));
-        let is_denied =
-            state.is_withheld && (retained_for.is_none() || !self.may_fetch(tangle, &state, retained_for)?);
+        let includes_retained = retained_for.is_some() && self.may_fetch(tangle, &state, retained_for)?;
+        let is_denied = state.is_withheld && !includes_retained;
+        if includes_retained {
+            state.slice_ids.extend(&state.withheld_slice_ids);
+        }
         let Some(&last_id) = ids.last().filter(|_| !is_incomplete_epoch && !is_denied) else {
             return Ok(SliceAnswer::default());
         };
@@ -261,17 +269,17 @@ impl Store {
     /// Selects those of the `encoded_slices` that belong to the durable entry `index`, and that the store lacks.
     pub fn prepare_slices(&mut self, tangle: &TangleId, index: u32, encoded_slices: Vec<Bytes>) -> Result<Supply> {
         self.check_supply(tangle)?;
-        let state = self.read_state(tangle, index)?.filter(|state| !state.is_banned());
-        let Some(state @ EntryState { root: Some(root), .. }) = state else {
+        let state = self.read_state(tangle, index)?.filter(|state| !state.is_banned() || state.awaits_late_edit());
+        let Some(mut state @ EntryState { root: Some(root), .. }) = state else {
             return Ok(Supply { tangle: *tangle, content: SuppliedContent::Bodies(Vec::new()) });
         };
         self.check_not_erasing(tangle, &state)?;
         let mut slices = Vec::from_iter(encoded_slices.into_iter().filter_map(|encoded| root.verify_slice(encoded)));
-        let is_releasing = |slice: &PartSlice| Some(slice.id()) == state.get_releasing_slice();
-        let is_accepted = !state.is_withheld || slices.iter().any(is_releasing);
-        slices.retain(|slice| {
-            is_accepted && (is_releasing(slice) || !contains_slice(&state.slice_ids, &root, slice.id()))
-        });
+        match state.get_releasing_slice() {
+            Some(id) if slices.iter().any(|slice| slice.id() == id) => state.lift = self.read_lift(tangle, &state)?,
+            Some(_) => slices.clear(),
+            None => slices.retain(|slice| !contains_slice(&state.slice_ids, &root, slice.id())),
+        }
         Ok(Supply { tangle: *tangle, content: SuppliedContent::Slices(Box::new(state), slices) })
     }
 
@@ -319,15 +327,16 @@ impl Store {
         source: Source,
     ) {
         let (index, has_common_part) = (state.index, slices.iter().any(|slice| slice.id() == SliceId::COMMON));
+        state.slice_ids.append(&mut state.withheld_slice_ids);
         self.put_new_slices(tangle, state.id, &slices, &mut state.slice_ids);
-        if std::mem::take(&mut state.is_withheld) {
-            self.delete_blobs(tangle, Table::Withheld, vec![index]);
+        if !state.is_banned() {
+            self.release_supplied_bytes(tangle, &mut state, &Vec::from_iter(slices.iter().map(PartSlice::id)));
         }
         let is_complete = state.list_missing_slices(self.own_identity).is_empty();
-        if is_complete && state.demand.is_some() {
+        if is_complete && (state.demand.is_some() || state.has_late_edit_demand) {
             self.delete_blobs(tangle, Table::Demands, vec![index]);
         }
-        let concerns_readers = is_complete || has_common_part;
+        let concerns_readers = !state.is_banned() && (is_complete || has_common_part);
         self.emit_after_commit(StoreEvent::PartsCommitted { tangle: *tangle, index, source, concerns_readers });
     }
 
@@ -341,7 +350,8 @@ impl Store {
     }
 
     fn read_parts_of(&mut self, tangle: &TangleId, state: Option<EntryState>, range: Range<u32>) -> Result<Vec<Bytes>> {
-        let Some(EntryState { index, id, root: Some(root), demand, is_withheld, .. }) = state else {
+        let Some(EntryState { index, id, root: Some(root), demand, is_withheld, withheld_slice_ids, .. }) = state
+        else {
             return Ok(Vec::new());
         };
         if range == (0..1) && root.common_bytes == 0 {
@@ -350,7 +360,12 @@ impl Store {
         let range = range.start..range.end.min(1 + root.extra_count);
         let (post, ids) = (
             PostWithParts { index, id, root },
-            Vec::from_iter(range.clone().map(|index| root.get_smallest_slice(index))),
+            Vec::from_iter(
+                range
+                    .clone()
+                    .map(|index| root.get_smallest_slice(index))
+                    .filter(|id| !withheld_slice_ids.contains(&id.0)),
+            ),
         );
         let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &ids, usize::MAX))?;
         let needs_demand = !found.damaged_ids.is_empty() && demand.is_none() && !is_withheld;
@@ -359,7 +374,7 @@ impl Store {
     }
 
     /// Deletes the damaged slices of `post`, so that they can be stored again, and with `needs_demand` asks for them.
-    fn replace_lost_slices(
+    pub(super) fn replace_lost_slices(
         &mut self,
         tangle: &TangleId,
         post: &PostWithParts,

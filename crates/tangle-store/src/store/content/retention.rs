@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{PrincipalError, TangleId};
+use tangle_core::TangleId;
 
 use super::bans::MessageState;
 use crate::index::schema::{RETENTION_PREFIX, RUNNING_TIME_KEY};
@@ -175,15 +175,18 @@ impl Store {
                 indexes.extend(message.indexes);
             }
         }
-        let mut states = self.read_states(tangle, indexes, usize::MAX)?;
-        states.retain(|state| state.is_withheld && state.has_erasable_bytes());
-        self.erase_entries(tangle, &states);
-        // Erasing an entry ends its listing as missing, which one without a ban keeps.
-        self.put_demands(tangle, states.into_iter().filter_map(|state| Some((state.index, state.demand?))));
+        let states = self.read_states(tangle, indexes, usize::MAX)?;
+        self.erase_withheld_bytes(tangle, states);
         record.periods[position].0.start = next_index;
         record.periods.retain(|(range, _)| !range.is_empty());
         self.write_periods(number, &record);
         Ok(false)
+    }
+
+    /// Tells whether the store has erased what it retained of `message`, and so retains nothing more of it.
+    pub(super) fn has_retention_ended(&mut self, tangle: &TangleId, message: &MessageState) -> Result<bool> {
+        let Some(number) = self.tangles[tangle].number else { return Ok(false) };
+        self.has_expired(tangle, message, &self.read_periods(number))
     }
 
     /// Tells whether the changes that decide the state of `message` are past their periods, and their signers live.
@@ -191,11 +194,7 @@ impl Store {
         for change in message.winners.iter().filter(|winner| winner.kind.is_erasing() || !message.is_banned()) {
             let is_running =
                 |(range, state): &(Range<u32>, _)| range.contains(&change.index) && *state != PeriodState::Ended;
-            let ((identity, key), is_revoked) = self
-                .read_graph(tangle, |graph| (graph.get_author(change.index), change.is_signer_revoked(graph, None)))?;
-            // Until a key notice is posted, only the identity log knows of a key's revocation.
-            let is_key_revoked = |log: &tangle_core::Graph| log.get_principal(&key) == Err(PrincipalError::Revoked);
-            if record.periods.iter().any(is_running) || is_revoked || self.read_graph(&identity, is_key_revoked)? {
+            if record.periods.iter().any(is_running) || self.is_signer_revoked(tangle, change)? {
                 return Ok(false);
             }
         }

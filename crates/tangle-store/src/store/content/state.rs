@@ -5,8 +5,9 @@ use std::io;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{IdentityId, PartSlice, PartsRoot, PostBody, PostId, Signature, SliceId, TangleId};
+use tangle_core::{COMMON_PART, IdentityId, PartSlice, PartsRoot, PostBody, PostId, Signature, SliceId, TangleId};
 
+use super::releases::{Lift, Release};
 use crate::entry::{Entry, decode_control_post};
 use crate::index::schema::Table;
 use crate::reader::TangleReader;
@@ -22,6 +23,14 @@ pub(super) struct Demand {
     pub is_restored_here: bool,
 }
 
+impl Demand {
+    /// Returns a relay's demand for the text of an edit that stays banned. No other demand names the common part.
+    pub fn for_late_edit() -> Self {
+        Self { requested_parts: Vec::from_iter([COMMON_PART].map(|part| part..part + 1)), is_restored_here: false }
+    }
+}
+
+#[derive(Clone)]
 pub(super) struct EntryState {
     pub index: u32,
     pub id: PostId,
@@ -31,9 +40,18 @@ pub(super) struct EntryState {
     pub body: PostBody,
     /// `None` also for a linked identity post, whose parts belong to its own tangle.
     pub root: Option<PartsRoot>,
+    /// The stored slices, except `withheld_slice_ids`.
     pub slice_ids: BTreeSet<u32>,
+    /// The stored slices that are still withheld although the entry has no marker. They count as missing.
+    pub withheld_slice_ids: BTreeSet<u32>,
     pub is_withheld: bool,
     pub demand: Option<Demand>,
+    /// Whether the stored demand is [`Demand::for_late_edit`]. `demand` is then `None`, since the ban holds.
+    pub has_late_edit_demand: bool,
+    /// Read only if the entry has a demand, and a marker or on-demand parts.
+    pub release: Option<Release>,
+    /// Read only for a supply that deletes the marker.
+    pub lift: Lift,
 }
 
 impl EntryState {
@@ -42,7 +60,9 @@ impl EntryState {
     }
 
     pub fn has_erasable_bytes(&self) -> bool {
-        !self.slice_ids.is_empty() || (self.root.is_none() && !self.body.is_detached() && self.is_body_detachable())
+        !self.slice_ids.is_empty()
+            || !self.withheld_slice_ids.is_empty()
+            || (self.root.is_none() && !self.body.is_detached() && self.is_body_detachable())
     }
 
     pub fn is_body_detachable(&self) -> bool {
@@ -53,7 +73,17 @@ impl EntryState {
         !self.is_banned() && (self.body.is_detached() || (self.is_withheld && self.is_body_detachable()))
     }
 
-    /// Returns the slice whose arrival ends the withholding of all parts.
+    /// Tells whether the entry is a banned edit whose text this relay is to fetch and retain.
+    pub fn awaits_late_edit(&self) -> bool {
+        self.has_late_edit_demand && self.slice_ids.is_empty()
+    }
+
+    /// Tells whether the store serves the entry's body and all of its parts.
+    pub fn is_complete(&self) -> bool {
+        !self.is_withheld && !self.body.is_detached() && self.list_missing_slices(None).is_empty()
+    }
+
+    /// Returns the slice whose arrival deletes the entry's marker. No other is accepted before it.
     pub fn get_releasing_slice(&self) -> Option<SliceId> {
         let root = self.root.filter(|_| self.is_withheld)?;
         Some(root.get_group((root.common_bytes == 0).into()))
@@ -61,10 +91,13 @@ impl EntryState {
 
     /// Lists, ascending, the slices that a store of `own_identity`, or else a relay's, has yet to get.
     pub fn list_missing_slices(&self, own_identity: Option<IdentityId>) -> Vec<SliceId> {
-        let Some(root) = self.root.filter(|_| !self.is_banned()) else { return Vec::new() };
+        let Some(root) = self.root.filter(|_| !self.is_banned()) else {
+            return Vec::from_iter(self.awaits_late_edit().then_some(SliceId::COMMON));
+        };
         let mut ids = list_needed_slices(&root, own_identity, self.demand.as_ref());
         ids.retain(|&id| !contains_slice(&self.slice_ids, &root, id));
         ids.extend(self.get_releasing_slice());
+        ids.extend(self.withheld_slice_ids.iter().copied().map(SliceId));
         ids.sort_unstable();
         ids.dedup();
         ids
@@ -103,16 +136,40 @@ impl TangleReader {
             let body = self.get_pending_body(index).map_or(body, |bytes| bytes.clone().into());
             byte_count += body.bytes_or_empty().len();
             let (root, is_withheld) = (body.get_parts_root().filter(|_| !is_linked), withheld.contains(&index));
-            let (slice_ids, demand) = Default::default();
-            states.push(EntryState { index, id, is_merge, signature, body, root, slice_ids, is_withheld, demand });
+            let (slice_ids, withheld_slice_ids, demand, has_late_edit_demand, release, lift) = Default::default();
+            states.push(EntryState {
+                index,
+                id,
+                is_merge,
+                signature,
+                body,
+                root,
+                slice_ids,
+                withheld_slice_ids,
+                is_withheld,
+                demand,
+                has_late_edit_demand,
+                release,
+                lift,
+            });
             Some(byte_count < max_bytes)
         })?;
-        for state in states.iter_mut().filter(|state| state.root.is_some() || state.is_withheld) {
+        let has_markers = |state: &&mut EntryState| {
+            state.root.is_some() || state.is_withheld || (state.is_merge && state.body.is_detached())
+        };
+        for state in states.iter_mut().filter(has_markers) {
             // A damaged demand still stands for the bytes that every reader needs.
             let demand = self.read_latest_blob(Table::Demands, state.index)?;
             state.demand = demand.map(|blob| postcard::from_bytes(&blob.unwrap_or_default()).unwrap_or_default());
+            state.has_late_edit_demand =
+                state.demand.take_if(|demand| state.is_withheld && *demand == Demand::for_late_edit()).is_some();
+            let has_files = state.root.is_some_and(|root| !root.get_on_demand_indexes().is_empty());
+            if state.demand.is_some() && (state.is_withheld || has_files) {
+                state.release = self.read_release(state)?;
+            }
             if state.root.is_some() {
                 state.slice_ids = self.list_slices(&state.id)?;
+                state.separate_withheld_slices();
             } else if self.find_blob(Table::Erased, state.index)?.is_some()
                 && self.find_blob(Table::Bodies, state.index)?.is_none()
                 && self.get_pending_body(state.index).is_none()

@@ -21,7 +21,9 @@ pub(super) enum PeerRequest {
 
 #[derive(Default)]
 pub(super) struct Answers {
-    requests: VecDeque<PeerRequest>,
+    /// Each with the changes that this end needs to serve its posts, by position.
+    requests: VecDeque<(PeerRequest, Vec<IdPrefix>)>,
+    next_erasures: Vec<IdPrefix>,
     /// The entries of which this end has stored more than the peer knows.
     notices: RangeQueue,
 }
@@ -29,6 +31,11 @@ pub(super) struct Answers {
 impl Answers {
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty() && self.notices.is_empty()
+    }
+
+    /// Tells whether the peer has announced a request that has not arrived.
+    pub fn awaits_request(&self) -> bool {
+        !self.next_erasures.is_empty()
     }
 }
 
@@ -54,7 +61,16 @@ impl Channel {
         }
         // The members of a broadcast group are not told of commits.
         self.sender.invalidate_access();
-        self.bodies.answers.requests.push_back(request);
+        let answers = &mut self.bodies.answers;
+        answers.requests.push_back((request, std::mem::take(&mut answers.next_erasures)));
+        Ok(())
+    }
+
+    pub(super) fn handle_required_erasures(&mut self, erasures: Vec<IdPrefix>) -> Result {
+        if erasures.len() > MAX_FETCH_IDS {
+            return Err(Violation::TooManyRequests.into());
+        }
+        self.bodies.answers.next_erasures = erasures;
         Ok(())
     }
 
@@ -70,20 +86,29 @@ impl Channel {
         self.send_notice(context)?;
         match self.bodies.answers.requests.front() {
             None => {}
-            Some(PeerRequest::Bodies { posts, includes_retained }) => {
-                self.send_bodies(context, posts, self.get_principal().filter(|_| *includes_retained))?;
+            Some((PeerRequest::Bodies { posts, includes_retained }, erasures)) => {
+                let entries = self.find_readable_entries(context, posts, erasures)?;
+                self.send_bodies(context, entries, self.get_principal().filter(|_| *includes_retained))?;
             }
-            Some(PeerRequest::Slices { post, slices, includes_retained }) => {
+            Some((PeerRequest::Slices { post, slices, includes_retained }, erasures)) => {
                 let reader = (self.get_audience(), self.get_principal().filter(|_| *includes_retained));
-                let SliceAnswer { slices, next_available } = match self.find_readable_entries(context, &[*post])?[0] {
-                    Some(index) => context.store.read_slices(
-                        &self.tangle,
-                        (index, slices.clone()),
-                        MAX_BODY_ANSWER_BYTES,
-                        reader,
-                    )?,
-                    None => SliceAnswer::default(),
-                };
+                let SliceAnswer { slices, next_available } =
+                    match self.find_readable_entries(context, &[*post], erasures)?[0] {
+                        Some(index)
+                            if *includes_retained
+                                && self.reader == Reader::Relay
+                                && let Some(text) = context.store.read_own_retained_edit(&self.tangle, index)? =>
+                        {
+                            SliceAnswer { slices: vec![text], next_available: None }
+                        }
+                        Some(index) => context.store.read_slices(
+                            &self.tangle,
+                            (index, slices.clone()),
+                            MAX_BODY_ANSWER_BYTES,
+                            reader,
+                        )?,
+                        None => SliceAnswer::default(),
+                    };
                 let slices = slices.iter().map(|slice| &slice.encoded()[..]).collect();
                 self.send_message(context, &ChannelMessage::Parts { next_available, slices });
             }
@@ -111,8 +136,12 @@ impl Channel {
         Ok(())
     }
 
-    fn send_bodies(&self, context: &mut Context, posts: &[IdPrefix], retained_for: Option<&Principal>) -> Result {
-        let entries = self.find_readable_entries(context, posts)?;
+    fn send_bodies(
+        &self,
+        context: &mut Context,
+        entries: Vec<Option<u32>>,
+        retained_for: Option<&Principal>,
+    ) -> Result {
         let mut indexes = Vec::from_iter(entries.iter().flatten().copied());
         indexes.sort_unstable();
         indexes.dedup();
@@ -130,15 +159,23 @@ impl Channel {
         Ok(())
     }
 
-    fn get_principal(&self) -> Option<&Principal> {
+    pub(super) fn get_principal(&self) -> Option<&Principal> {
         if let Reader::Key(principal) = &self.reader { Some(principal) } else { None }
     }
 
-    fn find_readable_entries(&self, context: &mut Context, posts: &[IdPrefix]) -> Result<Vec<Option<u32>>> {
+    /// A post counts as absent unless the committed log has the change at the same position of `erasures`.
+    fn find_readable_entries(
+        &self,
+        context: &mut Context,
+        posts: &[IdPrefix],
+        erasures: &[IdPrefix],
+    ) -> Result<Vec<Option<u32>>> {
         Ok(context.store.read_graph(&self.tangle, |graph| {
-            find_entries(graph, posts)
-                .into_iter()
-                .map(|index| index.filter(|&index| self.may_read(graph, index)))
+            let has_erasures =
+                find_entries(graph, erasures).into_iter().map(|index| index.is_some_and(|index| index < graph.len()));
+            let entries = find_entries(graph, posts).into_iter().zip(has_erasures.chain(std::iter::repeat(true)));
+            entries
+                .map(|(index, has_erasure)| index.filter(|&index| has_erasure && self.may_read(graph, index)))
                 .collect()
         })?)
     }

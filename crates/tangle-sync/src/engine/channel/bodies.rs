@@ -15,7 +15,7 @@ use super::{Channel, Context, Result, Scope, check_store_capacity};
 use crate::engine::connections::Connection;
 use crate::engine::{Admission, Upload};
 use crate::limits::{MAX_BODY_REQUESTS, MAX_FETCH_QUEUE_RANGES, MAX_UNCOMMITTED_BODY_BYTES, get_chunk_bytes};
-use crate::message::{ChannelMessage, Violation};
+use crate::message::{ChannelMessage, Features, Violation};
 
 /// Each range costs a request, so more than these are fetched as the one range that covers them.
 const MAX_SEPARATE_RANGES: usize = 16;
@@ -34,7 +34,7 @@ impl Bodies {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.fetch.is_none() && !self.has_output() && !self.is_fetch_announced
+        self.fetch.is_none() && !self.has_output() && !self.answers.awaits_request() && !self.is_fetch_announced
     }
 
     pub fn end_fetch(&mut self, connection: &mut Connection) -> Option<Box<BodyFetch>> {
@@ -144,11 +144,14 @@ impl Channel {
                 Some(_) => fetch.advance_cursor(source, urgency, max_bytes)?,
                 None => fetch.advance_ranges(source, urgency, max_bytes)?,
             };
-            if let Some((content, message, byte_count)) = request {
+            if let Some((content, message, erasures, byte_count)) = request {
                 let is_timed = in_flight_bytes + byte_count >= window_bytes;
                 let round = fetch.round;
                 fetch.requests.push_back(Request { round, content, urgency, byte_count, send_time: now, is_timed });
                 fetch.requested_bytes += byte_count;
+                if !erasures.is_empty() {
+                    self.send_message(context, &ChannelMessage::RequiredErasures(erasures));
+                }
                 self.send_message(context, &message);
             }
         }
@@ -196,7 +199,10 @@ impl Channel {
             _ => return Err(Violation::UnexpectedMessage.into()),
         };
         check_store_capacity(context.store)?;
-        let supply = context.store.prepare_slices(&self.tangle, index, slices)?;
+        let mut supply = context.store.prepare_slices(&self.tangle, index, slices)?;
+        if let Some(uploader) = self.get_principal().filter(|_| !self.features.contains(Features::RESTORED_PARTS)) {
+            context.store.release_all_parts(&mut supply, uploader)?;
+        }
         let cursors =
             self.bodies.fetch.iter_mut().flat_map(|fetch| &mut fetch.queues).flat_map(|queue| &mut queue.cursor);
         for cursor in cursors.filter(|cursor| cursor.post.index == index && cursor.next_id > last_id) {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use tangle_core::{PartsRoot, SliceId, TangleId};
+use tangle_core::{IdPrefix, PartsRoot, SliceId, TangleId};
 use tangle_store::{MissingBody, Store};
 
 use super::Result;
@@ -98,8 +98,8 @@ pub(super) struct BodyFetch {
     pub delayed_status: Option<SyncStatus>,
 }
 
-/// A request that is ready to be sent, and the most bytes that its answer can have.
-type NextRequest = (Requested, ChannelMessage<'static>, u64);
+/// A request that is ready to be sent, its `RequiredErasures`, and the most bytes that its answer can have.
+type NextRequest = (Requested, ChannelMessage<'static>, Vec<IdPrefix>, u64);
 
 impl BodyFetch {
     pub fn has_work(&self, urgency: Urgency) -> bool {
@@ -157,20 +157,23 @@ impl BodyFetch {
         }
         // Listing an entry reads it, so this assumes typical bodies rather than the shortest.
         let max_count = (max_bytes as usize / 192).min(range.len()).clamp(1, MAX_FETCH_IDS);
-        let (mut indexes, mut prefixes, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        let (mut indexes, mut prefixes, mut erasures, mut byte_count) = (Vec::new(), Vec::new(), Vec::new(), 0);
         for body in store.list_missing_bodies(tangle, newest.index + 1, max_count)? {
-            let is_alike = body.parts.is_none() && body.is_restored_here == newest.is_restored_here;
+            let is_alike = body.parts.is_none()
+                && body.is_restored_here == newest.is_restored_here
+                && body.erasure.is_some() == newest.erasure.is_some();
             if !is_alike || body.index < range.start || byte_count >= max_bytes {
                 break;
             }
             byte_count += u64::from(body.digest.length);
             indexes.push(body.index);
             prefixes.push(body.id.get_prefix());
+            erasures.extend(body.erasure.map(|id| id.get_prefix()));
         }
         range.end = indexes.last().copied().unwrap_or(newest.index);
         let create_message =
             if newest.is_restored_here { ChannelMessage::FetchRetainedBodies } else { ChannelMessage::FetchBodies };
-        Ok(Some((Requested::Bodies(indexes), create_message(prefixes), byte_count)))
+        Ok(Some((Requested::Bodies(indexes), create_message(prefixes), erasures, byte_count)))
     }
 
     /// Returns the request for the next slices at the cursor of `urgency`, or removes that cursor.
@@ -206,6 +209,6 @@ impl BodyFetch {
         let content = Requested::Slices(post.index, slices.clone());
         let message =
             ChannelMessage::FetchParts { post: post.id.get_prefix(), slices, includes_retained: post.is_restored_here };
-        Ok(Some((content, message, byte_count)))
+        Ok(Some((content, message, Vec::from_iter(post.erasure.map(|id| id.get_prefix())), byte_count)))
     }
 }

@@ -182,6 +182,7 @@ impl Channel {
                 self.bodies.is_fetch_announced = is_fetching
             }
             ChannelMessage::Backlog(entry_count) => self.receiver.backlog_count = entry_count,
+            ChannelMessage::RequiredErasures(erasures) => self.handle_required_erasures(erasures)?,
             ChannelMessage::Unknown => {}
             ChannelMessage::Open(_)
             | ChannelMessage::ProxiedOpen { .. }

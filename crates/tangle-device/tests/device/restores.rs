@@ -1,0 +1,178 @@
+//! Which bytes a restore releases, and when a restored post or a late edit is saved.
+
+use std::time::Duration;
+
+use tangle_core::{ChangeBody, ChangeKind, PostId, TangleId};
+use tangle_device::PublishRequest;
+use tangle_device::view::{PostChange, RenderedPost, TextState};
+use tangle_store::Disk;
+use tangle_virtual::{HostId, Stop};
+
+use crate::attachments::{assert_downloads, publish_file, start_feed};
+use crate::erasure::Fixture;
+use crate::support::*;
+
+const LATE_TEXT: &str = "a late edit";
+
+fn change_post(world: &mut World, host: HostId, (feed, post): (TangleId, PostId), change: PostChange) {
+    world.call(host, |node, now| node.change_post(now, feed, post, change, None)).unwrap();
+    world.network.run_for(Duration::from_secs(2));
+}
+
+fn get_post(world: &mut World, host: HostId, (feed, post): (TangleId, PostId)) -> RenderedPost {
+    world.call(host, |node, _| node.get_post(feed, post)).unwrap().stored.unwrap().0
+}
+
+fn count_relays_that_serve_all_parts(world: &mut World, (feed, post): (TangleId, PostId)) -> usize {
+    let has_all_parts = |&relay: &HostId| {
+        let store = world.network.get_node::<tangle_relay::RelayNode>(relay).get_store_mut();
+        let index = store.read_graph(&feed, |graph| graph.get_index(&post)).unwrap();
+        index.is_some_and(|index| store.has_all_parts(&feed, index).unwrap())
+    };
+    world.relays.clone().into_iter().filter(has_all_parts).count()
+}
+
+fn count_relays_with_late_text(fixture: &Fixture) -> usize {
+    fixture.world.relays.iter().filter(|&&relay| fixture.has_text(relay, LATE_TEXT)).count()
+}
+
+/// The phone edits offline, and learns of the removal from the laptop, which uploads the edit's header.
+fn start_with_late_edit() -> Fixture {
+    let mut fixture @ Fixture { admin, phone, laptop, .. } = Fixture::start();
+    fixture.world.set_online(phone, false);
+    fixture.change_post(phone, PostChange::Edit { text: LATE_TEXT.into() });
+    fixture.change_post(admin, PostChange::Remove);
+    fixture.world.sync_directly(laptop, phone).unwrap();
+    fixture.world.network.run_for(Duration::from_secs(2));
+    assert_eq!(count_relays_with_late_text(&fixture), 0);
+    fixture
+}
+
+/// ```text
+/// post ─┬─ edit (phone)
+///       └─ removal (admin) ── its undoing
+/// ```
+#[test]
+fn a_late_edit_is_saved_once_two_homes_retain_it_and_returns_without_its_device() {
+    let mut fixture @ Fixture { admin, phone, feed, post, .. } = start_with_late_edit();
+    fixture.world.set_online(phone, true);
+    fixture.world.wait_until(phone, |node| node.get_unsaved_count() == 0);
+    assert!(count_relays_with_late_text(&fixture) >= 2);
+    assert!(!fixture.has_text(admin, LATE_TEXT));
+    fixture.world.network.stop_node(phone, Stop::Kill);
+    fixture.change_post(admin, PostChange::SetHidden { is_hidden: false });
+    assert_eq!(get_post(&mut fixture.world, admin, (feed, post)).text, LATE_TEXT);
+}
+
+#[test]
+fn homes_whose_period_has_ended_retain_no_late_edit_and_sign_for_it() {
+    let mut fixture @ Fixture { admin, phone, .. } = Fixture::start();
+    fixture.world.set_online(phone, false);
+    fixture.change_post(phone, PostChange::Edit { text: LATE_TEXT.into() });
+    fixture.change_post(admin, PostChange::Remove);
+    fixture.skip_days(8);
+    fixture.world.set_online(phone, true);
+    fixture.world.wait_until_settled(phone);
+    fixture.world.network.run_for(TIMEOUT);
+    assert_eq!(count_relays_with_late_text(&fixture), 0);
+}
+
+#[test]
+fn the_device_that_signed_an_edit_uploads_it_after_anothers_restore() {
+    let mut fixture @ Fixture { admin, phone, feed, post, .. } = start_with_late_edit();
+    fixture.change_post(admin, PostChange::SetHidden { is_hidden: false });
+    fixture.world.wait_until_settled(admin);
+    fixture.assert_state(&[admin], TextState::Missing);
+    fixture.world.set_online(phone, true);
+    fixture.world.network.run_for(TIMEOUT);
+    assert_eq!(get_post(&mut fixture.world, admin, (feed, post)).text, LATE_TEXT);
+}
+
+#[test]
+fn a_post_that_was_saved_as_a_header_is_unsaved_again_until_two_homes_have_its_file() {
+    let (mut world, feed, [admin, author]) = start_feed();
+    world.network.set_bandwidth(author, 125_000);
+    let id = publish_file(&mut world, author, feed);
+    let post = (feed, id.post);
+    world.wait_for_post_count(admin, feed, 1);
+    change_post(&mut world, admin, post, PostChange::Remove);
+    world.wait_until_settled(author);
+    change_post(&mut world, admin, post, PostChange::SetHidden { is_hidden: false });
+    world.restart_device(author, true);
+    let mut step_count = 0;
+    while !get_post(&mut world, author, post).own_state.unwrap().is_saved {
+        step_count += 1;
+        assert!(step_count < 1000 && world.get_node(author).get_unsaved_count() == 1);
+        world.network.run_for(Duration::from_millis(100));
+    }
+    assert!(step_count > 0 && count_relays_that_serve_all_parts(&mut world, post) >= 2);
+    world.network.run_for(Duration::from_secs(1));
+    world.restart_device(author, false);
+    assert_eq!(world.get_node(author).get_unsaved_count(), 0);
+    assert_downloads(&mut world, admin, id);
+}
+
+#[test]
+fn a_restored_post_whose_file_is_lost_is_not_saved_and_leaves_the_outbox() {
+    let (mut world, feed, [reader, author]) = start_feed();
+    world.network.set_bandwidth(author, 125_000);
+    let post = (feed, publish_file(&mut world, author, feed).post);
+    world.wait_for_post_count(reader, feed, 1);
+    change_post(&mut world, author, post, PostChange::Delete);
+    change_post(&mut world, author, post, PostChange::Restore);
+    world.network.run_for(TIMEOUT);
+    world.wait_until_settled(author);
+    let rendered = get_post(&mut world, author, post);
+    assert_eq!((rendered.state, rendered.own_state.unwrap().is_saved), (TextState::Original, false));
+}
+
+/// ```text
+/// post ── deletion ─┬─ key_notice (author)
+///                   └─ restore (stolen laptop, which retains the text and never had the file)
+/// ```
+#[test]
+fn a_revoked_keys_restore_releases_no_file_that_it_lacks_and_the_authors_own_does() {
+    let (mut world, feed, [reader, author]) = start_feed();
+    let laptop = world.link_device(author);
+    let id = publish_file(&mut world, author, feed);
+    let post = (feed, id.post);
+    world.wait_until_settled(author);
+    assert_downloads(&mut world, reader, id);
+    world.set_online(reader, false);
+    change_post(&mut world, author, post, PostChange::Delete);
+    world.set_online(laptop, false);
+    world.revoke_device(author, laptop);
+    change_post(&mut world, laptop, post, PostChange::Restore);
+    for host in [laptop, reader] {
+        world.set_online(host, true);
+        world.network.run_for(TIMEOUT);
+    }
+    assert_eq!(get_post(&mut world, reader, post).state, TextState::Original);
+    assert_eq!(count_relays_that_serve_all_parts(&mut world, post), 0);
+
+    change_post(&mut world, author, post, PostChange::Restore);
+    world.wait_until_settled(author);
+    assert!(count_relays_that_serve_all_parts(&mut world, post) >= 2);
+    assert_downloads(&mut world, reader, id);
+    world.set_online(author, false);
+    assert_downloads(&mut world, author, id);
+}
+
+#[test]
+fn a_device_without_its_rows_restores_an_edit_of_version_0_1() {
+    let mut fixture @ Fixture { phone, feed, post, .. } = Fixture::start();
+    let edit = ChangeBody { kind: ChangeKind::Edit, target: post, legacy_text: Some(LATE_TEXT) }.encode();
+    let request = PublishRequest { bodies: vec![edit], is_merge: true, ..Default::default() };
+    fixture.world.call(phone, |node, now| node.publish(now, feed, request)).unwrap();
+    fixture.world.wait_until_settled(phone);
+    fixture.change_post(phone, PostChange::Delete);
+    fixture.world.network.stop_node(phone, Stop::Kill);
+    let disk = &fixture.world.devices[&phone].1;
+    for name in disk.list_files().unwrap().into_iter().filter(|name| name.to_string().contains("rows")) {
+        disk.remove_file(name).unwrap();
+    }
+    fixture.world.start_device(phone, true);
+    fixture.world.wait_until_settled(phone);
+    fixture.change_post(phone, PostChange::Restore);
+    assert_eq!(get_post(&mut fixture.world, phone, (feed, post)).text, LATE_TEXT);
+}
