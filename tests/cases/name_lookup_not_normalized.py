@@ -1,4 +1,3 @@
-# Expected failure: lookup by NFD name fails
 """A feed or person with an NFC name must be found by the NFD form of that name."""
 
 import os

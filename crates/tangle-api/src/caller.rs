@@ -4,7 +4,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use tangle_core::{IdentityId, PostId, PublicKey, TangleId};
 use tangle_device::error::ViewError;
-use tangle_device::view::{matches_prefix, select_unique_match};
+use tangle_device::view::{matches_prefix, normalize_name, select_unique_match};
 use tangle_device::{App, Device, DeviceNode, Error};
 
 use crate::error::{ApiError, ApiResult};
@@ -86,9 +86,10 @@ pub(crate) fn list_visible_feeds(node: &DeviceNode, scope: Option<&[TangleId]>) 
 /// An exact name wins over a name in another case or an ID prefix.
 fn find_feed(node: &mut DeviceNode, query: &str, scope: Option<&[TangleId]>) -> tangle_device::Result<TangleId> {
     let (mut exact_matches, mut other_matches) = (Vec::new(), Vec::new());
+    let query = &normalize_name(query);
     for feed in list_visible_feeds(node, scope) {
-        let name = node.get_feed_name(feed)?;
-        if name.as_deref() == Some(query) {
+        let name = node.get_feed_name(feed)?.as_deref().map(normalize_name);
+        if name.as_ref() == Some(query) {
             exact_matches.push(feed);
         } else if name.is_some_and(|name| name.to_lowercase() == query.to_lowercase()) || matches_prefix(&feed, query) {
             other_matches.push(feed);

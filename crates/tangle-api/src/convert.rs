@@ -128,6 +128,7 @@ impl From<tangle_device::Status> for Status {
             personal_feed: status.personal_feed.map(|id| id.to_string()),
             is_current: status.is_current,
             unsaved_count: status.unsaved_count,
+            is_uploading: false,
             bytes_sent: status.bytes_sent,
             bytes_received: status.bytes_received,
             feed_count: status.feed_count as u64,

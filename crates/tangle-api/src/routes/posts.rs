@@ -175,10 +175,9 @@ pub(super) async fn publish_posts(
     }
     let request = PublishRequest { bodies, attachments, idempotency_key, app_key, ..PublishRequest::default() };
     let ids = caller.device.publish(feed, request).await?;
-    // A receipt for the last post covers the others, which are in its past.
-    if let (Some(WaitCondition::Saved), Some(&id)) = (query.wait, ids.last()) {
+    if query.wait == Some(WaitCondition::Saved) {
         let timeout = query.timeout_s.map_or(DEFAULT_SAVE_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
-        if !caller.device.wait_until_saved(feed, id, timeout).await? {
+        if let Some(id) = caller.device.wait_until_all_saved(feed, ids.clone(), timeout).await? {
             let detail = format!("post {id} is on this device, but lacks two receipts after {} s", timeout.as_secs());
             return Err(ApiError::timed_out(detail)
                 .with_hint("the device keeps sending it, so do not post it again; `tangle status` names the cause"));

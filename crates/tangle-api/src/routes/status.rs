@@ -28,7 +28,12 @@ pub async fn get_status(caller: Caller, Query(query): Query<StatusQuery>) -> Api
             |node: &mut _, _| Ok(warnings.into_iter().map(|warning| describe_warning(node, warning)).collect());
         status.access_warnings = caller.device.call(describe).await?;
     }
-    let Some(app) = caller.app else { return Ok(Json(status)) };
+    let Some(app) = caller.app else {
+        let is_uploading = |node: &mut DeviceNode, _| {
+            Ok(node.is_renaming() || node.is_uploading() || node.is_delivering_revocations())
+        };
+        return Ok(Json(Status { is_uploading: caller.device.call(is_uploading).await?, ..status }));
+    };
     let scope = app.scope.clone();
     let count_unsaved =
         move |node: &mut DeviceNode, _| Ok(scope.iter().map(|feed| node.count_unsaved_posts(feed)).sum());

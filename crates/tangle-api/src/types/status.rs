@@ -55,7 +55,10 @@ pub struct Status {
     pub is_current: bool,
     /// The number of own posts with fewer than two receipts.
     pub unsaved_count: u64,
-    /// The number of those of which another device has reported a copy.
+    /// Whether posts, files, revocations or a new name are on their way to the relays, other people's posts included.
+    #[serde(default)]
+    pub is_uploading: bool,
+    /// The number of unsaved posts of which another device has reported a copy.
     #[serde(default)]
     pub peer_copy_count: u64,
     pub bytes_sent: u64,

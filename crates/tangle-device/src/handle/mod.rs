@@ -176,9 +176,29 @@ impl Device {
 
     /// Returns whether the own `post` of `feed` became saved within `timeout`.
     pub async fn wait_until_saved(&self, feed: TangleId, post: PostId, timeout: Duration) -> Result<bool> {
-        let is_saved =
-            move |node: &mut DeviceNode| node.get_own_post_state(&feed, &post).is_some_and(|state| state.is_saved);
-        self.wait_while(timeout, |_| true, is_saved).await
+        Ok(self.wait_until_all_saved(feed, vec![post], timeout).await?.is_none())
+    }
+
+    /// Waits until each of the own `posts` is saved. After `timeout` it returns the last one that is not. A receipt for a
+    /// post need not cover its ancestors.
+    pub async fn wait_until_all_saved(
+        &self,
+        feed: TangleId,
+        posts: Vec<PostId>,
+        timeout: Duration,
+    ) -> Result<Option<PostId>> {
+        let posts = Arc::<[PostId]>::from(posts);
+        let find_unsaved = move |node: &mut DeviceNode| {
+            posts
+                .iter()
+                .copied()
+                .rfind(|post| !node.get_own_post_state(&feed, post).is_some_and(|state| state.is_saved))
+        };
+        let find_last_unsaved = find_unsaved.clone();
+        if self.wait_while(timeout, |_| true, move |node| find_unsaved(node).is_none()).await? {
+            return Ok(None);
+        }
+        self.call(move |node, _| Ok(find_last_unsaved(node))).await
     }
 
     /// Returns whether `condition` came to hold before `timeout` passed and before `is_possible` ceased to hold.

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::ops::RangeInclusive;
 
 use tangle_core::{Graph, IdentityId, PostId, PublicKey, TangleId, Verdict};
+use unicode_normalization::UnicodeNormalization;
 
 use super::limits::MIN_PREFIX_LENGTH;
 use crate::error::ViewError;
@@ -27,12 +28,18 @@ pub fn select_unique_match<T: Display + Ord>(noun: &str, query: &str, mut matche
     matches.pop().ok_or_else(|| ViewError::NoMatch { noun: noun.into(), query: query.into() }.into())
 }
 
+/// Returns the form in which names are compared. Keyboards and file systems compose accented letters differently.
+pub fn normalize_name(name: &str) -> String {
+    name.trim().nfc().collect()
+}
+
 /// Returns the one of `keys` whose prefix or name is `query`. A name selects only live keys, so that it can be used
 /// again after a revocation.
 pub fn find_key<'a>(noun: &str, query: &str, keys: impl IntoIterator<Item = &'a KeyInfo>) -> Result<PublicKey> {
-    let query = query.trim();
-    let is_match =
-        |info: &&KeyInfo| matches_prefix(&info.key, query) || (!info.is_revoked && info.name.as_deref() == Some(query));
+    let (query, name) = (query.trim(), Some(normalize_name(query)));
+    let is_match = |info: &&KeyInfo| {
+        matches_prefix(&info.key, query) || (!info.is_revoked && info.name.as_deref().map(normalize_name) == name)
+    };
     select_unique_match(noun, query, keys.into_iter().filter(is_match).map(|info| info.key).collect())
 }
 

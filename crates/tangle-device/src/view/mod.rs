@@ -22,7 +22,7 @@ mod undo;
 mod write;
 
 pub use attachments::AttachmentId;
-pub use lookup::{find_key, matches_prefix, select_unique_match};
+pub use lookup::{find_key, matches_prefix, normalize_name, select_unique_match};
 pub use overview::FeedOverview;
 pub use stream::PostStream;
 use tangle_core::{Graph, IdentityId, PostId, TangleId};

@@ -83,10 +83,15 @@ impl FeedReader<'_> {
 
     /// Lists the people whom `query` names, with or without the suffix, or whose ID starts with it.
     pub fn find_identities(&mut self, query: &str) -> Result<Vec<IdentityId>> {
-        let (query_name, prefix) = query.rsplit_once(SUFFIX_MARK).unwrap_or((query, ""));
-        let query_name = query_name.trim().to_lowercase();
+        let fold_name = |name: &str| super::normalize_name(&name.to_lowercase());
+        let suffixed_query = query.rsplit_once(SUFFIX_MARK).filter(|(_, prefix)| !prefix.is_empty());
+        let (whole_name, suffixed_query) =
+            (fold_name(query), suffixed_query.map(|(name, prefix)| (fold_name(name), prefix)));
         let is_match = |identity: &IdentityId, name: &str| {
-            (name.to_lowercase() == query_name && identity.to_string().starts_with(prefix))
+            let name = fold_name(name);
+            name == whole_name
+                || (suffixed_query.as_ref())
+                    .is_some_and(|(query_name, prefix)| name == *query_name && identity.to_string().starts_with(prefix))
                 || super::matches_prefix(identity, query.trim_start_matches(SUFFIX_MARK))
         };
         let rows = self.scan_rows::<NameRow>(Table::Names, &[])?;

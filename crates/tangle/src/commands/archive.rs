@@ -60,6 +60,9 @@ pub async fn run_export(args: ExportArgs, context: &Context) -> anyhow::Result<(
     if is_stdout && (context.output.is_json || std::io::stdout().is_terminal()) {
         return Err(create_error("an export is binary data", "name a file, or redirect stdout and leave out --json"));
     }
+    if args.file.is_dir() || args.file.as_os_str().as_encoded_bytes().ends_with(b"/") {
+        return Err(create_error(format!("{} names a directory", args.file.display()), "name a file"));
+    }
     if !is_stdout && !args.force && args.file.exists() {
         return Err(create_error(format!("{} exists", args.file.display()), "choose another name, or pass --force"));
     }

@@ -174,8 +174,7 @@ async fn revoke_device(session: &Session, key: &str, is_cascading: bool) -> anyh
     }
     session.output.print_result(&revocation, || {
         let mut text = format_revocation("device", shorten_id(key), &revocation);
-        let [revoked, remaining] =
-            [true, false].map(|is_revoked| format_additions(&revocation, is_cascading, is_revoked));
+        let [revoked, remaining] = [true, false].map(|is_revoked| format_additions(&revocation, is_revoked));
         if !revoked.is_empty() {
             text += &format!("\nThat includes what it had added:\n{revoked}");
         }
@@ -214,9 +213,9 @@ async fn post_notices(session: &Session) -> anyhow::Result<IdsResponse> {
     session.client.call(Method::POST, "/v1/key-notices").await
 }
 
-/// Lists the added keys and members that the cascade revoked, or else those that stay.
-fn format_additions(revocation: &KeyRevocationResponse, is_cascading: bool, is_revoked: bool) -> String {
-    let keys = revocation.added_keys.iter().filter(|_| is_cascading == is_revoked);
+/// Lists the added keys and members that are revoked too, or else those that stay.
+fn format_additions(revocation: &KeyRevocationResponse, is_revoked: bool) -> String {
+    let keys = revocation.added_keys.iter().filter(|key| key.is_revoked == is_revoked);
     let keys = keys.map(|key| format!("  the {} key {}", format_variant(key.level), shorten_id(&key.key)));
     let members = revocation.added_members.iter().flat_map(|feed| {
         let members =

@@ -11,6 +11,7 @@ use tangle_device::{AccessWarning, Device, DeviceOptions, PendingIdentity, Recov
 use super::feed::{format_join, join_feed};
 use super::warnings::format_access_warning;
 use crate::context::Context;
+use crate::error::create_error;
 use crate::input::{join_ticket, read_stdin};
 use crate::output::format::{format_count, format_table, format_time, format_variant, quote_argument, shorten_id};
 use crate::output::{Progress, escape_line, print_to_stderr, write_bytes, write_line};
@@ -163,6 +164,10 @@ fn format_phrase(phrase: &RecoveryPhrase) -> String {
 async fn report_new_device(session: &Session) -> anyhow::Result<()> {
     session.flush_outbox().await?;
     let status = session.get_status().await?;
+    if status.is_revoked {
+        let hint = "pair with a device that is not revoked, or run `tangle init --recover`, in a new data directory";
+        return Err(create_error("this device's key is revoked, or was added by a revoked device", hint));
+    }
     let revoked_keys: Vec<DeviceKey> = match &session.device {
         Some(device) => device.list_keys_revoked_by_recovery().await?.into_iter().map(Into::into).collect(),
         None => Vec::new(),

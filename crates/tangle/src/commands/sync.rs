@@ -3,15 +3,16 @@
 use std::time::{Duration, Instant};
 
 use axum::http::Method;
-use tangle_api::types::{NetworkRequest, Status, SyncRequest, SyncResponse};
+use tangle_api::types::{AccessWarning, AccessWarningCode, NetworkRequest, Status, SyncRequest, SyncResponse};
 
 use super::status::{format_delivery_problem, format_local_peers};
+use super::warnings::print_access_warnings;
 use crate::context::Context;
 use crate::error::create_error;
 use crate::input::join_ticket;
 use crate::output::Progress;
 use crate::output::format::{format_bytes, format_count};
-use crate::session::{ServerOptions, Session};
+use crate::session::{ServerOptions, Session, is_flushed};
 
 const SYNC_EXAMPLES: &str = "\
 Examples:
@@ -85,7 +86,9 @@ pub async fn run_connect(args: ConnectArgs, context: &Context) -> anyhow::Result
 }
 
 async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyhow::Result<()> {
-    let is_done = async |status: &Status| anyhow::Ok(status.is_current && session.is_flushed(status).await?);
+    let is_done = async |status: &Status| {
+        anyhow::Ok(status.is_current && is_flushed(status) && find_pending_revocation(status).is_none())
+    };
     let has_ended = async |status: &Status| Ok(status.is_relay_provisional || is_done(status).await?);
     let mut status = session.get_relay_wait().wait_until(Duration::MAX, has_ended).await?;
     if status.is_relay_provisional {
@@ -104,6 +107,7 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
         return Err(create_error("this device is revoked", "pair it again in a new data directory"));
     }
     if is_done(&status).await? {
+        print_access_warnings(session).await?;
         let feeds = format_count(status.feed_count, "feed");
         return session.output.print_result(&status, || format!("{feeds} current; all of your posts are saved."));
     }
@@ -124,8 +128,15 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
     Err(create_sync_error(&status))
 }
 
+fn find_pending_revocation(status: &Status) -> Option<&AccessWarning> {
+    use AccessWarningCode::{PendingKeyRevocation, PendingRemoval};
+    status.access_warnings.iter().find(|warning| matches!(warning.code, PendingKeyRevocation | PendingRemoval))
+}
+
 fn create_sync_error(status: &Status) -> anyhow::Error {
-    let cause = if status.is_connected {
+    let cause = if let Some(warning) = find_pending_revocation(status).filter(|_| status.is_current) {
+        format!("the sync stalled. {}", warning.detail)
+    } else if status.is_connected {
         let (current_count, feed_count, unsaved_count) =
             (status.current_feed_count, status.feed_count, status.unsaved_count);
         format!("the sync stalled with {current_count} of {feed_count} feeds current and {unsaved_count} posts unsaved")

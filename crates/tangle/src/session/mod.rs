@@ -146,20 +146,15 @@ impl Session {
     /// Waits briefly until a device in this process has uploaded its posts. A daemon goes on after the command.
     pub async fn flush_outbox(&self) -> anyhow::Result<()> {
         if self.device.is_some() {
-            self.relay_wait.wait_until(BRIEF_TIMEOUT, async |status| self.is_flushed(status).await).await?;
+            self.relay_wait.wait_until(BRIEF_TIMEOUT, async |status| Ok(is_flushed(status))).await?;
         }
         Ok(())
     }
+}
 
-    /// Tells whether the own posts are saved, and whether ending this process would interrupt no upload.
-    pub async fn is_flushed(&self, status: &Status) -> anyhow::Result<bool> {
-        match &self.device {
-            Some(device) if status.unsaved_count == 0 => Ok(!device
-                .call(|node, _| Ok(node.is_renaming() || node.is_uploading() || node.is_delivering_revocations()))
-                .await?),
-            _ => Ok(status.unsaved_count == 0),
-        }
-    }
+/// Tells whether the own posts are saved, and whether stopping the device would interrupt no upload.
+pub fn is_flushed(status: &Status) -> bool {
+    status.unsaved_count == 0 && !status.is_uploading
 }
 
 /// Returns the options of a device that runs for one short command.
