@@ -20,3 +20,5 @@ files when it restores, so its common part releases them if its key is live. A d
 a second time.
 
 **Failed attempts.** Withholding alone left the case failing, which showed the second cause.
+The first version also never fetched the files on a home that got the common part last, since its retained parts counted as missing
+only from then on. A run with a device of the previous release showed it; `a_home_that_was_cut_off_during_a_restore_releases_the_file_too` pins it.

@@ -159,6 +159,26 @@ fn a_revoked_keys_restore_releases_no_file_that_it_lacks_and_the_authors_own_doe
 }
 
 #[test]
+fn a_home_that_was_cut_off_during_a_restore_releases_the_file_too() {
+    let (mut world, feed, [author, _]) = start_feed();
+    let post = (feed, publish_file(&mut world, author, feed).post);
+    world.wait_until_settled(author);
+    change_post(&mut world, author, post, PostChange::Delete);
+    let gateway = world.find_gateway(author);
+    let absent_relay = *world.relays.iter().find(|relay| **relay != gateway).unwrap();
+    world.network.partition_hosts(&[absent_relay]);
+    change_post(&mut world, author, post, PostChange::Restore);
+    world.wait_until_settled(author);
+    world.network.run_for(Duration::from_secs(60));
+    // With a single peer, no second channel asks again after the common part has arrived.
+    let other_relay = *world.relays.iter().find(|relay| ![gateway, absent_relay].contains(relay)).unwrap();
+    world.network.heal_links();
+    world.network.partition_hosts(&[other_relay]);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(count_relays_that_serve_all_parts(&mut world, post), 3);
+}
+
+#[test]
 fn a_device_without_its_rows_restores_an_edit_of_version_0_1() {
     let mut fixture @ Fixture { phone, feed, post, .. } = Fixture::start();
     let edit = ChangeBody { kind: ChangeKind::Edit, target: post, legacy_text: Some(LATE_TEXT) }.encode();

@@ -327,6 +327,7 @@ impl Store {
         source: Source,
     ) {
         let (index, has_common_part) = (state.index, slices.iter().any(|slice| slice.id() == SliceId::COMMON));
+        let had_marker = state.is_withheld;
         state.slice_ids.append(&mut state.withheld_slice_ids);
         self.put_new_slices(tangle, state.id, &slices, &mut state.slice_ids);
         if !state.is_banned() {
@@ -335,6 +336,10 @@ impl Store {
         let is_complete = state.list_missing_slices(self.own_identity).is_empty();
         if is_complete && (state.demand.is_some() || state.has_late_edit_demand) {
             self.delete_blobs(tangle, Table::Demands, vec![index]);
+        }
+        if had_marker && !state.withheld_slice_ids.is_empty() {
+            // These slices did not count as missing under the marker, so no fetch has asked for them.
+            self.events.push_back(StoreEvent::BodiesNeeded { tangle: *tangle, indexes: vec![index] });
         }
         let concerns_readers = !state.is_banned() && (is_complete || has_common_part);
         self.emit_after_commit(StoreEvent::PartsCommitted { tangle: *tangle, index, source, concerns_readers });
