@@ -56,8 +56,14 @@ def write_posts(author, feed, stop_event):
 
 
 def get_relay_status(network):
-    output = run_command("tangle", "network", "status", "--network-dir", network.directory / "config", "--json")
-    return json.loads(output)["relays"][0]["status"]
+    """Repeats the query, which a relay that this load saturates can miss."""
+    deadline = time.monotonic() + DURATION_S
+    while True:
+        output = run_command("tangle", "network", "status", "--network-dir", network.directory / "config", "--json")
+        relay = json.loads(output)["relays"][0]
+        if relay["status"]:
+            return relay["status"]
+        require(time.monotonic() < deadline, f"the relay has no status after {DURATION_S} s: {relay['error']}")
 
 
 def run_relay_command(*arguments):
