@@ -30,16 +30,17 @@ pub struct BackupReport {
 ///
 /// A damaged store is copied as it is, and the call then fails with `BackupDamaged`.
 pub fn back_up_store(source: &dyn Disk, destination: Arc<dyn Disk>) -> Result<BackupReport> {
-    let version = read_format_version(source)?;
+    read_format_version(source)?;
     if !destination.list_files()?.is_empty() {
         return Err(StoreError::DestinationNotEmpty);
     }
     let mut copied_lengths = BTreeMap::new();
     for _ in 0..MAX_BACKUP_ATTEMPTS {
-        let roots = read_root_files(source)?;
+        let (version, roots) = (read_format_version(source)?, read_root_files(source)?);
         copy_files(source, &*destination, &mut copied_lengths)?;
-        // A file that a root file needs is deleted only after that one is replaced.
-        if read_root_files(source)? != roots {
+        // A file that a root file needs is deleted only after that one is replaced, and one of an older format only
+        // after the format file is.
+        if read_root_files(source)? != roots || read_format_version(source)? != version {
             continue;
         }
         // A new segment may have the erasure of bytes that were zeroed before they were copied.
