@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
@@ -42,8 +42,8 @@ impl FileDisk {
         let directory = directory.as_ref().to_owned();
         let to_error = |cause| StoreError::Directory { directory: directory.clone(), cause };
         create_private_directory(&directory).map_err(to_error)?;
-        let lock = get_write_options().create(true).open(directory.join(LOCK_FILE_NAME)).map_err(to_error)?;
         let directory_file = File::open(&directory).map_err(to_error)?;
+        let lock = open_or_create_file(&directory_file, &directory.join(LOCK_FILE_NAME)).map_err(to_error)?;
         match lock.try_lock() {
             Ok(()) => Ok(Self {
                 directory,
@@ -176,6 +176,21 @@ fn get_write_options() -> OpenOptions {
     options
 }
 
+/// A new file gets the owner of `directory`, so that a command that root runs there does not lock that user out.
+fn open_or_create_file(directory: &File, path: &Path) -> io::Result<File> {
+    // An existing name may be a link to any file, which must keep its owner.
+    let file = match get_write_options().create_new(true).open(path) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return get_write_options().open(path),
+        result => result?,
+    };
+    let owner = directory.metadata()?;
+    if file.metadata()?.uid() != owner.uid() {
+        // Only root may do this. Any other user of the directory keeps its files.
+        let _ = fchown(&file, Some(owner.uid()), Some(owner.gid()));
+    }
+    Ok(file)
+}
+
 impl Disk for FileDisk {
     fn list_files(&self) -> io::Result<Vec<FileName>> {
         let mut names = Vec::new();
@@ -253,7 +268,8 @@ impl Disk for FileDisk {
     }
 
     fn create_file(&self, name: FileName) -> io::Result<()> {
-        get_write_options().create(true).truncate(true).open(self.close_file(name)?).map(drop)
+        let file = open_or_create_file(&self.directory_file, &self.close_file(name)?)?;
+        if file.metadata()?.len() > 0 { file.set_len(0) } else { Ok(()) }
     }
 
     fn write_at(&self, name: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
