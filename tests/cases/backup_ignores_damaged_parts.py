@@ -1,4 +1,3 @@
-# Expected failure: expected 1 each
 """`relay backup` and `relay check` exit 0 for a store whose attachments and edits are destroyed.
 
 Steps: three relays. An author saves a 1 MB attachment and an edit in a public feed, and stops. Stop one relay, and

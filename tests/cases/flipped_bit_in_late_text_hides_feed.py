@@ -1,4 +1,3 @@
-# Expected failure: expected 2011 posts
 """One flipped bit in the text of a post is not corrected if the device joined the feed late, and hides all later
 posts.
 

@@ -1,4 +1,3 @@
-# Expected failure: unsaved_count: 1; delivery_problem
 """One flipped bit in an unsaved edit blanks a saved post for all members, and leaves the device unsaved for good.
 
 Steps: save a post. Edit it offline. Stop the daemon, flip one bit of the edit's text in its log, and start it

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use tangle_core::{Post, TangleId, verify_posts};
 
+use crate::blob_faults::BlobFaults;
 use crate::disk::{Disk, FileName, TreeName};
 use crate::format::read_format_version;
 use crate::index::catalog::Catalog;
@@ -34,7 +35,7 @@ pub(crate) enum CheckDepth {
     Signatures,
 }
 
-/// Reads every post, recomputes its ID and verifies its signature. It changes nothing, except that it first migrates a
+/// Reads every post, recomputes its ID and verifies its signature, and checks its stored body and parts. It changes nothing, except that it first migrates a
 /// store of an older format.
 pub fn check_store(disk: Arc<dyn Disk>) -> Result<CheckReport> {
     check_records(&disk, CheckDepth::Signatures)
@@ -69,14 +70,22 @@ fn check_files(disk: &Arc<dyn Disk>, files: &[FileName], depth: CheckDepth) -> R
         problems,
         ..CheckReport::default()
     };
-    for (number, indexed) in index.tangles {
-        let Some(reader) = TangleReader::new(index.tree.get_reader(), number, indexed) else { continue };
+    for (&number, indexed) in &index.tangles {
+        let Some(reader) = TangleReader::new(index.tree.get_reader(), number, indexed.clone()) else { continue };
+        let reader = TangleReader {
+            erasures: index.list_durable_erasures(number),
+            own_identity: index.get_own_identity(),
+            ..reader
+        };
         let (id, (intact_count, is_intact), count) =
             (reader.id, count_intact_posts(&reader, depth)?, reader.indexed.count);
         report.post_count += u64::from(intact_count);
+        let BlobFaults { corrections, lost_blobs, .. } = std::mem::take(&mut *reader.faults.lock());
         let problem = if intact_count < count {
             format!("tangle {id}: {} of {count} posts are damaged", count - intact_count)
-        } else if !is_intact {
+        } else if !lost_blobs.is_empty() {
+            format!("tangle {id}: {} bodies or slices of parts are damaged or lost", lost_blobs.len())
+        } else if !is_intact || !corrections.is_empty() {
             format!("tangle {id}: a record has a damaged byte, which a repair can correct")
         } else if reader.read_held()?.is_damaged {
             format!("tangle {id}: a record of held posts is damaged")
@@ -89,14 +98,15 @@ fn check_files(disk: &Arc<dyn Disk>, files: &[FileName], depth: CheckDepth) -> R
     Ok(report)
 }
 
-/// Returns the number of posts that can be rebuilt, and whether all records are intact.
+/// Returns the number of posts that can be rebuilt, and whether all records are intact. Damaged bodies and parts go
+/// to the `faults` of `reader`.
 fn count_intact_posts(reader: &TangleReader, depth: CheckDepth) -> Result<(u32, bool)> {
     let count_valid = |posts: Vec<Post>| match depth {
         CheckDepth::Ids => posts.len(),
         CheckDepth::Signatures => verify_posts(posts).0.len(),
     };
     let (mut batch, mut intact_count, mut are_all_intact) = (Vec::new(), 0, true);
-    reader.scan_posts(|_, entries, state| {
+    reader.scan_posts_and_parts(|_, entries, state| {
         are_all_intact &= state == RecordState::Intact;
         batch.extend(
             entries
@@ -106,7 +116,6 @@ fn count_intact_posts(reader: &TangleReader, depth: CheckDepth) -> Result<(u32, 
         if batch.len() >= MAX_BATCH_POSTS {
             intact_count += count_valid(std::mem::take(&mut batch));
         }
-        Ok(())
     })?;
     Ok(((intact_count + count_valid(batch)) as u32, are_all_intact))
 }

@@ -4,6 +4,7 @@
 //! wherever it likes, hands back their results, and reads [`StoreEvent`]s. `docs/storage.md` gives the design.
 
 mod backup;
+mod blob_faults;
 mod check;
 mod disk;
 mod entry;

@@ -6,16 +6,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tangle_core::{PostId, Rejection, TangleId, VerifiedPost, decode_posts, verify_posts};
+use tangle_core::{BodyDigest, IdentityId, PostId, Rejection, TangleId, VerifiedPost, decode_posts, verify_posts};
 
-use crate::disk::is_data_loss;
+use crate::blob_faults::SharedBlobFaults;
 use crate::entry::{Entry, EntryDecoder, Payload, decode_payload};
 use crate::index::schema::{Blob, Extent, IndexedTangle, Table};
 use crate::log::reader::{ReadMode, RecordReader};
 use crate::log::record::{Record, RecordKind, TangleNumber};
 use crate::log::sequences::SequenceRuns;
 use crate::maintenance::erasure::PendingErasures;
-use crate::serialization::compute_checksum;
 use crate::store::content::TangleBlobs;
 use crate::tree::{PinnedTree, TreeReader};
 
@@ -32,6 +31,10 @@ pub(crate) struct TangleReader {
     pub indexed: IndexedTangle,
     pub erasures: PendingErasures,
     pub pending_blobs: Option<Arc<TangleBlobs>>,
+    /// `None` on a relay.
+    pub own_identity: Option<IdentityId>,
+    /// Receives the damaged blobs that reads find.
+    pub faults: SharedBlobFaults,
 }
 
 #[derive(Default)]
@@ -57,6 +60,8 @@ impl TangleReader {
             indexed,
             erasures: Default::default(),
             pending_blobs: None,
+            own_identity: None,
+            faults: Default::default(),
         })
     }
 
@@ -188,7 +193,8 @@ impl TangleReader {
         Ok(Some((extents, selected)))
     }
 
-    /// Returns `None` for a control entry, and if the payload is damaged.
+    /// Returns `None` for a control entry, and if the payload is damaged. A damaged body that arrived after its post
+    /// costs only itself: the payload is then detached.
     pub fn read_payload(&self, record: &Record, entry: &Entry, index: u32) -> io::Result<Option<Payload>> {
         let Entry::Content(entry) = entry else { return Ok(None) };
         let read_erased =
@@ -204,11 +210,15 @@ impl TangleReader {
         if self.erasures.indexes.contains(&index) {
             return Ok(Some((signature, body.to_detached())));
         }
-        match if body.is_detached() { self.read_blob(Table::Bodies, index)? } else { None } {
-            None => Ok(Some((signature, body))),
-            Some(Some(bytes)) => Ok(Some((signature, bytes.into()))),
-            Some(None) => read_erased(),
+        let _pin = body.is_detached().then(|| self.tree.pin_version());
+        let Some(blob) = (if body.is_detached() { self.find_blob(Table::Bodies, index)? } else { None }) else {
+            return Ok(Some((signature, body)));
+        };
+        let bytes = self.read_blob_bytes(&blob, |bytes| BodyDigest::from_bytes(bytes) == body.compute_digest())?;
+        if bytes.is_none() {
+            self.report_lost_blob(index, None);
         }
+        Ok(Some((signature, bytes.map_or(body, Into::into))))
     }
 
     pub fn find_blob(&self, table: Table, index: u32) -> io::Result<Option<Blob>> {
@@ -217,17 +227,13 @@ impl TangleReader {
     }
 
     /// Returns `None` if there is no such blob, and `Some(None)` if its bytes are erased or damaged.
+    ///
+    /// It corrects only markers, which are too short for wider damage to pass for one byte. The correction of a body or
+    /// a slice must be verified against its post.
     pub fn read_blob(&self, table: Table, index: u32) -> io::Result<Option<Option<Bytes>>> {
         let _pin = self.tree.pin_version();
-        self.find_blob(table, index)?.map(|blob| self.read_blob_bytes(&blob)).transpose()
-    }
-
-    /// Returns `None` if the bytes are erased or damaged.
-    pub fn read_blob_bytes(&self, Blob { file, slot, .. }: &Blob) -> io::Result<Option<Bytes>> {
-        match self.tree.get_disk().read_bytes(file.get_name(), slot.offset.into(), slot.length as usize) {
-            Err(error) if is_data_loss(&error) => Ok(None),
-            result => Ok(Some(result?).filter(|bytes| compute_checksum(bytes) == slot.checksum)),
-        }
+        let is_marker = !matches!(table, Table::Bodies | Table::Parts(_));
+        self.find_blob(table, index)?.map(|blob| self.read_blob_bytes(&blob, |_| is_marker)).transpose()
     }
 
     /// Returns whether all payloads of the entries in `record` are readable.

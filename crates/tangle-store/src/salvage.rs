@@ -208,6 +208,22 @@ impl ScanResolver {
 }
 
 impl TangleReader {
+    /// Like `scan_posts`, and also checks the parts of each post.
+    pub fn scan_posts_and_parts(
+        &self,
+        mut visit: impl FnMut(&Extent, Vec<(u32, Salvaged)>, RecordState),
+    ) -> io::Result<()> {
+        self.scan_posts(|extent, entries, state| {
+            for (index, entry) in &entries {
+                if let Salvaged::Post(post) = entry {
+                    self.check_parts(*index, post)?;
+                }
+            }
+            visit(extent, entries, state);
+            Ok(())
+        })
+    }
+
     /// Calls `visit` with each extent, what remains of its entries and the state of its record. It continues past
     /// damage, and needs no graph.
     pub fn scan_posts(

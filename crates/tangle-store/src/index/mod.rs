@@ -14,7 +14,7 @@ pub(crate) mod schema;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use tangle_core::TangleId;
+use tangle_core::{IdentityId, PostId, TangleId};
 
 use self::arrivals::ArrivalRun;
 use self::change::{Change, Effect, NewEntries};
@@ -77,6 +77,11 @@ impl Index {
     /// Returns the size of all segments and packs.
     pub fn get_log_bytes(&self) -> u64 {
         self.header.files.values().map(|usage| u64::from(usage.length)).sum()
+    }
+
+    /// Returns `None` for a relay's store.
+    pub fn get_own_identity(&self) -> Option<IdentityId> {
+        Some(PostId(*self.values.get(OWN_IDENTITY_KEY)?.first_chunk()?))
     }
 
     pub fn get_epoch(&self, tangle: TangleNumber) -> u32 {
@@ -158,6 +163,15 @@ impl Index {
             _ => return,
         };
         self.put_row(tangle, Table::Missing, !index, cell);
+    }
+
+    /// Forgets the damaged body of entry `index`, as a rebuild would. With `is_needed`, the body becomes a missing one.
+    pub fn remove_body(&mut self, tangle: TangleNumber, index: u32, is_needed: bool) {
+        self.put_row(tangle, Table::Bodies, index, Cell::new(None));
+        if is_needed {
+            self.change_tangle(tangle).record_missing_entry(index);
+            self.put_row(tangle, Table::Missing, !index, encode_row(&self.get_epoch(tangle)));
+        }
     }
 
     /// Returns the tangle for a change that the next flush stores, creating it if needed.

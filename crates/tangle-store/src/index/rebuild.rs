@@ -10,7 +10,7 @@ use crate::disk::Disk;
 use crate::log::record::{LogFile, Record, TangleNumber};
 use crate::log::scanner::RecordScanner;
 use crate::serialization::encode_value;
-use crate::tree::Cell;
+use crate::tree::{Cell, TreeReader};
 
 impl Index {
     /// Returns an index with the same tangles and values and an empty tree, for `rebuild_durably` in a job. Later
@@ -138,8 +138,13 @@ impl Rebuild<'_> {
             Effect::Blobs(tangle, table, blobs) => {
                 let truncations = index.tangles.get(&tangle)?.truncations.clone();
                 for (slot_index, (blob_index, blob)) in blobs.into_iter().enumerate() {
+                    // A read corrects the blob later. It must not replace another copy, which may be intact.
+                    let is_only_correctable_copy = |tree: &TreeReader| {
+                        record.is_slot_correctable(slot_index)
+                            && matches!(table.get_row::<Blob>(&tree.pin_version(), tangle, blob_index), Ok(None))
+                    };
                     if table.is_blob_live(blob_index, blob?.epoch, &truncations)
-                        && record.get_slot(slot_index).is_some()
+                        && (record.get_slot(slot_index).is_some() || is_only_correctable_copy(index.tree.get_reader()))
                     {
                         index.put_row(tangle, table, blob_index, super::encode_row(&blob?));
                     } else {

@@ -150,7 +150,7 @@ impl Location {
 }
 
 /// Bytes of a record that have their own checksum, so that they can be read or erased alone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Slot {
     /// In the file.
     pub offset: u32,
@@ -277,6 +277,12 @@ impl SlotBuilder {
         let start = self.bytes.len();
         write(&mut self.bytes);
         append_serialized(&(self.bytes.len() - start, compute_checksum(&self.bytes[start..])), &mut self.table);
+    }
+
+    /// Copies a slot with its former `checksum`, so that damage to it stays detectable and correctable.
+    pub fn copy_slot(&mut self, bytes: &[u8], checksum: [u8; 4]) {
+        self.bytes.extend_from_slice(bytes);
+        append_serialized(&(bytes.len(), checksum), &mut self.table);
     }
 
     pub fn get_length(&self) -> usize {

@@ -13,6 +13,7 @@ use crate::index::catalog::{scan_resident_rows, write_catalog};
 use crate::index::change::{Change, Effect};
 use crate::index::schema::*;
 use crate::limits::{MAX_MAINTENANCE_STEP_BYTES, TARGET_RECORD_BYTES};
+use crate::log::correction::is_zeroed;
 use crate::log::reader::{ReadMode, RecordReader};
 use crate::log::record::{Location, LogFile, Marker, Record, TangleNumber};
 use crate::log::scanner::{RecordScanner, Scanned};
@@ -216,24 +217,25 @@ impl Compaction {
             let row = remaining.next().transpose()?;
             (range.start, cost) = (row.map_or(range.end, |(index, _)| index.saturating_add(1)), cost + 1);
             let Some((index, blob)) = row.filter(|(_, blob)| self.sources.contains(&blob.file)) else { continue };
-            let is_live = table.is_blob_live(index, blob.epoch, &reader.indexed.truncations);
-            if let Some(bytes) = reader.read_blob_bytes(&blob)?.filter(|_| is_live) {
-                cost += bytes.len();
-                blobs.push((index, bytes));
-                former_rows.push(blob);
-                continue;
-            }
-            // A damaged part is a missing one, which is fetched again when it is needed.
-            let is_needed =
-                table == Table::Erased || (table == Table::Bodies && reader.find_blob(Table::Erased, index)?.is_none());
-            if is_live && is_needed {
-                return Err(CompactionError::DamagedTangle(tangle));
+            if table.is_blob_live(index, blob.epoch, &reader.indexed.truncations) {
+                let bytes = reader.read_unchecked_blob(&blob)?;
+                let may_be_erased = || match table {
+                    Table::Bodies => reader.find_blob(Table::Erased, index).map(|blob| blob.is_some()),
+                    _ => Ok(matches!(table, Table::Parts(_))),
+                };
+                // A damaged blob is copied as it is, because only a reader that has its post can correct or replace it.
+                if !is_zeroed(&bytes) || !may_be_erased()? {
+                    cost += bytes.len();
+                    blobs.push((index, bytes, blob.slot.checksum));
+                    former_rows.push(blob);
+                    continue;
+                }
             }
             self.moved_blobs.push((tangle, table, index, blob, None));
         }
         if !blobs.is_empty() {
             let rows = former_rows.into_iter().zip(self.pack.append_blobs(table, &blobs)).zip(blobs);
-            self.moved_blobs.extend(rows.map(|((former, new), (index, _))| (tangle, table, index, former, Some(new))));
+            self.moved_blobs.extend(rows.map(|((former, new), (index, ..))| (tangle, table, index, former, Some(new))));
         }
         Ok(cost)
     }

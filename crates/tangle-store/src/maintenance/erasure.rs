@@ -40,6 +40,20 @@ pub(crate) struct PendingErasures {
     pub posts: BTreeMap<PostId, u32>,
 }
 
+impl FromIterator<Erasure> for PendingErasures {
+    fn from_iter<I: IntoIterator<Item = Erasure>>(erasures: I) -> Self {
+        let mut pending = Self::default();
+        for erasure in erasures {
+            match erasure {
+                Erasure::Body { index } => drop(pending.indexes.insert(index)),
+                Erasure::Parts { post } => drop(pending.posts.insert(post, 0)),
+                Erasure::OnDemandParts { post } => _ = pending.posts.entry(post).or_insert(1),
+            };
+        }
+        pending
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Erased {
     /// The blobs whose bytes were erased.

@@ -10,7 +10,7 @@ use crate::index::schema::{Blob, Extent, IndexedTangle, Table, Truncations};
 use crate::limits::TARGET_RECORD_BYTES;
 use crate::log::record::{Location, LogFile, Marker, RecordKind, Slot, SlotBuilder, TangleNumber, seal_record};
 use crate::log::sequences::SequenceRuns;
-use crate::serialization::{compute_checksum, encode_value};
+use crate::serialization::encode_value;
 
 pub(crate) struct PackWriter {
     number: u32,
@@ -102,15 +102,15 @@ impl PackWriter {
         self.append_record(RecordKind::Held { tangle: self.tangle }, &[rejections], slots)
     }
 
-    /// Appends one record with `blobs`, and returns their rows.
-    pub fn append_blobs(&mut self, table: Table, blobs: &[(u32, bytes::Bytes)]) -> Vec<Blob> {
+    /// Appends one record with `blobs`, each with its index and its former checksum, and returns their rows.
+    pub fn append_blobs(&mut self, table: Table, blobs: &[(u32, bytes::Bytes, [u8; 4])]) -> Vec<Blob> {
         let (mut slots, epoch) = (SlotBuilder::default(), self.truncations.get_epoch());
-        blobs.iter().for_each(|(_, bytes)| slots.push_slot(|output| output.extend_from_slice(bytes)));
-        let metadata = encode_value(&(table, blobs.iter().map(|(index, _)| index).collect::<Vec<_>>()));
+        blobs.iter().for_each(|(_, bytes, checksum)| slots.copy_slot(bytes, *checksum));
+        let metadata = encode_value(&(table, blobs.iter().map(|(index, ..)| index).collect::<Vec<_>>()));
         let location = self.append_record(RecordKind::Blobs { tangle: self.tangle, epoch }, &[&metadata], slots);
         let mut offset = location.offset + location.head_length;
-        let create_row = |(_, bytes): &(u32, bytes::Bytes)| {
-            let slot = Slot { offset, length: bytes.len() as u32, checksum: compute_checksum(bytes) };
+        let create_row = |(_, bytes, checksum): &(u32, bytes::Bytes, [u8; 4])| {
+            let slot = Slot { offset, length: bytes.len() as u32, checksum: *checksum };
             offset += slot.length;
             Blob { epoch, file: location.file, slot }
         };

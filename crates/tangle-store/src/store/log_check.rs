@@ -1,9 +1,10 @@
-//! Checks every record of the log, including those that no read visits, and then recomputes the ID of every post.
+//! Checks every record of the log, including those that no read visits, and then every post's ID and parts.
 
 use std::sync::Arc;
 
 use super::Store;
 use crate::Result;
+use crate::blob_faults::{BlobFaults, SharedBlobFaults};
 use crate::disk::{Disk, is_data_loss};
 use crate::log::record::{Location, LogFile, Marker, TangleNumber};
 use crate::log::scanner::{RecordScanner, Scanned};
@@ -28,6 +29,7 @@ pub struct LogReport {
     damaged_tangles: Vec<TangleNumber>,
     /// One of each tangle's held records is damaged, unless a compaction or a rewrite has replaced them since.
     damaged_held_records: Vec<(TangleNumber, Vec<Location>)>,
+    blob_faults: SharedBlobFaults,
 }
 
 impl LogCheck {
@@ -53,10 +55,9 @@ impl LogCheck {
 
     fn check_next_tangle(&mut self) -> Result<bool> {
         let Some(reader) = self.remaining_tangles.pop() else { return Ok(false) };
-        let mut intact_count = 0;
-        reader.scan_posts(|extent, _, state| {
+        let (reader, mut intact_count) = (TangleReader { faults: self.report.blob_faults.clone(), ..reader }, 0);
+        reader.scan_posts_and_parts(|extent, _, state| {
             intact_count += if state == RecordState::Intact { extent.count } else { 0 };
-            Ok(())
         })?;
         self.report.post_count += u64::from(reader.indexed.count);
         if intact_count < reader.indexed.count {
@@ -99,7 +100,13 @@ impl Store {
         let tangles =
             Vec::from_iter(held.chain(report.damaged_tangles).filter_map(|number| self.find_tangle_id(number)));
         tangles.iter().for_each(|tangle| _ = self.report_damage(tangle));
-        let mut has_damage = !tangles.is_empty();
+        let BlobFaults { corrections, lost_blobs, damaged_files } = std::mem::take(&mut *report.blob_faults.lock());
+        // A lost blob without a damaged file may have been erased during the check.
+        let mut has_damage = !tangles.is_empty() || !corrections.is_empty() || !damaged_files.is_empty();
+        let faults = &mut *self.blob_faults.lock();
+        faults.corrections.extend(corrections);
+        faults.lost_blobs.extend(lost_blobs);
+        faults.damaged_files.extend(damaged_files);
         for file in report.damaged_files {
             // A compaction may have removed the file during the check.
             let Some(usage) = self.index.header.files.get_mut(&file) else { continue };

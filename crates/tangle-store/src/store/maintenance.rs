@@ -101,7 +101,8 @@ impl Store {
             return None;
         }
         let max_bytes = self.maintenance.get_max_task_bytes();
-        let task = (self.start_release().or_else(|| self.start_erasure()))
+        let task = (self.start_blob_corrections().or_else(|| self.start_release()))
+            .or_else(|| self.start_erasure())
             .or_else(|| self.start_index_flush())
             .or_else(|| self.start_row_flush().map(create_row_task))
             .or_else(|| self.index.tree.start_merge(max_bytes).map(create_index_task))
@@ -195,7 +196,7 @@ impl Store {
         })
     }
 
-    /// Lets the store check the checksums of its next megabyte of records, and returns false once at the end of each
+    /// Lets the store check the checksums of its next megabyte of records, bodies and parts, and returns false once at the end of each
     /// pass. Calling it on a timer finds damage in tangles that nobody reads.
     pub fn continue_scrub(&mut self) -> bool {
         let continues = self.maintenance.scrub_state != ScrubState::PassComplete;

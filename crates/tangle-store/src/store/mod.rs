@@ -40,6 +40,7 @@ use self::loading::Loads;
 use self::lost_posts::LostPosts;
 use self::maintenance::Maintenance;
 use self::rows::{RowStore, TangleRows};
+use crate::blob_faults::SharedBlobFaults;
 use crate::disk::Disk;
 use crate::index::Index;
 use crate::index::schema::IndexedTangle;
@@ -85,6 +86,7 @@ pub struct Store {
     /// Tangles that await repair. Nothing is inserted into them.
     damaged_tangles: BTreeSet<TangleId>,
     lost_posts: BTreeMap<TangleNumber, LostPosts>,
+    blob_faults: SharedBlobFaults,
     /// `None` until `track_control_posts` is called.
     unprocessed: Option<unprocessed::UnprocessedRanges>,
     /// The tangles that `copy_missed_revocations` has yet to read, once it has started.
@@ -117,6 +119,7 @@ impl Store {
     pub fn poll_job(&mut self) -> Option<Job> {
         self.submit_completed_posts();
         self.advance_bans();
+        self.replace_lost_blobs();
         let verification = self.verification.start_batch().map(|(priority, chunks)| Task::Verify(priority, chunks));
         let task = verification.or_else(|| self.start_disk_task());
         let task = task.or_else(|| {
@@ -258,6 +261,8 @@ impl Store {
         Some(TangleReader {
             erasures: self.list_pending_erasures(number),
             pending_blobs: self.pending_blobs.get_snapshot(number),
+            own_identity: self.own_identity,
+            faults: self.blob_faults.clone(),
             ..reader
         })
     }

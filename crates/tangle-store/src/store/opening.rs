@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tangle_core::{Checkpoint, PostId};
+use tangle_core::Checkpoint;
 
 use super::commit::CommitQueue;
 use super::reclamation::{Reclamation, create_reserve};
@@ -12,7 +12,7 @@ use crate::disk::{Disk, FileName, TreeName};
 use crate::format::prepare_store;
 use crate::index::catalog::Catalog;
 use crate::index::recovery::Recovery;
-use crate::index::schema::{IndexedTangle, OWN_IDENTITY_KEY};
+use crate::index::schema::IndexedTangle;
 use crate::limits::ROW_VERSION;
 use crate::log::writer::{LogTail, LogWriter};
 use crate::migration::is_migrated_file;
@@ -74,10 +74,11 @@ impl Store {
             maintenance: Default::default(),
             damaged_tangles: Default::default(),
             lost_posts: Default::default(),
+            blob_faults: Default::default(),
             unprocessed: None,
             revocation_scan: None,
             events: Default::default(),
-            own_identity: index.values.get(OWN_IDENTITY_KEY).and_then(|bytes| Some(PostId(*bytes.first_chunk()?))),
+            own_identity: index.get_own_identity(),
             open_report: OpenReport { was_empty, ..report },
             counters: StoreStatistics { damage_count: problems.len() as u64, ..StoreStatistics::default() },
             disk,

@@ -1,5 +1,6 @@
 //! Tests of the store through its public API.
 
+mod blob_damage;
 mod bodies;
 mod cold_graphs;
 mod crash;

@@ -1,11 +1,10 @@
 //! Removes bodies and parts from the disk. `bans` and `retention` decide which.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use tangle_core::TangleId;
 
 use super::state::EntryState;
 use crate::entry::encode_payload;
+use crate::index::Index;
 use crate::index::schema::{ERASURE_PREFIX, Table};
 use crate::log::record::TangleNumber;
 use crate::maintenance::erasure::{Erased, Erasure, PendingErasures, erase_in_place};
@@ -33,6 +32,13 @@ fn parse_erasure_key(key: &[u8]) -> Option<(TangleNumber, Erasure)> {
 
 fn get_erasure(state: &EntryState) -> Erasure {
     if state.root.is_some() { Erasure::Parts { post: state.id } } else { Erasure::Body { index: state.index } }
+}
+
+impl Index {
+    pub(crate) fn list_durable_erasures(&self, tangle: TangleNumber) -> PendingErasures {
+        let prefix = build_erasure_prefix(tangle);
+        list_with_prefix(&self.values, &prefix).filter_map(|(key, _)| Some(parse_erasure_key(key)?.1)).collect()
+    }
 }
 
 impl Store {
@@ -104,15 +110,7 @@ impl Store {
     }
 
     pub(in crate::store) fn list_pending_erasures(&self, tangle: TangleNumber) -> PendingErasures {
-        let (mut indexes, mut posts) = (BTreeSet::new(), BTreeMap::new());
-        for erasure in self.iterate_erasures(&build_erasure_prefix(tangle)) {
-            match erasure {
-                Erasure::Body { index } => drop(indexes.insert(index)),
-                Erasure::Parts { post } => drop(posts.insert(post, 0)),
-                Erasure::OnDemandParts { post } => _ = posts.entry(post).or_insert(1),
-            };
-        }
-        PendingErasures { indexes, posts }
+        self.iterate_erasures(&build_erasure_prefix(tangle)).collect()
     }
 
     /// Ends the pending erasures of the entries that a truncation removes. Compaction then removes their records.

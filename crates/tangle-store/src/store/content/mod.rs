@@ -11,6 +11,7 @@
 //! The on-demand parts of a restored entry stay withheld after its marker has gone, each until it is supplied.
 
 mod bans;
+mod blob_repair;
 mod blobs;
 mod bodies;
 mod changes;
@@ -19,6 +20,7 @@ mod erasure;
 mod eviction;
 mod late_arrivals;
 mod markers;
+mod part_check;
 mod parts;
 mod releases;
 mod retention;

@@ -203,7 +203,10 @@ impl TangleReader {
         {
             match self.read_latest_blob(Table::Parts(*post), stored_id.0)? {
                 Some(Some(encoded)) => return Ok(PartSlice::from_trusted_storage(stored_id, encoded).extract_slice(id)),
-                Some(None) => damaged_ids.push(stored_id.0),
+                Some(None) => match self.read_corrected_slice((post, root), stored_id)? {
+                    Some(slice) => return Ok(slice.extract_slice(id)),
+                    None => damaged_ids.push(stored_id.0),
+                },
                 None => {}
             }
         }
