@@ -1,6 +1,4 @@
 # Requires: root nft
-# Expected failure: texts, expected 6000
-# Racy: the failure depends on timing
 """A retired device whose upload is interrupted for longer than the grace period never delivers the rest.
 
 Steps, with 3 relays, a members-only feed, a link of 5 Mbit/s, and grace_period_seconds = 8 instead of 3600.

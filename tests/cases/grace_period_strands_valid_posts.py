@@ -1,5 +1,4 @@
 # Requires: root nft
-# Expected failure: the digests differ
 """A home refuses an honest removed member's valid offline posts for ever, and their descendants too.
 
 Steps, with 3 relays, a public feed, and grace_period_seconds = 3 instead of 3600. Requires root. The devices reach

@@ -107,6 +107,9 @@ pub const MAX_UNCOMMITTED_BODY_BYTES: u64 = 4 << 20;
 /// The most posts that one `Fetch`, `FetchBodies` or `BodiesAvailable` names, and slices that one `FetchParts` does.
 pub const MAX_FETCH_IDS: usize = 1024;
 
+/// The most post IDs in one `FinalHeads`.
+pub const MAX_FINAL_HEADS: usize = 128;
+
 /// The most post IDs in one `ReceiptRequest`.
 pub const MAX_RECEIPT_REQUEST_IDS: usize = 4096;
 

@@ -4,7 +4,7 @@ use foldhash::HashSet;
 
 use super::{Graph, KeyInfo, Member, Principal, PrincipalError, ReadAccess, WriteStatus};
 use crate::authorization::Subject;
-use crate::{IdentityId, KeyLevel, PublicKey, Role};
+use crate::{IdentityId, KeyLevel, PostId, PublicKey, Role};
 
 impl Graph {
     pub(crate) fn iterate_key_grants<'a>(
@@ -98,14 +98,7 @@ impl Graph {
         let authority = &self.authority;
         let key_grant = self.select_key_grant(identity, key);
         let role = self.get_role(identity);
-        let role_revocation = || {
-            let least_role = if role.is_some() { Role::Writer } else { Role::Reader };
-            let mut grants = self.iterate_role_grants(identity);
-            let grant = grants.rfind(|&grant| authority.get_grant(grant).get_role() >= least_role)?;
-            authority.find_canceller(grant, self.history)
-        };
-        let key_revocation = key_grant.and_then(|grant| authority.find_canceller(grant, self.history));
-        if let Some(revocation) = key_revocation.or_else(|| (role < Some(Role::Writer)).then(role_revocation)?) {
+        if let Some(revocation) = self.find_write_canceller(identity, key_grant, role) {
             let past = authority.get_control(revocation).history;
             return WriteStatus::Revoked {
                 is_known_key: authority.iterate_grants(identity, &key.0, past).next().is_some(),
@@ -118,6 +111,23 @@ impl Graph {
             _ => role >= Some(Role::Writer),
         });
         if is_allowed { WriteStatus::Allowed } else { WriteStatus::NotGranted }
+    }
+
+    /// Returns the revocation that makes [`Graph::get_write_status`] give [`WriteStatus::Revoked`].
+    pub fn find_write_revocation(&self, identity: &IdentityId, key: &PublicKey) -> Option<PostId> {
+        let canceller =
+            self.find_write_canceller(identity, self.select_key_grant(identity, key), self.get_role(identity));
+        canceller.map(|control| self.authority.get_control(control).id)
+    }
+
+    /// Of a key's and a role's revocation it returns the earlier, so that a thief's later one does not change the result.
+    fn find_write_canceller(&self, identity: &IdentityId, key_grant: Option<u32>, role: Option<Role>) -> Option<u32> {
+        let authority = &self.authority;
+        let least_role = if role.is_some() { Role::Writer } else { Role::Reader };
+        let find_role_grant =
+            || self.iterate_role_grants(identity).rfind(|&grant| authority.get_grant(grant).get_role() >= least_role);
+        let role_grant = (role < Some(Role::Writer)).then(find_role_grant).flatten();
+        key_grant.into_iter().chain(role_grant).filter_map(|grant| authority.find_canceller(grant, self.history)).min()
     }
 
     /// Returns whether [`Graph::get_write_status`] is [`WriteStatus::Allowed`]. A feed knows a key only

@@ -18,6 +18,7 @@ mod enrollment;
 mod eviction;
 mod feed_list;
 mod feed_names;
+mod final_heads;
 mod gateway;
 mod idempotency;
 mod identity;

@@ -9,11 +9,13 @@ use tangle_store::Store;
 use tangle_sync::limits::DEVICE_KEEPALIVE;
 use tangle_sync::{
     ChannelId, CloseReason, ConnectionId, ControlMessage, Engine, EngineEvent, Io, OpenOptions, Reader, Readiness,
-    Refusal, Salt, Time, send_control_message,
+    Refusal, RefusalCode, Salt, Time, send_control_message,
 };
 
+use super::final_heads::{HeadsRequest, list_final_heads};
 use super::outbox::{Outbox, list_kept_receipts};
 use super::{Context, DeviceNode};
+use crate::error::log_failure;
 
 /// A channel that ends again before it is current waits this much longer each time, up to `MAX_REOPEN_DELAY`.
 const REOPEN_DELAY_STEP: Duration = Duration::from_millis(100);
@@ -74,6 +76,7 @@ struct SessionState {
     was_deferred: bool,
     reopen_time: Option<Duration>,
     refusal: Option<Refusal>,
+    heads_request: HeadsRequest,
 }
 
 #[derive(Default)]
@@ -248,8 +251,16 @@ impl Subscriptions {
     ) {
         while let Some(&(time, tangle)) = self.reopen_times.first().filter(|due| due.0 <= now.monotonic) {
             self.reopen_times.pop_first();
+            let is_identity_synced = self.is_synced(&context.identity.id);
             let session = self.tangles.get_mut(&tangle).map(|state| &mut state.session);
             if let Some(session) = session.filter(|session| session.reopen_time == Some(time)) {
+                if session.heads_request == HeadsRequest::AwaitingRevocation && session.channel.is_some() {
+                    if !is_identity_synced || session.progress == Progress::Syncing {
+                        self.schedule_reopen(tangle, now.monotonic + REOPEN_DELAY_STEP);
+                        continue;
+                    }
+                    session.heads_request = HeadsRequest::Due;
+                }
                 (session.reopen_time, session.progress) = (None, Progress::Syncing);
                 self.obsolete_channels.extend(session.channel.take());
                 self.unopened.insert(tangle);
@@ -282,6 +293,10 @@ impl Subscriptions {
                 session.progress = if status.is_current { Progress::Current } else { Progress::Synced };
             }
             EngineEvent::Delivered { .. } => session.refusal = None,
+            EngineEvent::Refused { refusal, .. } if refusal.code == RefusalCode::FinalHeadsRequired => {
+                session.heads_request = HeadsRequest::AwaitingRevocation;
+                self.schedule_reopen(tangle, now.monotonic + REOPEN_DELAY_STEP);
+            }
             EngineEvent::Refused { refusal, .. } => self.handle_refusal(store, now, tangle, refusal),
             EngineEvent::Closed { reason, .. } => {
                 tracing::debug!(%tangle, %reason, "a channel to the gateway ended");
@@ -357,6 +372,15 @@ impl Subscriptions {
                 outbox.handle_deferred_channel(tangle);
                 continue;
             }
+            let names_heads = state.session.heads_request == HeadsRequest::Due
+                || (context.identity.is_revoked() && outbox.has_unsaved_posts(&tangle));
+            let final_heads = match names_heads.then(|| list_final_heads(context, &tangle, outbox.get_range(&tangle))) {
+                Some(Err(error)) if error.is_loading() => {
+                    self.unopened.insert(tangle);
+                    continue;
+                }
+                result => result.and_then(|result| log_failure("list the final heads", result)),
+            };
             if context.identity.is_revoked() || state.session.refusal.is_some() {
                 for receipt in list_kept_receipts(context.get_store(), &tangle) {
                     send_control_message(io, connection, &ControlMessage::Receipt(receipt));
@@ -378,7 +402,10 @@ impl Subscriptions {
                 always_sends_synced: false,
                 readiness: Readiness::Current,
             };
-            state.session.channel = Some(context.engine.open_channel(io, connection, options));
+            let channel = *state.session.channel.insert(context.engine.open_channel(io, connection, options));
+            if let Some(ids) = final_heads {
+                context.engine.name_final_heads(io, channel, ids);
+            }
             outbox.handle_new_channel(tangle);
         }
     }

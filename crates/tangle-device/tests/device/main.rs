@@ -14,6 +14,7 @@ mod encryption;
 mod erasure;
 mod eviction;
 mod feed_list;
+mod grace_periods;
 mod invites;
 mod keys;
 mod long_identity_log;

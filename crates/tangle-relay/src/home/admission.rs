@@ -1,4 +1,4 @@
-//! Which uploads a home takes from devices: by the grace periods of their authors, and the quotas of their uploaders.
+//! Which uploads a home takes from devices: by the grace periods and the quotas of their uploaders.
 //!
 //! A refusal is not a verdict. The same posts are taken from a relay, or from a member with room in its quotas.
 
@@ -14,7 +14,7 @@ use tangle_sync::{Reader, Refusal, RefusalCode, Time, Upload};
 use super::HOME_SOURCE;
 use super::daily_quota::{DailyQuotas, UploadSize};
 use super::evidence::ReceiptEvidence;
-use super::grace_period::GracePeriods;
+use super::grace_period::{Decision, GracePeriods};
 use super::storage_quota::StorageQuota;
 use crate::limits::{OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, RelayLimits};
 
@@ -125,7 +125,8 @@ impl Admission {
         self.daily_quotas.remove_full_buckets(now);
     }
 
-    /// Takes all but the posts past their grace periods that no receipt covers, and their descendants.
+    /// Takes all but the posts of keys that can no longer write, and their descendants. Those need the uploader's grace
+    /// period, a receipt, or one of its final heads.
     fn admit_from_non_member(
         &mut self,
         store: &mut Store,
@@ -133,12 +134,16 @@ impl Admission {
         uploader: &Uploader,
         upload: &mut Upload,
     ) -> Result<(), Refusal> {
-        let (tangle, revoked_key) = (upload.tangle, (uploader.account == Account::RevokedKeys).then_some(uploader.key));
-        let authors = self.grace_periods.list_refused_authors(store, policy, tangle, upload.posts, revoked_key);
-        let authors = authors.map_err(convert_store_error)?;
-        if authors.is_empty() {
-            return self.charge_upload(store, policy, uploader, upload);
-        }
+        let (tangle, decision) = (upload.tangle, self.grace_periods.check_upload(store, policy, uploader, upload));
+        let (authors, final_heads) = match decision.map_err(convert_store_error)? {
+            Decision::Admit => return self.charge_upload(store, policy, uploader, upload),
+            Decision::RequireFinalHeads => {
+                let reason =
+                    "the uploader's key can no longer write here, so its upload must start with its final heads";
+                return Err(Refusal::new(RefusalCode::FinalHeadsRequired, reason, Duration::ZERO));
+            }
+            Decision::Restrict { authors, final_heads } => (authors, final_heads),
+        };
         // A parked read could not be repeated once the evidence is taken.
         measure_upload(store, &uploader.identity, upload, true).map_err(convert_store_error)?;
         let prefetch = |graph: &_| {
@@ -149,6 +154,7 @@ impl Admission {
         };
         store.read_uncommitted_graph(tangle, prefetch).map_err(convert_store_error)?;
         let mut admitted = self.evidence.take_receipted_posts(&uploader.key, upload);
+        let mut named = self.evidence.take_named_posts(policy.0.monotonic, &uploader.key, &final_heads, upload);
         let new_posts = store.read_uncommitted_graph(tangle, |graph| {
             Vec::from_iter(graph.list_new_posts(upload.posts).into_iter().cloned())
         });
@@ -160,6 +166,9 @@ impl Admission {
             refused_ids.extend(is_refused.then(|| post.id()));
             is_refused
         });
+        // No relay has had the named posts, so they count against the quotas.
+        named.append(upload.posts);
+        *upload.posts = named;
         self.charge_upload(store, policy, uploader, upload)?;
         admitted.append(upload.posts);
         if refused.is_empty() {
@@ -174,12 +183,14 @@ impl Admission {
         // A refusal ends the channel's uploads, so other people's posts are only left out.
         let has_own_posts = refused.iter().any(|post| post.identity() == uploader.identity);
         upload.posts.append(refused);
-        if self.evidence.defer_posts(&uploader.key, upload) || !has_own_posts {
+        let is_deferred = self.evidence.defer_posts(&uploader.key, upload);
+        upload.posts.clear();
+        if is_deferred || !has_own_posts {
             return Ok(());
         }
         let reason = format!(
-            "the author's key can no longer write here, and its grace period of {} s has ended; a current member can \
-             still pass its posts on",
+            "the key of a post or of its ancestor can no longer write here, and the uploader has no grace period of {} s \
+             left; a current member can still pass the posts on",
             policy.1.grace_period_seconds
         );
         Err(Refusal::new(RefusalCode::GracePeriodEnded, reason, retry_after))

@@ -114,6 +114,16 @@ impl Engine {
         self.open_with_scope(io, connection, options, Scope::Readable)
     }
 
+    /// Sends [`ChannelMessage::FinalHeads`] on `channel`, which has just been opened.
+    pub fn name_final_heads(&mut self, io: &mut dyn Io, channel: ChannelId, ids: Vec<tangle_core::PostId>) {
+        if let Some(key) = self.channels.find_key(channel) {
+            self.run_channel(io, key, |channel, context| {
+                channel.name_final_heads(context, ids);
+                Ok(())
+            });
+        }
+    }
+
     /// Opens a channel to a relay that sends only the committed revocation `index` and its causal past. Its uploads have
     /// quotas of their own, so it succeeds where the tangle's usual channel is refused.
     pub fn open_revocation_upload(
@@ -148,8 +158,8 @@ impl Engine {
         let (id, key) = (self.allocate_channel(connection), self.channels.allocate_key());
         let mut features = self.connections.get_or_insert(connection).get_features(&options.tangle);
         if !self.store.has_own_key() {
-            // Only a device restores posts.
-            features = features.difference(Features::RESTORED_PARTS);
+            // Only a device restores posts, or names final heads.
+            features = features.difference(Features::RESTORED_PARTS).difference(Features::FINAL_HEADS);
         }
         self.add_channel(Channel::create_opener(key, id, options, scope, features));
         self.run_channel(io, key, Channel::advance);

@@ -1,6 +1,6 @@
 //! What the owner of an [`Engine`](super::Engine) passes in and gets back.
 
-use tangle_core::{Post, TangleId, UnsupportedPost};
+use tangle_core::{Post, PostId, TangleId, UnsupportedPost};
 use tangle_store::{Store, StoreEvent};
 
 use crate::message::{ChannelId, CloseReason, Features, Reader, Refusal, SyncStatus};
@@ -66,6 +66,10 @@ pub struct Upload<'a> {
     pub is_last: bool,
     /// See [`Features::REVOCATION_UPLOAD`](crate::Features::REVOCATION_UPLOAD).
     pub is_revocation_upload: bool,
+    /// See [`Features::FINAL_HEADS`](crate::Features::FINAL_HEADS).
+    pub can_name_final_heads: bool,
+    /// What the peer has named on this channel.
+    pub final_heads: Option<&'a [PostId]>,
 }
 
 /// Decides whether an upload goes to the store. A refusal ends the uploads of that channel. If a read

@@ -81,6 +81,8 @@ pub enum ChannelMessage<'a> {
     /// Precedes a request for restored posts, and names the last deletion or removal of each. A receiver that lacks one
     /// answers as if it lacked that post's bytes.
     RequiredErasures(Vec<IdPrefix>),
+    /// From a device that can no longer write, before its posts: its latest posts, and some earlier entries.
+    FinalHeads(Vec<PostId>),
     /// A message of a later release. A gateway passes it on, and the receiver skips it.
     #[serde(other)]
     Unknown,

@@ -19,8 +19,11 @@ impl Features {
     pub const MAILBOX_CONFIRMATIONS: Self = Self(1 << 8);
     /// A device that restores a post uploads each of its parts. Without this, its common part releases the others.
     pub const RESTORED_PARTS: Self = Self(1 << 12);
+    /// The opener names its final heads when a home asks for them, so no upload without them starts its grace period.
+    pub const FINAL_HEADS: Self = Self(1 << 14);
     /// The features of this release.
-    pub const SUPPORTED: Self = Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS);
+    pub const SUPPORTED: Self =
+        Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
     /// The features of a peer connection between relays of this release.
     pub const SUPPORTED_BY_RELAYS: Self = Self::SUPPORTED.union(Self::MAILBOX_CONFIRMATIONS);
 

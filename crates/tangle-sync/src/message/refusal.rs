@@ -53,6 +53,8 @@ pub enum RefusalCode {
     DailyQuota,
     /// The gateway goes on serving, but the device should move to another relay.
     SlowRelay,
+    /// The upload would start a grace period. The device syncs, and then opens a channel that names its final heads.
+    FinalHeadsRequired,
     /// A code of a later release.
     #[serde(other)]
     Other,

@@ -353,7 +353,8 @@ impl Outbox {
         Ok(!confirmed.is_empty())
     }
 
-    fn get_range(&self, tangle: &TangleId) -> Range<u32> {
+    /// Returns the smallest range of log entries that has all unsaved posts of `tangle`.
+    pub fn get_range(&self, tangle: &TangleId) -> Range<u32> {
         self.tangles.get(tangle).map_or(0..0, TangleOutbox::get_range)
     }
 

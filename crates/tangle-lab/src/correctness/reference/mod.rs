@@ -214,6 +214,18 @@ impl ReferenceModel {
         self.list_grants(feed, Subject::Identity(identity)).next().is_some()
     }
 
+    /// Lists the revocations that cancel a grant of `key`, or a role of `identity` in `tangle`.
+    pub fn list_access_revocations(&self, tangle: TangleId, identity: IdentityId, key: PublicKey) -> Vec<PostId> {
+        let grants = self.list_grants(identity, Subject::Key(key));
+        let grants = grants.chain(self.list_grants(tangle, Subject::Identity(identity)));
+        grants.flat_map(|grant| &grant.cancelled_by).copied().collect()
+    }
+
+    /// Returns whether the past of `post` adds `key` to `identity`.
+    pub fn is_key_added_before(&self, identity: IdentityId, key: PublicKey, post: &PostId) -> bool {
+        self.list_grants(identity, Subject::Key(key)).any(|grant| self.is_ancestor(&grant.post.id(), post))
+    }
+
     fn list_grants(&self, tangle: TangleId, subject: Subject) -> impl Iterator<Item = &Grant> {
         self.grants.iter().filter(move |grant| grant.subject == subject && grant.post.tangle() == tangle)
     }

@@ -229,6 +229,8 @@ impl Channel {
                 body_bytes: answer.byte_count,
                 is_last: true,
                 is_revocation_upload: false,
+                can_name_final_heads: false,
+                final_heads: None,
             };
             match admission(store, &mut upload) {
                 Ok(()) => fetch.uncommitted.extend(store.put_supply(supply, self.key.to_source()).then_some(answer)),

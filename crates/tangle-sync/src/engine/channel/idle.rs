@@ -43,6 +43,7 @@ impl IdleChannel {
             receiver,
             bodies,
             parked_messages,
+            final_heads: None,
         } = channel
         else {
             return None;

@@ -12,8 +12,8 @@ use super::receiver::{ReceiveState, SubmittedInput};
 use super::{Channel, Context, Delivery, Result, check_store_capacity};
 use crate::engine::decoding::{DecodedInput, DecodedPosts, Inbox, Input, InputSize, Stream, Turn};
 use crate::engine::{Admission, ChannelError, EngineEvent, Upload};
-use crate::limits::MAX_FETCH_IDS;
-use crate::message::{Access, ChannelMessage, Refusal, SyncStatus, Violation};
+use crate::limits::{MAX_FETCH_IDS, MAX_FINAL_HEADS};
+use crate::message::{Access, ChannelMessage, Features, Refusal, SyncStatus, Violation};
 
 impl Channel {
     pub fn handle_message(&mut self, context: &mut Context, body: &Bytes, admission: &mut Admission) -> Result {
@@ -183,6 +183,10 @@ impl Channel {
             }
             ChannelMessage::Backlog(entry_count) => self.receiver.backlog_count = entry_count,
             ChannelMessage::RequiredErasures(erasures) => self.handle_required_erasures(erasures)?,
+            ChannelMessage::FinalHeads(ids) if ids.len() > MAX_FINAL_HEADS => {
+                return Err(Violation::MalformedMessage.into());
+            }
+            ChannelMessage::FinalHeads(ids) => self.final_heads = Some(ids.into()),
             ChannelMessage::Unknown => {}
             ChannelMessage::Open(_)
             | ChannelMessage::ProxiedOpen { .. }
@@ -296,6 +300,8 @@ impl Channel {
             body_bytes: 0,
             is_last,
             is_revocation_upload,
+            can_name_final_heads: self.features.contains(Features::FINAL_HEADS),
+            final_heads: self.final_heads.as_deref(),
         };
         let result = match store.run_step(|store| admission(store, &mut upload)) {
             Ok(result) => result,

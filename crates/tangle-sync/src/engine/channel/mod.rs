@@ -111,6 +111,8 @@ pub(super) struct Channel {
     bodies: Bodies,
     /// The messages that wait for the store to load something, oldest first.
     parked_messages: VecDeque<Bytes>,
+    /// At the opener until they follow its `Open`, and at the acceptor once they have arrived.
+    final_heads: Option<Box<[tangle_core::PostId]>>,
 }
 
 impl Channel {
@@ -131,6 +133,7 @@ impl Channel {
             receiver: Receiver::default(),
             bodies: Bodies::default(),
             parked_messages: VecDeque::new(),
+            final_heads: None,
         }
     }
 

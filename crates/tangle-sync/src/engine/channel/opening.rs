@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tangle_core::{Graph, TangleId};
+use tangle_core::{Graph, PostId, TangleId};
 use tangle_store::Store;
 
 use super::receiver::ReceiveState;
@@ -128,6 +128,13 @@ impl Channel {
         channel
     }
 
+    pub fn name_final_heads(&mut self, context: &mut Context, ids: Vec<PostId>) {
+        match self.phase {
+            Phase::Unopened(_) => self.final_heads = Some(ids.into()),
+            _ => self.send_message(context, &ChannelMessage::FinalHeads(ids)),
+        }
+    }
+
     pub fn is_deferred(&self) -> bool {
         matches!(self.phase, Phase::Deferred(_))
     }
@@ -164,6 +171,9 @@ impl Channel {
         };
         let open = Open { tangle, count, digest, window_log2, will_send_synced, features, hint: &hint };
         self.send_message(context, &ChannelMessage::Open(open));
+        if let Some(ids) = self.final_heads.take() {
+            self.send_message(context, &ChannelMessage::FinalHeads(ids.into()));
+        }
         if !held_links.is_empty() {
             self.send_message(context, &ChannelMessage::KnownLinks { prefixes: held_links, is_answer: false });
         }

@@ -1,0 +1,103 @@
+//! What a home takes from the devices of a removed member, within their grace periods and after them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tangle_core::{PostId, Role, TangleId};
+use tangle_device::PublishRequest;
+use tangle_relay::RelayNode;
+use tangle_virtual::HostId;
+
+use crate::support::*;
+
+/// Longer than the default grace period.
+const ABSENCE: Duration = Duration::from_secs(2 * 3600);
+
+/// Returns a world with one relay, so that all uploads meet the same periods, and a public feed with an offline writer.
+fn start_feed() -> (World, TangleId, [HostId; 3]) {
+    let mut world = World::start_with_relays(1);
+    let [owner, phone] = [(); 2].map(|()| world.add_person_with(Some(world.ticket.clone())).0);
+    world.network.run_for(TIMEOUT);
+    let laptop = world.link_device(phone);
+    let feed = world.call(owner, |node, now| node.create_feed(now, "feed", true)).unwrap();
+    world.network.run_for(TIMEOUT);
+    world.add_member(owner, feed, phone, Role::Writer);
+    world.network.run_for(TIMEOUT);
+    for device in [phone, laptop] {
+        world.publish(device, feed, 1).unwrap();
+        world.network.run_for(TIMEOUT);
+        world.set_online(device, false);
+    }
+    let identity = world.get_node(phone).get_identity();
+    world.call(owner, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
+    world.network.run_for(TIMEOUT);
+    (world, feed, [owner, phone, laptop])
+}
+
+fn copy_feed(world: &mut World, feed: TangleId, source: HostId, target: HostId) {
+    world.network.run_for(ROUND_TRIP);
+    let posts = world.get_node(source).get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap();
+    world.call(target, |node, _| node.start_import(feed, posts)).unwrap();
+    world.network.run_for(ROUND_TRIP);
+}
+
+/// Connects `host` for a while, and tells whether the relay then has `post`.
+fn upload_post(world: &mut World, host: HostId, feed: TangleId, post: PostId) -> bool {
+    world.set_online(host, true);
+    world.network.run_for(TIMEOUT);
+    world.set_online(host, false);
+    world.count_relay_copies(feed, post) == 1
+}
+
+#[test]
+fn an_upload_starts_the_period_of_its_uploader_and_not_that_of_the_author() {
+    let (mut world, feed, [_, phone, laptop]) = start_feed();
+    let first = world.publish(phone, feed, 1).unwrap()[0];
+    copy_feed(&mut world, feed, phone, laptop);
+    assert!(upload_post(&mut world, laptop, feed, first));
+    world.network.run_for(ABSENCE);
+
+    let second = world.publish(phone, feed, 1).unwrap()[0];
+    copy_feed(&mut world, feed, phone, laptop);
+    assert!(!upload_post(&mut world, laptop, feed, second));
+    assert!(upload_post(&mut world, phone, feed, second));
+}
+
+#[test]
+fn a_follower_without_a_role_cannot_pass_on_the_posts_of_a_removed_member() {
+    let (mut world, feed, [owner, phone, _]) = start_feed();
+    let follower = world.add_person_with(Some(world.ticket.clone())).0;
+    world.call(follower, |node, now| node.follow_feed(now, feed)).unwrap();
+    let post = world.publish(phone, feed, 1).unwrap()[0];
+    copy_feed(&mut world, feed, phone, follower);
+    assert!(!upload_post(&mut world, follower, feed, post));
+    copy_feed(&mut world, feed, phone, owner);
+    assert!(upload_post(&mut world, owner, feed, post));
+}
+
+/// The backlog is larger than what a home defers in memory.
+#[test]
+fn a_backlog_that_is_interrupted_for_longer_than_the_period_arrives_whole() {
+    let (mut world, feed, [_, phone, _]) = start_feed();
+    let mut ids = Vec::new();
+    for _ in 0..10 {
+        let request = PublishRequest { bodies: vec![Bytes::from(vec![1; 40_000]); 100], ..Default::default() };
+        ids.extend(world.call(phone, |node, now| node.publish(now, feed, request)).unwrap());
+        world.network.run_for(ROUND_TRIP);
+    }
+    world.set_online(phone, true);
+    let (relay, deadline) = (world.relays[0], world.network.get_elapsed() + TIMEOUT);
+    let count_entries =
+        |world: &mut World| world.network.get_node::<RelayNode>(relay).get_store_mut().get_committed_log(&feed).len();
+    let initial_count = count_entries(&mut world);
+    while count_entries(&mut world) == initial_count {
+        world.network.run_step(deadline).unwrap();
+    }
+    world.set_online(phone, false);
+    world.network.run_for(ABSENCE);
+    assert_eq!(world.count_relay_copies(feed, ids[100]), 0);
+
+    world.restart_device(phone, true);
+    world.network.run_for(6 * TIMEOUT);
+    assert_eq!(world.count_relay_copies(feed, ids[999]), 1);
+}
