@@ -87,7 +87,7 @@ impl Fleet {
 
     /// Returns the indexes of the homes of `tangle`, in rank order.
     pub fn list_homes(&self, tangle: &str) -> Result<Vec<usize>> {
-        let result = self.run_network_command(&["homes", tangle])?;
+        let result = self.run_network_command(&["homes", "--offline", tangle])?;
         result["homes"].as_array().into_iter().flatten().map(|home| self.find_relay(&home["address"])).collect()
     }
 

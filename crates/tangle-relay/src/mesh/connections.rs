@@ -129,6 +129,13 @@ impl Mesh {
         }
     }
 
+    /// Gives the established peer connections the timeout of `options`.
+    pub fn apply_options(&self, io: &mut dyn Io, options: &RelayOptions) {
+        for connection in self.list_other_relays().filter_map(|relay| self.get_connection(relay)) {
+            io.set_keepalive(connection.id, get_keepalive(options));
+        }
+    }
+
     fn send_hello(&self, io: &mut dyn Io, connection: ConnectionId) {
         let (roster_version, health) = (self.get_roster_version(), self.get_health(RelayId::LOCAL));
         let hello = RelayMessage::PeerHello {
@@ -203,7 +210,7 @@ impl Mesh {
             self.connections.remove(&attempt);
         }
         self.connections.insert(connection, relay);
-        io.set_keepalive(connection, Keepalive { interval: options.peer_timeout / 4, timeout: options.peer_timeout });
+        io.set_keepalive(connection, get_keepalive(options));
         if info.is_outbound {
             // Changes go only to peer connections, so the health in this end's `PeerHello` may be outdated.
             send_relay_message(io, connection, &RelayMessage::Health(self.get_health(RelayId::LOCAL)));
@@ -278,4 +285,8 @@ impl Mesh {
 
 fn get_attempt_timeout(options: &RelayOptions) -> Duration {
     options.peer_timeout * 3 / 2
+}
+
+fn get_keepalive(options: &RelayOptions) -> Keepalive {
+    Keepalive { interval: options.peer_timeout / 4, timeout: options.peer_timeout }
 }

@@ -145,7 +145,11 @@ impl RelayNode {
             self.roles.gateway.reset_rates();
         }
         self.options = options;
-        self.run_roles(now, io, |roles, context| roles.gateway.apply_policy(context));
+        self.run_roles(now, io, |roles, context| {
+            context.mesh.apply_options(context.io, context.options);
+            roles.replication.apply_options(context);
+            roles.gateway.apply_policy(context);
+        });
     }
 
     /// Returns why the relay should get no traffic, or `None` if it is ready.

@@ -124,8 +124,13 @@ impl NetworkDirectory {
     /// roster, as when this directory was restored from a backup, the directory adopts it. Provisional relays then
     /// enter the roster.
     pub fn sync_with_relays(&mut self) -> Result<NetworkStatus, OperatorError> {
-        let status = self.lock_directory().and_then(|_lock| self.exchange_rosters())?;
+        let status = self.update_roster()?;
         if self.admit_provisional_relays(&status)? { self.sync_with_relays() } else { Ok(status) }
+    }
+
+    /// Like [`Self::sync_with_relays`], but signs no roster.
+    pub fn update_roster(&mut self) -> Result<NetworkStatus, OperatorError> {
+        self.lock_directory().and_then(|_lock| self.exchange_rosters())
     }
 
     /// Excludes other commands on this directory until the result is dropped, and reads what they have changed.

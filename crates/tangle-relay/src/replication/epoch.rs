@@ -95,6 +95,12 @@ impl Replication {
         }
     }
 
+    /// Follows a change of the options.
+    pub fn apply_options(&mut self, context: &Context) {
+        let latest_time = context.now.monotonic + context.options.anti_entropy_interval;
+        self.anti_entropy_time = self.anti_entropy_time.min(latest_time);
+    }
+
     /// Switches the mesh to a verified, newer roster.
     pub fn adopt_roster(&mut self, context: &mut Context, roster: SignedRoster) {
         let leavers =
@@ -294,14 +300,10 @@ impl Replication {
 
     /// Returns why the relay is not current for its share, if it is not.
     pub fn find_problem(&self, mesh: &Mesh) -> Option<&'static str> {
-        let is_unfilled = || {
-            let has_peers = mesh.list_peers().next().is_some() && !mesh.is_provisional();
-            has_peers && mesh.list_peers().all(|relay| !self.local.claim.complete.is_fetched(relay))
-        };
         if self.epoch.is_isolated {
             Some("at least half of the relays are silent")
-        } else if mesh.get_connected_count() == 1 && is_unfilled() {
-            Some("the disk is new, and no other relay is reachable to fill it")
+        } else if mesh.get_connected_count() == 1 && mesh.get_relay_count() > 1 && !mesh.is_provisional() {
+            Some("no other relay is reachable")
         } else {
             (!self.epoch.has_fetched_content).then_some("catching up with the other relays")
         }

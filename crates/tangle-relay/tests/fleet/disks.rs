@@ -118,7 +118,7 @@ fn a_disk_whose_last_commit_is_unreadable_does_not_count_as_kept() {
 }
 
 #[test]
-fn a_new_disk_is_not_ready_while_all_other_relays_refuse_connections() {
+fn a_relay_is_not_ready_while_all_other_relays_refuse_connections() {
     let mut fleet = Fleet::start(3);
     fleet.save_posts(&[0, 1, 2], create_posts(0, &[1]));
     (1..3).for_each(|index| fleet.kill_relay(index));

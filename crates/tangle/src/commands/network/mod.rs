@@ -59,6 +59,8 @@ enum Command {
         wait: Option<Duration>,
     },
     /// Show the relays that store a feed or an identity log
+    ///
+    /// It asks the relays for the newest roster. With --offline, it uses that of the network directory.
     Homes {
         #[command(flatten)]
         directory: DirectoryArgument,
@@ -119,7 +121,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         }
         Command::Bootstrap { directory } => bootstrap_network(&mut directory.open()?, context),
         Command::Status { directory, wait } => status::show_status(&mut directory.open()?, wait, context),
-        Command::Homes { directory, id } => show_homes(&directory.open()?, &id, context),
+        Command::Homes { directory, id } => show_homes(&mut directory.open()?, &id, context),
         Command::AddRelay { directory, address } => add_relay(&mut directory.open()?, &address, context),
         Command::RemoveRelay { directory, relay, cancel: true, .. } => {
             removal::cancel_removal(&mut directory.open()?, &relay, context)
@@ -145,7 +147,10 @@ fn bootstrap_network(directory: &mut NetworkDirectory, context: &Context) -> any
     })
 }
 
-fn show_homes(directory: &NetworkDirectory, tangle: &TangleId, context: &Context) -> anyhow::Result<()> {
+fn show_homes(directory: &mut NetworkDirectory, tangle: &TangleId, context: &Context) -> anyhow::Result<()> {
+    if !context.is_offline && directory.update_roster()?.reachable_count == 0 {
+        context.output.print_note("No relay answered, so these are the homes by the roster of the network directory.");
+    }
     let roster = &directory.get_roster().roster;
     let homes: Vec<_> = list_homes(roster, &tangle.0).iter().filter_map(|key| roster.find_relay(key)).collect();
     context.output.print_result(&json!({ "homes": homes }), || {

@@ -119,7 +119,7 @@ impl Fixture {
     }
 
     fn create_network_invocation(&self) -> Invocation {
-        Invocation::new(["network", "homes", self.get_feed(), "--network-dir", &self.get_path("network")])
+        Invocation::new(["network", "homes", "--offline", self.get_feed(), "--network-dir", &self.get_path("network")])
     }
 
     /// Replaces `version` in the file `name` with `newer_version`, and asserts that `invocation` then fails with

@@ -1,0 +1,44 @@
+"""`/readyz` is 200 on a relay with an empty disk that reaches no other relay, and so can neither serve nor save a post.
+
+Steps: 3 relays with a saved post. Relays 1 and 2 stop, so that their ports refuse connections, as behind a firewall
+that rejects. Relay 0 starts on an empty directory. Request its `/readyz` after 8 s.
+Expected: 503, since the relay is cut off and has not caught up.
+With the bug: 200 "ready".
+--control pauses relays 1 and 2 instead, so that connections to them time out.
+"""
+
+import socket
+import sys
+import time
+import urllib.error
+import urllib.request
+
+from harness import Network, require, run_command
+
+
+def get_readiness_status(address):
+    try:
+        return urllib.request.urlopen(f"http://{address}/readyz", timeout=5).status
+    except urllib.error.HTTPError as error:
+        return error.code
+
+
+with Network(3) as network:
+    author = network.create_person("Author")
+    author.publish_post(author.create_feed("Garden"), "text", wait_saved=True)
+    run_command("tangle", "network", "status", "--network-dir", network.directory / "config", "--wait", "30s")
+    author.kill()
+    relay = network.relays[0]
+    relay.wipe()
+    for other_relay in network.relays[1:]:
+        if "--control" in sys.argv:
+            other_relay.pause()
+        else:
+            other_relay.kill()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        metrics_address = f"127.0.0.1:{listener.getsockname()[1]}"
+    relay.arguments += ["--metrics", metrics_address]
+    relay.start()
+    time.sleep(8)
+    status = get_readiness_status(metrics_address)
+    require(status == 503, f"/readyz is {status} on an empty relay that reaches no other relay, expected 503")
