@@ -1,5 +1,3 @@
-# Expected failure: its state there:
-# Racy: the failure depends on timing
 """A member that receives a key revocation while its disk is full never applies it to the authentication of peers.
 
 A feed's linked `revoke_key` is copied to its identity log in a single step ("copy key revocations" in

@@ -79,6 +79,7 @@ pub struct DeviceNode {
     pub(crate) context: Context,
     apps: apps::Apps,
     parked_steps: Vec<steps::ParkedStep>,
+    failed_steps: steps::FailedSteps,
     commits: commit::Commits,
     feed_list: feed_list::FeedList,
     subscriptions: subscriptions::Subscriptions,

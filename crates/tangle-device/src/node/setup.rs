@@ -130,6 +130,7 @@ impl DeviceNode {
     /// Opens a store that was initialized for `secret_key`.
     pub fn open(mut store: Store, secret_key: SecretKey, options: NodeOptions) -> Result<Self> {
         store.track_appends();
+        let unprocessed_ranges = store.track_control_posts();
         let record = load_device_record(&mut store, secret_key.public_key())?;
         store.set_own_identity(&record.identity);
         super::retention::load_retention(&mut store);
@@ -143,12 +144,14 @@ impl DeviceNode {
         if is_damaged {
             damage::restore_identity_log(&mut store, record.identity)?;
         }
+        store.copy_missed_revocations(usize::MAX, IMPORT_SOURCE);
         let mut context = Context::new(store, record.identity, secret_key, options.rng_seed)?;
         context.other_local_keys.extend(FORMER_KEYS.get(context.get_store()).unwrap_or_default());
         let mut node = Self {
             apps: apps::Apps::load(&mut context),
             commits: Default::default(),
             parked_steps: Vec::new(),
+            failed_steps: Default::default(),
             feed_list: super::feed_list::FeedList::load(context.get_store()),
             subscriptions: Default::default(),
             outbox: super::outbox::Outbox::load(&mut context),
@@ -177,6 +180,10 @@ impl DeviceNode {
             // A long identity log has filled the write queue, and the feed list retries.
             Err(error) if error.get_kind() == crate::ErrorKind::RateLimited => {}
             result => result?,
+        }
+        for (tangle, range) in unprocessed_ranges {
+            node.process_appended_entries(Time::default(), tangle, range.clone());
+            node.process_received_entries(Time::default(), tangle, range);
         }
         node.propagate_changes(Time::default());
         node.access.notices.schedule_all_feeds(&node.context, Time::default(), &node.feed_list, true);

@@ -23,6 +23,7 @@ mod overlay;
 mod pairing;
 mod peer_limits;
 mod peers;
+mod reactions;
 mod restores;
 mod revocations;
 mod shared_uplink;

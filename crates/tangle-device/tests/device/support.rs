@@ -42,8 +42,7 @@ fn get_relay_key(host: HostId) -> SecretKey {
     SecretKey::from_bytes([200 + host.0 as u8; 32])
 }
 
-fn start_empty_relay(network: &mut Network, roster: &SignedRoster, host: HostId) -> Arc<MemoryDisk> {
-    let disk = Arc::new(MemoryDisk::new());
+fn start_relay(network: &mut Network, roster: &SignedRoster, host: HostId, disk: Arc<MemoryDisk>) -> Arc<MemoryDisk> {
     let store = Store::open(disk.clone(), StoreOptions::for_relay()).unwrap();
     let node = RelayNode::new(get_relay_key(host), roster.clone(), RelayOptions::default(), store, host.0 as u64);
     network.start_node(host, get_relay_key(host).public_key(), node.unwrap());
@@ -67,7 +66,7 @@ impl World {
         };
         let roster = Roster { version: 1, relays: relays.iter().map(describe).collect() };
         let roster = SignedRoster::sign(roster, &SecretKey::from_bytes([255; 32])).unwrap();
-        let relay_disks = relays.iter().map(|&host| start_empty_relay(&mut network, &roster, host)).collect();
+        let relay_disks = relays.iter().map(|&host| start_relay(&mut network, &roster, host, Arc::default())).collect();
         network.run_for(Duration::from_secs(5));
         let ticket = NetworkTicket {
             operator_key: roster.operator_key,
@@ -78,7 +77,11 @@ impl World {
 
     pub fn wipe_relay(&mut self, relay: HostId) {
         self.network.stop_node(relay, Stop::Kill);
-        self.relay_disks[relay.0] = start_empty_relay(&mut self.network, &self.roster, relay);
+        self.start_relay(relay, Arc::default());
+    }
+
+    pub fn start_relay(&mut self, relay: HostId, disk: Arc<MemoryDisk>) {
+        self.relay_disks[relay.0] = start_relay(&mut self.network, &self.roster, relay, disk);
     }
 
     /// Counts the relays that have committed `post`.

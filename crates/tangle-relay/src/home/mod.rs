@@ -4,6 +4,7 @@
 
 mod admission;
 mod authentication;
+mod control_posts;
 mod daily_quota;
 mod evidence;
 mod grace_period;
@@ -16,15 +17,14 @@ mod receipts;
 mod storage_quota;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
-use tangle_core::TangleId;
-use tangle_store::{Source, StoreEvent};
+use tangle_store::{Source, Store, StoreEvent};
 use tangle_sync::{ConnectionId, send_relay_message};
 
 pub(crate) use self::admission::Admission;
 use self::authentication::Authenticator;
+use self::control_posts::ControlPosts;
 use self::mailbox::Mailboxes;
 use self::receipts::ReceiptIssuer;
 use crate::context::Context;
@@ -70,12 +70,15 @@ pub(crate) struct Home {
     authenticator: Authenticator,
     receipts: ReceiptIssuer,
     mailboxes: Mailboxes,
-    /// The committed entries for which `apply_control_posts` waits for a load.
-    parked_commits: BTreeMap<TangleId, Range<u32>>,
+    control_posts: ControlPosts,
     start_time: Option<Duration>,
 }
 
 impl Home {
+    pub fn load(store: &mut Store) -> Self {
+        Self { control_posts: ControlPosts::load(store), ..Self::default() }
+    }
+
     pub fn handle_request(
         &mut self,
         context: &mut Context,
@@ -151,35 +154,15 @@ impl Home {
             StoreEvent::Committed { tangle, range, .. } => {
                 self.receipts.check_requests(context, tangle, range.clone());
                 self.authenticator.answer_clients(context, replication, tangle);
-                self.apply_control_posts(context, tangle, range.clone());
+                self.control_posts.apply_entries(context, &mut self.admission, *tangle, range.clone());
             }
             StoreEvent::BarrierReached { barrier } => self.mailboxes.confirmations.handle_barrier(context, *barrier),
             StoreEvent::Loaded { tangle } => {
-                for (tangle, range) in std::mem::take(&mut self.parked_commits) {
-                    self.apply_control_posts(context, &tangle, range);
-                }
+                self.control_posts.handle_load(context, &mut self.admission);
                 self.receipts.check_loaded_tangle(context, tangle);
                 self.authenticator.answer_clients(context, replication, tangle);
             }
             _ => {}
-        }
-    }
-
-    /// Updates the quotas, the grace periods and the identity logs by the committed entries `range`.
-    fn apply_control_posts(&mut self, context: &mut Context, tangle: &TangleId, range: Range<u32>) {
-        if let Some(parked) = self.parked_commits.get_mut(tangle) {
-            return *parked = parked.start.min(range.start)..range.end;
-        }
-        let policy = (context.now, &context.options.limits);
-        let results = tangle_store::Store::try_step(context.engine.get_store_mut(), |store| {
-            let result = self.admission.handle_commit(store, policy, tangle, range.clone());
-            // Replication takes such a copy to the identity's homes, which the revoking device may never reach.
-            result.and(store.copy_linked_revocations(*tangle, range.clone(), HOME_SOURCE))
-        });
-        match results {
-            None => _ = self.parked_commits.insert(*tangle, range),
-            Some(Err(error)) => tracing::warn!(%tangle, %error, "cannot apply grants and key revocations"),
-            Some(Ok(())) => {}
         }
     }
 
@@ -192,6 +175,7 @@ impl Home {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, replication: &mut Replication) {
+        self.control_posts.handle_tick(context, &mut self.admission);
         self.authenticator.retry_confirmations(context, replication);
         self.mailboxes.send_offers(context);
         self.update_retention(context);

@@ -110,7 +110,7 @@ impl RelayNode {
             connections: ConnectionTable::default(),
             monitor: ResourceMonitor::default(),
             gateway: Gateway::default(),
-            home: Home::default(),
+            home: Home::load(&mut store),
             clock: FleetClock::default(),
             last_reader: Reader::Relay,
             absences,

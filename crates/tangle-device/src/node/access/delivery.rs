@@ -151,11 +151,18 @@ impl Deliveries {
             };
             let mut record = self.remove_record(&tangle).unwrap_or_else(empty);
             let previous_post = std::mem::replace(&mut record.last_post, post.id());
-            let is_covered = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
-                let indexes = graph.get_index(&previous_post).zip(graph.get_index(&post.id()));
-                indexes.is_some_and(|(previous, last)| graph.is_in_past(previous, last))
-            });
-            if previous_post != post.id() && !is_covered.unwrap_or(false) {
+            let mut is_in_past = |earlier, later| {
+                let result = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
+                    let indexes = graph.get_index(earlier).zip(graph.get_index(later));
+                    indexes.is_some_and(|(earlier, later)| graph.is_in_past(earlier, later))
+                });
+                result.unwrap_or(false)
+            };
+            // A step that is repeated after an error or a crash brings posts that the record covers.
+            let id = post.id();
+            if record.forked_posts.contains(&id) || is_in_past(&id, &previous_post) {
+                record.last_post = previous_post;
+            } else if previous_post != id && !is_in_past(&previous_post, &id) {
                 record.forked_posts.push(previous_post);
             }
             match post.kind() {

@@ -10,12 +10,12 @@ use tangle_core::TangleId;
 use tangle_store::StoreEvent;
 use tangle_sync::{EngineEvent, Event, Frame, Io, MailboxId, Node, Time};
 
+use super::DeviceNode;
 use super::audit::Goal;
 use super::context::IdentityChange;
 use super::invite::{Connectivity, Route};
 use super::peer::{PeerEvent, Peers, Scope, create_admission};
 use super::subscriptions::Purpose;
-use super::{DeviceNode, IMPORT_SOURCE};
 
 impl Node for DeviceNode {
     fn handle_event(&mut self, now: Time, event: Event, io: &mut dyn Io) {
@@ -57,6 +57,7 @@ impl Node for DeviceNode {
         self.handle_engine_events(now, io);
         loop {
             self.commits.retry_failed_writes(self.context.get_store_mut(), now);
+            self.repeat_failed_steps(now);
             self.damage_log.flush(&mut self.context, now);
             self.flush_keys(now);
             self.feed_list.flush(&mut self.context, now);
@@ -83,6 +84,7 @@ impl Node for DeviceNode {
                 break;
             }
         }
+        self.finish_processed_tangles();
         self.commits.report_ended_work(&mut self.context);
     }
 
@@ -90,6 +92,7 @@ impl Node for DeviceNode {
         let timeouts = [
             self.context.engine.get_next_timeout(),
             self.commits.get_next_timeout(),
+            self.failed_steps.get_next_timeout(),
             self.feed_list.get_next_timeout(),
             self.access.get_next_timeout(),
             self.key_repair.get_next_timeout(),
@@ -131,23 +134,11 @@ impl DeviceNode {
             && !appends.is_empty()
         {
             for (tangle, range) in appends {
-                let (start, end) = (range.start, range.end);
-                self.run_step(now, tangle, "update the invites", move |node, _| {
-                    node.invites.handle_append(&mut node.context, tangle, start..end)
-                });
                 // If this is parked, the entries count as unsaved until the outbox has read them.
                 tangle_store::Store::try_step(&mut self.context, |context| {
-                    self.outbox.handle_append(context, tangle, range)
+                    self.outbox.handle_append(context, tangle, range.clone())
                 });
-                self.run_step(now, tangle, "track revocations", move |node, _| {
-                    node.access.handle_append(&mut node.context, tangle, start..end)
-                });
-                self.run_step(now, tangle, "share a feed's keys", move |node, now| {
-                    node.key_repair.handle_append(&mut node.context, now, tangle, start..end)
-                });
-                self.run_step(now, tangle, "copy key revocations", move |node, _| {
-                    Ok(node.get_store_mut().copy_linked_revocations(tangle, start..end, IMPORT_SOURCE)?)
-                });
+                self.process_appended_entries(now, tangle, range);
             }
         }
         while let Some(tangle) = self.feed_list.poll_changed_tangle() {

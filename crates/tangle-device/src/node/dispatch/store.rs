@@ -23,9 +23,7 @@ impl DeviceNode {
                 }
                 if source != LOCAL_SOURCE {
                     self.commits.received_post_count += range.len() as u64;
-                    self.run_step(now, tangle, "process a commit", move |node, now| {
-                        node.handle_received_posts(now, tangle, range.clone())
-                    });
+                    self.process_received_entries(now, tangle, range);
                 }
             }
             StoreEvent::Damaged { tangle } => {
@@ -56,6 +54,44 @@ impl DeviceNode {
             event => self.commits.handle_store_event(&mut self.context, now, event),
         }
         self.propagate_changes(now);
+    }
+
+    /// Reacts to the entries `range`, in their commit unless the store fails or the process ends.
+    pub(in crate::node) fn process_appended_entries(&mut self, now: Time, tangle: TangleId, range: Range<u32>) {
+        type Reaction = fn(&mut DeviceNode, Time, TangleId, Range<u32>) -> Result<()>;
+        let reactions: [(&'static str, Reaction); 4] = [
+            ("update the invites", |node, _, tangle, range| {
+                node.invites.handle_append(&mut node.context, tangle, range)
+            }),
+            ("track revocations", |node, _, tangle, range| node.access.handle_append(&mut node.context, tangle, range)),
+            ("share a feed's keys", |node, now, tangle, range| {
+                node.key_repair.handle_append(&mut node.context, now, tangle, range)
+            }),
+            ("copy key revocations", |node, _, tangle, range| {
+                Ok(node.get_store_mut().copy_linked_revocations(tangle, range, IMPORT_SOURCE)?)
+            }),
+        ];
+        for (action, react) in reactions {
+            let range = range.clone();
+            self.run_step(now, tangle, action, move |node, now| {
+                // A damaged log may have lost entries before a repetition.
+                let end_index = node.get_store_mut().read_uncommitted_graph(&tangle, Graph::len);
+                let clamp_range = |end_index: u32| range.start.min(end_index)..range.end.min(end_index);
+                let result = end_index.map_err(Into::into).and_then(|end| react(node, now, tangle, clamp_range(end)));
+                // The store marks only control posts by itself, and a key post is a `merge`.
+                if result.as_ref().is_err_and(|error| !error.is_loading()) {
+                    node.get_store_mut().mark_unprocessed(tangle, range.clone());
+                }
+                result
+            });
+        }
+    }
+
+    /// Reacts to the committed entries `range` from other devices.
+    pub(in crate::node) fn process_received_entries(&mut self, now: Time, tangle: TangleId, range: Range<u32>) {
+        self.run_step(now, tangle, "process a commit", move |node, now| {
+            node.handle_received_posts(now, tangle, range.clone())
+        });
     }
 
     /// Follows a change of `tangle`, which is the identity log or a feed list.
