@@ -163,6 +163,8 @@ class Lan:
         self.router, self.internet = Namespace(), Namespace()
         check_result(LIBC.setns(self.router.descriptor, CLONE_NEWNET))
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        # Otherwise the router answers ARP on br1 with that bridge's address, which a device keeps after it returns.
+        Path("/proc/sys/net/ipv4/conf/all/arp_ignore").write_text("1")
         self.router.run_ip(
             "link add br0 address 02:00:00:00:00:01 type bridge mcast_snooping 0",
             "link add br1 type bridge mcast_snooping 0",

@@ -1,0 +1,77 @@
+# Expected failure: last event is awaiting_key
+# Racy: the failure depends on timing
+"""After a crash during a gap, a resumed event stream never announces the key.
+
+Steps: an offline admin removes a member, which starts a new epoch, and publishes a post. Meanwhile the owner grants
+a newcomer. The post reaches the newcomer in an export file while the other members' devices are off, and its event
+has `awaiting_key`. The newcomer's daemon is killed and started, and the client resumes its stream. The owner then
+connects, and closes the gap.
+Expected: a `key` event, or a `post_update` with the text (docs/api.md, Events; docs/encryption.md, Gaps).
+With the bug: the timeline has the text, and the stream sends nothing. `--control` leaves out the crash.
+"""
+
+import contextlib
+import http.client
+import json
+import sys
+import threading
+import time
+import urllib.request
+
+from harness import Network, require, run_command, wait_until
+
+
+def start_event_reader(device, cursor="0"):
+    """Returns a list to which a thread appends (event name, post, event ID) for each event of a stream."""
+    events = []
+    headers = {"Authorization": f"Bearer {device.api['token']}"}
+    request = urllib.request.Request(f"{device.api['url']}/v1/events?after={cursor}", headers=headers)
+    response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
+
+    def read_events():
+        name = event_id = None
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            for line in response:
+                field, _, value = line.decode().strip().partition(": ")
+                if field == "event":
+                    name = value
+                elif field == "id":
+                    event_id = value
+                elif field == "data":
+                    events.append((name, json.loads(value), event_id))
+
+    threading.Thread(target=read_events, daemon=True).start()
+    return events
+
+
+with Network(3) as network:
+    owner, writer, removed, newcomer = (network.create_person(name) for name in ("owner", "writer", "old", "new"))
+    feed = owner.create_feed("garden")
+    owner.add_members(feed, [removed])
+    owner.add_members(feed, [writer], "admin")
+    writer.set_online(False)
+    writer.call("POST", f"/feeds/{feed}/revocations", {"identities": [removed.identity]})
+    post = writer.publish_post(feed, "under a new epoch")
+    archive = network.directory / "feed.export"
+    run_command("tangle", "export", "--data-dir", writer.data_directory, archive)
+    owner.add_members(feed, [newcomer])
+    for device in (owner, writer, removed):
+        device.kill()
+    events = start_event_reader(newcomer)
+    run_command("tangle", "import", "--data-dir", newcomer.data_directory, archive)
+    time.sleep(8)
+    # A commit wakes the stream, whether or not the end of the 7 s does.
+    newcomer.create_feed("notes")
+    wait_until(lambda: any(item["id"] == post for _, item, _ in events), "the post's event")
+    require(events[-1][1]["state"] == "awaiting_key", "setup: the post is not in a gap")
+    time.sleep(3)
+    if "--control" not in sys.argv:
+        newcomer.kill()
+        newcomer.start()
+    events = start_event_reader(newcomer, events[-1][2])
+    owner.start()
+    wait_until(lambda: newcomer.get_feed(feed)["digest"] == owner.get_feed(feed)["digest"], "equal digests")
+    time.sleep(10)
+    require(newcomer.call("GET", f"/posts/{post}")["state"] == "original", "setup: the gap has not closed")
+    is_announced = any(name == "key" or item["id"] == post for name, item, _ in events)
+    require(is_announced, "the timeline has the text, but the post's last event is awaiting_key")
