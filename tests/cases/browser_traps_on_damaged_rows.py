@@ -1,5 +1,4 @@
 # Requires: chromium browser-app
-# Expected failure: cannot be read after one flipped bit
 """One damaged byte in a derived index of a browser device makes its module trap at every start.
 
 A graph page that cannot be read raises a `PageFault` by unwinding (crates/tangle-core/src/paging/mod.rs). The

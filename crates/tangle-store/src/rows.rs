@@ -4,6 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 
+use crate::disk::{FileName, TreeName};
 use crate::tree::{RowKey, Space, TreeReader};
 
 /// Reads the latest rows of one tangle, from any thread.
@@ -21,6 +22,15 @@ impl RowReader {
     /// Returns a reader whose reads fail with `WouldBlock` instead of waiting for the disk.
     pub fn without_blocking(self) -> Self {
         Self { tree: self.tree.without_blocking(), ..self }
+    }
+
+    /// Makes the next process derive the rows of all tangles again, unless this one flushes them first.
+    pub(crate) fn discard_stored_rows(&self) -> io::Result<()> {
+        let disk = &self.tree.get_disk().disk;
+        match disk.remove_file(FileName::Manifest(TreeName::Rows)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => disk.sync_directory(),
+        }
     }
 
     pub fn get_row(&self, key: &[u8]) -> io::Result<Option<Bytes>> {

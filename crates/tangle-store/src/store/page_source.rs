@@ -133,12 +133,18 @@ impl PageSource for RowPages {
                     0 => Err(io::ErrorKind::WouldBlock.into()),
                     budget => {
                         self.read_budget.store(budget - 1, Relaxed);
-                        reader.without_blocking().get_row(&row_key)
+                        reader.clone().without_blocking().get_row(&row_key)
                     }
                 };
                 if self.max_inline_reads == 0 && matches!(result, Ok(Some(_))) {
                     // With that option, every page counts as being on the disk.
                     assert_may_block();
+                }
+                if cfg!(panic = "abort")
+                    && result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData)
+                {
+                    // The page fault will end the process before the store can schedule a rebuild.
+                    reader.discard_stored_rows()?;
                 }
                 state = self.lock_state();
                 if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
