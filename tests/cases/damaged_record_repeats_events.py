@@ -1,4 +1,3 @@
-# Expected failure: events after the cursor, expected 1
 """The repair of an old damaged post must not repeat events that an app has already read.
 
 Steps: save 100 posts, read their events, and stop the daemon with SIGTERM. Flip one bit in each of two adjacent

@@ -158,7 +158,7 @@ pub(crate) struct Slot {
     pub checksum: [u8; 4],
 }
 
-/// A record whose head passed its checksum.
+/// A record whose head passed its checksum, unless it comes from `decode_unchecked`.
 pub(crate) struct Record {
     pub flags: u8,
     pub kind: RecordKind,
@@ -195,12 +195,16 @@ impl Record {
 
     /// Like `decode`, but also accepts the copy of a head, as if its record started there.
     pub(super) fn decode_head(bytes: Bytes, file: LogFile, offset: u32) -> Option<Self> {
+        let head = bytes.get(..Self::peek_head_length(&bytes)?)?;
+        let is_intact = compute_head_checksum(head, file, offset) == head[CHECKSUM_OFFSET..FLAGS_OFFSET];
+        is_intact.then(|| Self::decode_unchecked(bytes, file, offset))?
+    }
+
+    /// Like `decode_head`, but ignores the head's checksum. Only a slot that passes its own can be trusted.
+    pub fn decode_unchecked(bytes: Bytes, file: LogFile, offset: u32) -> Option<Self> {
         let (RecordHeader { flags, kind, slot_table_length, .. }, table_offset, head_length) =
             Self::decode_header(&bytes)?;
         let head = bytes.get(..head_length)?;
-        if compute_head_checksum(head, file, offset) != head[CHECKSUM_OFFSET..FLAGS_OFFSET] {
-            return None;
-        }
         let metadata_offset = table_offset + slot_table_length as usize;
         let (mut table, mut slots) = (&head[table_offset..metadata_offset], SmallVec::new());
         let mut end = offset.checked_add(head_length as u32)?;

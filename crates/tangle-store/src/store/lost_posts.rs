@@ -4,23 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{Post, PostId, TangleId, VerifiedPost};
+use tangle_core::{Post, PostId, Signature, TangleId, VerifiedPost};
 
 use super::Store;
-use crate::entry::{UNKNOWN_HINT, get_hint};
+use crate::disk::is_data_loss;
+use crate::entry::{Entry, EntryDecoder, UNKNOWN_HINT, decode_payload, get_hint};
 use crate::index::arrivals::ArrivalReader;
-use crate::index::schema::LOST_POSTS_PREFIX;
-use crate::log::record::TangleNumber;
+use crate::index::schema::{Extent, LOST_POSTS_PREFIX};
+use crate::log::record::{Location, Record, TangleNumber};
 use crate::log::sequences::UNTRACKED;
-use crate::reader::TangleReader;
+use crate::reader::{TangleReader, split_metadata};
 use crate::serialization::encode_value;
 use crate::{IncompletePost, Source};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct LostPosts {
     incomplete_posts: BTreeMap<PostId, IncompletePost>,
-    /// The former arrival sequence number of each removed post, by the start of its ID.
-    sequences: BTreeMap<[u8; 8], u64>,
+    /// The former arrival sequence number of each removed post.
+    sequences: BTreeMap<Fingerprint, u64>,
     /// Completed posts that are not submitted yet. They stay in `incomplete_posts` until they are in the log.
     #[serde(skip)]
     completed_posts: Vec<Post>,
@@ -29,8 +30,45 @@ pub(super) struct LostPosts {
     stored_sequence_count: usize,
 }
 
-fn get_id_prefix(id: &PostId) -> [u8; 8] {
+/// The start of a post's ID, or of its signature if the ID may be damaged.
+pub(super) type Fingerprint = [u8; 8];
+
+pub(super) fn get_id_prefix(id: &PostId) -> Fingerprint {
     id.0.as_chunks().0[0]
+}
+
+fn get_signature_prefix(signature: &Signature) -> Fingerprint {
+    signature.0.as_chunks().0[0]
+}
+
+impl TangleReader {
+    /// Lists what recognizes the posts of a record whose head is damaged, by log index. Nothing verifies it,
+    /// so it serves only to give returning posts their arrival sequence numbers.
+    pub(super) fn guess_fingerprints(&self, extent: &Extent) -> io::Result<Vec<(u32, Fingerprint)>> {
+        let Location { file, offset, length, .. } = extent.location;
+        let record = match self.tree.get_disk().read_bytes(file.get_name(), offset.into(), length as usize) {
+            Err(error) if is_data_loss(&error) => None,
+            bytes => Record::decode_unchecked(bytes?, file, offset),
+        };
+        let record = record.filter(|record| Extent::from_record(record) == Some((self.number, *extent)));
+        let Some((record, (_, entries))) = record.as_ref().zip(record.as_ref().and_then(split_metadata)) else {
+            return Ok(Vec::new());
+        };
+        let (mut decoder, mut fingerprints) = (EntryDecoder::new(entries), Vec::new());
+        for index in extent.get_range() {
+            let Some(entry) = decoder.decode_entry(index) else { break };
+            let signature = match &entry {
+                Entry::Content(entry) => {
+                    record.get_slot(entry.slot_index).and_then(|slot| decode_payload(&slot, false))
+                }
+                Entry::Control(_) => None,
+            };
+            let fingerprint = signature.map(|(signature, _)| get_signature_prefix(&signature));
+            fingerprints
+                .extend(fingerprint.or_else(|| entry.compute_id().as_ref().map(get_id_prefix)).map(|key| (index, key)));
+        }
+        Ok(fingerprints)
+    }
 }
 
 fn build_key(tangle: TangleNumber) -> Vec<u8> {
@@ -38,15 +76,16 @@ fn build_key(tangle: TangleNumber) -> Vec<u8> {
 }
 
 impl LostPosts {
-    /// Looks up the arrival sequence numbers of the posts beyond the count of `reader`. `ids` has their log indexes.
+    /// Looks up the arrival sequence numbers of the posts beyond the count of `reader`. `fingerprints` has their log
+    /// indexes.
     pub fn read_sequences(
         arrivals: &ArrivalReader,
         reader: &TangleReader,
-        ids: &[(u32, PostId)],
+        fingerprints: &[(u32, Fingerprint)],
         mut incomplete_posts: Vec<IncompletePost>,
     ) -> io::Result<Self> {
         let (mut runs, mut next_sequence) = (BTreeMap::new(), 0);
-        while !ids.is_empty()
+        while !fingerprints.is_empty()
             && let Some((bucket, end)) = arrivals.read_bucket(next_sequence)?
         {
             for run in bucket.into_iter().filter(|run| run.tangle == reader.number) {
@@ -69,7 +108,7 @@ impl LostPosts {
         let get_sequence = |index| find_sequence(index).or_else(|| find_hole(index)).unwrap_or(UNTRACKED);
         incomplete_posts.iter_mut().for_each(|post| post.assign_sequences(get_sequence));
         Ok(Self {
-            sequences: ids.iter().filter_map(|(index, id)| Some((get_id_prefix(id), find_sequence(*index)?))).collect(),
+            sequences: fingerprints.iter().filter_map(|(index, key)| Some((*key, find_sequence(*index)?))).collect(),
             incomplete_posts: incomplete_posts.into_iter().map(|post| (post.id(), post)).collect(),
             ..Self::default()
         })
@@ -149,7 +188,11 @@ impl Store {
     ) -> Vec<Option<u64>> {
         let Some(lost) = self.lost_posts.get_mut(&number) else { return Vec::new() };
         let has_changed = lost.complete_posts(tangle, posts);
-        let sequences = posts.iter().map(|post| lost.sequences.remove(&get_id_prefix(&post.id()))).collect();
+        let take_sequence = |post: &VerifiedPost| {
+            let by_id = lost.sequences.remove(&get_id_prefix(&post.id()));
+            by_id.or(lost.sequences.remove(&get_signature_prefix(&post.signature())))
+        };
+        let sequences = posts.iter().map(take_sequence).collect();
         // A stored number whose post is back is harmless, so the value is rewritten only when it halves.
         if has_changed || lost.sequences.len() * 2 < lost.stored_sequence_count {
             self.save_lost_posts(number);

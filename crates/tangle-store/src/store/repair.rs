@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use tangle_core::{Graph, IdentityId, Post, PostId, TangleId, VerifiedPost};
+use tangle_core::{Graph, IdentityId, Post, TangleId, VerifiedPost};
 
 use super::Store;
-use super::lost_posts::LostPosts;
+use super::lost_posts::{Fingerprint, LostPosts, get_id_prefix};
 use super::maintenance::{MaintenanceTask, create_task};
 use crate::index::schema::{Extent, OWN_IDENTITY_KEY};
 use crate::limits::MAX_REPAIR_BYTES;
@@ -33,7 +33,7 @@ struct Suffix {
     posts: Vec<Post>,
     post_bytes: usize,
     incomplete_posts: Vec<IncompletePost>,
-    ids: Vec<(u32, PostId)>,
+    fingerprints: Vec<(u32, Fingerprint)>,
 }
 
 impl Suffix {
@@ -46,6 +46,9 @@ impl Suffix {
                 return Ok(());
             }
             suffix.extents.push(*extent);
+            if entries.is_empty() {
+                suffix.fingerprints.extend(reader.guess_fingerprints(extent)?);
+            }
             entries.into_iter().for_each(|(index, entry)| suffix.add_entry(index, entry));
             if suffix.post_bytes > MAX_REPAIR_BYTES {
                 let message =
@@ -74,7 +77,7 @@ impl Suffix {
             Salvaged::Incomplete(post) => post.id(),
             Salvaged::Id(id) => *id,
         };
-        self.ids.push((index, id));
+        self.fingerprints.push((index, get_id_prefix(&id)));
         match entry {
             Salvaged::Post(post) => {
                 self.post_bytes += estimate_post_bytes(&post);
@@ -237,7 +240,7 @@ impl Store {
             let lost_posts = LostPosts::read_sequences(
                 &arrivals,
                 &reader,
-                &suffix.ids,
+                &suffix.fingerprints,
                 std::mem::take(&mut suffix.incomplete_posts),
             )?;
             Ok(Scan { lost_posts, reader, last_commit, is_truncated, suffix, held, graph })

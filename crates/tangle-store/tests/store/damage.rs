@@ -266,12 +266,23 @@ fn descendants_of_a_lost_record_return_with_it_and_keep_their_arrival_numbers() 
             for mut store in [store, open_store(&copy_without_index(&disk))] {
                 assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
                 assert!(store.list_incomplete_posts(&feed.id).is_empty());
-                // No content post names the identity root, so nothing tells that it arrived before.
-                let new_count = store.list_arrivals(feed.posts.len() as u64, 1000).unwrap().len();
-                assert_eq!(new_count, usize::from(lost.start == 0));
+                assert_eq!(store.list_arrivals(feed.posts.len() as u64, 1000).unwrap(), []);
             }
         }
     }
+}
+
+#[test]
+fn the_posts_of_a_record_with_a_damaged_id_keep_their_arrival_numbers() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 50, 20));
+    let mut store = open_store(&disk);
+    ingest_posts(&mut store, feed.id, feed.get_posts(..SETUP_COUNT));
+    ingest_posts(&mut store, feed.id, feed.get_posts(SETUP_COUNT..));
+    corrupt_bytes(&disk, &feed.posts[6].id().0);
+    assert_eq!(read_with_repair(&mut store, &feed), (feed.get_posts(..SETUP_COUNT), true));
+    ingest_posts(&mut store, feed.id, feed.get_posts(..));
+    assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..));
+    assert_eq!(store.list_arrivals(feed.posts.len() as u64, 1000).unwrap(), []);
 }
 
 #[test]
