@@ -1,5 +1,4 @@
 # Requires: cc
-# Expected failure: the laptop is not revoked
 """One unreadable sector near the end of the log keeps the only manage device from revoking a key. Needs cc.
 
 Steps, with 3 relays:

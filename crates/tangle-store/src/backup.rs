@@ -7,14 +7,12 @@ use std::sync::Arc;
 use serde::Serialize;
 
 use crate::check::{CheckDepth, check_records};
-use crate::disk::{Disk, FileName, TreeName, is_data_loss, read_if_intact};
+use crate::disk::{Disk, FileName, SECTOR_BYTES, TreeName, is_data_loss, read_if_intact};
 use crate::format::{read_format_version, write_format_file};
 use crate::limits::{MAX_BACKUP_ATTEMPTS, MAX_MAINTENANCE_STEP_BYTES};
 use crate::migration::version_1::SNAPSHOT_FILES;
 use crate::{Result, StoreError};
 
-/// The unit in which disks lose data.
-const SECTOR_BYTES: usize = 512;
 /// A frame's random marker and checksum make its first bytes differ from what they overwrite at least this densely.
 const MAX_FRAME_CHANGE_GAP: usize = 32;
 

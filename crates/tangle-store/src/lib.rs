@@ -32,9 +32,9 @@ mod verification;
 
 pub use backup::{BackupReport, back_up_store};
 pub use check::{CheckReport, check_store};
-#[cfg(unix)]
-pub use disk::FileDisk;
 pub use disk::{Disk, FileName, MemoryDisk, Overwrite, SlotDisk, SlotPool, TreeName};
+#[cfg(unix)]
+pub use disk::{FileDisk, ReplacedFile};
 pub use error::{Result, StoreError};
 pub use event::CommittedLog;
 pub use event::{Arrival, BarrierId, IngestReport, OpenReport, Source, StoreEvent, StoreStatistics, SubmissionId};

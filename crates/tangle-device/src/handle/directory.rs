@@ -45,6 +45,19 @@ fn open_store(data_directory: &Path) -> Result<Store> {
     Ok(Store::open(disk, StoreOptions { verification_concurrency, ..StoreOptions::for_device() })?)
 }
 
+#[cfg(unix)]
+impl crate::Device {
+    /// Replaces each file of the store in `data_directory` that has unreadable sectors with a copy that has zeros there,
+    /// so that the device opens and repairs the damage. It does nothing while another process has the device open.
+    pub fn replace_unreadable_files(data_directory: &Path) -> Result<Vec<tangle_store::ReplacedFile>> {
+        let directory = get_store_directory(data_directory);
+        match platform::is_directory(&directory).then(|| tangle_store::FileDisk::open(directory)) {
+            None | Some(Err(StoreError::Locked { .. })) => Ok(Vec::new()),
+            Some(disk) => Ok(disk?.replace_unreadable_files()?),
+        }
+    }
+}
+
 fn get_store_directory(data_directory: &Path) -> PathBuf {
     data_directory.join(STORE_DIRECTORY_NAME)
 }

@@ -72,7 +72,7 @@ impl FileDisk {
         }
     }
 
-    fn get_path(&self, name: FileName) -> PathBuf {
+    pub(super) fn get_path(&self, name: FileName) -> PathBuf {
         assert_may_block();
         self.directory.join(name.to_string())
     }

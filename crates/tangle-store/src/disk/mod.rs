@@ -5,6 +5,8 @@ mod access;
 mod file;
 mod memory;
 mod slots;
+#[cfg(unix)]
+mod unreadable;
 
 use std::{fmt, io};
 
@@ -13,6 +15,11 @@ pub(crate) use access::{DiskReader, FileAppender};
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
 pub use slots::{SlotDisk, SlotPool};
+#[cfg(unix)]
+pub use unreadable::ReplacedFile;
+
+/// The unit in which disks lose data.
+pub(crate) const SECTOR_BYTES: usize = 512;
 
 /// A file of a store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

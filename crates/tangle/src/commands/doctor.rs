@@ -2,6 +2,7 @@
 
 use axum::http::Method;
 use tangle_api::types::{DoctorCheck, DoctorReport, RepairResponse, Severity};
+use tangle_device::Device;
 
 use crate::context::Context;
 use crate::error::create_error;
@@ -15,13 +16,20 @@ use crate::session::run_synced;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tangle doctor")]
 pub struct Args {
-    /// After damage to an unsaved post, sign the posts that followed it again, and follow the feeds that went missing
+    /// Replace unreadable files, sign the posts after a damaged unsaved one again, and follow the feeds that went missing
     #[arg(long)]
     repair: bool,
 }
 
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     if args.repair {
+        for file in Device::replace_unreadable_files(&context.get_data_directory()?)? {
+            context.output.print_note(&format!(
+                "Replaced a file in which {} could not be read. The original is {}; deleted posts are not erased from it.",
+                format_count(file.lost_bytes, "byte"),
+                file.original_path.display()
+            ));
+        }
         let report =
             run_synced(context, async |session| session.client.call(Method::POST, "/v1/repairs").await).await?;
         return context.output.print_result(&report, || format_repair(&report));

@@ -8,6 +8,7 @@ const HINTS: &[(&str, &str)] = &[
     ("not_initialized", "create one with `tangle init --name NAME`"),
     ("identity_lost", NEW_DEVICE_HINT),
     ("missing_key_file", NEW_DEVICE_HINT),
+    ("store_failed", "if the disk has an unreadable sector, stop the daemon and run `tangle doctor --repair`"),
     // Feeds
     ("feed_not_followed", "`tangle feed list` shows the followed feeds, and `tangle feed follow ID` adds one"),
     ("not_a_feed", "`tangle feed show FEED` on a member's device prints a feed's ID"),

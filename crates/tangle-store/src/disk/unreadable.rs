@@ -1,0 +1,81 @@
+//! Replaces the files that have unreadable sectors, so that the store can treat those as damage.
+//!
+//! The store never does this by itself, because an error that passes must not cost an unsaved post.
+
+use std::io;
+use std::path::PathBuf;
+
+use super::{Disk, FileDisk, FileName, SECTOR_BYTES};
+use crate::Result;
+use crate::format::read_format_version;
+use crate::limits::MAX_MAINTENANCE_STEP_BYTES;
+
+const SECTOR_READ_ATTEMPTS: usize = 3;
+
+/// A file that [`FileDisk::replace_unreadable_files`] has replaced.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplacedFile {
+    /// Where the former file is kept. The store neither reads nor erases it.
+    pub original_path: PathBuf,
+    /// The bytes that could not be read, and are zeros in the new file.
+    pub lost_bytes: u64,
+}
+
+impl FileDisk {
+    /// Reads every file of the store, and replaces each one that has unreadable sectors with a copy that has zeros
+    /// there. No [`Store`](crate::Store) may be using this disk.
+    pub fn replace_unreadable_files(&self) -> Result<Vec<ReplacedFile>> {
+        let mut replaced_files = Vec::new();
+        for name in self.list_files()?.into_iter().filter(|name| *name != FileName::Temporary) {
+            if read_sectors(self, name, |_, _| Ok(()))? == 0 {
+                continue;
+            }
+            self.create_file(FileName::Temporary)?;
+            let lost_bytes =
+                read_sectors(self, name, |offset, bytes| self.write_at(FileName::Temporary, offset, bytes))?;
+            self.sync_file(FileName::Temporary)?;
+            // If the whole device has stopped answering, this read fails too, and the file stays.
+            read_format_version(self)?;
+            let original_path = self.link_original(name)?;
+            self.rename_file(FileName::Temporary, name)?;
+            self.sync_directory()?;
+            replaced_files.push(ReplacedFile { original_path, lost_bytes });
+        }
+        Ok(replaced_files)
+    }
+
+    /// Durably gives the file a second name, which is no name of a store's file.
+    fn link_original(&self, name: FileName) -> io::Result<PathBuf> {
+        let path = self.get_path(name);
+        for number in 1.. {
+            let original_path = path.with_file_name(format!("{name}.unreadable-{number}"));
+            match std::fs::hard_link(&path, &original_path) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                result => return result.and_then(|()| self.sync_directory()).map(|()| original_path),
+            }
+        }
+        unreachable!("a directory has fewer names than numbers")
+    }
+}
+
+/// Calls `visit` with each offset and the bytes there, in which unreadable sectors are zeros. Returns their size.
+fn read_sectors(
+    disk: &dyn Disk,
+    name: FileName,
+    mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,
+) -> io::Result<u64> {
+    let (length, mut lost_bytes) = (disk.get_length(name)?, 0);
+    for offset in (0..length).step_by(MAX_MAINTENANCE_STEP_BYTES) {
+        let mut buffer = vec![0; (length - offset).min(MAX_MAINTENANCE_STEP_BYTES as u64) as usize];
+        if disk.read_at(name, offset, &mut buffer).is_err() {
+            for (offset, sector) in (offset..).step_by(SECTOR_BYTES).zip(buffer.chunks_mut(SECTOR_BYTES)) {
+                if (0..SECTOR_READ_ATTEMPTS).all(|_| disk.read_at(name, offset, sector).is_err()) {
+                    sector.fill(0);
+                    lost_bytes += sector.len() as u64;
+                }
+            }
+        }
+        visit(offset, &buffer)?;
+    }
+    Ok(lost_bytes)
+}
