@@ -1,6 +1,4 @@
 # Requires: root
-# Expected failure: unsaved_count was 0 after
-# Racy: the failure depends on timing
 """One member's unfinished attachment upload makes every other member's backlog take one round trip per 256 posts to
 save.
 

@@ -174,7 +174,10 @@ fn find_coverage(store: &mut Store, tangle: &TangleId, post: &PostId) -> tangle_
     let epoch_position =
         store.read_payloads(tangle, index..index + 1, 1)?.pop().and_then(|(_, body)| body.get_epoch_position());
     let epoch_index = store.read_graph(tangle, |graph| graph.get_parents(index).get(epoch_position?).copied())?;
-    let erasable_indexes = store.list_erasable_coverage(tangle, index)?;
+    let is_complete_message = store.read_graph(tangle, |graph| graph.is_content(index))?
+        && store.load_newest_missing_body(tangle, index + 1)? != Some(index);
+    let erasable_indexes =
+        if is_complete_message { Vec::new() } else { store.list_erasable_coverage(tangle, index)? };
     for entry_index in epoch_index.into_iter().chain([index]).chain(erasable_indexes.iter().copied()) {
         if store.load_newest_missing_body(tangle, entry_index + 1)? == Some(entry_index) {
             // After an erasure, nobody may have the bytes any more.

@@ -220,6 +220,11 @@ async fn run_change(
     let run = async |session: &Session| {
         session.catch_up().await?;
         let mut post = change(session).await?;
+        if post.state == PostState::Removed {
+            let id = shorten_id(&post.id);
+            let hint = format!("An admin can restore it with `tangle remove {id} --undo`.");
+            return Err(create_error(format!("post {id} stays erased, because an admin has removed it"), hint));
+        }
         // The change is on disk, so a failure to wait is no failure of the command.
         let _ = wait_until_saved(session, &mut post, BRIEF_TIMEOUT).await;
         context.output.print_result(&post, || format_change(context, verb, &post))

@@ -18,7 +18,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tangle_core::{Coverage, PostId, Receipt, TangleId};
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
-use tangle_sync::{ConnectionId, ControlMessage, Io, Time, send_control_message};
+use tangle_sync::{ChannelId, ConnectionId, ControlMessage, Io, Time, send_control_message};
 
 use self::posts::{TangleOutbox, UnsavedPost, list_own_posts};
 pub(super) use self::record::list_kept_receipts;
@@ -261,6 +261,13 @@ impl Outbox {
         let mut requests = Vec::new();
         for &tangle in std::mem::take(&mut self.due_tangles).difference(&self.deferred_tangles) {
             let Some(outbox) = self.tangles.get_mut(&tangle) else { continue };
+            let is_committed = |&channel: &ChannelId| {
+                let offsets = context.engine.get_stream_offsets(channel).filter(|_| channel.connection == gateway);
+                offsets.is_some_and(|offsets| offsets.has_sent_log && offsets.acknowledged_bytes == offsets.sent_bytes)
+            };
+            if is_repeat && context.engine.list_channels(&tangle).iter().any(is_committed) {
+                outbox.handle_committed_upload();
+            }
             let ids = outbox.select_requests(context.get_store().get_committed_log(&tangle).len(), is_repeat);
             requests.extend(ids.into_iter().map(|id| (tangle, id)));
         }

@@ -5,8 +5,11 @@ use std::ops::Range;
 
 use tangle_core::{Graph, PostId, PublicKey};
 
-/// The posts that one request names if each needs its own receipts. They take 16 KiB, and the request may be repeated.
-const MAX_NAMED_POSTS: usize = 256;
+/// The posts that await receipts at first if each needs its own. They take 16 KiB, and a stalled request is repeated.
+const MIN_NAMED_POSTS: usize = 256;
+/// Each saved post widens that window by this many, up to half of what a home keeps for one device.
+const NAMED_POSTS_PER_SAVED_POST: usize = 3;
+const MAX_NAMED_POSTS: usize = 2 * tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 /// The entries that an `Open` may send although the relay probably has them. Beyond that it reconciles.
 const MAX_RESENT_ENTRIES: usize = 256;
 /// After this many channels without a receipt, the next ones reconcile before they send anything.
@@ -17,6 +20,18 @@ pub(super) struct UnsavedPost {
     pub timestamp: u64,
     /// The relay of the post's one receipt.
     pub relay: Option<PublicKey>,
+}
+
+/// One pass over the unsaved posts, oldest first, that names each of them.
+#[derive(Default)]
+struct NamingPass {
+    next_index: u32,
+    has_reached_end: bool,
+    /// The named posts that are unsaved.
+    awaited_count: usize,
+    saved_count: usize,
+    /// The value of `saved_count` at the last repeated request.
+    repeated_saved_count: usize,
 }
 
 #[derive(Default)]
@@ -35,6 +50,7 @@ pub(super) struct TangleOutbox {
     last_repeated_index: Option<u32>,
     /// Whether a home lacks a body of this tangle, so that its receipts cover only the posts that they name.
     pub names_every_post: bool,
+    naming_pass: NamingPass,
     /// The channels that were opened since the last receipt.
     pub attempt_count: u32,
     are_milestones_due: bool,
@@ -70,6 +86,33 @@ impl TangleOutbox {
 
     pub fn handle_new_channel(&mut self) {
         (self.attempt_count, self.are_milestones_due) = (self.attempt_count + 1, true);
+        self.naming_pass = NamingPass::default();
+    }
+
+    /// Takes the news, before a repeated request, that the home has committed all posts. If the requested one has stayed
+    /// without any receipt, it waits for its files, and so says nothing about the posts before it.
+    pub fn handle_committed_upload(&mut self) {
+        let stalled_index = self.oldest_requested_index.filter(|index| self.last_repeated_index == Some(*index));
+        self.names_every_post |=
+            stalled_index.and_then(|index| self.posts.get(&index)).is_some_and(|post| post.relay.is_none());
+    }
+
+    /// Returns the next posts below `end_index` that fit in the window. A pass that has stalled or ended starts again.
+    fn select_named_posts(&mut self, end_index: u32, is_repeat: bool) -> Vec<PostId> {
+        let pass = &mut self.naming_pass;
+        if is_repeat
+            && (std::mem::replace(&mut pass.repeated_saved_count, pass.saved_count) == pass.saved_count
+                || pass.has_reached_end)
+        {
+            *pass = NamingPass::default();
+        }
+        let window = (MIN_NAMED_POSTS + NAMED_POSTS_PER_SAVED_POST * pass.saved_count).min(MAX_NAMED_POSTS);
+        let mut remaining = self.posts.range(pass.next_index.min(end_index)..end_index);
+        let named = Vec::from_iter(remaining.by_ref().take(window.saturating_sub(pass.awaited_count)));
+        pass.next_index = named.last().map_or(pass.next_index, |(index, _)| *index + 1);
+        pass.awaited_count += named.len();
+        pass.has_reached_end |= remaining.next().is_none();
+        named.into_iter().map(|(_, post)| post.id).collect()
     }
 
     /// Returns the posts below `committed_count` to request receipts for.
@@ -83,8 +126,8 @@ impl TangleOutbox {
             return gaps.map_while(|gap| older.nth(gap)).chain([newest.id]).collect();
         }
         if self.names_every_post {
-            let older = self.posts.range(..newest_index).take(MAX_NAMED_POSTS);
-            return older.map(|(_, post)| post.id).chain([newest.id]).collect();
+            let newest_id = newest.id;
+            return self.select_named_posts(newest_index, is_repeat).into_iter().chain([newest_id]).collect();
         }
         match self.oldest_requested_index.and_then(|index| self.posts.get_key_value(&index)) {
             Some((&index, oldest)) if is_repeat => {
@@ -130,6 +173,10 @@ impl TangleOutbox {
     pub fn add_receipt(&mut self, index: u32, relay: PublicKey) -> Option<PostId> {
         self.posts.get_mut(&index)?.relay.replace(relay)?;
         self.peer_copies.remove(&index);
+        if index < self.naming_pass.next_index {
+            self.naming_pass.awaited_count = self.naming_pass.awaited_count.saturating_sub(1);
+            self.naming_pass.saved_count += 1;
+        }
         self.posts.remove(&index).map(|post| post.id)
     }
 }
@@ -155,6 +202,44 @@ pub(super) fn list_own_posts(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn create_outbox(post_count: u32) -> TangleOutbox {
+        let create_post = |index: u32| {
+            let id = PostId::from_bytes(std::array::from_fn(|position| index.to_be_bytes()[position % 4]));
+            (index, UnsavedPost { id, timestamp: 0, relay: None })
+        };
+        TangleOutbox { posts: (0..post_count).map(create_post).collect(), ..TangleOutbox::default() }
+    }
+
+    fn save_posts(outbox: &mut TangleOutbox, ids: &[PostId]) {
+        for index in ids.iter().map(|id| u32::from_be_bytes(id.0.as_chunks().0[0])) {
+            [1, 2].into_iter().for_each(|relay| _ = outbox.add_receipt(index, PublicKey([relay; 32])));
+        }
+    }
+
+    #[test]
+    fn a_backlog_of_named_posts_takes_few_round_trips_and_a_lost_request_is_repeated() {
+        let (mut outbox, mut round_trip_count) = (create_outbox(40_000), 0);
+        outbox.names_every_post = true;
+        let lost_ids = outbox.select_requests(40_000, false);
+        assert_eq!(outbox.select_requests(40_000, false), lost_ids[MIN_NAMED_POSTS..]);
+        while !outbox.posts.is_empty() {
+            let ids = outbox.select_requests(40_000, round_trip_count == 0);
+            assert!(ids.len() <= MAX_NAMED_POSTS + 1 && round_trip_count < 8, "round trip {round_trip_count}");
+            save_posts(&mut outbox, &ids);
+            round_trip_count += 1;
+        }
+    }
+
+    #[test]
+    fn a_committed_post_without_a_receipt_makes_the_requests_name_the_earlier_ones() {
+        let mut outbox = create_outbox(100);
+        assert_eq!(outbox.select_requests(100, false).len(), 1);
+        for expected_count in [1, 100] {
+            outbox.handle_committed_upload();
+            assert_eq!(outbox.select_requests(100, true).len(), expected_count);
+        }
+    }
 
     #[test]
     fn stalled_request_also_names_the_first_unsaved_post() {
