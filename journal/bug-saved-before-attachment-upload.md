@@ -20,3 +20,5 @@ such receipts, so its restore of a post whose bytes are gone stays unsaved until
 
 **Failed attempts.** On paper: asking again for the message's own receipts. A home that lacks the restore still signs for the
 banned header.
+The first version read the whole list of unsaved restores for each new one. An undo of 5,000 deletions then took 18 s, and under
+load it ended before all texts were back.

@@ -36,6 +36,6 @@ pub(super) fn is_upload_exhausted(
     is_synced: impl Fn(&TangleId) -> bool,
 ) -> Result<bool> {
     Ok(is_synced(tangle)
-        && !context.get_store_mut().has_erasable_coverage(tangle, index)?
-        && !context.engine.is_transferring_bodies(tangle))
+        && !context.engine.is_transferring_bodies(tangle)
+        && !context.get_store_mut().has_erasable_coverage(tangle, index)?)
 }

@@ -120,7 +120,11 @@ impl Store {
             && self.get_value(&key).is_none()
         {
             self.put_value(&key, Vec::new());
-            self.events.push_back(StoreEvent::RestoreUnsaved { tangle: *tangle });
+            // The owner reads the whole list for each event, so one serves a batch of restores.
+            let event = StoreEvent::RestoreUnsaved { tangle: *tangle };
+            if self.events.back() != Some(&event) {
+                self.events.push_back(event);
+            }
         }
     }
 
