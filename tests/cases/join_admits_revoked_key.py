@@ -1,5 +1,3 @@
-# Expected failure: the revoked key read the feed: True
-# Racy: the failure depends on timing
 """A request to join is granted although its key has been revoked, and that key then reads and writes the feed.
 
 Steps: the admin is offline. Zhao's laptop asks to join, and is stolen. Zhao's phone revokes it, with

@@ -1,4 +1,3 @@
-# Expected failure: is_member True, is_followed False
 """A refused second invite discards a pending request, which an admin then grants without the person learning of it.
 
 Steps: with the admin offline, Zhao runs `feed join` with a valid invite, and then with an older, withdrawn one for

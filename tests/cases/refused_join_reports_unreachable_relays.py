@@ -1,5 +1,3 @@
-# Expected failure: although every relay answered
-# Racy: the failure depends on timing
 """A join that the relays refuse by allowed_identities must not be reported as unreachable or replaced relays.
 
 Steps: three relays allow only the feed's owner. Another person runs `tangle feed join` with the owner's invite.

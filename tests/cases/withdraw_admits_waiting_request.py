@@ -1,5 +1,3 @@
-# Expected failure: Mallory has the role
-# Racy: the failure depends on timing
 """Without a daemon, `tangle feed withdraw` itself admits whoever is waiting on the invite, and does not say so.
 
 Steps: Wu, the only admin, runs no daemon. A stranger gets hold of an invite, and asks to join. Wu runs `feed

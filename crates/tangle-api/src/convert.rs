@@ -212,6 +212,7 @@ impl From<tangle_device::JoinStatus> for Join {
             detail: reason.map(|reason| reason.to_string()),
             cause: reason.map(|reason| tangle_device::Error::from(reason).get_cause().to_owned()),
             relay_error: join.relay_error,
+            relay_refusal: join.relay_refusal,
         }
     }
 }

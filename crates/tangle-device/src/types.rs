@@ -265,6 +265,9 @@ pub struct JoinStatus {
     pub state: JoinState,
     /// Why no relay is reachable, if that holds up a pending request.
     pub relay_error: Option<String>,
+    /// Why the relays decline to serve this device, if that holds up a pending request.
+    #[serde(default)]
+    pub relay_refusal: Option<String>,
 }
 
 /// The result of an export.

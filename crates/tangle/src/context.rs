@@ -6,6 +6,7 @@ use crate::arguments::GlobalOptions;
 use crate::error::create_error;
 use crate::output::Output;
 
+#[derive(Clone)]
 pub struct Context {
     pub output: Output,
     /// `--data-dir` or `TANGLE_DATA_DIR`, if given.

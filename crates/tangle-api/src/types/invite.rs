@@ -81,6 +81,9 @@ pub struct Join {
     pub cause: Option<String>,
     /// Why no relay is reachable, if that holds up a pending request.
     pub relay_error: Option<String>,
+    /// Why the relays decline to serve this device, if that holds up a pending request.
+    #[serde(default)]
+    pub relay_refusal: Option<String>,
 }
 
 /// The progress of a request to join.

@@ -5,7 +5,9 @@ use std::time::Duration;
 use tangle_core::{PostId, TangleId};
 
 use super::Device;
-use crate::{DeviceNode, Error, FeedInvite, FeedStatus, InviteOptions, JoinState, JoinStatus, PublishRequest, Result};
+use crate::{
+    DeviceNode, Error, ErrorKind, FeedInvite, FeedStatus, InviteOptions, JoinState, JoinStatus, PublishRequest, Result,
+};
 
 /// How long a follow waits for the root post, which shows whether the ID is a feed's.
 const FEED_ROOT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -69,8 +71,15 @@ impl Device {
 
     /// Withdraws the invite with the ID or ticket `invite`.
     pub async fn withdraw_feed_invite(&self, feed: TangleId, invite: String) -> Result<()> {
-        self.catch_up_on_feed(feed).await?;
-        self.call_and_commit(move |node, now| node.withdraw_feed_invite(now, feed, &invite)).await
+        // Catching up answers the waiting requests, so it comes first only if the device lacks the invite or the role.
+        let withdraw = move |node: &mut DeviceNode, now| node.withdraw_feed_invite(now, feed, &invite);
+        match self.call_and_commit(withdraw.clone()).await {
+            Err(error) if matches!(error.get_kind(), ErrorKind::NotFound | ErrorKind::Forbidden) => {
+                self.catch_up_on_feed(feed).await?;
+                self.call_and_commit(withdraw).await
+            }
+            result => result,
+        }
     }
 
     /// Adopts the invite's network if the device has none, follows its feed and asks for the role. Waits up to

@@ -39,7 +39,7 @@ const REQUEST_OVERHEAD_BYTES: usize = 256;
 /// What a request names, and this device lacks.
 #[derive(Clone, Copy)]
 pub(super) enum Dependency {
-    /// A part of the requester's identity log.
+    /// The relays' copy of the requester's identity log.
     IdentityLog(IdentityId),
     /// The post with which the requester gave up the role that it still has here.
     Departure(PostId),
@@ -71,6 +71,8 @@ pub(super) struct Answerer {
     /// The commit of the previous batch.
     barrier: Option<BarrierId>,
     next_timeout: Option<Duration>,
+    /// Whether requests are left in their mailboxes.
+    pub is_disabled: bool,
 }
 
 pub(super) fn get_standby_delay(record: &InviteRecord, key: &PublicKey) -> Duration {
@@ -98,7 +100,7 @@ impl Answerer {
     /// A request that exceeds the queue's limit stays in its mailbox, and its sender repeats it.
     pub fn add_request(&mut self, now: Time, id: InviteId, route: Route, message: &[u8]) {
         let (size, hash) = (message.len() + REQUEST_OVERHEAD_BYTES, hash_mailbox_message(message));
-        if self.queued_bytes + size > MAX_JOIN_REQUEST_QUEUE_BYTES {
+        if self.is_disabled || self.queued_bytes + size > MAX_JOIN_REQUEST_QUEUE_BYTES {
             return;
         }
         let queue = self.queues.entry(id).or_default();
@@ -209,7 +211,11 @@ impl Answerer {
                 _ if !has_issuer_log => LOOKUP_TIMEOUT,
                 _ => Duration::ZERO,
             };
-            start_time.max(request.arrival_time) + delay + timeout
+            // A request that awaits a lookup has had its standby delay, unless another device has admitted someone since.
+            match request.dependency {
+                Some(Dependency::IdentityLog(_)) => request.arrival_time.max(start_time + delay) + timeout,
+                _ => start_time.max(request.arrival_time) + delay + timeout,
+            }
         };
         let due_requests = queue.requests.extract_if(.., |request| get_due_time(request) <= now.monotonic);
         let due_requests = due_requests.take(MAX_BATCH_REQUESTS).collect();

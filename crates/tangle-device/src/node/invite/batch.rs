@@ -45,8 +45,10 @@ pub(super) fn answer_batch(
     let (mut admitted, mut answers, mut hashes) = (BTreeMap::new(), Vec::new(), Vec::new());
     for (index, queued) in requests.iter().enumerate() {
         if let Some(verified) = verify_request(context, record, &keys, &queued.message)? {
-            let has_whole_log = verified.identity_posts.len() >= verified.request.identity_post_count as usize;
-            if !has_whole_log && queued.dependency.is_none() {
+            // The request's own copy of the log may predate the revocation of its key.
+            let lacks_role = |graph: &Graph| graph.get_role(&verified.identity) < Some(record.terms.role);
+            let is_looked_up = matches!(queued.dependency, Some(Dependency::IdentityLog(_)));
+            if !is_looked_up && context.get_store_mut().read_uncommitted_graph(&record.feed, lacks_role)? {
                 dependencies.insert(index, Dependency::IdentityLog(verified.identity));
                 continue;
             }

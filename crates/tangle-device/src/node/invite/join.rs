@@ -118,7 +118,13 @@ impl Joins {
             Some(Ok(role)) => JoinState::Joined { role },
             Some(Err(reason)) => JoinState::Refused { reason },
         };
-        Some(JoinStatus { feed: *feed, feed_name: join.ticket.offer.feed_name.clone(), state, relay_error: None })
+        Some(JoinStatus {
+            feed: *feed,
+            feed_name: join.ticket.offer.feed_name.clone(),
+            state,
+            relay_error: None,
+            relay_refusal: None,
+        })
     }
 
     pub fn iterate_mailboxes(&self) -> impl Iterator<Item = MailboxId> {
@@ -135,8 +141,10 @@ impl Joins {
         ticket: FeedTicket,
     ) -> Result<()> {
         let feed = ticket.offer.feed;
+        // A pending request for another invite stays in its mailbox, so a refusal of this one must not unfollow the feed.
+        let is_repeated = |join: &Join| join.outcome.is_none() && join.ticket.answer_key == ticket.answer_key;
         let is_new_feed = !feed_list.is_followed(&feed)
-            || self.joins.get(&feed).is_some_and(|join| join.is_new_feed && join.outcome.is_none());
+            || self.joins.get(&feed).is_some_and(|join| join.is_new_feed && is_repeated(join));
         let had_role = context.find_role(feed)? >= Some(ticket.offer.role);
         feed_list.follow(context, now, feed)?;
         self.attempts.insert(feed, Attempt::new(&ticket));

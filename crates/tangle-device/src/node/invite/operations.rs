@@ -98,6 +98,11 @@ impl DeviceNode {
             + self.invites.device_invites.iterate_mailboxes(&self.context, now).count()
     }
 
+    /// Leaves the requests to join that arrive from now on unanswered, until the device starts again.
+    pub fn disable_invite_answers(&mut self) {
+        self.invites.answerer.is_disabled = true;
+    }
+
     /// Tells whether the device has requests to join that it has yet to answer.
     pub fn is_answering_invites(&self) -> bool {
         self.invites.answerer.has_requests() || self.invites.mailboxes.has_queued_messages()
@@ -130,10 +135,10 @@ impl DeviceNode {
         let join = self.invites.joins.get_status(feed)?;
         let is_cut_off =
             join.state == JoinState::Pending && self.gateway.uses_relays() && !self.gateway.is_relay_expected();
-        Some(JoinStatus {
-            relay_error: self.gateway.get_last_error().filter(|_| is_cut_off).map(str::to_owned),
-            ..join
-        })
+        let refusal = self.gateway.get_refusal().filter(|_| is_cut_off);
+        let error = self.gateway.get_last_error().filter(|_| is_cut_off && refusal.is_none());
+        let relay_refusal = refusal.map(|refusal| refusal.reason.clone());
+        Some(JoinStatus { relay_error: error.map(str::to_owned), relay_refusal, ..join })
     }
 
     /// Forgets the join of `feed`, which must have ended.

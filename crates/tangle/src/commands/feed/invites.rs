@@ -118,9 +118,15 @@ pub fn format_join(join: &Join) -> String {
     let name = escape_line(&join.feed_name);
     match join.state {
         JoinState::Joined => format!("Joined {name}."),
-        JoinState::Pending => match &join.relay_error {
-            None => format!("Asked to join {name}. You become a member when an admin's device is next online."),
-            Some(error) => format!(
+        JoinState::Pending => match (&join.relay_refusal, &join.relay_error) {
+            (Some(reason), _) => {
+                format!(
+                    "The request to join {name} waits, because a relay refused this device: {}",
+                    escape_line(reason)
+                )
+            }
+            (None, None) => format!("Asked to join {name}. You become a member when an admin's device is next online."),
+            (None, Some(error)) => format!(
                 "The request to join {name} waits, because no relay is reachable ({}). If this device is online, the \
                  invite's relays may have been replaced: ask for a new invite, or run `tangle connect TICKET` with the \
                  network ticket from a member's `tangle status`.",

@@ -92,7 +92,10 @@ enum Command {
 
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let is_joining = matches!(args.command, Command::Join(_));
-    let result = run_synced(context, async |session| match args.command {
+    // Whoever lists or withdraws invites may want to stop a request that waits, so those commands answer none.
+    let is_reviewing_invites = matches!(args.command, Command::Invites { .. } | Command::Withdraw { .. });
+    let start_context = Context { is_offline: context.is_offline || is_reviewing_invites, ..context.clone() };
+    let run_command = async |session: &Session| match args.command {
         Command::Create { name, public } => create_feed(session, name, public).await,
         Command::List => list_feeds(session).await,
         Command::Show { feed } => show_feed(session, &feed).await,
@@ -110,6 +113,17 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         Command::Invites { feed } => invites::list_invites(session, &feed).await,
         Command::Withdraw { feed, invite } => invites::withdraw_invite(session, &feed, &invite).await,
         Command::Join(args) => invites::run_join(session, args).await,
+    };
+    let result = run_synced(&start_context, async |session| {
+        if let Some(device) = session.device.as_ref().filter(|_| is_reviewing_invites) {
+            let disable_answers = |node: &mut tangle_device::DeviceNode, _| {
+                node.disable_invite_answers();
+                Ok(())
+            };
+            device.call(disable_answers).await?;
+            device.set_online(!context.is_offline).await?;
+        }
+        run_command(session).await
     });
     match result.await {
         Err(error)
