@@ -56,6 +56,8 @@ pub(super) struct Endpoint {
     /// Since when nothing arrives because of the network.
     stall_start: Option<Duration>,
     hears_heartbeats: bool,
+    /// The interval of the peer's heartbeats when this end last heard them.
+    heartbeat_interval: Duration,
     last_receive_time: Duration,
     is_writable_awaited: bool,
     watched_silence: Option<Duration>,
@@ -252,8 +254,9 @@ impl Transport {
         }
         let hears_heartbeats = endpoint.stall_start.is_none()
             && peer_interval.is_some_and(|interval| interval < endpoint.keepalive.timeout);
+        endpoint.heartbeat_interval = peer_interval.filter(|_| hears_heartbeats).unwrap_or(endpoint.heartbeat_interval);
         if std::mem::replace(&mut endpoint.hears_heartbeats, hears_heartbeats) && !hears_heartbeats {
-            let heartbeat_age = self.rng.random_range(Duration::ZERO..=endpoint.keepalive.interval);
+            let heartbeat_age = self.rng.random_range(Duration::ZERO..=endpoint.heartbeat_interval);
             endpoint.last_receive_time = endpoint.last_receive_time.max(now.saturating_sub(heartbeat_age));
             let deadline = endpoint.last_receive_time + endpoint.keepalive.timeout;
             if endpoint.watched_silence.is_some() {
@@ -277,6 +280,7 @@ impl Transport {
             is_receive_scheduled: false,
             stall_start: None,
             hears_heartbeats: true,
+            heartbeat_interval: self.options.default_keepalive.interval,
             last_receive_time: self.schedule.get_now(),
             is_writable_awaited: false,
             watched_silence: None,
