@@ -1,5 +1,3 @@
-# Expected failure: of 24 texts are missing
-# Racy: the failure depends on the random placement of feeds or devices
 """Adding relays destroys the retained copies of a thief's deletions, although the revocation has suspended their
 expiry.
 

@@ -1,4 +1,3 @@
-# Expected failure: the post has state missing
 """`remove-relay` drops the retained copies of deleted posts instead of handing them off, so `delete --undo` fails.
 
 Steps: three relays. An author saves a post and deletes it; the answer says that the relays keep it for 604800 s.

@@ -1,4 +1,3 @@
-# Expected failure: state 'missing'; expected 'original'
 # Racy: the failure depends on timing
 """A restore fails although two homes retain the text, if the device's home was down when the post was deleted.
 

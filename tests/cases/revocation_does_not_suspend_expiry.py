@@ -1,6 +1,4 @@
 # Variants: --removal
-# Expected failure: expected all 'original'
-# Racy: the failure depends on the random placement of feeds or devices
 """The homes erase what a thief deleted although the key was revoked in time, if the victim has no role in the feed.
 
 Steps: 14 relays with `retention_seconds = 15` in place of 7 days. The victim's only device has a saved post in each

@@ -265,6 +265,19 @@ pub const REPLICA_RETRY_DELAY: Duration = Duration::from_millis(500);
 pub const REPLICA_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A relay hands off a copy after no other relay has asked it to hold that copy for this long.
 pub const HANDOFF_DELAY: Duration = Duration::from_secs(2);
+
+/// The unanswered offers of retained copies to one relay.
+pub const MAX_RETAINED_OFFERS: usize = 8;
+/// An offer ends with this many entries, or with the first one that takes it past this size.
+pub const MAX_RETAINED_OFFER_ENTRIES: usize = 64;
+pub const MAX_RETAINED_OFFER_BYTES: usize = 128 << 10;
+/// The delay before a deferred offer is repeated doubles up to this.
+pub const MAX_RETAINED_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The most tangles with retained copies that are visited in a tick, and between two polls of the sockets.
+pub const RETAINED_BATCH_TANGLES: usize = 256;
+/// The identity logs that a relay fetches at once to decide expiries, and how long it keeps each current.
+pub const MAX_WATCHED_SIGNER_LOGS: usize = 1024;
+pub const SIGNER_LOG_WATCH_TIME: Duration = Duration::from_secs(10);
 /// A relay reports its progress to this many others in each tick, so each of 200 hears of it every 5 s.
 pub const PROGRESS_REPORTS_PER_TICK: usize = 10;
 /// The most earlier runs that a disk accounts for. A relay that remembers an older one causes a needless catch-up.

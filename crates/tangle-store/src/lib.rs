@@ -45,7 +45,9 @@ pub use private_file::{create_private_directory, write_secret_file};
 pub use rows::RowReader;
 pub use salvage::IncompletePost;
 pub use store::Store;
-pub use store::content::{Audience, ClockReading, MissingBody, PostWithParts, SliceAnswer, Supply};
+pub use store::content::{
+    Audience, ClockReading, MissingBody, PostWithParts, RetainedAnswer, RetainedEntry, SliceAnswer, Supply,
+};
 pub use store::log_check::{LogCheck, LogReport};
 pub use tree::RowKey;
 pub use verification::Priority;

@@ -209,10 +209,11 @@ fn a_revoked_keys_restore_releases_no_retained_copy_and_the_authors_own_does() {
 }
 
 #[test]
-fn a_wiped_home_gets_no_erased_text_back_and_still_signs_receipts() {
-    let mut fixture @ Fixture { admin, phone, feed, .. } = Fixture::start();
+fn a_wiped_home_serves_no_erased_text_keeps_none_past_the_period_and_still_signs_receipts() {
+    let mut fixture @ Fixture { admin, phone, laptop, feed, .. } = Fixture::start();
     fixture.world.set_online(admin, false);
     fixture.change_post(phone, PostChange::Delete);
+    fixture.skip_days(6);
     let relays = fixture.world.relays.clone();
     relays[1..].iter().for_each(|&relay| fixture.world.wipe_relay(relay));
     fixture.world.network.run_for(TIMEOUT);
@@ -220,7 +221,16 @@ fn a_wiped_home_gets_no_erased_text_back_and_still_signs_receipts() {
     fixture.world.publish(phone, feed, 1).unwrap();
     fixture.world.wait_until_settled(phone);
     fixture.world.network.run_for(TIMEOUT);
-    assert!([admin, relays[1], relays[2]].iter().all(|&host| !fixture.has_text(host, "ID number")));
+    fixture.assert_holders(true, &[laptop]);
+    for relay in relays {
+        let store = fixture.world.network.get_node::<tangle_relay::RelayNode>(relay).get_store_mut();
+        for post in store.read_posts_with_slices(&feed, 0..u32::MAX, usize::MAX).unwrap() {
+            let mut contents = post.slices().iter().map(|slice| slice.encoded()).chain(post.body().bytes());
+            assert!(!contents.any(|bytes| bytes.windows(9).any(|window| window == b"ID number")));
+        }
+    }
+    fixture.skip_days(2);
+    fixture.assert_holders(false, &[]);
 }
 
 #[test]

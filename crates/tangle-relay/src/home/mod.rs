@@ -14,6 +14,7 @@ mod mailbox_confirmations;
 mod mailbox_repair;
 mod mailbox_usage;
 mod receipts;
+mod signer_logs;
 mod storage_quota;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,8 @@ use self::authentication::Authenticator;
 use self::control_posts::ControlPosts;
 use self::mailbox::Mailboxes;
 use self::receipts::ReceiptIssuer;
+use self::signer_logs::SignerLogs;
+pub(crate) use self::signer_logs::needs_signer_log;
 use crate::context::Context;
 use crate::mesh::Mesh;
 use crate::message::{MailboxRepair, RelayMessage, SessionId, SessionRequest, SessionResponse};
@@ -71,6 +74,7 @@ pub(crate) struct Home {
     receipts: ReceiptIssuer,
     mailboxes: Mailboxes,
     control_posts: ControlPosts,
+    signer_logs: SignerLogs,
     start_time: Option<Duration>,
 }
 
@@ -179,6 +183,7 @@ impl Home {
         self.authenticator.retry_confirmations(context, replication);
         self.mailboxes.send_offers(context);
         self.update_retention(context);
+        self.signer_logs.handle_tick(context, replication);
         self.receipts.remove_expired_requests(context.now.monotonic);
         self.admission.handle_tick(context.engine.get_store_mut(), (context.now, &context.options.limits));
     }

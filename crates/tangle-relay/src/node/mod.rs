@@ -19,7 +19,7 @@ use self::monitor::ResourceMonitor;
 use crate::clock::FleetClock;
 use crate::context::Context;
 use crate::gateway::Gateway;
-use crate::home::Home;
+use crate::home::{Home, needs_signer_log};
 use crate::io::RoutingIo;
 use crate::limits::{
     EXPIRY_INTERVAL, MEMORY_BYTES_PER_TANGLE, MIN_COLD_GRAPH_BYTES, SCRUB_INTERVAL, SPARE_MEMORY_BYTES, TICK_INTERVAL,
@@ -103,6 +103,7 @@ impl RelayNode {
         let absences: Vec<(PublicKey, bool)> = read_value(&store, ABSENT_RELAYS_KEY).unwrap_or_default();
         mesh.restore_absences(&absences);
         let absent_keys: Vec<_> = absences.iter().map(|(key, _)| *key).collect();
+        store.set_revocation_filter(needs_signer_log);
         let roles = Roles {
             replication: Replication::new(&mut store, &mesh, (is_founder, &absent_keys), seed),
             revoked_keys: RevokedKeys::load(&store),

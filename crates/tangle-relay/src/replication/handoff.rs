@@ -56,7 +56,7 @@ impl Replication {
                 .and_then(|channel| context.engine.get_stream_offsets(channel))
                 .is_some_and(|found| found.has_sent_log)
         };
-        if !recipients.iter().all(is_confirmed) {
+        if !recipients.iter().all(is_confirmed) || !self.retained.hand_off(context, tangle, &recipients) {
             return;
         }
         tracing::debug!(%tangle, "handed off a copy");
@@ -78,6 +78,7 @@ impl Replication {
         if state.list_recipients(context.mesh, tangle).is_none() {
             state.copy = LocalCopy::Stored;
         } else if !context.engine.has_channels(tangle) && context.engine.get_store_mut().drop_tangle(tangle).is_ok() {
+            self.retained.handle_local_loss(context, tangle, &state.targets.relays);
             (state.copy, state.targets) = (LocalCopy::Empty, Targets::default());
         }
     }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{PostId, PublicKey, RelayInfo, TangleId};
 
 use super::coverage::EncodedCoverage;
+use super::retained::RetainedMessage;
 use crate::mesh::CopyReason;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +50,7 @@ pub(crate) enum RepairMessage {
     },
     /// The changes of the absences that the sender sees. `None` means that the relay is available again.
     Absences(BTreeMap<PublicKey, Option<AbsenceReport>>),
+    Retained(RetainedMessage),
     #[serde(other)]
     Unknown,
 }

@@ -25,6 +25,8 @@ mod peers;
 mod quorum;
 mod reads;
 mod reconcile;
+mod retained;
+mod retained_answers;
 mod scan;
 mod schedule;
 mod status;
@@ -51,6 +53,7 @@ use self::message::{Currentness, Vote};
 use self::outbox::Outbox;
 use self::peers::PeerState;
 use self::reads::ReadTable;
+use self::retained::RetainedCopies;
 use self::scan::{Scan, Scope};
 use self::schedule::Schedule;
 use self::tangles::{LocalCopy, TangleTable};
@@ -71,6 +74,7 @@ pub(crate) struct Replication {
     former_homes: FormerHomes,
     absences: Absences,
     reads: ReadTable,
+    retained: RetainedCopies,
     /// The tangles whose posts from a lost relay await their commit. No other reachable home may have those.
     ingest_barriers: BTreeMap<TangleId, SubmissionId>,
     scan: Scan,
@@ -99,6 +103,7 @@ impl Replication {
             former_homes: FormerHomes::default(),
             absences: Absences::load(store),
             reads: ReadTable::default(),
+            retained: RetainedCopies::load(store),
             ingest_barriers: BTreeMap::new(),
             scan: Scan::default(),
             schedule: Schedule::default(),
@@ -144,6 +149,7 @@ impl Replication {
             self.discard_offer(relay, &tangle, |_| true);
         }
         self.outbox.remove_relay(relay);
+        self.retained.handle_disconnected(relay);
         self.scan.cancel_request(relay);
         self.history.remove_recipient(relay);
         self.handle_joint_loss(context, relay);
@@ -223,11 +229,15 @@ impl Replication {
                 }
             }
             RepairMessage::Absences(reports) => self.record_absences(context.mesh, relay, reports),
+            RepairMessage::Retained(message) => {
+                self.retained.handle_message(context, relay, message).inspect(|tangle| self.schedule.mark_due(tangle));
+            }
             RepairMessage::Unknown => {}
         }
     }
 
     pub fn handle_store_event(&mut self, context: &mut Context, event: &StoreEvent) {
+        self.retained.handle_store_event(context, event);
         match event {
             StoreEvent::Committed { tangle, range, source, .. } => {
                 tracing::trace!(%tangle, ?range, "committed posts");
@@ -262,6 +272,7 @@ impl Replication {
                 state.forget_currentness();
                 state.readiness = Readiness::Syncing;
                 state.peers.iter_mut().for_each(|peer| peer.is_synced = false);
+                self.retained.handle_local_loss(context, tangle, &state.targets.relays);
                 self.schedule.mark_due(tangle);
             }
             StoreEvent::BarrierReached { barrier } => {
@@ -279,6 +290,7 @@ impl Replication {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.history.exchange_progress(context);
         self.reads.expire_early_votes();
+        self.retained.handle_tick();
         self.local.announce_claim(context);
         self.report_absences(context);
         self.update_covered_pairs(context);
@@ -297,9 +309,11 @@ impl Replication {
         if now >= self.anti_entropy_time {
             self.anti_entropy_time = now + context.options.anti_entropy_interval;
             self.scan.request_scan(Scope::AntiEntropy);
+            self.retained.start_recheck();
         }
         self.advance_scan(context);
         self.send_offers(context);
+        self.retained.send_due_offers(context, &self.tangles);
         if self.transfers.get_next_timeout().is_some_and(|time| time <= now) {
             let is_partitioned = self.epoch.is_isolated || context.mesh.is_healing();
             let cost_factor = if is_partitioned { ISOLATED_COST_FACTOR } else { 1 };
@@ -315,6 +329,7 @@ impl Replication {
     }
 
     pub fn flush(&mut self, context: &mut Context) {
+        self.retained.collect_changes(context, &self.tangles);
         self.outbox.send_batches(context);
         self.update_progress(context);
     }
@@ -326,6 +341,7 @@ impl Replication {
             self.scan.get_next_timeout(),
             self.transfers.get_next_timeout(),
             self.reads.get_next_timeout(),
+            self.retained.get_next_timeout(),
         ];
         self.outbox.offer_queues.values().map(|queue| queue.send_time).chain(timeouts.into_iter().flatten()).min()
     }

@@ -69,7 +69,11 @@ impl Replication {
             let mut holders = state.targets.relays.iter().filter(|&&relay| {
                 let is_complete = match relay {
                     RelayId::LOCAL => !is_behind,
-                    _ => !state.unconfirmed.contains(&relay) && !state.find_replica(relay).is_some_and(is_lagging),
+                    _ => {
+                        !state.unconfirmed.contains(&relay)
+                            && !state.find_replica(relay).is_some_and(is_lagging)
+                            && self.retained.is_counted((mesh, now), tangle, relay)
+                    }
                 };
                 is_complete && compared.get(relay.to_index()) == Some(&true)
             });

@@ -12,6 +12,7 @@ mod reads;
 mod removal;
 mod repair;
 mod repair_cost;
+mod retained_copies;
 mod rosters;
 mod shards;
 mod slow_relays;

@@ -200,6 +200,8 @@ impl Store {
         if let Some(number) = state.number {
             self.commits.push_operation(Operation::Bare(RecordKind::DropTangle { tangle: number }), 0);
             self.forget_lost_posts(number);
+            self.forget_periods(number);
+            self.mark_dropped_withheld_bytes(number);
             self.forget_watched_range(tangle);
             self.unsynced.delete_root_copy(number);
         }

@@ -10,11 +10,12 @@ use super::Store;
 use super::maintenance::{MaintenanceTask, create_task};
 use crate::StoreOptions;
 use crate::disk::{Disk, FileName};
-use crate::index::schema::{FileUsage, get_space};
+use crate::index::schema::{DROPPED_WITHHELD_PREFIX, FileUsage, get_space};
 use crate::log::record::{LogFile, TangleNumber};
 use crate::maintenance::compaction::{Compaction, CompactionError};
 use crate::maintenance::erasure::release_tangle;
 use crate::maintenance::selection::{is_sealing_due, select_sources};
+use crate::serialization::encode_value;
 
 const MIN_EAGER_GARBAGE_BYTES: u64 = 32 << 10;
 /// A process with this many commits compacts less garbage at its end, so that the next start reads a pack instead of
@@ -79,6 +80,10 @@ pub(super) fn create_reserve(disk: &dyn Disk, options: &StoreOptions) {
     }
 }
 
+fn build_dropped_withheld_key(tangle: TangleNumber) -> Vec<u8> {
+    [DROPPED_WITHHELD_PREFIX, &encode_value(&tangle)].concat()
+}
+
 impl Store {
     /// Names the entries of a stored tangle among which are posts with no other copy. Compaction does not merge their
     /// records, since damage to one head would then take them all. The setting does not survive a restart.
@@ -100,6 +105,14 @@ impl Store {
             || self.index.header.files.values().any(|usage| usage.is_compaction_forced)
     }
 
+    /// Makes the release of the dropped `tangle` remove its records at once if they may have retained bytes, which no
+    /// period erases any more.
+    pub(super) fn mark_dropped_withheld_bytes(&mut self, tangle: TangleNumber) {
+        if self.index.tangles.get(&tangle).is_some_and(|indexed| indexed.withheld_end_index > 0) {
+            self.put_value(&build_dropped_withheld_key(tangle), Vec::new());
+        }
+    }
+
     /// Counts the records of one dropped tangle as garbage.
     pub(super) fn start_release(&mut self) -> Option<MaintenanceTask> {
         let tangle =
@@ -108,11 +121,17 @@ impl Store {
         let work =
             move || release_tangle(&index, tangle).inspect(|_| create_reserve(&*index.get_disk().disk, &options));
         Some(create_task(work, move |store, garbage| {
-            let (index, garbage) = (&mut store.index, garbage?);
+            let (garbage, marker_key) = (garbage?, build_dropped_withheld_key(tangle));
+            let has_withheld_bytes = store.get_value(&marker_key).is_some();
+            store.delete_value(&marker_key);
+            let index = &mut store.index;
             let garbage_bytes: u128 = garbage.values().copied().map(u128::from).sum();
             let row_bytes =
                 u128::from(index.tree.get_disk_bytes()) * garbage_bytes / u128::from(index.get_log_bytes().max(1));
-            garbage.into_iter().for_each(|(file, byte_count)| index.add_stale_posts(file, byte_count));
+            for (file, byte_count) in garbage {
+                index.add_stale_posts(file, byte_count);
+                index.header.files.entry(file).and_modify(|usage| usage.is_compaction_forced |= has_withheld_bytes);
+            }
             index.tree.remove_space(get_space(tangle), row_bytes as u64);
             index.header.dropped_tangles.retain(|dropped| *dropped != tangle);
             store.maintenance.reclamation.is_selection_due = true;

@@ -17,6 +17,8 @@ impl Features {
     pub const REVOCATION_UPLOAD: Self = Self(1 << 6);
     /// A relay confirms the mailbox messages that another one offers. It is set in `PeerHello` alone.
     pub const MAILBOX_CONFIRMATIONS: Self = Self(1 << 8);
+    /// A relay answers offers of the retained copies of deleted posts. It is set in `PeerHello` alone.
+    pub const RETAINED_COPIES: Self = Self(1 << 10);
     /// A device that restores a post uploads each of its parts. Without this, its common part releases the others.
     pub const RESTORED_PARTS: Self = Self(1 << 12);
     /// The opener names its final heads when a home asks for them, so no upload without them starts its grace period.
@@ -25,7 +27,8 @@ impl Features {
     pub const SUPPORTED: Self =
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
     /// The features of a peer connection between relays of this release.
-    pub const SUPPORTED_BY_RELAYS: Self = Self::SUPPORTED.union(Self::MAILBOX_CONFIRMATIONS);
+    pub const SUPPORTED_BY_RELAYS: Self =
+        Self::SUPPORTED.union(Self::MAILBOX_CONFIRMATIONS).union(Self::RETAINED_COPIES);
 
     pub const fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0

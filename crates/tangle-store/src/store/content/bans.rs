@@ -9,8 +9,7 @@ use std::task::Poll;
 
 use foldhash::HashMap;
 use tangle_core::{
-    Change, ChangeKind, ChangeOutcome, ChangedValue, Graph, IdentityId, KeyLevel, Principal, PrincipalError, PublicKey,
-    Role, TangleId,
+    Change, ChangeKind, ChangeOutcome, ChangedValue, Graph, IdentityId, KeyLevel, Principal, PublicKey, Role, TangleId,
 };
 
 use super::markers::Cause;
@@ -234,14 +233,6 @@ impl Store {
         }
         let marker = self.read_content(tangle, move |reader| reader.read_latest_blob(Table::Withheld, index))?;
         Ok(marker.and_then(|blob| postcard::from_bytes(&blob?).ok()))
-    }
-
-    /// Tells whether this store knows that the key of `change`, or for visibility its admin role, is revoked.
-    pub(super) fn is_signer_revoked(&mut self, tangle: &TangleId, change: &Change) -> Result<bool> {
-        let ((identity, key), is_revoked) =
-            self.read_graph(tangle, |graph| (graph.get_author(change.index), change.is_signer_revoked(graph, None)))?;
-        // Until a key notice is posted, only the identity log knows of a key's revocation.
-        Ok(is_revoked || self.read_graph(&identity, |log| log.get_principal(&key) == Err(PrincipalError::Revoked))?)
     }
 
     pub(super) fn read_message_state(&mut self, tangle: &TangleId, index: u32) -> Result<MessageState> {

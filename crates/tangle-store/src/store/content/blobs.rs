@@ -101,6 +101,9 @@ impl Store {
     }
 
     fn queue_blob_record(&mut self, tangle: &TangleId, table: Table, indexes: Vec<u32>, blobs: Vec<Bytes>) {
+        if table == Table::Withheld && !blobs.is_empty() {
+            self.retention.changed_entries.add_entries(tangle, &indexes);
+        }
         let (tangle, commit) = (self.begin_write(tangle), self.commits.request_commit());
         self.pending_blobs.oldest_commit.get_or_insert(commit);
         if let Some((indexed, &index)) =

@@ -34,8 +34,7 @@ impl Store {
         Ok(true)
     }
 
-    /// Reads the text of entry `index` for a home to retain, if it is a banned edit that this device signed, or this relay
-    /// retains.
+    /// Reads the text of entry `index` for a home to retain, if it is a banned edit that this device signed.
     pub fn read_own_retained_edit(&mut self, tangle: &TangleId, index: u32) -> Result<Option<PartSlice>> {
         let Some(state @ EntryState { id, root: Some(root), .. }) = self.read_state(tangle, index)? else {
             return Ok(None);
@@ -48,7 +47,7 @@ impl Store {
 
     fn is_own_retained_edit(&mut self, tangle: &TangleId, state: &EntryState) -> Result<bool> {
         let is_retained_edit = state.is_merge && state.is_banned() && !state.slice_ids.is_empty();
-        let Some(owner) = self.get_owner().filter(|_| is_retained_edit) else { return Ok(is_retained_edit) };
+        let Some(owner) = self.get_owner().filter(|_| is_retained_edit) else { return Ok(false) };
         self.read_graph(tangle, |graph| owner.has_signed(graph, state.index))
     }
 

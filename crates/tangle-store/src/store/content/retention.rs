@@ -1,4 +1,4 @@
-//! Erases the withheld bytes that a store retains, once their period has ended.
+//! Times the periods for which a store retains withheld bytes. `expiry` erases them afterwards.
 //!
 //! A period is timed from the local commit of its changes, never from their timestamps. It ends when the store has run
 //! for that long, or when two independent clocks both say that the time has passed.
@@ -10,11 +10,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tangle_core::TangleId;
 
-use super::bans::MessageState;
-use crate::index::schema::{RETENTION_PREFIX, RUNNING_TIME_KEY};
+use super::expiry::KeyChecks;
+use super::retained_copies::ChangedEntries;
+use crate::Store;
+use crate::index::schema::{EXPIRED_END_PREFIX, RETENTION_PREFIX, RUNNING_TIME_KEY};
 use crate::log::record::TangleNumber;
 use crate::serialization::encode_value;
-use crate::{Result, Store};
 
 /// The changes of one part of the retention period share a record, so bytes are kept at most two parts longer.
 const PERIOD_PARTS: u32 = 168;
@@ -29,15 +30,15 @@ pub struct ClockReading {
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Instant {
+pub(super) struct Instant {
     /// The time for which the store has been open while it had periods.
-    running_time: Duration,
-    clocks: Option<[ClockReading; 2]>,
+    pub running_time: Duration,
+    pub clocks: Option<[ClockReading; 2]>,
 }
 
 impl Instant {
     /// Returns the least and the most time that may have passed since `start`.
-    fn measure_since(&self, start: &Self) -> Range<Duration> {
+    pub fn measure_since(&self, start: &Self) -> Range<Duration> {
         let running_time = self.running_time.saturating_sub(start.running_time);
         let (Some(now), Some(start)) = (self.clocks, start.clocks) else {
             return running_time..if start.clocks.is_some() { Duration::MAX } else { running_time };
@@ -49,34 +50,67 @@ impl Instant {
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-enum PeriodState {
+pub(super) enum PeriodState {
     /// The next `advance_retention` starts it.
     New,
     Running(Instant),
     Ended,
+    /// It has ended, but a signer may be revoked. The next check makes it `Ended` again.
+    AwaitingKeyCheck,
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct TanglePeriods {
+pub(super) struct TanglePeriods {
     /// The tangle's number of truncations, after each of which its changes are applied again.
     epoch: u32,
     /// The log entries with the changes of each period, oldest period first.
-    periods: Vec<(Range<u32>, PeriodState)>,
+    pub periods: Vec<(Range<u32>, PeriodState)>,
+}
+
+impl TanglePeriods {
+    /// Yields the periods that cover the change at `index` and have not ended.
+    pub fn iterate_running(&self, index: u32) -> impl Iterator<Item = &PeriodState> {
+        let covering = self.periods.iter().filter(move |(range, _)| range.contains(&index));
+        covering.map(|(_, state)| state).filter(|state| matches!(state, PeriodState::New | PeriodState::Running(_)))
+    }
+
+    pub fn is_running(&self, index: u32) -> bool {
+        self.iterate_running(index).next().is_some()
+    }
 }
 
 #[derive(Default)]
 pub(in crate::store) struct Retention {
-    now: Instant,
+    pub(super) now: Instant,
     /// `None` until the first `advance_retention`.
     monotonic_time: Option<Duration>,
     /// `None` while the store has no period.
     check_time: Option<Duration>,
     retry_time: Option<Duration>,
     tangles_with_new_periods: BTreeSet<TangleNumber>,
+    pub(super) key_checks: KeyChecks,
+    pub(super) changed_entries: ChangedEntries,
+}
+
+impl Retention {
+    /// Makes the next check of the periods happen within `delay`.
+    pub(super) fn request_check(&mut self, delay: Duration) {
+        let time = self.monotonic_time.unwrap_or_default().saturating_add(delay);
+        self.check_time = Some(self.check_time.map_or(time, |planned| planned.min(time)));
+    }
+}
+
+/// Returns the time between two checks of periods of the length `retention`.
+pub(super) fn get_check_interval(retention: Duration) -> Duration {
+    (retention / PERIOD_PARTS).max(MIN_CHECK_INTERVAL)
 }
 
 fn build_periods_key(tangle: TangleNumber) -> Vec<u8> {
     [RETENTION_PREFIX, &encode_value(&tangle)].concat()
+}
+
+fn build_expired_end_key(tangle: TangleNumber) -> Vec<u8> {
+    [EXPIRED_END_PREFIX, &encode_value(&tangle)].concat()
 }
 
 impl Store {
@@ -127,8 +161,8 @@ impl Store {
             tangles.extend(keys.filter_map(|key| postcard::from_bytes::<TangleNumber>(key).ok()));
         }
         if !tangles.is_empty() {
-            let interval = (self.options.retention / PERIOD_PARTS).max(MIN_CHECK_INTERVAL);
-            self.retention.check_time.get_or_insert(now + interval);
+            let interval = get_check_interval(self.options.retention);
+            self.retention.request_check(interval);
             self.put_value(RUNNING_TIME_KEY, encode_value(&self.retention.now.running_time));
             tangles.into_iter().for_each(|tangle| self.update_periods(tangle, interval));
         }
@@ -143,8 +177,7 @@ impl Store {
         let Some(number) = self.tangles[tangle].number.filter(|_| !indexes.is_empty()) else { return };
         let mut record = self.read_periods(number);
         for &index in indexes {
-            let is_covered = |(range, state): &(Range<u32>, _)| range.contains(&index) && *state != PeriodState::Ended;
-            let is_covered = record.periods.iter().any(is_covered);
+            let is_covered = record.is_running(index);
             match record.periods.last_mut() {
                 _ if is_covered => {}
                 Some((range, PeriodState::New)) => *range = range.start.min(index)..range.end.max(index + 1),
@@ -155,54 +188,21 @@ impl Store {
         self.write_periods(number, &record);
     }
 
-    /// Takes one step in the tangle's ended periods. Returns true if none was left.
-    pub(super) fn erase_next_expired(&mut self, tangle: &TangleId) -> Result<bool> {
-        let Some(number) = self.tangles.get(tangle).and_then(|state| state.number) else { return Ok(true) };
-        let mut record = self.read_periods(number);
-        let Some(position) = record.periods.iter().position(|(_, state)| *state == PeriodState::Ended) else {
-            return Ok(true);
-        };
-        if self.is_damaged(tangle) {
-            return Err(crate::StoreError::Damaged { tangle: *tangle });
-        } else if self.index_next_changes(tangle)?.is_none() {
-            return Ok(false);
-        }
-        let (changes, next_index) = self.read_changes(tangle, record.periods[position].0.clone())?;
-        let mut indexes = Vec::new();
-        for index in self.find_messages(tangle, &Vec::from_iter(changes.into_iter().map(|(_, target)| target)))? {
-            let message = self.read_message_state(tangle, index)?;
-            if self.has_expired(tangle, &message, &record)? {
-                indexes.extend(message.indexes);
-            }
-        }
-        let states = self.read_states(tangle, indexes, usize::MAX)?;
-        self.erase_withheld_bytes(tangle, states);
-        record.periods[position].0.start = next_index;
-        record.periods.retain(|(range, _)| !range.is_empty());
-        self.write_periods(number, &record);
-        Ok(false)
+    /// Returns the index below which a relay's changes were committed more than a period ago.
+    pub(super) fn get_expired_end_index(&self, tangle: TangleNumber) -> u32 {
+        let stored = self.get_value(&build_expired_end_key(tangle)).and_then(|value| postcard::from_bytes(value).ok());
+        stored.filter(|(epoch, _): &(u32, u32)| *epoch == self.index.get_epoch(tangle)).map_or(0, |(_, index)| index)
     }
 
-    /// Tells whether the store has erased what it retained of `message`, and so retains nothing more of it.
-    pub(super) fn has_retention_ended(&mut self, tangle: &TangleId, message: &MessageState) -> Result<bool> {
-        let Some(number) = self.tangles[tangle].number else { return Ok(false) };
-        self.has_expired(tangle, message, &self.read_periods(number))
-    }
-
-    /// Tells whether the changes that decide the state of `message` are past their periods, and their signers live.
-    fn has_expired(&mut self, tangle: &TangleId, message: &MessageState, record: &TanglePeriods) -> Result<bool> {
-        for change in message.winners.iter().filter(|winner| winner.kind.is_erasing() || !message.is_banned()) {
-            let is_running =
-                |(range, state): &(Range<u32>, _)| range.contains(&change.index) && *state != PeriodState::Ended;
-            if record.periods.iter().any(is_running) || self.is_signer_revoked(tangle, change)? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+    /// Deletes the periods of a dropped tangle.
+    pub(in crate::store) fn forget_periods(&mut self, tangle: TangleNumber) {
+        self.delete_value(&build_periods_key(tangle));
+        self.delete_value(&build_expired_end_key(tangle));
+        self.update_inherited_periods(tangle, &TanglePeriods::default());
     }
 
     fn update_periods(&mut self, number: TangleNumber, interval: Duration) {
-        let Some(tangle) = self.find_tangle_id(number) else { return self.delete_value(&build_periods_key(number)) };
+        let Some(tangle) = self.find_tangle_id(number) else { return self.forget_periods(number) };
         let (mut record, now) = (self.read_periods(number), self.retention.now);
         if let Some((new_range, _)) = record.periods.pop_if(|(_, state)| *state == PeriodState::New) {
             match record.periods.last_mut() {
@@ -212,13 +212,24 @@ impl Store {
                 _ => record.periods.push((new_range, PeriodState::Running(now))),
             }
         }
-        for (_, state) in &mut record.periods {
-            if let PeriodState::Running(start) = state {
-                start.clocks = start.clocks.or(now.clocks);
-                if now.measure_since(start).start >= self.options.retention.saturating_add(interval) {
-                    *state = PeriodState::Ended;
+        let mut expired_end_index = 0;
+        for (range, state) in &mut record.periods {
+            match state {
+                PeriodState::Running(start) => {
+                    start.clocks = start.clocks.or(now.clocks);
+                    if now.measure_since(start).start >= self.options.retention.saturating_add(interval) {
+                        (*state, expired_end_index) = (PeriodState::Ended, expired_end_index.max(range.end));
+                    }
                 }
+                PeriodState::AwaitingKeyCheck => *state = PeriodState::Ended,
+                PeriodState::New | PeriodState::Ended => {}
             }
+        }
+        if self.own_identity.is_none() && expired_end_index > self.get_expired_end_index(number) {
+            self.put_value(&build_expired_end_key(number), encode_value(&(record.epoch, expired_end_index)));
+        }
+        if let Some(range) = self.update_inherited_periods(number, &record) {
+            record.periods.insert(0, (range, PeriodState::Ended));
         }
         if record.periods.iter().any(|(_, state)| *state == PeriodState::Ended) {
             self.bans.due_tangles.push_back(tangle);
@@ -226,7 +237,7 @@ impl Store {
         self.write_periods(number, &record);
     }
 
-    fn read_periods(&self, tangle: TangleNumber) -> TanglePeriods {
+    pub(super) fn read_periods(&self, tangle: TangleNumber) -> TanglePeriods {
         let epoch = self.index.get_epoch(tangle);
         let record = self.get_value(&build_periods_key(tangle)).and_then(|value| postcard::from_bytes(value).ok());
         record
@@ -234,7 +245,7 @@ impl Store {
             .unwrap_or(TanglePeriods { epoch, periods: Vec::new() })
     }
 
-    fn write_periods(&mut self, tangle: TangleNumber, record: &TanglePeriods) {
+    pub(super) fn write_periods(&mut self, tangle: TangleNumber, record: &TanglePeriods) {
         match record.periods.is_empty() {
             true => self.delete_value(&build_periods_key(tangle)),
             false => self.put_value(&build_periods_key(tangle), encode_value(record)),
