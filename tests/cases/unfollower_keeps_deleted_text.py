@@ -1,4 +1,3 @@
-# Expected failure: the text is on the member's disk
 """A member who has unfollowed a feed keeps a deleted short text on disk, and its API still returns it.
 
 Steps: 3 relays, a public feed, so that the bytes can be searched for. A member has a post of 40 bytes and unfollows

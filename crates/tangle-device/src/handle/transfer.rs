@@ -26,6 +26,9 @@ const IMPORT_BATCH_POSTS: usize = 1024;
 /// How long an import waits for erased bytes to leave the disk, before it stores those that a restore brings back.
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// How long an import waits for the store to request the texts that an unfollow has evicted.
+const REFILL_TIMEOUT: Duration = Duration::from_secs(300);
+
 /// The submissions of one import that are not yet on disk, and the totals of the others.
 #[derive(Default)]
 struct ImportPipeline {
@@ -143,7 +146,7 @@ impl Device {
     /// Like [`import_feeds`](Self::import_feeds), from an `input` that may block. It is read several times.
     pub async fn read_export(&self, input: impl Read + Seek + Send + 'static) -> Result<ImportReport> {
         let (device, runtime) = (self.clone(), tokio::runtime::Handle::current());
-        let (feeds, report) = run_blocking(move || {
+        let report = run_blocking(move || {
             let mut input = BufReader::new(input);
             input.rewind().map_err(convert_read_error)?;
             let (mut reader, mut feeds) = (ExportReader::new(&mut input)?, BTreeSet::new());
@@ -152,6 +155,8 @@ impl Device {
                 feeds.insert(feed);
                 has_attachments |= is_attachment_chunk(&posts);
             }
+            let checked_feeds = feeds.clone();
+            runtime.block_on(device.call(move |node, _| node.check_follow_capacity(&checked_feeds)))?;
             input.rewind().map_err(convert_read_error)?;
             let (mut reader, mut pipeline) = (ExportReader::new(&mut input)?, ImportPipeline::default());
             while let Some((feed, posts)) = reader.read_chunk()? {
@@ -159,7 +164,8 @@ impl Device {
                     runtime.block_on(pipeline.submit(&device, feed, posts))?;
                 }
             }
-            let report = runtime.block_on(pipeline.finish(&device))?;
+            let mut report = runtime.block_on(pipeline.finish(&device))?;
+            report.feeds = runtime.block_on(device.follow_imported_feeds(feeds.clone()))?;
             let mut incomplete_feeds = BTreeSet::new();
             for &feed in &feeds {
                 incomplete_feeds.extend(runtime.block_on(device.has_missing_bytes(feed))?.then_some(feed));
@@ -173,20 +179,27 @@ impl Device {
                     runtime.block_on(device.import_missing_bytes(feed, posts))?;
                 }
             }
-            Ok((feeds, report))
-        })
-        .await?;
-        self.call_and_commit(|node, now| {
-            let mut report = report;
-            for feed in feeds {
-                if node.get_store_mut().read_graph(&feed, Graph::is_feed)? {
-                    node.follow_feed(now, feed)?;
-                    report.feeds.push(feed);
-                }
-            }
             Ok(report)
         })
-        .await
+        .await?;
+        self.call_and_commit(|_, _| Ok(report)).await
+    }
+
+    /// Follows and returns the feeds among `tangles`. What an unfollow has evicted from them then counts as missing.
+    async fn follow_imported_feeds(&self, tangles: BTreeSet<TangleId>) -> Result<Vec<TangleId>> {
+        let follow = |node: &mut DeviceNode, now| {
+            let mut feeds = Vec::new();
+            for tangle in tangles {
+                feeds.extend(node.get_store_mut().read_graph(&tangle, Graph::is_feed)?.then_some(tangle));
+            }
+            feeds.iter().try_for_each(|&feed| node.follow_feed(now, feed)).map(|()| feeds)
+        };
+        let feeds = self.call_and_commit(follow).await?;
+        let is_refilled = move |node: &mut DeviceNode| {
+            check_writes(node)?;
+            Ok((!feeds.iter().any(|feed| node.is_refilling_feed(feed))).then(|| feeds.clone()))
+        };
+        Ok(self.wait_until(REFILL_TIMEOUT, is_refilled).await?.ok_or(DiskError::Busy)?)
     }
 
     /// Ingests `posts` of `tangle` through the usual checks, and returns once they are on disk. Does not follow it.

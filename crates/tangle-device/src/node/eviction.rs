@@ -118,6 +118,12 @@ impl Eviction {
         self.idle_since = None;
     }
 
+    /// Tells whether `feed` is being emptied after an unfollow, or filled again after a follow.
+    #[cfg(unix)]
+    pub fn is_changing(&self, feed: &TangleId) -> bool {
+        self.changed_feeds.contains(feed)
+    }
+
     pub fn has_work(&self) -> bool {
         self.has_work
     }
@@ -218,9 +224,10 @@ fn advance_changed_feed(context: &mut Context, feed: TangleId, relays: &mut Rela
         FeedState::Unfollowed if end_index >= entry_count => return Ok(Poll::Ready(false)),
         FeedState::Unfollowed => {
             let next_index = entry_count.min(end_index + STEP_ENTRY_COUNT);
-            if evict_entries(context, relays, feed, &Vec::from_iter(end_index..next_index), u64::MAX)?.is_pending() {
+            let Some(indexes) = select_entries(context, relays, feed, &Vec::from_iter(end_index..next_index))? else {
                 return Ok(Poll::Pending);
-            }
+            };
+            context.get_store_mut().evict_all_content(&feed, &indexes)?;
             next_index
         }
         _ => {
@@ -233,8 +240,7 @@ fn advance_changed_feed(context: &mut Context, feed: TangleId, relays: &mut Rela
     Ok(Poll::Ready(true))
 }
 
-/// Like [`Store::evict_content`], but skips the posts that this device signed and those that the relays lack. It is
-/// pending until they have answered.
+/// Like [`Store::evict_content`], for the entries that [`select_entries`] returns.
 fn evict_entries(
     context: &mut Context,
     relays: &mut Relays,
@@ -242,11 +248,22 @@ fn evict_entries(
     indexes: &[u32],
     target_bytes: u64,
 ) -> Result<Poll<Option<u32>>> {
+    let Some(indexes) = select_entries(context, relays, feed, indexes)? else { return Ok(Poll::Pending) };
+    Ok(Poll::Ready(context.get_store_mut().evict_content(&feed, &indexes, target_bytes)?))
+}
+
+/// Returns `indexes` without the posts that this device signed and those that the relays lack, once they have answered.
+fn select_entries(
+    context: &mut Context,
+    relays: &mut Relays,
+    feed: TangleId,
+    indexes: &[u32],
+) -> Result<Option<Vec<u32>>> {
     let Some(mut indexes) = relays.audit.select_confirmed_entries(context, feed, indexes, relays.relay_count)? else {
-        return Ok(Poll::Pending);
+        return Ok(None);
     };
     context.read_own_posts(&feed, |graph, is_local_key| {
         indexes.retain(|&index| index < graph.len() && !is_local_key(&graph.get_author(index).1))
     })?;
-    Ok(Poll::Ready(context.get_store_mut().evict_content(&feed, &indexes, target_bytes)?))
+    Ok(Some(indexes))
 }

@@ -46,6 +46,12 @@ impl DeviceNode {
         Ok(self.get_store_mut().list_absent_content(&feed, indexes)?.evicted_texts)
     }
 
+    /// Tells whether some texts that an unfollow evicted from the followed `feed` do not count as missing yet.
+    #[cfg(unix)]
+    pub(crate) fn is_refilling_feed(&self, feed: &TangleId) -> bool {
+        self.is_feed_followed(feed) && self.eviction.is_changing(feed)
+    }
+
     /// Tells whether a relay or a direct peer may yet send the requested texts of `feed`.
     pub(crate) fn is_fetching_texts(&mut self, feed: &TangleId) -> bool {
         self.is_transferring_bodies(feed)

@@ -115,6 +115,30 @@ fn an_unfollow_frees_the_texts_of_others_and_a_follow_fetches_all_of_them() {
 }
 
 #[test]
+fn an_unfollow_frees_short_texts_edits_and_the_texts_of_files_and_a_follow_fetches_them() {
+    let (mut world, feed, [author, reader]) = start_feed();
+    let request = PublishRequest { bodies: vec![encode_message("short".into(), None).unwrap()], ..Default::default() };
+    let id = world.call(author, |node, now| node.publish(now, feed, request)).unwrap()[0];
+    world.call(author, |node, now| node.change_post(now, feed, id, PostChange::Edit { text: "edited".into() }, None)).unwrap();
+    let file = publish_file(&mut world, author, feed);
+    world.network.run_for(TIMEOUT);
+    let read_posts = |world: &mut World| {
+        [id, file.post].map(|id| world.get_node(reader).get_post(feed, id).unwrap().stored.unwrap().0)
+    };
+    let expected = read_posts(&mut world);
+    world.call(reader, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert_eq!(read_posts(&mut world).map(|post| post.state), [TextState::Missing; 2]);
+    assert_eq!(world.get_node(reader).get_signed_text(feed, id), Ok(None));
+
+    world.restart_device(reader, true);
+    world.call(reader, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert_eq!(read_posts(&mut world), expected);
+    assert_downloads(&mut world, reader, file);
+}
+
+#[test]
 fn a_feed_that_was_left_stays_while_it_has_a_post_in_retention() {
     let (mut world, feed, [admin, member]) = start_feed();
     let id = publish_texts(&mut world, member, feed, 1)[0];

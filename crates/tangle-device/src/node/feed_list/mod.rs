@@ -312,6 +312,15 @@ impl DeviceNode {
         result.map(|()| self.invites.cancel_join(&mut self.context, feed))
     }
 
+    /// Fails if following all of `feeds` would exceed the limit.
+    pub fn check_follow_capacity(&self, feeds: &BTreeSet<TangleId>) -> Result<()> {
+        let (limit, followed) = (MAX_FOLLOWED_FEEDS, &self.feed_list.followed);
+        let new_count = feeds.difference(followed).count();
+        Ok((new_count == 0 || followed.len() + new_count <= limit)
+            .then_some(())
+            .ok_or(FeedError::TooManyFeeds { limit })?)
+    }
+
     /// Fails unless `feed` is followed.
     pub fn check_followed(&self, feed: &TangleId) -> Result<()> {
         self.feed_list.check_followed(feed)

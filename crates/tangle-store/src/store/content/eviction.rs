@@ -1,6 +1,6 @@
 //! Frees the space of bodies and on-demand parts that can be fetched again. What is evicted does not count as missing.
 
-use tangle_core::{SliceId, TangleId};
+use tangle_core::{ChangeBody, SliceId, TangleId};
 
 use super::state::{Demand, EntryState, contains_slice};
 use crate::index::schema::Table;
@@ -27,6 +27,14 @@ impl EntryState {
     fn lacks_on_demand_parts(&self) -> bool {
         let Some(root) = self.root else { return false };
         root.get_on_demand_indexes().any(|index| !contains_slice(&self.slice_ids, &root, root.get_group(index)))
+    }
+
+    /// Tells whether the parts of a message or an edit have been evicted with its text, and not requested since.
+    fn has_evicted_common_part(&self) -> bool {
+        self.root.is_some_and(|root| !root.is_addressed && root.common_bytes > 0)
+            && !self.is_withheld
+            && self.demand.is_none()
+            && self.slice_ids.is_empty()
     }
 
     fn count_evictable_bytes(&self) -> u64 {
@@ -60,13 +68,39 @@ impl Store {
         Ok(next_index)
     }
 
+    /// Like [`evict_content`](Self::evict_content) without a target, but also evicts short texts, the texts of posts
+    /// with files, and those of edits. It is for a feed whose deletions no longer arrive.
+    pub fn evict_all_content(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<()> {
+        self.check_supply(tangle)?;
+        let mut states = self.read_text_states(tangle, indexes)?;
+        states.retain(|state| {
+            let is_shared = state.root.is_none_or(|root| !root.is_addressed && root.common_bytes > 0);
+            is_shared && state.has_erasable_bytes() && !state.is_withheld && state.demand.is_none()
+        });
+        self.erase_entries(tangle, &states);
+        Ok(())
+    }
+
+    /// Reads the messages and the edits with parts among the entries `indexes`.
+    fn read_text_states(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<Vec<EntryState>> {
+        let (messages, others): (Vec<u32>, Vec<u32>) = self.read_graph(tangle, |graph| {
+            indexes.iter().copied().filter(|&index| index < graph.len()).partition(|&index| graph.is_content(index))
+        })?;
+        let mut states = self.read_states(tangle, [&messages[..], &others].concat(), usize::MAX)?;
+        states.retain(|state| match state.is_merge {
+            true => state.root.is_some() && ChangeBody::decode(state.body.bytes_or_empty()).is_some(),
+            false => !others.contains(&state.index),
+        });
+        Ok(states)
+    }
+
     /// Makes the evicted bodies among the entries `indexes` count as missing, and returns the indexes of those.
     pub fn request_bodies(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<Vec<u32>> {
         self.apply_changes(tangle)?;
-        let states = self.read_message_states(tangle, indexes)?;
-        let absent = Vec::from_iter(
-            states.iter().filter(|state| state.needs_body() && !state.is_withheld).map(|state| state.index),
-        );
+        let states = self.read_text_states(tangle, indexes)?;
+        let is_absent =
+            |state: &&EntryState| (state.needs_body() && !state.is_withheld) || state.has_evicted_common_part();
+        let absent = Vec::from_iter(states.iter().filter(is_absent).map(|state| state.index));
         let evicted = self.read_content(tangle, move |reader| {
             let select_evicted =
                 |&index: &u32| reader.is_missing(index).map(|is_missing| (!is_missing).then_some(index)).transpose();
@@ -91,7 +125,8 @@ impl Store {
             };
             if is_uncommitted || state.needs_body() || state.list_missing_slices(own_identity).iter().any(is_required) {
                 absent.missing_texts.push(state.index);
-                detached.extend((state.root.is_none() && !state.is_withheld).then_some(state.index));
+                let may_be_evicted = (state.root.is_none() && !state.is_withheld) || state.has_evicted_common_part();
+                detached.extend(may_be_evicted.then_some(state.index));
             } else if !state.is_banned() && state.lacks_on_demand_parts() {
                 absent.files.push(state.index);
             }
