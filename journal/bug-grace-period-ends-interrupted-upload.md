@@ -15,7 +15,7 @@ milestones keep what the home defers in memory small.
 **Rejected.** Naming the present heads on every channel needs no refusal. But a device that is cut off before it learns
 of its removal would go on signing beyond them.
 
-**Cost.** Feature bit 14, a channel message and a refusal code. A removed member's upload starts 100 ms and a round trip
+**Cost.** Feature bit 3, a channel message and a refusal code. A removed member's upload starts 100 ms and a round trip
 later on each connection. A home stores up to 8 KiB for each tangle and revoked uploader, for good. A thief can deliver
 later what it had signed within its period. With a device, gateway or home of an earlier release, the deadline alone
 applies.

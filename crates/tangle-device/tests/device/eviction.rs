@@ -119,7 +119,9 @@ fn an_unfollow_frees_short_texts_edits_and_the_texts_of_files_and_a_follow_fetch
     let (mut world, feed, [author, reader]) = start_feed();
     let request = PublishRequest { bodies: vec![encode_message("short".into(), None).unwrap()], ..Default::default() };
     let id = world.call(author, |node, now| node.publish(now, feed, request)).unwrap()[0];
-    world.call(author, |node, now| node.change_post(now, feed, id, PostChange::Edit { text: "edited".into() }, None)).unwrap();
+    world
+        .call(author, |node, now| node.change_post(now, feed, id, PostChange::Edit { text: "edited".into() }, None))
+        .unwrap();
     let file = publish_file(&mut world, author, feed);
     world.network.run_for(TIMEOUT);
     let read_posts = |world: &mut World| {

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 /// A set of protocol features. A peer uses one only if every party announced it, and ignores bits that it does not know.
+///
+/// It is sent as a varint, so a bit above 6 in an `Open` costs a reconnect one more byte for each feed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Features(u64);
 
@@ -12,6 +14,10 @@ impl Features {
     pub const REFERENCES: Self = Self(1);
     /// A home may send a long backlog without its older bodies, which the device then fetches.
     pub const HEADERS_FIRST: Self = Self(1 << 1);
+    /// A device that restores a post uploads each of its parts. Without this, its common part releases the others.
+    pub const RESTORED_PARTS: Self = Self(1 << 2);
+    /// The opener names its final heads when a home asks for them, so no upload without them starts its grace period.
+    pub const FINAL_HEADS: Self = Self(1 << 3);
     /// The opener sends only the causal past of a revocation, to which a relay applies separate quotas. It is set in
     /// that channel's `Open` alone, and needs no answer.
     pub const REVOCATION_UPLOAD: Self = Self(1 << 6);
@@ -19,10 +25,6 @@ impl Features {
     pub const MAILBOX_CONFIRMATIONS: Self = Self(1 << 8);
     /// A relay answers offers of the retained copies of deleted posts. It is set in `PeerHello` alone.
     pub const RETAINED_COPIES: Self = Self(1 << 10);
-    /// A device that restores a post uploads each of its parts. Without this, its common part releases the others.
-    pub const RESTORED_PARTS: Self = Self(1 << 12);
-    /// The opener names its final heads when a home asks for them, so no upload without them starts its grace period.
-    pub const FINAL_HEADS: Self = Self(1 << 14);
     /// The features of this release.
     pub const SUPPORTED: Self =
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
