@@ -119,6 +119,7 @@ fn an_unfollow_frees_short_texts_edits_and_the_texts_of_files_and_a_follow_fetch
     let (mut world, feed, [author, reader]) = start_feed();
     let request = PublishRequest { bodies: vec![encode_message("short".into(), None).unwrap()], ..Default::default() };
     let id = world.call(author, |node, now| node.publish(now, feed, request)).unwrap()[0];
+    world.network.run_for(TIMEOUT);
     world
         .call(author, |node, now| node.change_post(now, feed, id, PostChange::Edit { text: "edited".into() }, None))
         .unwrap();
