@@ -139,7 +139,8 @@ impl Answerer {
             let requests = self.take_due_requests(context, now, connectivity, ledger, id, &mut queue);
             if !requests.is_empty() {
                 // The requests of a batch that fails stay in their mailbox.
-                let answer = |context: &mut _| answer_batch(context, now, ledger, mailboxes, id, &requests);
+                let answer =
+                    |context: &mut _| answer_batch(context, now, connectivity, ledger, mailboxes, id, &requests);
                 let Some(result) = tangle_store::Store::try_step(context, answer) else {
                     queue.requests.splice(..0, requests);
                     self.queues.insert(id, queue);

@@ -7,12 +7,12 @@ use tangle_sync::{ControlMessage, MailboxRemoval, Time};
 
 use super::answer::{Dependency, QueuedRequest};
 use super::body::{InviteBody, InviteId};
-use super::is_admin_device;
 use super::ledger::Ledger;
 use super::mailbox::{Mailboxes, Route};
 use super::message::{AdminKeys, Answer, JoinRequest};
 use super::policy::{is_excluded, list_departures};
 use super::record::InviteRecord;
+use super::{Connectivity, is_admin_device};
 use crate::node::Context;
 use crate::{Contact, InviteState, JoinRefusal, Result};
 
@@ -30,6 +30,7 @@ struct VerifiedRequest {
 pub(super) fn answer_batch(
     context: &mut Context,
     now: Time,
+    connectivity: &Connectivity,
     ledger: &mut Ledger,
     mailboxes: &mut Mailboxes,
     id: InviteId,
@@ -47,7 +48,8 @@ pub(super) fn answer_batch(
         if let Some(verified) = verify_request(context, record, &keys, &queued.message)? {
             // The request's own copy of the log may predate the revocation of its key.
             let lacks_role = |graph: &Graph| graph.get_role(&verified.identity) < Some(record.terms.role);
-            let is_looked_up = matches!(queued.dependency, Some(Dependency::IdentityLog(_)));
+            let is_looked_up = matches!(queued.dependency, Some(Dependency::IdentityLog(_)))
+                || !connectivity.gateway.is_relay_expected();
             if !is_looked_up && context.get_store_mut().read_uncommitted_graph(&record.feed, lacks_role)? {
                 dependencies.insert(index, Dependency::IdentityLog(verified.identity));
                 continue;
