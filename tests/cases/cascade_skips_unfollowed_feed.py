@@ -1,4 +1,3 @@
-# Expected failure: added_members \[\]
 """`device revoke --cascade` leaves the member that the device added to a feed that the person does not follow.
 
 Steps: Wu owns Garden and has unfollowed it. While her phone is off, her laptop follows Garden, grants Mallory the

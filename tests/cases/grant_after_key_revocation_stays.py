@@ -1,4 +1,3 @@
-# Expected failure: accomplices read a post
 # Racy: the failure depends on timing
 """A role that a stolen key grants after its revoke_key stays in effect, also with --cascade.
 

@@ -1,4 +1,3 @@
-# Expected failure: no `manage` key is live
 """`device revoke OWN_KEY --cascade` revokes every `manage` device without --force.
 
 Steps: the phone pairs a laptop with --manage, and then runs `device revoke PHONE_KEY --cascade`.

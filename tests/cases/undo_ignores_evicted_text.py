@@ -1,4 +1,3 @@
-# Expected failure: the thief's text is still shown
 """`tangle undo --yes` never reverts a thief's edit on a device whose storage budget has evicted the earlier text.
 
 Steps: 3 relays. A laptop saves a post of 500 bytes and 300 later posts. The phone of the same person has a storage

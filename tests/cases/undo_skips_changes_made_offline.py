@@ -1,5 +1,4 @@
 # Requires: faketime
-# Expected failure: No revoked device or admin has a change in effect
 """`tangle undo` denies a thief's changes that arrived today, if the stolen device signed them over 7 days ago.
 
 Steps: 3 relays. Nine days ago (the processes run under libfaketime) a stolen laptop, offline, deleted one saved

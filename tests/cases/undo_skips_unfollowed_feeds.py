@@ -1,4 +1,3 @@
-# Expected failure: No revoked device or admin has a change in effect
 """`tangle undo` denies that a thief has changed anything, if the thief unfollowed the feed afterwards.
 
 Steps: 3 relays. A stolen laptop deletes a saved post of its owner, and unfollows the feed, in which the person

@@ -95,5 +95,9 @@ fn find_feed(node: &mut DeviceNode, query: &str, scope: Option<&[TangleId]>) -> 
             other_matches.push(feed);
         }
     }
+    // Warnings name unfollowed feeds too, by a prefix of their IDs.
+    if exact_matches.is_empty() && other_matches.is_empty() && scope.is_none() {
+        other_matches.extend(node.list_unfollowed_feeds().into_iter().filter(|feed| matches_prefix(feed, query)));
+    }
     select_unique_match("feed", query, if exact_matches.is_empty() { other_matches } else { exact_matches })
 }

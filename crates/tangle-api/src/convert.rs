@@ -226,6 +226,7 @@ impl From<tangle_device::KeyInfo> for DeviceKey {
             is_this_device: info.is_this_device,
             name: info.name,
             added_at: info.added_ms,
+            added_by: info.added_by.to_string(),
         }
     }
 }

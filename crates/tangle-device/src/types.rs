@@ -185,6 +185,8 @@ pub struct KeyInfo {
     pub added_ms: u64,
     pub is_revoked: bool,
     pub is_this_device: bool,
+    /// The key that signed the `add_key` post.
+    pub added_by: PublicKey,
 }
 
 /// An application whose key this device holds.

@@ -7,7 +7,7 @@ use axum::Json;
 use tangle_device::view::{self, ChangeFilter};
 
 use crate::caller::Caller;
-use crate::convert::convert_all;
+use crate::convert::{convert_all, format_ids};
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{JsonBody, Query};
 use crate::types::*;
@@ -35,8 +35,14 @@ pub async fn list_revoked_changes(
         identity: person.map(|person| parse_id("person", &person)).transpose()?,
         since_ms: query.since,
     };
-    let changes = caller.device.call(move |node, now| node.list_revoked_changes(now, &filter)).await?;
-    Ok(Json(RevokedChangeList { changes: convert_all(changes) }))
+    let unsynced_feeds = format_ids(&caller.device.sync_unfollowed_feeds(feed).await?);
+    let list_changes = move |node: &mut tangle_device::DeviceNode, now| {
+        let total_count = node.list_revoked_changes(now, &ChangeFilter { since_ms: Some(0), ..filter })?.len();
+        Ok((if total_count > 0 { node.list_revoked_changes(now, &filter)? } else { Vec::new() }, total_count))
+    };
+    let (changes, total_count) = caller.device.call(list_changes).await?;
+    let earlier_change_count = total_count.saturating_sub(changes.len()) as u64;
+    Ok(Json(RevokedChangeList { changes: convert_all(changes), earlier_change_count, unsynced_feeds }))
 }
 
 /// Undoes changes by signing new ones: all of them or none, except the edits whose earlier texts are gone.
@@ -54,6 +60,7 @@ pub async fn undo_changes(caller: Caller, JsonBody(request): JsonBody<ReversalRe
         change_count: report.value_count as u64,
         missing_text_count,
         has_remaining_edits: !report.deferred_ids.is_empty(),
+        remaining_ids: format_ids(&report.deferred_ids),
     }))
 }
 

@@ -127,7 +127,7 @@ async fn revoke_key(
         let feed = members[0].feed;
         added_members.push(FeedMembers {
             feed: feed.to_string(),
-            feed_name: caller.device.call(move |node, _| node.get_feed_name(feed)).await?.unwrap_or_default(),
+            feed_name: caller.device.call(move |node, _| node.find_feed_name(feed)).await?.unwrap_or_default(),
             members: describe_memberships(caller, feed, members).await?,
             removed_identities: list_identities(feed, &report.removed_members),
         });

@@ -22,6 +22,12 @@ pub struct RevokedChangeQuery {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RevokedChangeList {
     pub changes: Vec<RevokedChange>,
+    /// The further changes that an earlier `since` would list.
+    #[serde(default)]
+    pub earlier_change_count: u64,
+    /// The unfollowed feeds that could not be synced, and may have further changes.
+    #[serde(default)]
+    pub unsynced_feeds: Vec<String>,
 }
 
 /// An edit, deletion or hiding whose key or admin role has since been revoked.
@@ -68,6 +74,9 @@ pub struct Reversal {
     pub missing_text_count: u64,
     /// Whether some of the edits stay in effect, because the device lacks the earlier texts.
     pub has_remaining_edits: bool,
+    /// The IDs of those edits.
+    #[serde(default)]
+    pub remaining_ids: Vec<String>,
 }
 
 /// The response of `POST /v1/confirmations`.

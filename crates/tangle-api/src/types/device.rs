@@ -21,6 +21,9 @@ pub struct DeviceKey {
     pub name: Option<String>,
     /// The claimed time of the `add_key` post, in Unix milliseconds.
     pub added_at: u64,
+    /// The key that added it.
+    #[serde(default)]
+    pub added_by: String,
 }
 
 /// The body of `POST /v1/devices/invites`.

@@ -34,6 +34,7 @@ use self::log::{EntryKind, Log};
 pub use self::pages::PAGE_FORMAT_VERSION;
 use self::reachability::PastCache;
 use self::rejected::RejectedPosts;
+pub use self::reports::Issuers;
 pub use self::types::*;
 use crate::authorization::{Authority, ControlSet, ProofPrefixes, Proofs, get_present};
 use crate::paging::Pager;

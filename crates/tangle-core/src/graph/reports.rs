@@ -1,54 +1,46 @@
 //! What a device reports or must post around a revocation.
 
+use std::collections::BTreeMap;
+
 use foldhash::HashSet;
 
 use super::{Graph, KeyInfo, Member};
 use crate::authorization::NONE;
 use crate::{IdentityId, Kind, PostId, PublicKey, Role};
 
+/// Whose additions [`Graph::list_added_members`] lists.
+#[derive(Clone, Copy, Debug)]
+pub enum Issuers<'a> {
+    /// These keys of `identity` and the keys that they added, except `trusted_key` and those that it added.
+    Keys { identity: IdentityId, keys: &'a [PublicKey], trusted_key: PublicKey },
+    /// These people, under all of their grants, or under those in the causal past of the entry `revocation`.
+    Admins { identities: &'a [IdentityId], revocation: Option<u32> },
+}
+
 impl Graph {
     /// In an identity log, returns the other live keys that `keys` added, directly or transitively. It omits
     /// `trusted_key` and what that one added.
     pub fn list_keys_added_by(&self, keys: &[PublicKey], trusted_key: &PublicKey) -> Vec<KeyInfo> {
-        let grants = self.list_grants_issued_by_keys(&self.tangle, keys, trusted_key);
+        let issuers = Issuers::Keys { identity: self.tangle, keys, trusted_key: *trusted_key };
+        let grants = self.list_derived_grants(issuers, &BTreeMap::new(), None);
         grants.into_iter().map(|grant| self.describe_key(grant)).filter(|info| !keys.contains(&info.key)).collect()
     }
 
-    /// Returns the members with a live grant that these keys of `identity` issued, directly or through
-    /// the admins and the keys that they added, except `trusted_key`.
-    pub fn list_members_added_by_keys(
+    /// Returns the other members with a live grant that `issuers` issued, directly or through the admins that they added.
+    ///
+    /// `invited_grants` maps the entries of grants to those of the invites that they answer. Such a grant also counts as
+    /// issued by the invite's author. With a `revoker`, the search ends at each live admin whom that one cannot remove.
+    pub fn list_added_members(
         &self,
-        identity: &IdentityId,
-        keys: &[PublicKey],
-        trusted_key: &PublicKey,
+        issuers: Issuers,
+        invited_grants: &BTreeMap<u32, u32>,
+        revoker: Option<&IdentityId>,
     ) -> Vec<Member> {
-        self.list_granted_members(
-            self.list_grants_issued_by_keys(identity, keys, trusted_key),
-            std::slice::from_ref(identity),
-        )
-    }
-
-    /// Returns the other members with a live grant that `admins` issued, directly or transitively.
-    pub fn list_members_added_by_admins(&self, admins: &[IdentityId]) -> Vec<Member> {
-        let sources = admins.iter().flat_map(|admin| self.iterate_role_grants(admin));
-        self.list_granted_members(self.list_live_grants_issued_under(sources.collect(), &[]), admins)
-    }
-
-    fn list_grants_issued_by_keys(
-        &self,
-        identity: &IdentityId,
-        keys: &[PublicKey],
-        trusted_key: &PublicKey,
-    ) -> Vec<u32> {
-        let sources = keys.iter().flat_map(|key| self.iterate_key_grants(identity, key));
-        self.list_live_grants_issued_under(
-            sources.collect(),
-            &Vec::from_iter(self.iterate_key_grants(identity, trusted_key)),
-        )
-    }
-
-    fn list_granted_members(&self, grants: Vec<u32>, excluded: &[IdentityId]) -> Vec<Member> {
-        grants
+        let excluded = match &issuers {
+            Issuers::Keys { identity, .. } => std::slice::from_ref(identity),
+            Issuers::Admins { identities, .. } => identities,
+        };
+        self.list_derived_grants(issuers, invited_grants, revoker)
             .into_iter()
             .filter(|&grant| !self.authority.get_grant(grant).is_key)
             .map(|grant| self.authority.get_grant_subject(grant).get_identity())
@@ -57,16 +49,50 @@ impl Graph {
             .collect()
     }
 
-    /// Returns one live grant for each subject that has one whose proofs lead to one of `reached`, and not
-    /// through one of `trusted`.
-    fn list_live_grants_issued_under(&self, mut reached: HashSet<u32>, trusted: &[u32]) -> Vec<u32> {
+    /// Returns the grants of `issuers`, and those of their trusted key.
+    fn list_issuer_grants(&self, issuers: Issuers) -> (HashSet<u32>, Vec<u32>) {
+        match issuers {
+            Issuers::Keys { identity, keys, trusted_key } => (
+                keys.iter().flat_map(|key| self.iterate_key_grants(&identity, key)).collect(),
+                self.iterate_key_grants(&identity, &trusted_key).collect(),
+            ),
+            Issuers::Admins { identities, revocation } => {
+                let is_selected = |&grant: &u32| {
+                    revocation
+                        .is_none_or(|index| self.is_in_past(self.authority.get_grant_control(grant).log_index, index))
+                };
+                let grants = identities.iter().flat_map(|admin| self.iterate_role_grants(admin));
+                (grants.filter(is_selected).collect(), Vec::new())
+            }
+        }
+    }
+
+    /// Returns one live grant for each subject that has one whose proofs, or whose invite's, lead to `issuers`.
+    fn list_derived_grants(
+        &self,
+        issuers: Issuers,
+        invited_grants: &BTreeMap<u32, u32>,
+        revoker: Option<&IdentityId>,
+    ) -> Vec<u32> {
+        let (mut reached, trusted) = self.list_issuer_grants(issuers);
         let (mut grants, mut subjects) = (Vec::new(), HashSet::default());
         for index in reached.iter().min().map_or(NONE, |first| *first)..self.authority.grants.len() {
             let grant = self.authority.get_grant(index);
             let control = self.authority.get_control(grant.control);
-            let is_derived = reached.contains(&grant.proof) || reached.contains(&control.proofs.key_grant);
+            let invite = invited_grants.get(&control.log_index).map(|&invite| self.log.get_entry(invite).proofs);
+            let invite_proofs = invite.into_iter().flat_map(|proofs| [proofs.key_grant, proofs.role_grant]);
+            let mut proofs = [grant.proof, control.proofs.key_grant].into_iter().chain(invite_proofs);
+            let is_derived = proofs.any(|proof| reached.contains(&proof));
             if is_derived && grant.proof != NONE && control.log_index < self.len() && !trusted.contains(&index) {
-                reached.insert(index);
+                let is_remaining_admin = |revoker: &IdentityId| {
+                    !grant.is_key
+                        && grant.get_role() >= Role::Admin
+                        && self.is_live(index)
+                        && !self.may_remove(revoker, &self.authority.get_grant_subject(index).get_identity())
+                };
+                if !revoker.is_some_and(is_remaining_admin) {
+                    reached.insert(index);
+                }
                 if !subjects.contains(&grant.subject) && self.is_live(index) {
                     subjects.insert(grant.subject);
                     grants.push(index);

@@ -86,7 +86,7 @@ impl DeviceNode {
     }
 
     /// Returns the name that the committed posts of `feed` give it.
-    pub(super) fn find_feed_name(&mut self, feed: TangleId) -> Result<Option<String>> {
+    pub fn find_feed_name(&mut self, feed: TangleId) -> Result<Option<String>> {
         if let Some(name) = NAMES.get(self.get_store(), &feed.0) {
             return Ok(name);
         }

@@ -105,7 +105,6 @@ impl DeviceNode {
         self.check_key_status()?;
         let (signer, mut compositions) = (app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?, Vec::new());
         for (feed, drafts) in drafts_by_feed {
-            self.feed_list.check_followed(&feed)?;
             let composition = self.compose_changes(now, feed, drafts, signer.as_ref())?;
             self.get_store_mut().prepare_insertion(feed, &composition.posts)?;
             compositions.push(composition);

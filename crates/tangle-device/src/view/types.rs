@@ -133,7 +133,8 @@ pub struct ChangeFilter {
     pub feed: Option<TangleId>,
     pub key: Option<PublicKey>,
     pub identity: Option<IdentityId>,
-    /// The earliest claimed time, by default seven days ago. A labelled change is selected whatever time it claims.
+    /// The earliest time, by default seven days ago. A change counts from its claimed time, or from its arrival on this
+    /// device if that was much later. A labelled change is selected whatever its time.
     pub since_ms: Option<u64>,
 }
 
@@ -158,6 +159,8 @@ pub struct UndoReport {
     pub value_count: usize,
     /// The edits that stay in effect, because the device lacks the earlier text. Restoring their posts may fetch it.
     pub deferred_ids: Vec<PostId>,
+    /// The posts and edits that have those earlier texts, with their feeds.
+    pub absent_texts: Vec<(TangleId, PostId)>,
     /// The posts whose deletions or removals were undone, with their feeds.
     pub restored_posts: Vec<(TangleId, PostId)>,
 }

@@ -1,10 +1,13 @@
 //! Lists the edits, deletions and hidings of revoked keys and admins, and undoes them by new changes.
 
+mod late_changes;
+
 use std::collections::BTreeSet;
 
 use tangle_core::{Change, Graph, IdentityId, Kind, PostId, TangleId, VerifiedPost, select_winner};
 use tangle_sync::Time;
 
+use self::late_changes::LateArrivals;
 use super::ChangeDraft;
 use super::limits::CHANGE_REVIEW_PERIOD;
 use super::reader::FeedReader;
@@ -17,7 +20,7 @@ use crate::{DeviceNode, Result};
 struct Replacement<'a> {
     target_index: u32,
     winner: Change,
-    /// The target's changes that are not selected, and the IDs of those that are.
+    /// The target's changes that are not selected, and the IDs of the selected ones of the winner's value.
     other_changes: &'a [Change],
     selected_ids: &'a [PostId],
 }
@@ -27,15 +30,18 @@ struct Review<'a> {
     filter: &'a ChangeFilter,
     now_ms: u64,
     revocations: BTreeSet<(IdentityId, u64)>,
+    arrivals: LateArrivals,
 }
 
 impl Review<'_> {
-    fn is_selected(&self, change: &RevokedChange) -> bool {
-        let end_ms = change.timestamp.saturating_add(CHANGE_REVIEW_PERIOD.as_millis() as u64);
+    /// `index` is the log index of `change`.
+    fn is_selected(&self, change: &RevokedChange, index: u32) -> bool {
+        let start_ms = change.timestamp.max(self.arrivals.find_arrival_ms(index).unwrap_or(0));
+        let end_ms = start_ms.saturating_add(CHANGE_REVIEW_PERIOD.as_millis() as u64);
         // A revocation within the period has suspended an erasure's expiry, however long ago that was.
         let revocation = self.revocations.range((change.identity, change.timestamp)..=(change.identity, end_ms)).next();
         let is_in_period = match self.filter.since_ms {
-            Some(since_ms) => change.timestamp >= since_ms,
+            Some(since_ms) => start_ms >= since_ms,
             None => self.now_ms <= end_ms || (change.kind.is_erasing() && revocation.is_some()),
         };
         self.filter.key.is_none_or(|key| key == change.key)
@@ -64,7 +70,9 @@ impl DeviceNode {
         let mut changes = Vec::new();
         for feed in filter.feed.map_or_else(|| self.list_feeds_with_posts(), |feed| vec![feed]) {
             self.read_feed(feed, |reader| {
-                let mut review = Review { filter, now_ms, revocations: reader.read_graph(list_revocation_times)? };
+                let (revocations, arrivals) =
+                    (reader.read_graph(list_revocation_times)?, LateArrivals::load(reader.context.get_store(), &feed));
+                let mut review = Review { filter, now_ms, revocations, arrivals };
                 review.revocations.extend(&own_revocations);
                 for target_index in reader.list_changed_messages()? {
                     for value in ChangedValue::ALL {
@@ -87,12 +95,14 @@ impl DeviceNode {
             let value = winner.kind.get_value();
             let previous = reader.read_graph(|graph| select_winner(graph, other_changes, value))?;
             let kind = previous.map_or(value.get_initial_kind(), |change| change.kind);
+            let text_index = previous.map_or(target_index, |change| change.index);
             let text = match kind {
-                ChangeKind::Edit => reader.read_text(previous.map_or(target_index, |change| change.index))?,
+                ChangeKind::Edit => reader.read_text(text_index)?,
                 _ => Some(String::new()),
             };
             let Some(text) = text else {
                 report.deferred_ids.extend(selected_ids);
+                report.absent_texts.push((reader.feed, reader.read_graph(|graph| graph.get_id(text_index))?));
                 return Ok(None);
             };
             let draft = reader.draft_change(target_index, kind, text)?;
@@ -131,8 +141,10 @@ impl DeviceNode {
         self.publish_changes(now, drafts_by_feed, None).map(|_| change_count)
     }
 
+    /// A thief can unfollow a feed, so it includes the unfollowed ones.
     fn list_feeds_with_posts(&self) -> Vec<TangleId> {
-        self.list_followed_feeds().into_iter().filter(|feed| self.get_store().contains_tangle(feed)).collect()
+        let feeds = self.list_followed_feeds().into_iter().chain(self.list_unfollowed_feeds());
+        feeds.filter(|feed| self.get_store().contains_tangle(feed)).collect()
     }
 }
 
@@ -177,7 +189,7 @@ impl FeedReader<'_> {
                 is_concurrent_with_revocation: change.is_labelled(graph),
             }
         })?;
-        if !self.is_signer_revoked(change)? || !review.is_selected(&description) {
+        if !self.is_signer_revoked(change)? || !review.is_selected(&description, change.index) {
             return Ok(None);
         }
         description.author_name = self.get_name(&description.identity)?;
@@ -202,16 +214,21 @@ impl FeedReader<'_> {
     ) -> Result<Vec<ChangeDraft>> {
         let mut drafts = Vec::new();
         for target_index in self.list_changed_messages()? {
-            let (changes, mut other_changes, mut selected_ids) =
-                (self.list_changes(target_index)?, Vec::new(), Vec::new());
+            let (changes, mut other_changes, mut selected) = (self.list_changes(target_index)?, Vec::new(), Vec::new());
             let ids =
                 self.read_graph(|graph| Vec::from_iter(changes.iter().map(|change| graph.get_id(change.index))))?;
             for (change, id) in changes.into_iter().zip(ids) {
-                if unmatched_ids.remove(&id) { selected_ids.push(id) } else { other_changes.push(change) }
+                if unmatched_ids.remove(&id) {
+                    selected.push((change.kind.get_value(), id))
+                } else {
+                    other_changes.push(change)
+                }
             }
             let winners = self.get_outcome(target_index)?.winners.into_iter().flatten();
             for winner in winners.filter(|winner| !other_changes.contains(winner)) {
                 self.check_change(target_index, winner.kind.get_value(), None)?;
+                let same_value = selected.iter().filter(|(value, _)| *value == winner.kind.get_value());
+                let selected_ids = Vec::from_iter(same_value.map(|(_, id)| *id));
                 let (other_changes, selected_ids) = (&other_changes[..], &selected_ids[..]);
                 drafts.extend(draft(self, Replacement { target_index, winner, other_changes, selected_ids })?);
             }

@@ -115,6 +115,8 @@ impl DeviceNode {
             };
             is_needed.then(|| reader.draft_change(index, kind, text)).transpose()
         })?;
-        draft.map_or(Ok(()), |draft| self.publish_changes(now, vec![(feed, vec![draft])], app_key).map(drop))
+        let Some(draft) = draft else { return Ok(()) };
+        self.check_followed(&feed)?;
+        self.publish_changes(now, vec![(feed, vec![draft])], app_key).map(drop)
     }
 }

@@ -1,17 +1,18 @@
 //! `tangle device`: the person's devices.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::http::Method;
 use tangle_api::types::{
-    DeviceInvite, DeviceInviteRequest, DeviceList, DevicePairing, IdsResponse, KeyLevel, KeyRevocationResponse,
-    TicketRequest,
+    DeviceInvite, DeviceInviteRequest, DeviceKey, DeviceList, DevicePairing, IdsResponse, KeyLevel,
+    KeyRevocationResponse, TicketRequest,
 };
 use tangle_device::limits::DEVICE_INVITE_LIFETIME;
 use tangle_device::view::matches_prefix;
 
 use super::ticket::print_ticket;
-use super::warnings::{print_access_warnings, print_revoked_changes};
+use super::warnings::{check_cascade, print_access_warnings, print_revoked_changes};
 use crate::context::Context;
 use crate::error::create_error;
 use crate::output::escape_line;
@@ -63,7 +64,7 @@ enum Command {
         /// Also revoke the keys and members that the device added, directly or not
         #[arg(long)]
         cascade: bool,
-        /// Let the last `manage` device revoke itself; only the 24 words can then pair or revoke a device
+        /// Let this device revoke itself although no `manage` device remains; only the 24 words can then pair or revoke a device
         #[arg(long)]
         force: bool,
     },
@@ -88,7 +89,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         Command::Revoke { key, cascade, force } => {
             let revoke = async |session: &Session| {
                 if !force {
-                    check_manage_key_remains(session, &key).await?;
+                    check_manage_key_remains(session, &key, cascade).await?;
                 }
                 revoke_device(session, &key, cascade).await
             };
@@ -147,20 +148,31 @@ async fn list_devices(session: &Session) -> anyhow::Result<()> {
     })
 }
 
-async fn check_manage_key_remains(session: &Session, query: &str) -> anyhow::Result<()> {
-    let list: DeviceList = session.client.get("/v1/devices").await?;
-    let managers: Vec<_> =
-        list.devices.iter().filter(|device| device.level == KeyLevel::Manage && !device.is_revoked).collect();
-    let query = query.trim();
-    match managers[..] {
-        [last] if last.is_this_device && (matches_prefix(&last.key, query) || last.name.as_deref() == Some(query)) => {
-            Err(create_error(
-                format!("{query} is this device, and your last one that can pair and revoke devices"),
-                "check the key in `tangle device list`. To retire this device, first pair another with \
-                 `tangle device invite --manage`, or pass --force",
-            ))
-        }
-        _ => Ok(()),
+async fn check_manage_key_remains(session: &Session, query: &str, is_cascading: bool) -> anyhow::Result<()> {
+    let DeviceList { devices } = session.client.get("/v1/devices").await?;
+    let (query, is_live_manager) =
+        (query.trim(), |device: &&DeviceKey| device.level == KeyLevel::Manage && !device.is_revoked);
+    let is_named = |device: &&DeviceKey| matches_prefix(&device.key, query) || device.name.as_deref() == Some(query);
+    let Some(own) = devices.iter().filter(is_live_manager).filter(is_named).find(|device| device.is_this_device) else {
+        return Ok(());
+    };
+    // A key follows its issuer in the list.
+    let mut revoked_keys = BTreeSet::from([&own.key]);
+    for device in devices.iter().filter(|_| is_cascading) {
+        revoked_keys.extend(revoked_keys.contains(&device.added_by).then_some(&device.key));
+    }
+    let managers = Vec::from_iter(devices.iter().filter(is_live_manager));
+    match managers.len() {
+        _ if managers.iter().any(|device| !revoked_keys.contains(&device.key)) => Ok(()),
+        1 => Err(create_error(
+            format!("{query} is this device, and your last one that can pair and revoke devices"),
+            "check the key in `tangle device list`. To retire this device, first pair another with \
+             `tangle device invite --manage`, or pass --force",
+        )),
+        _ => Err(create_error(
+            format!("{query} is this device, and --cascade would revoke all others that can pair and revoke devices"),
+            "run this command on one of those, leave out --cascade, or pass --force",
+        )),
     }
 }
 
@@ -188,7 +200,10 @@ async fn revoke_device(session: &Session, key: &str, is_cascading: bool) -> anyh
         text
     })?;
     print_revoked_changes(session, "key", &revocation.key).await?;
-    print_access_warnings(session).await
+    print_access_warnings(session).await?;
+    let remaining_counts =
+        revocation.added_members.iter().map(|feed| feed.members.len() - feed.removed_identities.len());
+    check_cascade(is_cascading, remaining_counts.sum())
 }
 
 /// Reports success only if the homes have the revocation.

@@ -6,6 +6,7 @@ use jiff::tz::TimeZone;
 use tangle_api::types::{ChangeKind, Confirmation, Reversal, ReversalRequest, RevokedChange, RevokedChangeList};
 
 use crate::context::Context;
+use crate::error::create_error;
 use crate::output::escape_line;
 use crate::output::format::{format_count, format_table, format_time, format_variant, shorten_id};
 use crate::session::{encode_component, run_synced};
@@ -43,6 +44,16 @@ pub struct Args {
     confirm: bool,
 }
 
+/// The JSON output.
+#[derive(serde::Serialize)]
+struct UndoResult {
+    #[serde(flatten)]
+    list: RevokedChangeList,
+    /// With `--yes`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reversal: Option<Reversal>,
+}
+
 fn parse_time_ms(text: &str) -> Result<u64, &'static str> {
     let text = text.trim();
     let parse_local_time = || Some(text.parse::<DateTime>().ok()?.to_zoned(TimeZone::system()).ok()?.timestamp());
@@ -59,13 +70,14 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         .iter()
         .filter_map(|(name, value)| Some(format!("{name}={}", encode_component(value.as_ref()?))))
         .collect();
-    let (list, outcome) = run_synced(context, async |session| {
+    let (result, outcome) = run_synced(context, async |session| {
         let list: RevokedChangeList =
             session.client.get(&format!("/v1/revoked-changes?{}", parameters.join("&"))).await?;
         let request = ReversalRequest { ids: list.changes.iter().map(|change| change.id.clone()).collect() };
-        let count = format_count(list.changes.len() as u64, "change");
+        let (count, mut reversal) = (format_count(list.changes.len() as u64, "change"), None);
         let outcome = if args.yes {
-            format_reversal(&count, session.client.post("/v1/reversals", &request).await?)
+            let reversal: &Reversal = reversal.insert(session.client.post("/v1/reversals", &request).await?);
+            format!("Undid {}.", format_count((list.changes.len() - reversal.remaining_ids.len()) as u64, "change"))
         } else if args.confirm {
             let Confirmation { change_count } = session.client.post("/v1/confirmations", &request).await?;
             format!("Confirmed {}.", format_count(change_count, "erasure"))
@@ -74,29 +86,51 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         } else {
             format!("To undo {count}, repeat this command with --yes.")
         };
-        Ok((list, outcome))
+        Ok((UndoResult { list, reversal }, outcome))
     })
     .await?;
-    context.output.print_result(&list, || {
-        if list.changes.is_empty() {
-            return "No revoked device or admin has a change in effect that you can undo.".to_owned();
-        }
-        let table = format_table(["TIME", "CHANGE", "POST", "BY", "KEY"], list.changes.iter().map(format_change));
-        format!("{table}\n{outcome}")
-    })
+    context.output.print_result(&result, || format_changes(&result.list, &outcome))?;
+    check_completion(&result)
 }
 
-fn format_reversal(count: &str, reversal: Reversal) -> String {
-    let mut text = format!("Undid {count}.");
-    if reversal.missing_text_count > 0 {
-        let posts = format_count(reversal.missing_text_count, "restored post");
+fn format_changes(list: &RevokedChangeList, outcome: &str) -> String {
+    let mut text = if !list.changes.is_empty() {
+        let table = format_table(["TIME", "CHANGE", "POST", "BY", "KEY"], list.changes.iter().map(format_change));
+        format!("{table}\n{outcome}")
+    } else if list.earlier_change_count == 0 && list.unsynced_feeds.is_empty() {
+        "No revoked device or admin has a change in effect that you can undo.".to_owned()
+    } else {
+        "Found no change in this period.".to_owned()
+    };
+    if list.earlier_change_count > 0 {
         text +=
-            &format!("\nNo reachable relay or device retains the text of {posts}. This device keeps asking for it.");
-    }
-    if reversal.has_remaining_edits {
-        text += "\nSome edits stay in effect, because this device lacks the earlier texts. Repeat this command when it is online.";
+            &format!("\nAn earlier --since lists up to {}.", format_count(list.earlier_change_count, "further change"));
     }
     text
+}
+
+/// Fails if a change of the period is still in effect or may be, or if a restored post lacks its text.
+fn check_completion(UndoResult { list, reversal }: &UndoResult) -> anyhow::Result<()> {
+    let mut problems = Vec::new();
+    if let Some(reversal) = reversal {
+        if reversal.missing_text_count > 0 {
+            let posts = format_count(reversal.missing_text_count, "restored post");
+            problems.push(format!(
+                "no reachable relay or device retains the text of {posts}, which this device keeps asking for"
+            ));
+        }
+        if reversal.has_remaining_edits {
+            problems.push("some edits stay in effect, because this device lacks the earlier texts".to_owned());
+        }
+    }
+    if !list.unsynced_feeds.is_empty() {
+        let feeds = format_count(list.unsynced_feeds.len() as u64, "unfollowed feed");
+        problems.push(format!("{feeds} could not be synced, and may have further changes"));
+    }
+    match problems.is_empty() {
+        true => Ok(()),
+        false => Err(create_error(problems.join("; "), "repeat this command when the relays are reachable")),
+    }
 }
 
 fn format_change(change: &RevokedChange) -> [String; 5] {

@@ -2,6 +2,7 @@
 
 use tangle_api::types::{AccessWarning, AccessWarningCode, RevokedChangeList};
 
+use crate::error::create_error;
 use crate::output::escape_line;
 use crate::output::format::{format_count, quote_argument, shorten_id};
 use crate::session::{Session, encode_component};
@@ -41,6 +42,18 @@ pub async fn print_revoked_changes(session: &Session, option: &str, value: &str)
         ));
     }
     Ok(())
+}
+
+/// Fails if a cascade has left `remaining_count` of the added members their roles.
+pub fn check_cascade(is_cascading: bool, remaining_count: usize) -> anyhow::Result<()> {
+    if !is_cascading || remaining_count == 0 {
+        return Ok(());
+    }
+    let members = format_count(remaining_count as u64, "added member");
+    Err(create_error(
+        format!("the revocation is signed, but --cascade could not remove {members}"),
+        "ask the feed's owner to remove them",
+    ))
 }
 
 pub fn format_access_warning(warning: &AccessWarning) -> String {

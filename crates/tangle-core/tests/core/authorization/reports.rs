@@ -18,9 +18,13 @@ fn a_report_lists_what_a_key_added_transitively() {
     assert_eq!(keys.iter().map(|info| info.key).collect::<Vec<_>>(), [added.key(), app.key()]);
     let members = [(admin.identity, Role::Admin), (writer.identity, Role::Writer)]
         .map(|(identity, role)| Member { identity, role });
-    assert_eq!(peer.feed.list_members_added_by_keys(&owner.identity, &[stolen.key()], &owner.phone.key()), members);
+    let issuers = Issuers::Keys { identity: owner.identity, keys: &[stolen.key()], trusted_key: owner.phone.key() };
+    assert_eq!(peer.feed.list_added_members(issuers, &Default::default(), None), members);
+    // The writer cannot remove the admin, so the search ends there.
+    assert_eq!(peer.feed.list_added_members(issuers, &Default::default(), Some(&writer.identity)), members[..1]);
     assert_eq!(peer.logs[&owner.identity].list_keys_added_by(&[stolen.key()], &added.key()), []);
-    assert_eq!(peer.feed.list_members_added_by_admins(&[admin.identity]), members[1..]);
+    let issuers = Issuers::Admins { identities: &[admin.identity], revocation: None };
+    assert_eq!(peer.feed.list_added_members(issuers, &Default::default(), None), members[1..]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tangle_core::{IdentityId, PublicKey, TangleId};
 use tangle_sync::Time;
 
-use super::{AccessChange, AccessChangeId, AccessReport, keys, members};
+use super::{AccessChange, AccessChangeId, AccessReport, Membership, keys, members};
 use crate::Result;
 use crate::error::log_failure;
 use crate::limits::{CATCH_UP_TIMEOUT, CONFIRMATION_TIMEOUT};
@@ -30,8 +30,11 @@ enum Phase {
     Confirming {
         report: AccessReport,
         tangle: TangleId,
-        /// The revoked keys, whose additions are listed again after the notices. Empty after a cascade.
+        /// The revoked keys, whose additions are listed again after the notices.
         keys: Vec<PublicKey>,
+        is_cascading: bool,
+        /// The feeds that may have further additions, and have not been synced since the revocation.
+        unsynced: Vec<TangleId>,
     },
 }
 
@@ -61,6 +64,15 @@ impl Changes {
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.operations.values().map(|operation| operation.deadline).filter(|deadline| !deadline.is_zero()).min()
+    }
+
+    /// Adds `members` to the reports of the key cascades that are in progress.
+    pub fn report_removals(&mut self, members: &[Membership]) {
+        for operation in self.operations.values_mut() {
+            if let Phase::Confirming { report, is_cascading: true, .. } = &mut operation.phase {
+                report.removed_members.extend_from_slice(members);
+            }
+        }
     }
 
     /// Keeps an operation that waits only for a load. The end of that causes the next flush.
@@ -102,7 +114,13 @@ impl DeviceNode {
                 lookups.extend(self.list_lapsed_members(*feed)?.iter().map(|grant| grant.identity));
             }
             AccessChange::Restore { identities, .. } => lookups.clone_from(identities),
-            AccessChange::RevokeKeys { is_cascading: true, .. } => unsynced.extend(&self.feed_list.followed),
+            AccessChange::Remove { feed, .. } if !self.is_feed_followed(feed) => {
+                self.look_up_unfollowed_feeds(now, Some(*feed))?;
+            }
+            // Any other cascade waits for no feed, since a thief can prolong that wait. It continues as the feeds arrive.
+            AccessChange::RevokeKeys { keys, is_cascading: true } if keys.contains(&self.context.key) => {
+                unsynced.extend(self.look_up_all_feeds(now)?)
+            }
             _ => {}
         }
         unsynced.extend(&lookups);
@@ -119,7 +137,13 @@ impl DeviceNode {
         self.access.changes.results.remove(&id)
     }
 
+    /// Syncs the unfollowed feeds for a while, and returns them with the followed ones.
+    fn look_up_all_feeds(&mut self, now: Time) -> Result<Vec<TangleId>> {
+        Ok([self.look_up_unfollowed_feeds(now, None)?, self.list_followed_feeds()].concat())
+    }
+
     pub(in crate::node) fn advance_access_changes(&mut self, now: Time) {
+        self.end_feed_lookups(now);
         for (id, operation) in std::mem::take(&mut self.access.changes.operations) {
             if let Some(result) = self.advance_operation(now, id, operation) {
                 let results = &mut self.access.changes.results;
@@ -155,28 +179,45 @@ impl DeviceNode {
                 };
                 self.access.changes.end_lookups(&lookups);
                 let tangle = self.get_changed_tangle(&change);
-                let keys = match &change {
-                    AccessChange::RevokeKeys { keys, is_cascading: false } => keys.clone(),
-                    _ => Vec::new(),
+                let (keys, is_cascading) = match &change {
+                    AccessChange::RevokeKeys { keys, is_cascading } => {
+                        (keys::select_device_keys(&self.context, keys), *is_cascading)
+                    }
+                    _ => (Vec::new(), false),
                 };
                 let report = match result {
-                    Ok(Some(report)) if !report.is_confirmed => report,
+                    Ok(Some(report)) if !report.is_confirmed || is_cascading => report,
                     result => return Some(result),
                 };
-                let (phase, deadline) =
-                    (Phase::Confirming { report, tangle, keys }, now.monotonic + CONFIRMATION_TIMEOUT);
-                self.advance_operation(now, id, Operation { phase, deadline })
+                let mut unsynced = Vec::new();
+                if is_cascading
+                    && !keys.is_empty()
+                    && self.context.identity.is_live_device()
+                    && self.gateway.network.is_some()
+                {
+                    let feeds = tangle_store::Store::try_step(self, |node| node.look_up_all_feeds(now));
+                    // If that fails, the pending notices still sync the feeds.
+                    unsynced = feeds.and_then(|feeds| log_failure("look up feeds", feeds)).unwrap_or_default();
+                }
+                let phase = Phase::Confirming { report, tangle, keys, is_cascading, unsynced };
+                self.advance_operation(now, id, Operation { phase, deadline: now.monotonic + CONFIRMATION_TIMEOUT })
             }
-            Phase::Confirming { mut report, tangle, keys } => {
+            Phase::Confirming { mut report, tangle, keys, is_cascading, unsynced } => {
                 if !keys.is_empty() {
                     let Some(members) = tangle_store::Store::try_step(&mut self.context, |context| {
                         keys::list_added_members(context, &self.feed_list, &keys)
                     }) else {
-                        return self.access.changes.park_operation(id, Phase::Confirming { report, tangle, keys });
+                        let phase = Phase::Confirming { report, tangle, keys, is_cascading, unsynced };
+                        return self.access.changes.park_operation(id, phase);
                     };
-                    report.added_members = log_failure("list added members", members).unwrap_or(report.added_members);
+                    if let Some(members) = log_failure("list added members", members) {
+                        report.set_remaining_members(members);
+                    }
                 }
                 self.update_delivery_state(&mut report, &tangle);
+                report.is_confirmed &= unsynced.iter().all(|feed| self.subscriptions.is_synced(feed));
+                report.is_confirmed &=
+                    !report.removed_members.iter().any(|member| self.access.deliveries.is_pending(&member.feed));
                 Some(Ok(Some(report)))
             }
         }
@@ -196,10 +237,12 @@ impl DeviceNode {
                     || bare_ids.any(|contact| self.get_store().get_committed_log(&contact.identity).is_empty())
             }
             Phase::Confirming { tangle, .. } if tangle != identity => self.access.deliveries.is_in_progress(tangle),
-            Phase::Confirming { .. } => {
+            Phase::Confirming { unsynced, .. } => {
+                while unsynced.pop_if(|feed| subscriptions.is_synced(feed)).is_some() {}
                 // A notice waits without end for a home that cannot catch up.
                 let is_blocked = |tangle| subscriptions.is_synced(tangle) && !subscriptions.is_current(tangle);
-                self.access.deliveries.is_any_in_progress()
+                !unsynced.is_empty()
+                    || self.access.deliveries.is_any_in_progress()
                     || !(is_blocked(identity) || self.access.notices.iterate_pending_feeds().all(is_blocked))
             }
         }

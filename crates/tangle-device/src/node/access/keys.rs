@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tangle_core::limits::MAX_SUBJECTS;
-use tangle_core::{Composition, KeyLevel, Kind, PostId, PublicKey, SecretKey};
+use tangle_core::{Composition, Issuers, KeyLevel, Kind, PostId, PublicKey, SecretKey};
 use tangle_sync::Time;
 
-use super::members::{convert_members, select_removable};
-use super::{AccessReport, Membership};
+use super::members::{self, select_removable};
+use super::{AccessReport, Membership, cascades};
 use crate::error::{AccessError, log_failure};
 use crate::node::Context;
 use crate::node::feed_list::FeedList;
@@ -29,6 +29,7 @@ pub(in crate::node) fn list_keys(context: &Context) -> Vec<KeyInfo> {
             added_ms: grant.map_or(0, |post| post.header().timestamp),
             is_revoked: info.revoked_by.is_some(),
             is_this_device: info.key == context.key,
+            added_by: info.added_by,
         }
     })
     .collect()
@@ -67,6 +68,10 @@ pub(super) fn revoke_keys(
         sign_key_revocations(context, now, None, Vec::from_iter(subjects))?.unwrap_or_else(|| revocations[first_key]);
     for removal in removals {
         context.insert_composition(removal)?;
+    }
+    if is_cascading {
+        let keys = select_device_keys(context, keys);
+        cascades::record_key_cascade(context, &keys);
     }
     Ok(AccessReport { added_keys, added_members, removed_members, ..AccessReport::new(id) })
 }
@@ -107,18 +112,20 @@ pub(super) fn list_added_members(
     feed_list: &FeedList,
     keys: &[PublicKey],
 ) -> Result<Vec<Membership>> {
-    let (identity, own_key) = (context.identity.id, context.key);
-    let log_keys = context.identity.log.list_keys(&identity).into_iter();
-    let device_keys: BTreeSet<_> = log_keys.filter(|info| info.level > KeyLevel::App).map(|info| info.key).collect();
-    let keys: Vec<_> = keys.iter().copied().filter(|key| device_keys.contains(key)).collect();
+    let keys = select_device_keys(context, keys);
+    let issuers = [Issuers::Keys { identity: context.identity.id, keys: &keys, trusted_key: context.key }];
     let mut members = Vec::new();
     for feed in feed_list.followed.union(&feed_list.unfollowed).filter(|_| !keys.is_empty()) {
-        let store = context.get_store_mut();
-        let added =
-            store.read_uncommitted_graph(feed, |graph| graph.list_members_added_by_keys(&identity, &keys, &own_key))?;
-        members.extend(convert_members(*feed, added));
+        members.extend(members::list_added_members(context, *feed, &issuers, None)?);
     }
     Ok(members)
+}
+
+/// Returns `keys` without the app keys, which can add nothing.
+pub(super) fn select_device_keys(context: &Context, keys: &[PublicKey]) -> Vec<PublicKey> {
+    let log_keys = context.identity.log.list_keys(&context.identity.id).into_iter();
+    let device_keys: BTreeSet<_> = log_keys.filter(|info| info.level > KeyLevel::App).map(|info| info.key).collect();
+    keys.iter().copied().filter(|key| device_keys.contains(key)).collect()
 }
 
 fn list_added_keys(context: &Context, keys: &[PublicKey]) -> Vec<PublicKey> {

@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tangle_core::{Graph, IdentityId, LapseCause, LapsedGrant, Role, TangleId, VerifiedPost};
+use tangle_core::{Graph, IdentityId, Issuers, LapseCause, LapsedGrant, Role, TangleId, VerifiedPost};
 use tangle_sync::Time;
 
-use super::{AccessReport, Membership};
-use crate::error::AccessError;
+use super::{AccessReport, Membership, cascades};
+use crate::error::{AccessError, log_failure};
 use crate::limits::MAX_REQUEST_IDENTITIES;
 use crate::node::Context;
 use crate::node::feed_list::FeedList;
+use crate::node::invite::index_invited_grants;
 use crate::{Contact, Member, Result};
 
 /// The grants link all that this device knows of each identity log, so the log of a bare ID must be here already.
@@ -30,10 +31,11 @@ pub(super) fn grant_roles(
         members.push(tangle_core::Member { identity, role });
         posts.extend(collect_identity_log(context, (feed_list, feed), identity, contact_posts)?);
     }
-    let added_members = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
+    let demoted_admins = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
         let lowered = members.iter().filter(|member| member.role < Role::Admin).map(|member| member.identity);
-        list_added_members(graph, lowered.filter(|identity| graph.get_role(identity) == Some(Role::Admin)))
+        Vec::from_iter(lowered.filter(|identity| graph.get_role(identity) == Some(Role::Admin)))
     })?;
+    let added_members = list_admin_additions(context, feed, &demoted_admins)?;
     let ids =
         context.sign_posts(now, feed, None, |composer, graph| composer.compose_grants(graph, &members, &posts))?;
     Ok(AccessReport { added_members, ..AccessReport::new(ids[0]) })
@@ -47,14 +49,19 @@ pub(super) fn remove_members(
     is_cascading: bool,
 ) -> Result<AccessReport> {
     let own_identity = context.identity.id;
-    let (added_members, removed_members) = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-        let added = list_added_members(graph, identities.iter().copied());
-        let removed = if is_cascading { select_removable(graph, &own_identity, &added) } else { Vec::new() };
-        (added, removed)
+    let admins = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
+        Vec::from_iter(identities.iter().copied().filter(|identity| graph.has_been_admin(identity)))
+    })?;
+    let added_members = list_admin_additions(context, feed, &admins)?;
+    let removed_members = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
+        if is_cascading { select_removable(graph, &own_identity, &added_members) } else { Vec::new() }
     })?;
     let subjects = identities.iter().copied().chain(removed_members.iter().map(|member| member.identity));
     let subjects = Vec::from_iter(BTreeSet::from_iter(subjects));
     let ids = context.sign_posts(now, feed, None, |composer, graph| composer.compose_removals(graph, &subjects))?;
+    if is_cascading && !admins.is_empty() {
+        cascades::record_admin_cascade(context, feed, ids[0], admins);
+    }
     Ok(AccessReport { added_members, removed_members, ..AccessReport::new(ids[0]) })
 }
 
@@ -113,13 +120,33 @@ pub(super) fn select_removable(graph: &Graph, revoker: &IdentityId, members: &[M
     members.iter().filter(|member| graph.may_remove(revoker, &member.identity)).cloned().collect()
 }
 
-pub(super) fn convert_members(feed: TangleId, members: Vec<tangle_core::Member>) -> Vec<Membership> {
-    members.into_iter().map(|member| Membership { feed, identity: member.identity, role: member.role }).collect()
+/// Lists the members that each of `issuers` added to `feed`, by a grant or by an invite. See
+/// [`Graph::list_added_members`] for `revoker`.
+pub(super) fn list_added_members(
+    context: &mut Context,
+    feed: TangleId,
+    issuers: &[Issuers],
+    revoker: Option<&IdentityId>,
+) -> Result<Vec<Membership>> {
+    let store = context.get_store_mut();
+    let invited_grants = match index_invited_grants(store, feed) {
+        Err(error) if error.is_loading() => return Err(error),
+        // An unreadable announcement must not prevent a revocation.
+        result => log_failure("read the invites of a feed", result).unwrap_or_default(),
+    };
+    let mut members = store.read_uncommitted_graph(&feed, |graph| {
+        Vec::from_iter(issuers.iter().flat_map(|issuers| graph.list_added_members(*issuers, &invited_grants, revoker)))
+    })?;
+    let mut identities = BTreeSet::new();
+    members.retain(|member| identities.insert(member.identity));
+    Ok(members.into_iter().map(|member| Membership { feed, identity: member.identity, role: member.role }).collect())
 }
 
-fn list_added_members(graph: &Graph, identities: impl Iterator<Item = IdentityId>) -> Vec<Membership> {
-    let admins: Vec<_> = identities.filter(|identity| graph.has_been_admin(identity)).collect();
-    convert_members(graph.tangle(), graph.list_members_added_by_admins(&admins))
+fn list_admin_additions(context: &mut Context, feed: TangleId, identities: &[IdentityId]) -> Result<Vec<Membership>> {
+    if identities.is_empty() {
+        return Ok(Vec::new());
+    }
+    list_added_members(context, feed, &[Issuers::Admins { identities, revocation: None }], None)
 }
 
 /// Returns the union of `posts` and this device's copies of an identity log, ancestors first.

@@ -1,8 +1,11 @@
 //! Roles and keys: signing their changes (`members`, `keys`, `recovery`) in the right sequence (`changes`), carrying
-//! revocations into every feed (`notices`) and to every home (`delivery`), and finding their side effects (`reviews`).
+//! revocations into every feed (`notices`) and to every home (`delivery`), finding their side effects (`reviews`,
+//! `feed_lookups`), and removing what arrives after a cascade (`cascades`).
 
+mod cascades;
 mod changes;
 mod delivery;
+mod feed_lookups;
 mod keys;
 mod members;
 mod migration;
@@ -31,6 +34,7 @@ use crate::{Contact, KeyInfo, Member, Result};
 
 pub(super) struct Access {
     changes: changes::Changes,
+    feed_lookups: feed_lookups::FeedLookups,
     pub notices: notices::Notices,
     pub deliveries: delivery::Deliveries,
     reviews: reviews::Reviews,
@@ -41,6 +45,7 @@ impl Access {
     pub fn load(store: &Store) -> Self {
         Self {
             changes: Default::default(),
+            feed_lookups: Default::default(),
             notices: Default::default(),
             deliveries: delivery::Deliveries::load(store),
             reviews: reviews::Reviews::load(store),
@@ -50,7 +55,7 @@ impl Access {
 
     /// Tells whether `tangle` must be synced, followed or not.
     pub fn needs_tangle(&self, tangle: &TangleId) -> bool {
-        self.notices.is_pending(tangle) || self.changes.is_looked_up(tangle)
+        self.notices.is_pending(tangle) || self.changes.is_looked_up(tangle) || self.feed_lookups.contains(tangle)
     }
 
     /// Returns a tangle for which [`needs_tangle`](Self::needs_tangle) may have changed.
@@ -59,10 +64,15 @@ impl Access {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        [self.changes.get_next_timeout(), self.notices.get_next_timeout(), self.deliveries.get_next_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.changes.get_next_timeout(),
+            self.notices.get_next_timeout(),
+            self.deliveries.get_next_timeout(),
+            self.feed_lookups.get_next_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn list_warnings(&self, context: &Context, feed_list: &FeedList) -> Vec<AccessWarning> {
@@ -193,6 +203,11 @@ impl DeviceNode {
         self.access.reviews.dismiss_members(&mut self.context, feed, identities);
     }
 
+    /// Returns the feeds that were followed once, in ID order. The person may still have a role there.
+    pub fn list_unfollowed_feeds(&self) -> Vec<TangleId> {
+        self.feed_list.unfollowed.iter().copied().collect()
+    }
+
     /// Returns the person's role in the followed `feed`.
     pub fn get_role(&mut self, feed: TangleId) -> Result<Option<Role>> {
         self.feed_list.check_followed(&feed)?;
@@ -217,7 +232,13 @@ impl DeviceNode {
             AccessChange::Grant { contacts, role, .. } => {
                 check_grantable(*role).and(check_identity_count(contacts.len()))?
             }
-            AccessChange::Remove { identities, .. } => check_identity_count(identities.len())?,
+            AccessChange::Remove { feed, identities, .. } => {
+                check_identity_count(identities.len())?;
+                // A revocation reports the members that were added to unfollowed feeds too.
+                if self.feed_list.unfollowed.contains(feed) && !self.feed_list.is_left(feed) {
+                    return Ok(());
+                }
+            }
             AccessChange::Restore { identities, .. } => check_identity_count(identities.len().max(1))?,
             AccessChange::Leave { .. } => {}
             AccessChange::RevokeKeys { .. } => return Ok(()),

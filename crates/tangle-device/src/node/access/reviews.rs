@@ -6,12 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{Graph, IdentityId, KeyLevel, Kind, LapseCause, PostId, PublicKey, Role, TangleId, VerifiedPost};
+use tangle_core::{
+    Graph, IdentityId, Issuers, KeyLevel, Kind, LapseCause, PostId, PublicKey, Role, TangleId, VerifiedPost,
+};
 use tangle_store::Store;
 
+use super::members::list_added_members;
 use super::{AccessWarning, Subjects};
 use crate::Result;
 use crate::node::Context;
+use crate::node::invite::list_announcement_candidates;
 use crate::node::values::Table;
 
 const REVIEWS: Table<Review> = Table::new("review/1/");
@@ -68,28 +72,30 @@ impl Reviews {
         posts: &[VerifiedPost],
     ) -> Result<()> {
         let (identity, own_key, previous) = (context.identity.id, context.key, self.0.get(&feed));
-        let is_by_dead_key = |post: &VerifiedPost| {
-            post.identity() == identity && context.identity.log.get_principal(&post.header().key).is_err()
-        };
         let mut candidates = previous.map(|review| review.suspects.clone()).unwrap_or_default();
-        let previous_count = candidates.len();
-        for post in posts {
-            if let Kind::Grant { identities, .. } = post.kind()
-                && (is_by_dead_key(post) || candidates.contains(&post.identity()))
-            {
-                candidates.extend(identities);
+        let (previous_count, log) = (candidates.len(), &context.identity.log);
+        context.engine.get_store_mut().read_uncommitted_graph(&feed, |graph| {
+            for post in posts {
+                let Kind::Grant { identities, .. } = post.kind() else { continue };
+                let inviters =
+                    list_announcement_candidates(graph, post).into_iter().map(|index| graph.get_author(index));
+                let is_suspect = |(author, key)| {
+                    author == identity && log.get_principal(&key).is_err() || candidates.contains(&author)
+                };
+                if inviters.chain([(post.identity(), post.header().key)]).any(is_suspect) {
+                    candidates.extend(identities);
+                }
             }
-        }
+        })?;
+        let mut review = previous.cloned().unwrap_or_default();
         let has_revocation = posts.iter().any(|post| post.kind().is_revocation());
-        let revoked_keys = (candidates.len() > previous_count || has_revocation && previous_count > 0)
-            .then(|| list_recently_revoked_keys(context));
+        if candidates.len() > previous_count || has_revocation && previous_count > 0 {
+            let keys = list_recently_revoked_keys(context);
+            let issuers = Issuers::Keys { identity, keys: &keys, trusted_key: own_key };
+            let added = list_added_members(context, feed, &[issuers], None)?.into_iter();
+            review.suspects = added.map(|member| member.identity).filter(|added| candidates.contains(added)).collect();
+        }
         let review = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-            let mut review = previous.cloned().unwrap_or_default();
-            if let Some(keys) = &revoked_keys {
-                let added = graph.list_members_added_by_keys(&identity, keys, &own_key).into_iter();
-                review.suspects =
-                    added.map(|member| member.identity).filter(|added| candidates.contains(added)).collect();
-            }
             review.update_lapsed_members(graph, &identity, posts);
             review
         })?;

@@ -1,5 +1,7 @@
 //! The requests, reports and warnings about roles and keys.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tangle_core::{IdentityId, PostId, PublicKey, Role, TangleId};
 
@@ -19,7 +21,8 @@ pub enum AccessChange {
     /// Empty `identities` select all but the [suspect](tangle_core::LapsedGrant::is_suspect) grants and those with the
     /// cause [`RemovedEarlier`](tangle_core::LapseCause::RemovedEarlier).
     Restore { feed: TangleId, identities: Vec<IdentityId>, max_role: Option<Role> },
-    /// With `is_cascading`, also revokes the keys and removes the members that `keys` added.
+    /// With `is_cascading`, also revokes the keys and removes the members that `keys` added. This device also
+    /// removes those whose grants arrive later.
     RevokeKeys { keys: Vec<PublicKey>, is_cascading: bool },
 }
 
@@ -64,6 +67,14 @@ impl AccessReport {
             pending_notice_feeds: Vec::new(),
             is_confirmed: false,
         }
+    }
+
+    /// Makes `added_members` the `remaining` ones and the removed ones, by feed. A member who remains was not removed.
+    pub(super) fn set_remaining_members(&mut self, remaining: Vec<Membership>) {
+        let mut listed = BTreeSet::from_iter(remaining.iter().map(|member| (member.feed, member.identity)));
+        self.removed_members.retain(|member| listed.insert((member.feed, member.identity)));
+        self.added_members = [&self.removed_members[..], &remaining].concat();
+        self.added_members.sort_by_key(|member| member.feed);
     }
 }
 

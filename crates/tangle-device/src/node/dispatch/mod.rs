@@ -290,6 +290,12 @@ impl DeviceNode {
                 | EngineEvent::Delivered { channel, tangle }
                 | EngineEvent::Refused { channel, tangle, .. }
                 | EngineEvent::Closed { channel, tangle, .. } => {
+                    if matches!(event, EngineEvent::Synced { .. }) {
+                        self.run_step(now, tangle, "end the first download", move |node, _| {
+                            node.end_first_download(&tangle);
+                            Ok(())
+                        });
+                    }
                     if self.gateway.is_session(channel.connection) {
                         // A tangle is not current before the reactions to its posts have run.
                         self.run_step(now, tangle, "handle a channel's event", move |node, now| {

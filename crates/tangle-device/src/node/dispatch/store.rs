@@ -23,6 +23,10 @@ impl DeviceNode {
                 }
                 if source != LOCAL_SOURCE {
                     self.commits.received_post_count += range.len() as u64;
+                    let (start, end) = (range.start, range.end);
+                    self.run_step(now, tangle, "record late changes", move |node, now| {
+                        node.record_late_changes(now, tangle, start..end)
+                    });
                     self.process_received_entries(now, tangle, range);
                 }
             }
@@ -133,6 +137,7 @@ impl DeviceNode {
         if self.is_tangle_followed(&tangle) {
             self.access.notices.handle_control_posts(&mut self.context, now, tangle)?;
         }
-        self.invites.handle_control_posts(&mut self.context, tangle)
+        self.invites.handle_control_posts(&mut self.context, tangle)?;
+        self.continue_cascades(now, tangle, range)
     }
 }

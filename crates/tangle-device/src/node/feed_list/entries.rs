@@ -78,6 +78,26 @@ pub(super) struct ListEntries {
     locked_posts: BTreeMap<PostId, Post>,
 }
 
+impl super::FeedList {
+    /// Lists the unfollowed feeds, without those that a key has left which is still live.
+    pub fn list_unfollowed_feeds(&self, context: &mut Context) -> Result<Vec<TangleId>> {
+        let mut feeds = Vec::new();
+        for feed in &self.unfollowed {
+            let mut is_listed = true;
+            if let Some((list, _)) = self.find_deciding_list(feed).filter(|_| self.is_left(feed)) {
+                let (leaves, log) = (&self.entries[&list].leaves[feed], &context.identity.log);
+                is_listed = context.engine.get_store_mut().read_graph(&list, |graph| {
+                    leaves
+                        .iter()
+                        .all(|&index| index >= graph.len() || log.get_principal(&graph.get_author(index).1).is_err())
+                })?;
+            }
+            feeds.extend(is_listed.then_some(*feed));
+        }
+        Ok(feeds)
+    }
+}
+
 impl ListEntries {
     pub fn load(store: &Store, list: &TangleId) -> Self {
         SNAPSHOTS.get(store, &list.0).unwrap_or_default()

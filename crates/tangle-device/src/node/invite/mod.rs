@@ -26,6 +26,7 @@ mod sharing;
 #[cfg(test)]
 mod tests;
 mod ticket;
+mod uses;
 #[cfg(test)]
 mod vectors;
 
@@ -49,6 +50,7 @@ pub(super) use self::pairing_request::PairingRequest;
 use self::record::InviteRecord;
 use self::sharing::KeySharing;
 pub use self::ticket::get_invite_network;
+pub(super) use self::uses::{index_invited_grants, list_announcement_candidates};
 use super::Context;
 use super::feed_list::FeedList;
 use super::gateway::Gateway;

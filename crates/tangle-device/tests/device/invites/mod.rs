@@ -1,6 +1,7 @@
 //! Feed invites.
 
 mod admins;
+mod cascades;
 mod clocks;
 mod history;
 mod limits;

@@ -3,7 +3,7 @@
 use tangle_api::types::{GrantRequest, Member, MemberList, RevocationRequest, Role, RoleChangeResponse};
 
 use super::{create_role_parser, get_feed_path};
-use crate::commands::warnings::{print_access_warnings, print_revoked_changes};
+use crate::commands::warnings::{check_cascade, print_access_warnings, print_revoked_changes};
 use crate::input::join_contacts;
 use crate::output::escape_line;
 use crate::output::format::{format_count, format_table, format_variant, quote_argument, shorten_id};
@@ -66,7 +66,8 @@ pub async fn revoke_members(session: &Session, args: RevokeArgs) -> anyhow::Resu
         false => format!("Signed the removal of {members} from {feed}. It is not in effect at the relays yet."),
     };
     print_change(session, &args.feed, &change, summary).await?;
-    print_revoked_changes(session, "feed", &args.feed).await
+    print_revoked_changes(session, "feed", &args.feed).await?;
+    check_cascade(args.cascade, change.added_members.len() - change.removed_identities.len())
 }
 
 async fn print_change(

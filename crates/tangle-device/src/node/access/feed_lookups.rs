@@ -1,0 +1,46 @@
+//! The unfollowed feeds that the device syncs for a while, to find what a revoked key or admin did there.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tangle_core::TangleId;
+use tangle_sync::Time;
+
+use crate::Result;
+use crate::node::DeviceNode;
+
+/// It covers the wait for the feed, and that for the texts which an undo needs.
+const LOOKUP_DURATION: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct FeedLookups {
+    end_times: BTreeMap<TangleId, Duration>,
+}
+
+impl FeedLookups {
+    pub fn contains(&self, feed: &TangleId) -> bool {
+        self.end_times.contains_key(feed)
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.end_times.values().min().copied()
+    }
+}
+
+impl DeviceNode {
+    /// Syncs the unfollowed feeds for a minute, or only `feed` if it is one of them. Returns them.
+    pub fn look_up_unfollowed_feeds(&mut self, now: Time, feed: Option<TangleId>) -> Result<Vec<TangleId>> {
+        let mut feeds = self.feed_list.list_unfollowed_feeds(&mut self.context)?;
+        feeds.retain(|other| self.gateway.network.is_some() && feed.is_none_or(|feed| feed == *other));
+        for &feed in &feeds {
+            self.access.feed_lookups.end_times.insert(feed, now.monotonic + LOOKUP_DURATION);
+            self.update_subscription(feed);
+        }
+        Ok(feeds)
+    }
+
+    pub(super) fn end_feed_lookups(&mut self, now: Time) {
+        let ended = self.access.feed_lookups.end_times.extract_if(.., |_, end_time| *end_time <= now.monotonic);
+        Vec::from_iter(ended).into_iter().for_each(|(feed, _)| self.update_subscription(feed));
+    }
+}

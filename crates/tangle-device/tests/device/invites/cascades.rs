@@ -1,0 +1,84 @@
+//! Cascades against grants that arrive after them.
+
+use tangle_device::AccessChange;
+
+use super::*;
+
+fn find_member_role(world: &mut World, host: HostId, feed: TangleId, member: HostId) -> Option<Role> {
+    let identity = world.get_node(member).get_identity();
+    world.find_role(host, feed, identity)
+}
+
+/// ```text
+/// root ─┬─ laptop: grant(accomplice, admin) ── accomplice: grant(reader) ─┬─ revoke(both) ── key_notice ── grant(reader)
+///       └─ phone, offline: merge that links revoke_key(laptop) ───────────┘
+/// ```
+#[test]
+fn an_offline_cascade_removes_later_grants_after_a_restart_and_spares_a_new_grant() {
+    let (mut world, phone, feed) = start_feed();
+    let laptop = add_synced_device(&mut world, phone);
+    world.set_online(phone, false);
+    let keys = vec![world.get_node(laptop).get_key()];
+    world.change_access(phone, AccessChange::RevokeKeys { keys, is_cascading: true }).unwrap();
+    let accomplice = add_synced_member(&mut world, laptop, feed, Role::Admin);
+    let reader = add_synced_member(&mut world, accomplice, feed, Role::Reader);
+    world.restart_device(phone, true);
+    world.network.run_for(TIMEOUT);
+    assert_eq!([accomplice, reader].map(|member| find_member_role(&mut world, phone, feed, member)), [None; 2]);
+    assert_eq!(world.get_status(phone).access_warnings, []);
+
+    let admin = add_synced_member(&mut world, phone, feed, Role::Admin);
+    world.add_member(admin, feed, reader, Role::Reader);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(find_member_role(&mut world, phone, feed, reader), Some(Role::Reader));
+}
+
+#[test]
+fn a_cascade_reports_and_removes_the_additions_to_an_unfollowed_feed_after_a_plain_revocation_too() {
+    let (mut world, phone, feed) = start_feed();
+    let laptop = add_synced_device(&mut world, phone);
+    world.set_online(phone, false);
+    let accomplice = add_synced_member(&mut world, laptop, feed, Role::Admin);
+    world.call(laptop, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+    reconnect_device(&mut world, phone);
+    assert_eq!(world.revoke_device(phone, laptop).added_members.len(), 1);
+    world.network.run_for(TIMEOUT);
+    add_synced_member(&mut world, accomplice, feed, Role::Reader);
+
+    let keys = vec![world.get_node(laptop).get_key()];
+    let report = world.change_access(phone, AccessChange::RevokeKeys { keys, is_cascading: true }).unwrap().unwrap();
+    assert_eq!(world.get_node(accomplice).get_role(feed).unwrap(), None);
+    assert_eq!((report.added_members, report.is_confirmed), (report.removed_members, true));
+    let member_count = world.get_node(phone).get_store_mut().read_graph(&feed, |graph| graph.get_member_count());
+    assert_eq!(member_count.unwrap(), 1);
+}
+
+/// ```text
+/// invite by the issuer ─┬─ other admin: grant(newcomer) ─┬─ owner: revoke(newcomer)
+///                       └─ owner, offline: revocation ───┘
+/// ```
+#[test]
+fn a_cascade_removes_whom_another_admin_admits_concurrently_with_the_subjects_invite() {
+    for (is_issuer_a_device, is_cascading) in [(true, true), (false, true), (true, false)] {
+        let (mut world, owner, feed) = start_feed();
+        add_synced_member(&mut world, owner, feed, Role::Admin);
+        let issuer = match is_issuer_a_device {
+            true => add_synced_device(&mut world, owner),
+            false => add_synced_member(&mut world, owner, feed, Role::Admin),
+        };
+        let ticket = issue_invite(&mut world, issuer, feed, 1);
+        [issuer, owner].into_iter().for_each(|host| world.set_online(host, false));
+        let (keys, identities) = (vec![world.get_node(issuer).get_key()], vec![world.get_node(issuer).get_identity()]);
+        let change = match is_issuer_a_device {
+            true => AccessChange::RevokeKeys { keys, is_cascading },
+            false => AccessChange::Remove { feed, identities, is_cascading },
+        };
+        world.change_access(owner, change).unwrap();
+        let (newcomer, state) = add_newcomer(&mut world, &ticket);
+        assert_eq!(state, JOINED);
+        reconnect_device(&mut world, owner);
+        assert_eq!(find_member_role(&mut world, owner, feed, newcomer), (!is_cascading).then_some(Role::Writer));
+        assert_eq!(world.get_node(owner).list_suspect_members(&feed).len(), usize::from(!is_cascading));
+    }
+}
