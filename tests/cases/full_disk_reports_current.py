@@ -1,5 +1,4 @@
 # Requires: root
-# Expected failure: sync exited 0
 """A daemon with a full disk calls a feed current, and `tangle sync` succeeds, while it stores none of the new posts.
 
 Steps: a member's data directory is a small tmpfs in a private mount namespace, which another file fills. The author

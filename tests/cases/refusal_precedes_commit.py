@@ -1,6 +1,4 @@
 # Requires: strace
-# Expected failure: role is writer after a 403
-# Racy: the failure depends on timing
 """A publish is refused because of a demotion that the device's later reads do not show yet.
 
 Steps: a member's `fdatasync` takes 1 s (strace). The owner demotes the member to `reader`. The member publishes

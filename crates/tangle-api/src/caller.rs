@@ -79,7 +79,12 @@ impl Caller {
 /// Lists the followed feeds, limited to `scope` if there is one.
 pub(crate) fn list_visible_feeds(node: &DeviceNode, scope: Option<&[TangleId]>) -> Vec<TangleId> {
     let mut feeds = node.list_followed_feeds();
-    feeds.retain(|feed| scope.is_none_or(|scope| scope.contains(feed)));
+    let store = node.get_store();
+    // A feed that this device is creating exists once its commit has ended.
+    let is_being_created = |feed: &TangleId| {
+        store.has_uncommitted_writes() && store.get_committed_log(feed).is_empty() && node.count_unsaved_posts(feed) > 0
+    };
+    feeds.retain(|feed| scope.is_none_or(|scope| scope.contains(feed)) && !is_being_created(feed));
     feeds
 }
 

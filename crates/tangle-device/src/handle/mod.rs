@@ -113,19 +113,23 @@ impl Device {
         self.0.driver.observe_changes(observer);
     }
 
-    /// Runs `operation` like [`Device::call`], and returns once everything that it wrote is on disk.
+    /// Runs `operation` like [`Device::call`], and returns once everything that it wrote is on disk. A refusal waits
+    /// likewise for the revocation that may have caused it, so that later reads agree with it.
     pub async fn call_and_commit<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&mut DeviceNode, Time) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
-        let operation = |node: &mut DeviceNode, now| Ok((operation(node, now)?, node.request_barrier()));
+        let operation = |node: &mut DeviceNode, now| match operation(node, now) {
+            Err(error) if error.get_kind() != ErrorKind::Forbidden => Err(error),
+            result => Ok((result, node.request_barrier())),
+        };
         let result = self.0.driver.call_and_wait(operation, |node, (_, barrier)| {
             if node.is_barrier_reached(*barrier) {
                 return Ok(true);
             }
             check_writes(node).map(|()| false)
         });
-        Ok(result.await?.0)
+        result.await?.0
     }
 
     /// Runs the read-only `operation`, which sees only the posts that are on disk. Whenever it needs the disk, a job

@@ -25,6 +25,8 @@ pub(super) struct Commits {
     pub awaited_transfers: BTreeSet<TangleId>,
     is_erasure_awaited: bool,
     pub received_post_count: u64,
+    /// Since when commits fail.
+    pub write_failure_ms: Option<u64>,
 }
 
 impl Commits {
@@ -61,7 +63,9 @@ impl Commits {
             StoreEvent::WriteFailed { error } => {
                 tracing::error!(%error, "cannot write to the store");
                 self.retry_time = Some(now.monotonic + WRITE_RETRY_INTERVAL);
+                self.write_failure_ms.get_or_insert(context.clock.get_time_ms(now));
             }
+            StoreEvent::WriteRecovered => self.write_failure_ms = None,
             _ => {}
         }
     }

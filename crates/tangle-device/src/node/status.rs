@@ -10,10 +10,11 @@ impl DeviceNode {
     /// The node has no sockets, so it leaves `bytes_sent` and `bytes_received` at 0.
     pub fn get_status(&self) -> Status {
         let own_tangles = self.feed_list.lists.iter().chain([&self.context.identity.id]);
-        let stale_feed_count = self
-            .subscriptions
-            .get_stale_count()
-            .saturating_sub(own_tangles.filter(|tangle| !self.is_tangle_current(tangle)).count());
+        let stale_feed_count = match self.get_store().get_write_error() {
+            Some(_) => usize::MAX,
+            None => (self.subscriptions.get_stale_count())
+                .saturating_sub(own_tangles.filter(|tangle| !self.is_tangle_current(tangle)).count()),
+        };
         let mut access_warnings = self.access.list_warnings(&self.context, &self.feed_list);
         if self.key_repair.needs_phrase() && !access_warnings.contains(&AccessWarning::IncompleteRecovery) {
             access_warnings.push(AccessWarning::IncompleteRecovery);
@@ -77,7 +78,7 @@ impl DeviceNode {
     /// The counts and the digest cover the posts that are on disk.
     pub fn get_feed(&mut self, feed: TangleId) -> Result<FeedStatus> {
         self.check_followed(&feed)?;
-        let (identity, is_current) = (self.context.identity.id, self.subscriptions.is_current(&feed));
+        let (identity, is_current) = (self.context.identity.id, self.is_tangle_current(&feed));
         let unsaved_count = self.outbox.get_tangle_unsaved_count(&feed);
         let name = self.find_feed_name(feed)?.or_else(|| self.invites.get_invited_feed_name(&feed));
         let status = self.get_store_mut().read_graph(&feed, |graph| {
@@ -103,7 +104,11 @@ impl DeviceNode {
 
     fn find_delivery_problem(&self) -> Option<DeliveryProblem> {
         use DeliveryProblemCause::*;
-        let since_ms = self.outbox.get_oldest_timestamp().or(self.outbox.get_read_error().map(|_| 0))?;
+        let since_ms = self
+            .outbox
+            .get_oldest_timestamp()
+            .or(self.commits.write_failure_ms)
+            .or(self.outbox.get_read_error().map(|_| 0))?;
         let gateway = &self.gateway;
         let refusal = self.outbox.list_tangles().find_map(|tangle| self.subscriptions.get_refusal(tangle));
         let (cause, message) = if let Some(error) = self.get_store().get_write_error() {

@@ -438,13 +438,14 @@ impl DeviceNode {
     /// connection with homes that have caught up.
     ///
     /// The commit that names a new feed precedes the feed list's `Synced`, so this is never true in between.
+    /// A device that cannot store posts is not current.
     pub fn is_current(&self) -> bool {
-        self.subscriptions.are_all_current()
+        self.subscriptions.are_all_current() && self.get_store().get_write_error().is_none()
     }
 
     /// Like [`is_current`](Self::is_current), for one tangle.
     pub fn is_tangle_current(&self, tangle: &TangleId) -> bool {
-        self.subscriptions.is_current(tangle)
+        self.subscriptions.is_current(tangle) && self.get_store().get_write_error().is_none()
     }
 
     /// Tells whether the device has all posts of `tangle` that the reachable relays can give. Unlike
