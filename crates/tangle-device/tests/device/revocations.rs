@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::SeedableRng;
-use tangle_core::{Composer, Graph, KeyLevel, Kind, PostId, Role, TangleId};
+use tangle_core::{Composer, Graph, KeyLevel, Kind, PostId, Role, TangleId, VerifiedPost};
 use tangle_device::{AccessChange, AccessWarning, DeliveryProblemCause, PublishRequest};
 use tangle_relay::limits::{
     IDENTITY_POST_BYTES_PER_DAY, READER_POST_BYTES_PER_DAY, REVOCATION_IDENTITY_POST_BYTES_PER_DAY,
@@ -340,4 +340,19 @@ fn a_key_revocation_passes_a_flood_that_reached_only_the_owners_device() {
     world.set_online(phone, true);
     world.network.run_for(TIMEOUT);
     assert_eq!(world.read_at_relays(identity, |log| log.get_principal(&secret_key.public_key()).is_ok()), [false; 3]);
+}
+
+#[test]
+fn a_readers_detached_bodies_count_against_its_daily_quota() {
+    let mut world = World::start();
+    let (_, reader, feed) = world.create_shared_feed(Role::Reader);
+    let secret_key = world.get_secret_key(reader);
+    for _ in 0..20 {
+        sign_directly(&mut world, reader, &secret_key, feed, |composer, graph| {
+            let mut composition = composer.compose_feed_post(graph, Kind::Merge, vec![0xff; 130_000].into()).unwrap();
+            composition.posts = composition.posts.iter().map(VerifiedPost::without_body).collect();
+            composition
+        });
+    }
+    world.wait_until_refused(reader);
 }

@@ -15,7 +15,7 @@ use super::HOME_SOURCE;
 use super::daily_quota::{DailyQuotas, UploadSize};
 use super::evidence::ReceiptEvidence;
 use super::grace_period::{Decision, GracePeriods};
-use super::storage_quota::StorageQuota;
+use super::storage_quota::{CarriedCharge, StorageQuota};
 use crate::limits::{OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, RelayLimits};
 
 /// What a post counts against a quota beyond its body, references and subjects.
@@ -211,7 +211,11 @@ impl Admission {
         let charge =
             self.daily_quotas.prepare_charge(now.monotonic, (upload.tangle, uploader), &size, is_revocation_upload)?;
         if !is_revocation_upload {
-            self.storage_quota.charge_upload(store, limits.identity_storage_bytes, uploader, size.sum_bytes())?;
+            let limit = limits.identity_storage_bytes;
+            let carried =
+                CarriedCharge::prepare(store, limit, (&uploader.identity, upload.tangle), size.carried_bytes)?;
+            self.storage_quota.charge_upload(store, limit, uploader, size.sum_bytes() - size.carried_bytes)?;
+            carried.apply(store);
         }
         self.daily_quotas.apply_charge(charge);
         Ok(())

@@ -54,6 +54,8 @@ pub(super) struct UploadSize {
     bytes_by_class: [u64; PostClass::ALL.len()],
     /// The class in which all uploaders who are no members of the tangle share one quota, as identities cost nothing.
     shared_class: Option<PostClass>,
+    /// The part of the size that is other people's feed posts.
+    pub carried_bytes: u64,
 }
 
 impl UploadSize {
@@ -71,7 +73,7 @@ impl UploadSize {
             proof.is_some_and(|proof| matches!(proof.kind(), Kind::Grant { role: Role::Reader, .. }))
         };
         for post in graph.list_new_posts(posts) {
-            let mut byte_count = estimate_stored_bytes(post) as u64;
+            let (mut byte_count, previous_bytes) = (estimate_stored_bytes(post) as u64, size.sum_bytes());
             let class = if !post.kind().is_in_identity_log() {
                 if is_restricted && is_reader_post(post) { PostClass::Reader } else { PostClass::Other }
             } else if post.tangle() == tangle {
@@ -90,11 +92,18 @@ impl UploadSize {
                 PostClass::Other
             };
             size.bytes_by_class[class as usize] += byte_count;
-            // Parts that follow later count against the storage quota alone, so here they count with their declared size.
+            // Bodies and parts that follow later count against the storage quota alone, so here they count with their
+            // declared size.
+            if post.body().is_detached() && class != PostClass::Other {
+                size.bytes_by_class[class as usize] += post.body().len() as u64;
+            }
             if let Some(root) = post.body().get_parts_root().filter(|_| post.tangle() == tangle) {
                 let carried_bytes = post.count_slice_bytes() as u64;
                 let declared_bytes = if class == PostClass::Other { 0 } else { root.get_max_total_bytes() };
                 size.bytes_by_class[class as usize] += carried_bytes.max(declared_bytes);
+            }
+            if !post.kind().is_in_identity_log() && post.identity() != *uploader {
+                size.carried_bytes += size.sum_bytes() - previous_bytes;
             }
         }
         size

@@ -1,11 +1,12 @@
 //! `identity_storage_bytes`: what one identity may upload to this home in all.
 //!
 //! Bytes are counted for each uploading key, so that a stolen key cannot spend the quota for good: each other device
-//! has a reserve beyond the limit, and a revocation moves its keys' bytes out of the quota.
+//! has a reserve beyond the limit, and a revocation moves its keys' bytes out of the quota. Other people's posts
+//! are counted apart, since a device takes every valid post from a peer and cannot help passing it on.
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tangle_core::{IdentityId, PublicKey};
+use tangle_core::{IdentityId, PublicKey, TangleId};
 use tangle_store::{Store, StoreError};
 use tangle_sync::{Refusal, RefusalCode};
 
@@ -22,6 +23,10 @@ const IDENTITY_PREFIX: &[u8] = b"relay/storage/";
 const KEY_PREFIX: &[u8] = b"relay/key-storage/";
 /// Followed by an identity. The value is the number of bytes that its revoked keys have uploaded.
 const REVOKED_PREFIX: &[u8] = b"relay/revoked-storage/";
+/// Followed by an identity, and optionally a feed. The value is the size of other people's posts that it has uploaded.
+const CARRIED_PREFIX: &[u8] = b"relay/carried-storage/";
+/// An identity may upload other people's posts up to the limit in each feed, and this many times the limit in all.
+const MAX_CARRIED_STORAGE_FACTOR: u64 = 4;
 
 /// The bytes of one identity that are not yet in its stored counters.
 #[derive(Default)]
@@ -126,6 +131,42 @@ impl StorageQuota {
         update_counter(store, &[REVOKED_PREFIX, &identity.0], |count| count + unwritten.revoked_bytes);
         for (key, byte_count) in unwritten.by_live_key {
             update_counter(store, &[KEY_PREFIX, &identity.0, &key.0], |count| count + byte_count);
+        }
+    }
+}
+
+/// Other people's posts for which their uploader has room.
+pub(super) struct CarriedCharge<'a> {
+    identity: &'a IdentityId,
+    feed: &'a TangleId,
+    byte_count: u64,
+}
+
+impl<'a> CarriedCharge<'a> {
+    pub fn prepare(
+        store: &Store,
+        limit: u64,
+        (identity, feed): (&'a IdentityId, &'a TangleId),
+        byte_count: u64,
+    ) -> Result<Self, Refusal> {
+        if byte_count > 0
+            && (read_counter(store, &[CARRIED_PREFIX, &identity.0, &feed.0]) + byte_count > limit
+                || read_counter(store, &[CARRIED_PREFIX, &identity.0]) + byte_count
+                    > limit.saturating_mul(MAX_CARRIED_STORAGE_FACTOR))
+        {
+            let reason = format!(
+                "other people's posts from this identity exceed the storage limit of {limit} bytes on this relay"
+            );
+            return Err(Refusal::new(RefusalCode::IdentityStorage, reason, POLICY_RETRY_DELAY));
+        }
+        Ok(Self { identity, feed, byte_count })
+    }
+
+    pub fn apply(self, store: &mut Store) {
+        let Self { identity, feed, byte_count } = self;
+        if byte_count > 0 {
+            update_counter(store, &[CARRIED_PREFIX, &identity.0, &feed.0], |count| count + byte_count);
+            update_counter(store, &[CARRIED_PREFIX, &identity.0], |count| count + byte_count);
         }
     }
 }
