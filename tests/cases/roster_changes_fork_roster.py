@@ -1,0 +1,86 @@
+# Variants: --overwrite
+# Expected failure: added relays and lists \d+ removed ones
+# Racy: the failure depends on timing
+"""Roster changes from two copies of the network directory both succeed with one version, and the roster stays forked.
+
+Steps: 4 relays, and two copies of the network directory, as with two operators or a restored backup. Relays 2 and 3
+are stopped, and the first copy runs `add-relay`. Then only relays 2 and 3 run, and the second copy runs
+`add-relay`. All six relays run again, and both copies run `network status --wait`.
+Expected: one of the commands fails, or all relays come to one roster that has both changes.
+With the bug: both exit 0 with roster version 2. Each copy lists another fifth relay for good, and the check never
+passes.
+--overwrite makes the first change `remove-relay --force` of relay 3, and runs `add-relay` three times from the
+second copy. The removed relay is then a member of the roster again, and the check passes.
+--control leaves all relays running.
+"""
+
+import json
+import shutil
+import socket
+import subprocess
+import sys
+
+from harness import Network, Node, find_binary, require
+
+IS_CONTROL = "--control" in sys.argv
+IS_OVERWRITE = "--overwrite" in sys.argv
+
+
+def run_network_command(directory, *arguments):
+    command = [find_binary("tangle"), "network", *arguments, "--network-dir", directory, "--json"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    return result.returncode, json.loads(result.stdout or "null")
+
+
+def add_relay(network, directory):
+    """Returns the address of the added and started relay, or None if the command failed."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    exit_code, result = run_network_command(directory, "add-relay", address)
+    if exit_code:
+        return None
+    data_directory = network.directory / f"relay-{len(network.relays)}"
+    network.relays.append(Node(data_directory, ["relay", "--config", result["config"]]))
+    network.relays[-1].start()
+    return address
+
+
+def run_only(network, running_relays):
+    for relay in network.relays:
+        if relay not in running_relays and not IS_CONTROL:
+            relay.kill()
+    for relay in running_relays:
+        if not relay.process:
+            relay.start()
+
+
+with Network(4) as network:
+    first_directory, second_directory = network.directory / "config", network.directory / "config-copy"
+    author = network.create_person("Author")
+    for index in range(20):
+        author.publish_post(author.create_feed(f"Feed {index}"), "text", wait_saved=True)
+    status = run_network_command(first_directory, "status", "--wait", "30s")[1]
+    expected_addresses = {report["address"] for report in status["relays"]}
+    shutil.copytree(first_directory, second_directory)
+
+    run_only(network, network.relays[:2])
+    if IS_OVERWRITE:
+        removed_address = status["relays"][3]["address"]
+        if run_network_command(first_directory, "remove-relay", removed_address, "--force")[0] == 0:
+            expected_addresses.remove(removed_address)
+    else:
+        expected_addresses.add(add_relay(network, first_directory))
+    run_only(network, network.relays[2:4])
+    expected_addresses.update(add_relay(network, second_directory) for _ in range(3 if IS_OVERWRITE else 1))
+    expected_addresses.discard(None)
+    run_only(network, network.relays)
+
+    for directory in (first_directory, second_directory):
+        exit_code, status = run_network_command(directory, "status", "--wait", "15s")
+        addresses = {report["address"] for report in status["relays"]}
+        require(
+            exit_code == 0 and addresses == expected_addresses,
+            f"status --wait exited {exit_code}; roster {status['roster_version']} lacks "
+            f"{len(expected_addresses - addresses)} added relays and lists "
+            f"{len(addresses - expected_addresses)} removed ones",
+        )
