@@ -1,4 +1,3 @@
-# Expected failure: the phone cannot post: .*has been revoked
 """A device from an earlier recovery without a network revokes the key of a later, complete recovery when it first
 connects.
 
@@ -7,6 +6,7 @@ Steps: Wu runs `init --recover` without a network on a laptop, and leaves it. La
 Expected: the phone keeps its access: "recovery is final", and older keys "take no access from the new key".
 With the bug: `connect` succeeds without a word about it, and the phone's next post fails with "this device's key
 has been revoked".
+The laptop then also gets the identity log by an import, since `connect` may refuse.
 --control connects the laptop before the phone's recovery.
 """
 
@@ -52,11 +52,15 @@ def main() -> None:
         laptop, phone = network.directory / "laptop", network.directory / "phone"
         run_json(laptop, "init", "--recover", stdin=phrase)
         if IS_CONTROL:
-            run_json(laptop, "connect", network.ticket)
+            run_json(laptop, "init", "--recover", "--network", network.ticket, stdin=phrase)
         time.sleep(2)
         run_json(phone, "init", "--recover", "--network", network.ticket, stdin=phrase)
         run_json(phone, "post", "Wu", "from the new phone", "--wait")
         run_cli(laptop, "connect", network.ticket)
+        for source, destination in ((phone, laptop), (laptop, phone)):
+            archive = network.directory / f"{source.name}.export"
+            run_cli(source, "export", archive)
+            run_cli(destination, "import", archive)
         post = run_cli(phone, "post", "Wu", "after the laptop connected", "--wait")
         require(post.returncode == 0, f"the phone cannot post: {post.stderr.splitlines()[:1]}")
 

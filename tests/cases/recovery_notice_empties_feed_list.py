@@ -63,7 +63,7 @@ def main() -> None:
 
         recovered = network.directory / "recovered"
         run_json(recovered, "init", "--recover", stdin=phrase)
-        run_json(recovered, "sync", zhao.get_status()["peer_ticket"])
+        run_json(recovered, "sync", zhao.get_status()["peer_ticket"], stdin=phrase)
         print("status advises `device notify`:", "tangle device notify" in run_cli(recovered, "status").stdout)
         if not IS_CONTROL:
             run_json(recovered, "device", "notify")

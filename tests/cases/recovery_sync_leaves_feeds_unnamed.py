@@ -1,11 +1,10 @@
 # Requires: strace
-# Expected failure: the names after `sync` are
-# Racy: the failure depends on timing
 """After a recovery without a network, `sync PEER_TICKET` succeeds but leaves every feed unnamed. Needs strace.
 
 Steps, with no relay:
 1. A phone has a members-only feed with one post. Each of its fdatasync calls takes 200 ms longer, as on a slow disk.
 2. A new device runs `init --recover`, and then `sync PEER_TICKET` with the phone, twice and 10 s apart.
+   `sync` gets the phrase if it asks.
 
 Expected: `feed list` has the phone's names in the phone's order, and the post has its text.
 With the bug: both names are empty, the list is in the order of the IDs, and the post stays `awaiting_key`.
@@ -55,7 +54,8 @@ with tempfile.TemporaryDirectory() as directory_name:
         first_names = None
         for delay_s in (0, 10):
             time.sleep(delay_s)
-            run_command("tangle", "sync", phone.get_status()["peer_ticket"], "--data-dir", recovered.data_directory)
+            arguments = ("sync", phone.get_status()["peer_ticket"], "--data-dir", recovered.data_directory)
+            run_command("tangle", *arguments, stdin=created["recovery_phrase"])
             names = list_feed_names(recovered)
             first_names = first_names or names
             warning_codes = [warning["code"] for warning in recovered.get_status()["access_warnings"]]

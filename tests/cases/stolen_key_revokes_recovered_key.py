@@ -1,11 +1,10 @@
 # Requires: root
-# Expected failure: the stolen key revoked the recovered key
-# Racy: the failure depends on timing
 """After a recovery without a network, the stolen manage key revokes the new key. Requires root.
 
 Steps, with 3 relays and a link with a round trip of 400 ms for the new device:
 1. A thief has the only `manage` device. Its daemon runs, and a script revokes each new key in `GET /v1/devices`.
-2. The owner runs `init --recover` without --network, starts the daemon, and joins the network.
+2. The owner runs `init --recover` without --network, starts the daemon, and joins the network. If the device
+   asks for it, she repeats the recovery with the phrase.
 
 Expected: the new key is live, and publishes a post.
 With the bug: the new key is revoked, and gets a 403.
@@ -40,7 +39,13 @@ with Network(3, RELAY_HOST) as network:
     with link.enter_device_namespace():
         network_arguments = ["--network", network.ticket] if "--control" in sys.argv else []
         recovered, _ = start_device("recovered", "--recover", *network_arguments, stdin=created["recovery_phrase"])
-        recovered.call("PUT", "/network", {"is_online": True, "ticket": network.ticket})
+        try:
+            recovered.call("PUT", "/network", {"is_online": True, "ticket": network.ticket})
+        except ApiError as error:
+            require("repeat the recovery" in str(error), f"joining the network failed: {error}")
+            recovered.kill()
+            arguments = ("--recover", "--network", network.ticket)
+            recovered, _ = start_device("recovered", *arguments, stdin=created["recovery_phrase"])
     wait_until(lambda: len(stolen.call("GET", "/devices")["devices"]) > 1, "the stolen device lists the new key", 20)
     try:
         stolen.call("DELETE", f"/devices/{recovered.key}")

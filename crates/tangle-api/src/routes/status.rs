@@ -74,7 +74,11 @@ pub async fn set_profile(caller: Caller, JsonBody(request): JsonBody<NameRequest
 /// Syncs directly with another device, and returns once both have committed.
 #[utoipa::path(post, path = "/v1/sync", request_body = SyncRequest, responses((status = 200, body = SyncResponse)))]
 pub async fn sync_with_peer(caller: Caller, JsonBody(request): JsonBody<SyncRequest>) -> ApiResult<Json<SyncResponse>> {
-    Ok(Json(caller.device.sync_with_peer(&request.peer).await?.into()))
+    let report = match request.recovery_phrase {
+        Some(phrase) => caller.device.sync_with_phrase(&request.peer, &phrase.parse()?).await?,
+        None => caller.device.sync_with_peer(&request.peer).await?,
+    };
+    Ok(Json(report.into()))
 }
 
 /// Checks the keys, the disk, the clock, the relays and the outbox.

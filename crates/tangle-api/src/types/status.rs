@@ -107,6 +107,9 @@ pub struct NetworkRequest {
 pub struct SyncRequest {
     /// The other device's `peer_ticket`.
     pub peer: String,
+    /// The 24 words, for a sync that has failed with the cause `recovery_phrase_required`. They are not stored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovery_phrase: Option<String>,
 }
 
 /// The response of `POST /v1/sync`.

@@ -32,6 +32,15 @@ define_error! {
              the identity has never been online"
         )]
         IdentityNotOnNetwork { identity: IdentityId } => (NotFound, "identity_not_on_network"),
+        #[error(
+            "this device was recovered without a network, so an earlier `manage` key could revoke it; repeat the recovery \
+             with the network's ticket in this data directory, which keeps the posts"
+        )]
+        RecoveryNotRepeated => (Conflict, "recovery_not_repeated"),
+        #[error("the posts were exchanged, but some feeds stay encrypted until a sync is given the recovery phrase")]
+        PhraseRequired => (Conflict, "recovery_phrase_required"),
+        #[error("the recovery phrase is not that of identity {identity}")]
+        ForeignPhrase { identity: IdentityId } => (InvalidInput, "foreign_recovery_phrase"),
         #[error("key {key} cannot be kept, because it is not a live key of the identity")]
         KeptKeyNotLive { key: PublicKey } => (NotFound, "kept_key_not_live"),
         #[error("app key {key} cannot be kept without the device {device} that added it")]

@@ -253,7 +253,7 @@ impl Device {
 
     /// Gives the device a relay network, or new addresses for the one that it has.
     pub async fn set_network(&self, network: NetworkTicket) -> Result<()> {
-        self.call_and_commit(|node, _| node.set_network(network)).await
+        self.call_and_commit(|node, _| node.check_may_join_network().and_then(|()| node.set_network(network))).await
     }
 
     /// Stops following `feed` on all of the person's devices, and keeps the role.
@@ -267,7 +267,36 @@ impl Device {
     }
 
     /// Syncs with the device of `peer_ticket`, and returns once both have committed.
+    ///
+    /// After a recovery without a network, it then fails if feeds need [`Device::sync_with_phrase`].
     pub async fn sync_with_peer(&self, peer_ticket: &str) -> Result<SyncReport> {
+        let report = self.run_direct_sync(peer_ticket).await?;
+        self.call(move |node, _| node.check_feeds_opened().map(|()| report)).await
+    }
+
+    /// Like [`Device::sync_with_peer`], and opens the keys that are sealed to the recovery key. `phrase` is not stored.
+    pub async fn sync_with_phrase(&self, peer_ticket: &str, phrase: &crate::RecoveryPhrase) -> Result<SyncReport> {
+        // The second sync fetches the feeds of a feed list that only the phrase has opened.
+        let (phrase, first_report) = (phrase.clone(), self.run_direct_sync(peer_ticket).await?);
+        let result = match self.call_and_commit(move |node, now| node.apply_phrase(now, &phrase)).await {
+            Ok(()) => self.sync_with_peer(peer_ticket).await,
+            Err(error) => Err(error),
+        };
+        self.call_and_commit(|node, _| {
+            node.forget_phrase();
+            Ok(())
+        })
+        .await?;
+        result.map(|report| SyncReport {
+            posts_sent: first_report.posts_sent + report.posts_sent,
+            posts_received: first_report.posts_received + report.posts_received,
+            bytes_sent: first_report.bytes_sent + report.bytes_sent,
+            bytes_received: first_report.bytes_received + report.bytes_received,
+            round_trips: first_report.round_trips + report.round_trips,
+        })
+    }
+
+    async fn run_direct_sync(&self, peer_ticket: &str) -> Result<SyncReport> {
         let peer_ticket = peer_ticket.to_owned();
         let id = self.call(move |node, _| node.start_sync(&peer_ticket)).await?;
         self.0.driver.wait_for(move |node| node.take_sync_result(id).transpose()).await

@@ -94,6 +94,28 @@ fn a_recovery_without_a_network_revokes_a_key_that_an_earlier_key_adds_afterward
 }
 
 #[test]
+fn a_complete_recovery_prevails_over_an_earlier_one_without_a_network() {
+    for is_later_online in [true, false] {
+        let mut world = World::start();
+        let (lost, phrase) = world.add_person_with(Some(world.ticket.clone()));
+        world.wait_until_settled(lost);
+        let earlier = world.recover_identity(&phrase, None, &[]);
+        world.network.run_for(Duration::from_secs(1));
+        let later = world.recover_identity(&phrase, Some(world.ticket.clone()), &[]);
+        world.wait_until_settled(later);
+        world.restart_device(later, is_later_online);
+        world.restart_device(earlier, true);
+        let ticket = world.ticket.clone();
+        world.call(earlier, |node, _| node.set_network(ticket)).unwrap();
+        world.network.run_for(Duration::from_secs(10));
+        assert!(world.get_status(earlier).is_revoked);
+        world.restart_device(later, true);
+        world.network.run_for(Duration::from_secs(10));
+        assert_eq!([lost, later].map(|host| world.get_status(host).is_revoked), [true, false]);
+    }
+}
+
+#[test]
 fn a_recovery_without_a_network_revokes_the_earlier_keys_when_it_learns_of_them() {
     let mut world = World::start();
     let (phone, phrase) = world.add_person_with(Some(world.ticket.clone()));

@@ -29,7 +29,7 @@ const DEFERRED_REVOCATION_NOTE: &str = "\
 warning: no earlier key is revoked yet, because without a relay this device does not know them. It revokes each one \
 when a relay or a direct sync brings it. If a `manage` device was stolen, the thief can revoke this key in turn, so \
 repeat this command with --network and the ticket from a neighbour's `tangle status` as soon as a relay is reachable. \
-Until then, `tangle sync PEER_TICKET` with a member finds the feeds that you share.";
+Until then, `tangle sync PEER_TICKET` with a member finds the feeds that you share, and asks for the 24 words again.";
 
 const PHRASE_WORD_COUNT: usize = 24;
 
@@ -73,7 +73,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     }
     let (directory, options) = (context.get_data_directory()?, get_brief_options(context));
     let device = if args.recover {
-        let phrase = read_phrase()?;
+        let phrase = read_phrase_text()?.parse()?;
         let device = Device::recover(&directory, &phrase, network, &args.keep, options).await?;
         let warnings = device.get_status().await?.access_warnings;
         if warnings.contains(&AccessWarning::IncompleteRecovery) && !args.defer_revocation {
@@ -203,10 +203,10 @@ fn format_revoked_keys(keys: &[DeviceKey]) -> String {
 }
 
 /// On a terminal, stops after 24 words or an empty line, so that the user need not know about Ctrl-D.
-fn read_phrase() -> anyhow::Result<RecoveryPhrase> {
+pub(super) fn read_phrase_text() -> anyhow::Result<String> {
     const PROMPT: &str = "Type or paste the 24 words of the recovery phrase:";
     if !std::io::stdin().is_terminal() {
-        return Ok(read_stdin(PROMPT)?.parse()?);
+        return read_stdin(PROMPT);
     }
     print_to_stderr(PROMPT);
     let mut text = String::new();
@@ -218,5 +218,5 @@ fn read_phrase() -> anyhow::Result<RecoveryPhrase> {
             break;
         }
     }
-    Ok(text.parse()?)
+    Ok(text)
 }

@@ -8,7 +8,7 @@ use tangle_api::types::{AccessWarning, AccessWarningCode, NetworkRequest, Status
 use super::status::{format_delivery_problem, format_local_peers};
 use super::warnings::print_access_warnings;
 use crate::context::Context;
-use crate::error::create_error;
+use crate::error::{create_error, has_api_cause};
 use crate::input::join_ticket;
 use crate::output::Progress;
 use crate::output::format::{format_bytes, format_count};
@@ -128,6 +128,10 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
     Err(create_sync_error(&status))
 }
 
+fn is_incomplete_recovery(warning: &AccessWarning) -> bool {
+    warning.code == AccessWarningCode::IncompleteRecovery
+}
+
 fn find_pending_revocation(status: &Status) -> Option<&AccessWarning> {
     use AccessWarningCode::{PendingKeyRevocation, PendingRemoval};
     status.access_warnings.iter().find(|warning| matches!(warning.code, PendingKeyRevocation | PendingRemoval))
@@ -185,8 +189,24 @@ async fn wait_for_local_peers(session: &Session) -> anyhow::Result<Status> {
 }
 
 async fn sync_with_peer(session: &Session, peer: String) -> anyhow::Result<()> {
-    let request = SyncRequest { peer };
-    let report: SyncResponse = run_with_progress(session, session.client.post("/v1/sync", &request)).await?;
+    let run_sync = async |recovery_phrase: Option<String>| -> anyhow::Result<SyncResponse> {
+        let request = SyncRequest { peer: peer.clone(), recovery_phrase };
+        run_with_progress(session, session.client.post("/v1/sync", &request)).await
+    };
+    let report = match run_sync(None).await {
+        Err(error) if has_api_cause(&error, "recovery_phrase_required") => {
+            session.output.print_note("Feeds from before your recovery stay encrypted without the recovery phrase.");
+            let text = tokio::task::spawn_blocking(super::init::read_phrase_text).await??;
+            if text.trim().is_empty() {
+                return Err(error);
+            }
+            run_sync(Some(text)).await?
+        }
+        result => result?,
+    };
+    if session.get_status().await?.access_warnings.iter().any(is_incomplete_recovery) {
+        print_access_warnings(session).await?;
+    }
     session.output.print_result(&report, || {
         let (sent, received) = (format_count(report.posts_sent, "post"), format_count(report.posts_received, "post"));
         let (bytes_sent, bytes_received) = (format_bytes(report.bytes_sent), format_bytes(report.bytes_received));

@@ -19,6 +19,8 @@ const HINTS: &[(&str, &str)] = &[
     ("unconfirmed_admin_role", "check who granted it with --list, then pass `--role admin` or `--role writer`"),
     ("owner_cannot_leave", "run `tangle feed unfollow FEED`"),
     ("kept_app_without_device", "pass --keep for that device too, or add the app again after the recovery"),
+    ("recovery_not_repeated", "stop the daemon, and run `tangle init --recover --network TICKET`"),
+    ("recovery_phrase_required", "run `tangle sync PEER_TICKET` again, and give it the 24 words on stdin"),
     // Applications
     ("unknown_app_key", "`tangle app list` shows the applications of this device"),
     // Invites

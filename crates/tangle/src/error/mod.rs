@@ -16,6 +16,20 @@ struct HintedError {
     hint: String,
 }
 
+/// A problem that the API has returned.
+#[derive(Debug, thiserror::Error)]
+#[error("{detail}")]
+pub struct ApiProblem {
+    pub cause: String,
+    pub detail: String,
+}
+
+/// Tells whether `error` is an [`ApiProblem`] with the identifier `cause`.
+pub fn has_api_cause(error: &anyhow::Error, cause: &str) -> bool {
+    let error = error.downcast_ref::<HintedError>().map_or(error, |hinted| &hinted.cause);
+    error.downcast_ref::<ApiProblem>().is_some_and(|problem| problem.cause == cause)
+}
+
 /// The reader of stdout has gone, as in `tangle log | head`.
 #[derive(Debug, thiserror::Error)]
 #[error("stdout is closed")]

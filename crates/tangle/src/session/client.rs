@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use tangle_api::types::Problem;
 use tower::ServiceExt;
 
-use crate::error::{WithHint, create_error, find_hint};
+use crate::error::{ApiProblem, WithHint, create_error, find_hint};
 
 const JSON_TYPE: &str = "application/json";
 
@@ -111,10 +111,12 @@ impl Client {
             return Ok(response.into_body());
         }
         let problem: Problem = read_json(response.into_body()).await.with_context(|| format!("{path}: {status}"))?;
-        Err(match find_hint(&problem.cause).or(problem.hint.as_deref()) {
-            Some(hint) => create_error(problem.detail, hint),
-            None => anyhow::Error::msg(problem.detail),
-        })
+        let hint = find_hint(&problem.cause).or(problem.hint.as_deref());
+        let error = ApiProblem { cause: problem.cause, detail: problem.detail };
+        match hint {
+            Some(hint) => Err(error).with_hint(hint),
+            None => Err(error.into()),
+        }
     }
 }
 

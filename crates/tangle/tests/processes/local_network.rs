@@ -215,7 +215,8 @@ fn a_recovery_without_relays_finds_its_feeds_at_a_member_and_stays_incomplete_un
     for (arguments, post_count) in [(&["--recover"][..], 1), (&["--recover", "--network", &ticket], 2)] {
         recovered.wipe()?;
         recovered.init(arguments, &phrase)?;
-        recovered.run_command(&["sync", &member.api.get_status()?.peer_ticket])?.into_stdout()?;
+        let invocation = recovered.create_invocation(&["sync", &member.api.get_status()?.peer_ticket]);
+        harness.run_command(invocation.with_stdin(phrase.as_str()))?.into_stdout()?;
         recovered.start()?;
         let feeds =
             recovered.api.list_feeds()?.into_iter().map(|feed| (feed.id, feed.extra["post_count"].as_u64().unwrap()));

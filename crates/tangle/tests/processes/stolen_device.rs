@@ -107,13 +107,47 @@ fn check_recovery_without_a_network(arguments: &[&str], has_warning: bool) -> Re
     assert_eq!(output.stderr.contains("no earlier key is revoked yet"), has_warning);
     output.into_stdout()?;
     recovered.start()?;
-    recovered.api.sync_with(&phone.api)?;
+    let invocation = recovered.create_invocation(&["sync", &phone.api.get_status()?.peer_ticket]);
+    harness.run_command(invocation.with_stdin(phrase.as_str()))?.into_stdout()?;
     assert_eq!(recovered.api.list_posts(&feed)?.len(), 1);
     assert!(phone.api.get_status()?.is_revoked);
     let list_feed_ids =
         |api: &ApiClient| api.list_feeds().map(|feeds| Vec::from_iter(feeds.into_iter().map(|feed| feed.id)));
     assert_eq!(list_feed_ids(&recovered.api)?, list_feed_ids(&phone.api)?);
     recovered.api.publish(&feed, "I am back").map(drop)
+}
+
+#[test]
+fn a_sync_after_a_recovery_without_a_network_needs_the_phrase_and_keeps_the_keys() -> Result<()> {
+    let harness = crate::support::create_harness()?;
+    let [lost, member] = ["lost", "member"].map(|name| harness.start_person(name, None).unwrap());
+    let feed = member.api.create_feed("Garden", false)?;
+    member.api.add_member(&feed, &lost.api, "writer")?;
+    member.api.publish(&feed, "Tomatoes are in")?;
+    let mut recovered = harness.create_device("recovered");
+    let [phrase, other_phrase] = [&lost, &member].map(|device| device.account.recovery_phrase.as_deref().unwrap());
+    recovered.init(&["--recover"], phrase)?;
+    let peer_ticket = member.api.get_status()?.peer_ticket;
+    let run_sync = |stdin| harness.run_command(recovered.create_invocation(&["sync", &peer_ticket]).with_stdin(stdin));
+    assert_contains(&run_sync("")?.into_stdout().unwrap_err().to_string(), "some feeds stay encrypted");
+    assert_contains(&run_sync(other_phrase)?.into_stdout().unwrap_err().to_string(), "is not that of identity");
+    run_sync(phrase)?.into_stdout()?;
+    assert_contains(&recovered.run_command(&["log", "Garden"])?.into_stdout()?, "Tomatoes are in");
+    run_sync("")?.into_stdout().map(drop)
+}
+
+#[test]
+fn a_recovery_without_a_network_joins_one_only_with_the_phrase() -> Result<()> {
+    let harness = crate::support::create_harness()?;
+    let (network, lost) = (harness.start_network(3)?, harness.start_person("lost", None)?);
+    let (mut recovered, phrase) =
+        (harness.create_device("recovered"), lost.account.recovery_phrase.as_deref().unwrap());
+    recovered.init(&["--recover"], phrase)?;
+    let error = recovered.run_command(&["connect", &network.ticket])?.into_stdout().unwrap_err();
+    assert_contains(&error.to_string(), "init --recover --network");
+    // The identity has never been on this network.
+    recovered.init(&["--recover", "--network", &network.ticket], phrase)?;
+    recovered.run_json(&["sync"]).map(drop)
 }
 
 #[test]

@@ -169,6 +169,7 @@ impl DeviceNode {
         }
         known_addresses.retain(|address| !network.addresses.contains(address));
         network.addresses.extend(known_addresses.into_iter().take(MAX_TICKET_ADDRESSES));
+        self.check_may_join_network()?;
         self.gateway.set_network(&mut self.context, network)
     }
 }
