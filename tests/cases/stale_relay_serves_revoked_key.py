@@ -1,5 +1,3 @@
-# Expected failure: the revoked key read a post
-# Racy: the failure depends on timing
 """A relay that missed a revocation serves the revoked key posts that were published after it was confirmed.
 
 Steps, with 3 relays and a members-only feed:
@@ -8,6 +6,7 @@ Steps, with 3 relays and a members-only feed:
 3. Stop relays 0 and 1, the owner and the informed member. Start relay 2, the laptop and the unaware member, who
 publishes.
 4. Start the informed member, who publishes again.
+5. Start relays 0 and 1. The members get each other's posts.
 
 Expected (docs/promises.md, "Only members' live keys read"): the laptop gets no post that was published after step
 2.
@@ -52,9 +51,15 @@ with Network(3) as network:
     time.sleep(3)
     informed.publish_post(feed, "later: descendant 2")
     time.sleep(3)
+    wait_reason = informed.get_status()["relay_refusal"]
+    for relay in network.relays[:2]:
+        relay.start()
+    wait_until(lambda: len(informed.read_timeline(feed)) == len(unaware.read_timeline(feed)) == 5, "5 posts each", 60)
+    wait_until(lambda: laptop.get_status()["is_revoked"], "the laptop knows of its revocation", 60)
     texts = [post["text"] for post in laptop.read_timeline(feed)]
     print(f"the revoked laptop shows {texts}")
     require(
         not any(text.startswith("later") for text in texts),
         "the revoked key read a post that was published after is_confirmed",
     )
+    require("withholds" in (wait_reason or ""), f"the status does not name the wait: {wait_reason}")

@@ -46,7 +46,7 @@ pub struct Status {
     /// Whether the connected relay is in no roster yet. It forwards posts, and makes none saved or current.
     #[serde(default)]
     pub is_relay_provisional: bool,
-    /// Why the relays decline to serve this device, if they do.
+    /// Why the relays decline to serve this device, or why its relay withholds new members-only posts, if so.
     pub relay_refusal: Option<String>,
     pub is_background: bool,
     /// The number of connected devices on the local network.

@@ -44,6 +44,8 @@ pub(crate) struct Gateway {
     start_timeout: Option<Duration>,
     changes: FleetChanges,
     is_shedding: bool,
+    /// What the sessions have been told by `AwaitingRevocations`.
+    is_awaiting_revocations: bool,
     connections_to_reset: Vec<ConnectionId>,
     /// The sessions that may lack the newest roster.
     roster_recipients: Vec<ConnectionId>,

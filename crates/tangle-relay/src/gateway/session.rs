@@ -109,6 +109,9 @@ impl Gateway {
         if let Err(refusal) = self.admit_session(context, connection, identity, proof_bytes) {
             return self.close_with_refusal(context, connection, refusal);
         }
+        if self.is_awaiting_revocations {
+            send_control_message(context.io, connection, &ControlMessage::AwaitingRevocations(true));
+        }
         if let Some(time) = context.network_time {
             send_control_message(context.io, connection, &ControlMessage::Clock(time.get_bounds(context.now)));
         }
@@ -122,6 +125,23 @@ impl Gateway {
         let connections: BTreeSet<_> = self.sessions.keys().copied().collect();
         for connection in connections {
             send_control_message(context.io, connection, &ControlMessage::Clock(bounds));
+        }
+    }
+
+    pub fn set_awaiting_revocations(&mut self, context: &mut Context, is_awaiting: bool) {
+        if std::mem::replace(&mut self.is_awaiting_revocations, is_awaiting) != is_awaiting {
+            for &connection in BTreeSet::from_iter(self.sessions.keys()) {
+                send_control_message(context.io, connection, &ControlMessage::AwaitingRevocations(is_awaiting));
+            }
+        }
+    }
+
+    /// Makes the devices whose keys were found live connect again at once.
+    pub fn close_authenticated_sessions(&mut self, context: &mut Context) {
+        let sessions = self.sessions.iter().filter(|(_, session)| matches!(session.reader, Some(Reader::Key(_))));
+        for connection in BTreeSet::from_iter(sessions.map(|(connection, _)| *connection)) {
+            let reason = "the relay has learned of revocations, and must check the key again";
+            self.refuse_session(context, connection, RefusalCode::UnknownKey, reason, Duration::ZERO);
         }
     }
 

@@ -176,7 +176,10 @@ impl Roles {
             RelayMessage::Repair(message) => self.replication.handle_message(context, relay, message),
             RelayMessage::Clock { unix_ms } => self.clock.record_reading(context, relay, unix_ms),
             RelayMessage::Mailbox(message) => self.home.handle_mailbox_repair(context, relay, message),
-            RelayMessage::RevokedKeys(message) => self.revoked_keys.handle_message(context, relay, message),
+            RelayMessage::RevokedKeys(message) => {
+                self.revoked_keys.handle_message(context, relay, message);
+                self.handle_filter_progress(context);
+            }
             RelayMessage::Stopping => context.mesh.expect_restart(context.now.monotonic, relay),
             RelayMessage::Probe => {
                 context.send_to_relay(relay, &context.mesh.create_probe_answer(context.now.monotonic))
@@ -311,6 +314,9 @@ impl Roles {
                     self.replication.handle_store_event(context, &event);
                     self.revoked_keys.handle_store_event(context, &event);
                     self.home.handle_store_event(context, &mut self.replication, &event);
+                    if let tangle_store::StoreEvent::Committed { tangle, .. } = &event {
+                        self.release_if_synced(context, tangle);
+                    }
                 }
                 EngineEvent::Synced { channel, tangle, status } => {
                     self.replication.handle_synced(context, &tangle, channel, status);

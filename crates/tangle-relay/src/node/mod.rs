@@ -3,6 +3,7 @@
 mod connections;
 mod dispatch;
 mod monitor;
+mod revocation_wait;
 mod status;
 
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tangle_sync::{ConnectionId, Engine, Event, Io, Node, Reader, Time};
 
 use self::connections::ConnectionTable;
 use self::monitor::ResourceMonitor;
+use self::revocation_wait::{RevocationWait, is_wait_required};
 use crate::clock::FleetClock;
 use crate::context::Context;
 use crate::gateway::Gateway;
@@ -59,6 +61,7 @@ struct Roles {
     clock: FleetClock,
     replication: Replication,
     revoked_keys: RevokedKeys,
+    revocation_wait: RevocationWait,
     /// The reader of the last `ProxiedOpen`.
     last_reader: Reader,
     /// The value of [`ABSENT_RELAYS_KEY`].
@@ -104,9 +107,15 @@ impl RelayNode {
         mesh.restore_absences(&absences);
         let absent_keys: Vec<_> = absences.iter().map(|(key, _)| *key).collect();
         store.set_revocation_filter(needs_signer_log);
+        let revoked_keys = RevokedKeys::load(&store);
+        let revocation_wait = match is_wait_required(&mesh) {
+            true => RevocationWait::Filter(revoked_keys.compute_digest()),
+            false => RevocationWait::Ended,
+        };
         let roles = Roles {
             replication: Replication::new(&mut store, &mesh, (is_founder, &absent_keys), seed),
-            revoked_keys: RevokedKeys::load(&store),
+            revoked_keys,
+            revocation_wait,
             key,
             connections: ConnectionTable::default(),
             monitor: ResourceMonitor::default(),
@@ -123,7 +132,11 @@ impl RelayNode {
             scrub_time: Duration::ZERO,
         };
         let (counters, loopback, shards) = Default::default();
-        Ok(Self { roles, mesh, engine: Engine::new(store), options, counters, loopback, shards })
+        let mut engine = Engine::new(store);
+        if revocation_wait != RevocationWait::Ended {
+            engine.start_withholding();
+        }
+        Ok(Self { roles, mesh, engine, options, counters, loopback, shards })
     }
 
     /// Lets the devices' connections move to the shards of `driver`. Call it at most once.
@@ -334,6 +347,7 @@ impl Roles {
         self.revoked_keys.handle_tick(context, |context| self.replication.is_store_complete(context.mesh));
         self.home.handle_tick(context, &mut self.replication);
         self.replication.handle_tick(context);
+        self.advance_revocation_wait(context);
         if now >= self.write_retry_time && context.engine.get_store().get_write_error().is_some() {
             self.write_retry_time = now + STORE_RETRY_DELAY;
             context.engine.get_store_mut().retry_writes();

@@ -7,6 +7,7 @@ use tangle_sync::Engine;
 
 use super::Roles;
 use super::monitor::DiskState;
+use super::revocation_wait::RevocationWait;
 use crate::context::Context;
 use crate::limits::{RelayLimits, STALLED_COMMIT_TIMEOUT};
 use crate::mesh::Mesh;
@@ -87,7 +88,10 @@ impl Roles {
         } else if !mesh.is_in_service(RelayId::LOCAL) {
             Some("the roster lists this relay as draining, or not at all".to_owned())
         } else {
-            self.replication.find_problem(mesh).or_else(|| self.home.find_problem()).map(str::to_owned)
+            let problem = self.replication.find_problem(mesh).or_else(|| self.home.find_problem());
+            let wait = matches!(self.revocation_wait, RevocationWait::Filter(_))
+                .then_some("new members-only posts are withheld until another relay has sent its revocations");
+            Some(Vec::from_iter(problem.into_iter().chain(wait)).join("; ")).filter(|text| !text.is_empty())
         }
     }
 

@@ -60,6 +60,8 @@ pub(crate) struct RevokedKeys {
     pull: Option<(RelayId, Duration)>,
     comparison_time: Duration,
     comparison_count: usize,
+    /// Whether the filter has had all of another relay's since this relay started.
+    has_merged_filter: bool,
 }
 
 impl RevokedKeys {
@@ -72,7 +74,16 @@ impl RevokedKeys {
             pull,
             comparison_time,
             comparison_count,
+            has_merged_filter: false,
         }
+    }
+
+    pub fn has_merged_filter(&self) -> bool {
+        self.has_merged_filter
+    }
+
+    pub fn compute_digest(&self) -> u64 {
+        self.filter.compute_digest()
     }
 
     pub fn send_summary(&self, context: &mut Context, relay: RelayId) {
@@ -104,7 +115,7 @@ impl RevokedKeys {
             FilterMessage::Summary { digest, .. } if digest != self.filter.compute_digest() => {
                 _ = self.sources.insert(relay, digest)
             }
-            FilterMessage::Summary { is_complete, .. } => self.inherit_completeness(context, is_complete),
+            FilterMessage::Summary { is_complete, .. } => self.finish_merge(context, is_complete),
             FilterMessage::Pull { first_index, digests } => self.answer_pull(context, relay, first_index, &digests),
             FilterMessage::Buckets(buckets) => {
                 buckets.iter().for_each(|bucket| _ = self.filter.merge_bucket(store, bucket))
@@ -112,12 +123,17 @@ impl RevokedKeys {
             FilterMessage::PullEnd { next_index, is_complete } => {
                 match (self.pull.take_if(|(source, _)| *source == relay), next_index) {
                     (Some(_), Some(index)) => self.send_pull(context, relay, index),
-                    (Some(_), None) => self.inherit_completeness(context, is_complete),
+                    (Some(_), None) => self.finish_merge(context, is_complete),
                     (None, _) => {}
                 }
             }
         }
         self.start_pull(context);
+    }
+
+    fn finish_merge(&mut self, context: &mut Context, is_complete: bool) {
+        self.has_merged_filter = true;
+        self.inherit_completeness(context, is_complete);
     }
 
     fn inherit_completeness(&self, context: &mut Context, is_complete: bool) {

@@ -23,11 +23,13 @@ impl Engine {
         key: ChannelKey,
         action: impl FnOnce(&mut Channel, &mut Context) -> Result,
     ) {
-        let Self { store, channels, connections, decoding, readers, refills, scan_budget, events, .. } = self;
+        let Self { store, channels, connections, decoding, readers, withholding, refills, scan_budget, events, .. } =
+            self;
         let Some(channel) = channels.expand(key) else { return };
         let (id, tangle, was_delivered) = (channel.id, channel.tangle, channel.is_delivered());
         let (connection, _guard) = (connections.get_or_insert(id.connection), tangle_store::Store::forbid_blocking());
-        let context = &mut Context { io, store, connection, decoding, readers, refills, scan_budget, events };
+        let context =
+            &mut Context { io, store, connection, decoding, readers, withholding, refills, scan_budget, events };
         let (was_transferring, was_fetch_awaited) = (channel.is_transferring_bodies(), channel.is_fetch_awaited());
         let result = action(channel, context).and_then(|()| channel.advance(context));
 
@@ -56,6 +58,7 @@ impl Engine {
             self.flow_control_channels.insert(key);
         }
         if channel.can_join_group(|| store.get_committed_log(&tangle).len())
+            && !withholding.add_entries(&tangle, u32::MAX)
             && self.subscribers.try_join_group(&tangle, id.connection, key)
         {
             channel.delivery = Delivery::Broadcast;
@@ -118,6 +121,7 @@ impl Engine {
             match &event {
                 StoreEvent::Committed { tangle, range, source, .. } => {
                     self.readers.remove_if_rewritten(tangle, range.start);
+                    self.withholding.add_entries(tangle, range.start);
                     if self.has_channels(tangle) {
                         self.decoding.live_rates.record_commit(tangle, self.store.get_stored_bytes(tangle));
                         self.forward_commit(io, tangle, range, ChannelKey::from_source(*source));
@@ -183,9 +187,10 @@ impl Engine {
                 self.connections.schedule_group(group.connection, *tangle);
             }
         }
+        let may_change_access = has_control_post || self.withholding.get_first_index(tangle) == Some(range.start);
         for key in self.subscribers.list_ungrouped(tangle) {
             self.update_channel(io, key, |channel, _| {
-                channel.handle_commit(range, key == source, has_control_post, priority)
+                channel.handle_commit(range, key == source, may_change_access, priority)
             });
         }
         if !matches!(self.store.try_read(|store| store.apply_changes(tangle)), std::task::Poll::Ready(Ok(()))) {

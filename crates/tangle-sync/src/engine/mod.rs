@@ -14,6 +14,7 @@ mod subscribers;
 mod table;
 mod types;
 mod window;
+mod withholding;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -60,6 +61,7 @@ pub struct Engine {
     subscribers: Subscribers,
     decoding: DecodingQueue,
     readers: ReaderCache,
+    withholding: withholding::Withholding,
     refills: Refills,
     scan_budget: ScanBudget,
     /// Channels that may owe an `Ack` or a request for bodies.
@@ -84,6 +86,7 @@ impl Engine {
             subscribers: Subscribers::default(),
             decoding: DecodingQueue::default(),
             readers: ReaderCache::default(),
+            withholding: Default::default(),
             refills: Refills::default(),
             scan_budget: ScanBudget::default(),
             flow_control_channels: BTreeSet::new(),

@@ -58,6 +58,9 @@ pub enum ControlMessage {
     Background(bool),
     /// Before `Welcome`, from a gateway that no roster lists yet.
     ProvisionalCertificate(ProvisionalCertificate),
+    /// From a gateway: whether it withholds new members-only posts, because it has started and has not yet had the
+    /// revocations of another relay.
+    AwaitingRevocations(bool),
     /// Reported as [`Frame::Unknown`](super::Frame::Unknown).
     #[serde(other)]
     Unknown,

@@ -58,6 +58,9 @@ fn format_status(status: &Status, palette: Palette) -> Vec<String> {
             palette.paint_warning(format!("refused: {}", escape_line(reason)))
         }
         (Some(_), false) => palette.paint_warning("not connected"),
+        (Some(_), true) if let Some(reason) = &status.relay_refusal => {
+            palette.paint_warning(format!("connected, but {}", escape_line(reason)))
+        }
         (Some(_), true) => palette.paint_success(format!(
             "connected to {}{}",
             if status.is_relay_provisional { "the provisional relay " } else { "" },

@@ -140,6 +140,8 @@ fn find_pending_revocation(status: &Status) -> Option<&AccessWarning> {
 fn create_sync_error(status: &Status) -> anyhow::Error {
     let cause = if let Some(warning) = find_pending_revocation(status).filter(|_| status.is_current) {
         format!("the sync stalled. {}", warning.detail)
+    } else if let Some(reason) = status.relay_refusal.as_ref().filter(|_| status.is_connected) {
+        format!("the sync stalled, because {reason}")
     } else if status.is_connected {
         let (current_count, feed_count, unsaved_count) =
             (status.current_feed_count, status.feed_count, status.unsaved_count);

@@ -81,6 +81,7 @@ impl Gateway {
             salt,
             is_trusted: false,
             is_provisional: false,
+            is_awaiting_revocations: false,
             is_established: false,
             start_time: now.monotonic,
             hello_time: now.monotonic,

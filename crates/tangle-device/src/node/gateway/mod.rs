@@ -76,6 +76,8 @@ struct Session {
     is_trusted: bool,
     /// Whether only a certificate says so, and not the roster.
     is_provisional: bool,
+    /// From the latest `AwaitingRevocations`.
+    is_awaiting_revocations: bool,
     /// False while the session's frames are the early data of an attempt, which the dialer still lists.
     is_established: bool,
     /// When `Hello` was queued, and when it left.
@@ -136,6 +138,14 @@ impl Gateway {
     /// Returns why a relay has declined to serve this device, until one accepts it.
     pub fn get_refusal(&self) -> Option<&Refusal> {
         self.refusal.as_ref().filter(|_| self.is_online && !self.dialer.has_failed())
+    }
+
+    /// Tells why the connected relay sends no new members-only posts, if so.
+    pub fn describe_revocation_wait(&self) -> Option<String> {
+        self.session.as_ref().filter(|session| session.is_awaiting_revocations).map(|_| {
+            "the relay has restarted, and withholds new members-only posts until another relay has sent its revocations"
+                .to_owned()
+        })
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -286,6 +296,10 @@ impl Gateway {
                 }
             }
             ControlMessage::Clock(_) => {}
+            ControlMessage::AwaitingRevocations(is_awaiting) => {
+                session.is_awaiting_revocations = is_awaiting;
+                context.record_change();
+            }
             ControlMessage::ProvisionalCertificate(certificate) => self.handle_certificate(context, now, &certificate),
             ControlMessage::Roster(roster) => match self.adopt_roster(context, roster) {
                 Ok(()) if self.trust_session_if_listed() => {}

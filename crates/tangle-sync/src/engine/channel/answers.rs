@@ -181,7 +181,9 @@ impl Channel {
     }
 
     fn may_read(&self, graph: &Graph, index: u32) -> bool {
-        let is_serving = self.scope == Scope::Readable && self.sender.announcement != Announcement::Refused;
+        let is_serving = self.scope == Scope::Readable
+            && self.sender.announcement != Announcement::Refused
+            && self.sender.first_withheld_index.is_none_or(|first_index| index < first_index);
         match &self.sender.access {
             AccessCheck::Fresh(ReadAccess::Full) => is_serving,
             AccessCheck::Fresh(ReadAccess::Past(revocations)) => {

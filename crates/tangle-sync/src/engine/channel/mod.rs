@@ -68,6 +68,7 @@ pub(super) struct Context<'a> {
     pub connection: &'a mut Connection,
     pub decoding: &'a mut DecodingQueue,
     pub readers: &'a mut ReaderCache,
+    pub withholding: &'a super::withholding::Withholding,
     pub refills: &'a mut Refills,
     pub scan_budget: &'a mut ScanBudget,
     pub events: &'a mut VecDeque<EngineEvent>,

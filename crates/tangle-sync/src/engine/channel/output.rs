@@ -40,6 +40,10 @@ impl Channel {
         self.sender.invalidate_access();
     }
 
+    pub fn invalidate_access(&mut self) {
+        self.sender.invalidate_access();
+    }
+
     pub fn set_scope(&mut self, scope: Scope) {
         self.scope = scope;
         self.sender.invalidate_access();
@@ -109,6 +113,7 @@ impl Channel {
         {
             let ranges = context.store.read_graph(&self.tangle, |graph| {
                 let indexes = ids.iter().take(MAX_FETCH_IDS).filter_map(|id| graph.get_index(id));
+                let indexes = indexes.filter(|&index| sender.first_withheld_index.is_none_or(|first| index < first));
                 Vec::from_iter(indexes.map(|index| index..index + 1))
             })?;
             sender.queue_ranges(ranges);
@@ -139,6 +144,11 @@ impl Channel {
         };
         let status = SyncStatus { access, is_current: self.readiness == Readiness::Current };
         let may_announce = self.phase.is_streaming() && self.readiness != Readiness::Unconfirmed;
+        // Both would tell the peer that it has all that it may read.
+        let is_withholding = self.sender.first_withheld_index.is_some() && !self.sender.withheld.is_empty();
+        if is_withholding && (status.is_current || access == Access::Removed) {
+            return None;
+        }
         (may_announce && self.sender.is_announcement_due(status)).then_some(status)
     }
 
@@ -153,8 +163,17 @@ impl Channel {
         if self.delivery == Delivery::Broadcast && access != ReadAccess::Full {
             return Err(ChannelError::AccessLost);
         }
-        self.sender.set_access(access);
+        let first_withheld_index = self.find_first_withheld_index(context)?.filter(|_| access != ReadAccess::None);
+        self.sender.set_access(access, first_withheld_index);
         Ok(())
+    }
+
+    fn find_first_withheld_index(&self, context: &mut Context) -> Result<Option<u32>> {
+        let Some(index) = context.withholding.get_first_index(&self.tangle).filter(|_| self.reader != Reader::Relay)
+        else {
+            return Ok(None);
+        };
+        Ok(context.store.read_graph(&self.tangle, |graph| (graph.is_feed() && !graph.is_public()).then_some(index))?)
     }
 
     fn read_access(&self, context: &mut Context) -> Result<ReadAccess> {
@@ -174,7 +193,11 @@ impl Channel {
     /// Withholds the unreadable entries at the front of the queue, and returns how many readable ones follow them.
     fn count_readable_entries(&mut self, context: &mut Context) -> Result<usize> {
         let sender = &mut self.sender;
+        if let Some(index) = sender.first_withheld_index {
+            sender.queue.move_from_index(index, &mut sender.withheld);
+        }
         let revocations = match &sender.access {
+            AccessCheck::Fresh(ReadAccess::Full) if sender.queue.is_empty() => return Ok(0),
             AccessCheck::Fresh(ReadAccess::Full) => return Ok(usize::MAX),
             AccessCheck::Fresh(ReadAccess::Past(revocations)) => &revocations[..],
             AccessCheck::Fresh(ReadAccess::None) | AccessCheck::Stale(_) => &[],

@@ -80,6 +80,8 @@ pub(super) struct Sender {
     /// The queued entries below this index are bulk: a difference, or posts that arrived as such.
     bulk_end_index: u32,
     pub access: AccessCheck,
+    /// Part of the read check: a starting relay withholds the entries from this index on.
+    pub first_withheld_index: Option<u32>,
     pub announcement: Announcement,
     /// `None` between streams.
     pub encoder: Option<Box<PostEncoder>>,
@@ -133,15 +135,15 @@ impl Sender {
     }
 
     /// Records the result of a read check. If it has changed, the withheld entries are checked again.
-    pub fn set_access(&mut self, access: ReadAccess) {
+    pub fn set_access(&mut self, access: ReadAccess, first_withheld_index: Option<u32>) {
         let (AccessCheck::Fresh(previous) | AccessCheck::Stale(previous)) = &self.access;
-        if *previous != access {
+        if *previous != access || self.first_withheld_index != first_withheld_index {
             if !self.withheld.is_empty() {
                 self.queue = std::mem::take(&mut self.queue).union(std::mem::take(&mut self.withheld));
             }
             self.postpone_announcement();
         }
-        self.access = AccessCheck::Fresh(access);
+        (self.access, self.first_withheld_index) = (AccessCheck::Fresh(access), first_withheld_index);
     }
 
     pub fn has_finished(&self) -> bool {
