@@ -17,4 +17,5 @@ control message, which older devices skip.
 
 **What remains.** A relay that is cut off while it runs, and two relays that both missed the revocation and reach only each other.
 
-**Test.** `tests/cases/stale_relay_serves_revoked_key.py`.
+**Test.** `tests/cases/stale_relay_serves_revoked_key.py`, and
+`a_relay_that_restarts_alone_withholds_new_members_only_posts_until_it_has_the_revocations`, which also removes a member.

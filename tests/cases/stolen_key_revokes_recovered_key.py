@@ -42,7 +42,7 @@ with Network(3, RELAY_HOST) as network:
         try:
             recovered.call("PUT", "/network", {"is_online": True, "ticket": network.ticket})
         except ApiError as error:
-            require("repeat the recovery" in str(error), f"joining the network failed: {error}")
+            require("recovery_not_repeated" in str(error), f"joining the network failed: {error}")
             recovered.kill()
             arguments = ("--recover", "--network", network.ticket)
             recovered, _ = start_device("recovered", *arguments, stdin=created["recovery_phrase"])

@@ -36,7 +36,10 @@ impl DeviceNode {
             is_current: self.is_current(),
             relay_address: self.gateway.get_connected_address().map(str::to_owned),
             is_relay_provisional: self.gateway.is_provisional(),
-            relay_refusal: self.gateway.get_refusal().map(|refusal| refusal.reason.clone()),
+            relay_refusal: self
+                .gateway
+                .describe_revocation_wait()
+                .or_else(|| self.gateway.get_refusal().map(|refusal| refusal.reason.clone())),
             local_peer_count: self.peers.list_live_connections().count(),
             feed_count: self.feed_list.followed.len(),
             current_feed_count: self.feed_list.followed.len().saturating_sub(stale_feed_count),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tangle_core::{KeyLevel, SecretKey, TangleId};
+use tangle_core::{KeyLevel, Role, SecretKey, TangleId};
 use tangle_device::{DeviceNode, NodeOptions};
 use tangle_store::{MemoryDisk, Store, StoreOptions};
 use tangle_virtual::HostId;
@@ -95,4 +95,48 @@ fn relays_with_empty_disks_save_posts_and_serve_none_until_they_reach_an_intact_
     let home = theft.fleet.rank_relays(&identity)[0];
     theft.fleet.start_relay(home);
     assert_eq!(theft.count_reads(&[theft.revoked_devices, theft.live_devices].concat()), [0, 0, 2, 2]);
+}
+
+#[test]
+fn a_relay_that_restarts_alone_withholds_new_members_only_posts_until_it_has_the_revocations() {
+    for is_key_revoked in [true, false] {
+        let mut fleet = Fleet::start(3);
+        let owner = fleet.start_device();
+        let feed = fleet.call_device(owner, |node, now| node.create_feed(now, "feed", false)).unwrap();
+        let [writer, reader, member] = [(); 3].map(|()| fleet.start_follower(&[feed]));
+        let contacts =
+            [writer, reader, member].map(|host| fleet.get_device(host).get_status().contact.parse().unwrap());
+        fleet.call_device(owner, |node, now| node.grant_role(now, feed, contacts.into(), Role::Writer)).unwrap();
+        let excluded = fleet.pair_device(member, true);
+        fleet.network.run_for(CONVERGENCE_TIMEOUT);
+        [writer, reader, excluded].into_iter().for_each(|device| fleet.set_online(device, false));
+        fleet.publish_post(owner, feed, 10);
+        fleet.network.run_for(CONVERGENCE_TIMEOUT);
+        fleet.kill_relay(2);
+        let (key, identity) = (fleet.get_device(excluded).get_key(), fleet.get_device(excluded).get_identity());
+        if is_key_revoked {
+            fleet.call_device(member, |node, now| node.revoke_keys(now, &[key])).unwrap();
+        } else {
+            fleet.call_device(owner, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
+        }
+        fleet.network.run_for(CONVERGENCE_TIMEOUT);
+        [owner, member].into_iter().for_each(|device| fleet.set_online(device, false));
+        (0..2).for_each(|index| fleet.kill_relay(index));
+
+        fleet.start_relay(2);
+        let public_feed = fleet.call_device(writer, |node, now| node.create_feed(now, "public", true)).unwrap();
+        fleet.call_device(reader, |node, now| node.follow_feed(now, public_feed)).unwrap();
+        [writer, reader, excluded].into_iter().for_each(|device| fleet.set_online(device, true));
+        [feed, public_feed].into_iter().for_each(|feed| _ = fleet.publish_post(writer, feed, 20));
+        fleet.network.run_for(3 * CONVERGENCE_TIMEOUT);
+        assert_eq!([reader, excluded].map(|device| fleet.count_shown_posts(device, &[feed])), [1, 1]);
+        assert_eq!(fleet.count_shown_posts(reader, &[public_feed]), 1);
+        assert!(fleet.get_status(2).problem.unwrap().contains("withheld"));
+        assert!(fleet.get_device(reader).get_status().relay_refusal.unwrap().contains("withholds"));
+
+        fleet.start_relay(0);
+        fleet.network.run_for(3 * CONVERGENCE_TIMEOUT);
+        assert_eq!([reader, excluded].map(|device| fleet.count_shown_posts(device, &[feed])), [2, 1]);
+        assert_eq!(fleet.get_device(reader).get_status().relay_refusal, None);
+    }
 }

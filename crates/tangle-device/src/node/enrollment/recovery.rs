@@ -78,13 +78,15 @@ impl LogFetch {
         self.node.is_current() || !self.node.uses_relays() || self.deadline.is_none()
     }
 
-    /// Fails if the network has nothing of the identity, since no key could be revoked.
+    /// Fails in a new store if the network has nothing of the identity, since no key could be revoked.
     pub fn create_plan(&self) -> Result<RecoveryPlan> {
         let Self { node, request, .. } = self;
         let (network, roster) = (node.gateway.network.clone(), node.gateway.roster.clone());
         let (identity, log) = (node.get_identity(), &node.context.identity.log);
-        let is_log_current = node.is_tangle_current(&identity);
-        if is_log_current && log.len() <= 1 {
+        // A device that is replaced in place brings its own log, and has no other way to join its first network.
+        let is_unknown = node.is_tangle_current(&identity) && log.len() <= 1;
+        let is_log_current = node.is_tangle_current(&identity) && !is_unknown;
+        if is_unknown && request.replaced_key.is_none() {
             return Err(AccessError::IdentityNotOnNetwork { identity }.into());
         }
         // A whole key need not be in the log.
