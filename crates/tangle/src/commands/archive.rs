@@ -29,8 +29,8 @@ const READ_BUFFER_BYTES: usize = 256 * 1024;
 
 /// Write feeds to a file that another device can import
 ///
-/// The file has no secret keys, but whoever has it can read its posts. Deleted posts are left out, and so are
-/// files that this device has not downloaded. Evicted texts are fetched; if that fails, the file is still written, and the
+/// The file has no secret keys, and only members can decrypt a members-only feed's texts. Deleted texts are left out, and
+/// so are files that this device has not downloaded. Evicted texts are fetched; if that fails, the file is still written, and the
 /// exit code is 1.
 #[derive(clap::Args)]
 #[command(after_help = EXPORT_EXAMPLES)]
