@@ -1,5 +1,3 @@
-# Expected failure: feeds have is_current true without
-# Racy: the failure depends on the random placement of feeds or devices
 """A relay that is added while another one drains counts as caught up too early, and feeds are current without saved
 posts.
 
@@ -65,7 +63,7 @@ with Network(4) as network:
     if "--control" not in sys.argv:
         with socket.create_server(("127.0.0.1", 0)) as listener:
             new_address = f"127.0.0.1:{listener.getsockname()[1]}"
-        config_path = run_network_command(network, "add-relay", new_address)["config"]
+        config_path = run_network_command(network, "add-relay", new_address, "--without-majority")["config"]
         network.relays.append(Node(network.directory / "relay-4", ["relay", "--config", config_path]))
         network.relays[-1].start()
     time.sleep(3)

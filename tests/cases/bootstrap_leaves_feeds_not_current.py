@@ -1,5 +1,3 @@
-# Expected failure: feeds are current after
-# Racy: the failure depends on the random placement of feeds or devices
 """After `network bootstrap`, feeds with two homes that have never started are still never current.
 
 Steps: a roster of five relays with `substitute_delay_seconds = 3`, of which three start. The operator runs `network

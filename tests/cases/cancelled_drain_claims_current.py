@@ -1,5 +1,3 @@
-# Expected failure: feeds have is_current true without
-# Racy: the failure depends on the random placement of feeds or devices
 """After `remove-relay --cancel`, the emptied relay counts as a complete home, and feeds are current without saved
 posts.
 
@@ -62,7 +60,7 @@ with Network(4) as network:
     network.relays[3].start()
     time.sleep(1)
     if "--control" not in sys.argv:
-        run_network_command(network, "remove-relay", address, "--cancel")
+        run_network_command(network, "remove-relay", address, "--cancel", "--without-majority")
     time.sleep(3)
 
     reader = network.create_person("Reader")

@@ -1,5 +1,3 @@
-# Expected failure: feeds have is_current true without
-# Racy: the failure depends on the random placement of feeds or devices
 """Two relays that were down during `add-relay` form a quorum under the old roster, and feeds are current without saved
 posts.
 

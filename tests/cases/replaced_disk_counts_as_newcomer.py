@@ -1,5 +1,3 @@
-# Expected failure: feeds have is_current true without
-# Racy: the failure depends on the random placement of feeds or devices
 """An added relay whose disk is replaced counts as a newcomer that never saved anything, and feeds are current without
 saved posts.
 

@@ -1,6 +1,4 @@
 # Variants: --overwrite
-# Expected failure: added relays and lists \d+ removed ones
-# Racy: the failure depends on timing
 """Roster changes from two copies of the network directory both succeed with one version, and the roster stays forked.
 
 Steps: 4 relays, and two copies of the network directory, as with two operators or a restored backup. Relays 2 and 3

@@ -1,6 +1,4 @@
 # Requires: rsync
-# Expected failure: is_current is true without a saved post
-# Racy: the failure depends on timing
 """A data directory that `rsync -a` restored in place is not recognized, and feeds are current without saved posts.
 
 Steps: 3 relays. `rsync -a` copies the directory of the running, idle relay 0. Relay 2 stops, and a post is saved on

@@ -1,6 +1,4 @@
 # Requires: root nft
-# Expected failure: is_current True with 0 of 1 saved posts
-# Racy: the failure depends on timing
 """A home that misses a post through a short packet loss vouches for an empty disk, and a reader is current without it.
 
 Steps: three relays, each in a network namespace. Packets between home C and the other two are dropped for under a

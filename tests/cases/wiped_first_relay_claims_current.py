@@ -1,6 +1,4 @@
 # Requires: root
-# Expected failure: current without the saved post
-# Racy: the failure depends on timing
 """The first relay of a network that began with one relay calls feeds current from an empty disk.
 
 Steps: a network starts with one relay, and the operator adds two more. A post is saved on all three while a member

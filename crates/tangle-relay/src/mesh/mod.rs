@@ -372,8 +372,16 @@ impl Mesh {
     /// Tells whether at least half of the roster is silent, so that this relay may be the one that is cut off.
     /// A relay whose port refuses connections is not running, and is no sign of a partition.
     pub fn is_isolated(&self) -> bool {
-        let silent_count = self.peers.iter().filter(|peer| peer.is_silent && peer.address.is_some()).count();
-        2 * silent_count >= self.roster.roster.relays.len()
+        2 * self.count_silent_relays() >= self.get_relay_count()
+    }
+
+    /// Tells whether the silent relays suffice for a roster change.
+    pub fn is_majority_silent(&self) -> bool {
+        2 * self.count_silent_relays() > self.get_relay_count()
+    }
+
+    fn count_silent_relays(&self) -> usize {
+        self.peers.iter().filter(|peer| peer.is_silent && peer.address.is_some()).count()
     }
 
     /// Tells whether a silent relay has just returned, so that others may be about to.

@@ -9,7 +9,7 @@ use tangle_core::{NetworkTicket, PublicKey, RelayInfo, Roster, SecretKey, Signed
 
 use super::client::send_command;
 use super::provisional::{ProvisionalRelay, read_provisional_relays};
-use super::{NetworkStatus, OperatorError, query_relays};
+use super::{NetworkStatus, OperatorError, RelayReport, query_relays};
 use crate::config::{FILE_FORMAT_VERSION, read_toml, write_toml};
 use crate::limits::QUORUM_COUNT;
 use crate::message::RelayMessage;
@@ -69,6 +69,7 @@ pub struct NetworkDirectory {
     pub(super) provisional_relays: Vec<ProvisionalRelay>,
     operator_key: SecretKey,
     roster: SignedRoster,
+    needs_majority: bool,
 }
 
 impl NetworkDirectory {
@@ -89,8 +90,13 @@ impl NetworkDirectory {
         for (key, config_path) in keys.into_iter().zip(config_paths) {
             RelayConfig::new(key, roster.clone()).save(&config_path)?;
         }
-        let mut directory =
-            Self { path: path.to_owned(), operator_key, roster: roster.clone(), provisional_relays: Vec::new() };
+        let mut directory = Self {
+            path: path.to_owned(),
+            operator_key,
+            roster: roster.clone(),
+            provisional_relays: Vec::new(),
+            needs_majority: true,
+        };
         directory.save_roster(roster)?;
         Ok(directory)
     }
@@ -99,7 +105,18 @@ impl NetworkDirectory {
         let operator_key = read_toml::<KeyFile>(&path.join(KEY_FILE))?.secret_key;
         let roster = read_toml::<RosterFile>(&path.join(ROSTER_FILE))?.signed_roster;
         roster.verify(&operator_key.public_key())?;
-        Ok(Self { path: path.to_owned(), operator_key, roster, provisional_relays: read_provisional_relays(path)? })
+        Ok(Self {
+            path: path.to_owned(),
+            operator_key,
+            roster,
+            provisional_relays: read_provisional_relays(path)?,
+            needs_majority: true,
+        })
+    }
+
+    /// Lets roster changes proceed with any reachable relay, on the operator's word that the others will not return.
+    pub fn waive_majority(&mut self) {
+        self.needs_majority = false;
     }
 
     pub fn get_operator_key(&self) -> &SecretKey {
@@ -138,7 +155,7 @@ impl NetworkDirectory {
         let path = self.path.join(KEY_FILE);
         let lock = File::open(&path).and_then(|file| file.lock().map(|()| file));
         let lock = lock.map_err(|cause| ConfigError::Read { path, cause })?;
-        *self = Self::open(&self.path)?;
+        *self = Self { needs_majority: self.needs_majority, ..Self::open(&self.path)? };
         Ok(lock)
     }
 
@@ -153,8 +170,10 @@ impl NetworkDirectory {
     }
 
     /// Applies `change` to the network's newest roster, calls `prepare` with the signed result, and distributes that.
+    /// That needs a majority of the roster, in which the relay with `lost_key` has no vote unless it answers.
     pub(super) fn change_roster<T>(
         &mut self,
+        lost_key: Option<&PublicKey>,
         change: impl FnOnce(&mut Vec<RelayInfo>, &NetworkStatus) -> Result<T, OperatorError>,
         prepare: impl FnOnce(&T, &SignedRoster) -> Result<(), ConfigError>,
     ) -> Result<T, OperatorError> {
@@ -167,21 +186,37 @@ impl NetworkDirectory {
         let result = change(&mut relays, &status)?;
         if relays != self.roster.roster.relays {
             let roster = SignedRoster::sign(Roster { version, relays }, &self.operator_key)?;
-            self.reserve_version(version)?;
+            let voter_count = self.count_voters(&status, lost_key);
+            check_majority(status.reachable_count, voter_count)?;
+            self.reserve_version(version, voter_count)?;
             prepare(&result, &roster)?;
             self.save_roster(roster)?;
-            self.exchange_rosters()?;
+            let answers = self.exchange_rosters()?;
+            let is_informed = |report: &&RelayReport| {
+                answers.find_report(&report.relay.key).map_or(report.status.is_some(), |found| found.status.is_some())
+            };
+            if 2 * status.relays.iter().filter(is_informed).count() <= voter_count {
+                return Err(OperatorError::NotDistributed(version));
+            }
         }
         Ok(result)
     }
 
-    /// Excludes commands on other copies of this directory, by a majority of the reachable relays.
-    fn reserve_version(&self, version: u64) -> Result<(), OperatorError> {
+    /// Returns the number of relays of which a roster change needs a majority.
+    fn count_voters(&self, status: &NetworkStatus, lost_key: Option<&PublicKey>) -> usize {
+        let is_voter = |report: &&RelayReport| {
+            report.status.is_some() || (self.needs_majority && Some(&report.relay.key) != lost_key)
+        };
+        status.relays.iter().filter(is_voter).count()
+    }
+
+    /// Excludes commands on other copies of this directory, by a majority of `voter_count` relays.
+    fn reserve_version(&self, version: u64, voter_count: usize) -> Result<(), OperatorError> {
         let reservation_id = rand::random();
         let command = RelayMessage::ReserveRoster { version, reservation_id };
         let (status, _) = send_command(&self.operator_key, &self.roster, Some(command))?;
         let ids = status.relays.iter().filter_map(|report| report.status.as_ref()?.roster_reservation_id);
-        let has_majority = 2 * ids.filter(|id| *id == reservation_id).count() > status.reachable_count;
+        let has_majority = 2 * ids.filter(|id| *id == reservation_id).count() > voter_count;
         if has_majority { Ok(()) } else { Err(OperatorError::ConcurrentChange) }
     }
 
@@ -197,8 +232,8 @@ impl NetworkDirectory {
         let add = |relays: &mut Vec<RelayInfo>, _: &NetworkStatus| {
             Ok((find_free_config_path(&directory, relays.len()), add_relay_info(relays, address)?))
         };
-        let result =
-            self.change_roster(add, |(path, key), roster| RelayConfig::new(key.clone(), roster.clone()).save(path));
+        let result = self
+            .change_roster(None, add, |(path, key), roster| RelayConfig::new(key.clone(), roster.clone()).save(path));
         let (config_path, key) = match result {
             Err(OperatorError::Unreachable) => self.add_provisional_relay(address)?,
             result => result?,
@@ -225,32 +260,29 @@ impl NetworkDirectory {
                 Ok(())
             }
         };
-        self.change_roster(drain, |(), _| Ok(()))
+        self.change_roster(is_forced.then_some(key), drain, |(), _| Ok(()))
     }
 
-    /// Signs a roster in which the draining relay is in service again.
+    /// Signs a roster in which the draining relay is in service again. It must answer, since it would otherwise
+    /// not know that it has missed posts.
     pub fn cancel_drain(&mut self, key: &PublicKey) -> Result<(), OperatorError> {
-        self.end_drain(key, |relays, index| relays[index].is_draining = false)
+        let cancel = |relays: &mut Vec<RelayInfo>, status: &NetworkStatus| {
+            let index = find_draining_relay(relays, key)?;
+            relays[index].is_draining = false;
+            match status.relays[index].status {
+                Some(_) => Ok(()),
+                None => Err(OperatorError::DrainingRelayUnreachable(relays[index].address.clone())),
+            }
+        };
+        self.change_roster(None, cancel, |(), _| Ok(()))
     }
 
     /// Signs a roster without the draining relay.
-    pub fn remove_relay(&mut self, key: &PublicKey) -> Result<(), OperatorError> {
-        self.end_drain(key, |relays, index| _ = relays.remove(index))
-    }
-
-    fn end_drain(&mut self, key: &PublicKey, change: fn(&mut Vec<RelayInfo>, usize)) -> Result<(), OperatorError> {
-        let change = |relays: &mut Vec<RelayInfo>, _: &NetworkStatus| match relays
-            .iter()
-            .position(|relay| relay.key == *key)
-        {
-            None => Err(OperatorError::UnknownRelay(key.to_string())),
-            Some(index) if !relays[index].is_draining => Err(OperatorError::NotDraining(relays[index].address.clone())),
-            Some(index) => {
-                change(relays, index);
-                Ok(())
-            }
+    pub fn remove_relay(&mut self, key: &PublicKey, is_forced: bool) -> Result<(), OperatorError> {
+        let remove = |relays: &mut Vec<RelayInfo>, _: &NetworkStatus| {
+            find_draining_relay(relays, key).map(|index| _ = relays.remove(index))
         };
-        self.change_roster(change, |(), _| Ok(()))
+        self.change_roster(is_forced.then_some(key), remove, |(), _| Ok(()))
     }
 
     fn save_roster(&mut self, signed_roster: SignedRoster) -> Result<(), OperatorError> {
@@ -258,6 +290,22 @@ impl NetworkDirectory {
         write_toml(&self.path.join(ROSTER_FILE), ROSTER_COMMENT, &file)?;
         self.roster = file.signed_roster;
         Ok(())
+    }
+}
+
+fn check_majority(reachable_count: usize, relay_count: usize) -> Result<(), OperatorError> {
+    if 2 * reachable_count > relay_count {
+        Ok(())
+    } else {
+        Err(OperatorError::NoMajority { reachable_count, relay_count })
+    }
+}
+
+fn find_draining_relay(relays: &[RelayInfo], key: &PublicKey) -> Result<usize, OperatorError> {
+    match relays.iter().position(|relay| relay.key == *key) {
+        None => Err(OperatorError::UnknownRelay(key.to_string())),
+        Some(index) if !relays[index].is_draining => Err(OperatorError::NotDraining(relays[index].address.clone())),
+        Some(index) => Ok(index),
     }
 }
 

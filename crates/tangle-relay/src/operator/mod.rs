@@ -40,6 +40,15 @@ pub enum OperatorError {
     WouldStopSaving,
     #[error("another command is changing the roster, so this one has changed nothing; run it again in 20 s")]
     ConcurrentChange,
+    #[error(
+        "only {reachable_count} of {relay_count} relays answered, and a roster change needs a majority; start more \
+         relays, or pass --without-majority if the others are lost for good"
+    )]
+    NoMajority { reachable_count: usize, relay_count: usize },
+    #[error("roster {0} is signed, but has not reached a majority; start more relays, and run `tangle network status`")]
+    NotDistributed(u64),
+    #[error("the relay {0} is unreachable, and must answer to return to service; start it first")]
+    DrainingRelayUnreachable(String),
     #[error("the relay {0} is not draining; its removal was never started, or was cancelled")]
     NotDraining(String),
 }

@@ -87,7 +87,7 @@ impl NetworkDirectory {
             };
             // Otherwise another copy of this directory has admitted it, and may have removed it since.
             if found.roster_version == PROVISIONAL_ROSTER_VERSION {
-                self.change_roster(add, |(), _| Ok(()))?;
+                self.change_roster(None, add, |(), _| Ok(()))?;
             }
             self.withdraw_provisional_relay(&relay.address)?;
         }

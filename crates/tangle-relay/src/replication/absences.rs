@@ -149,6 +149,17 @@ impl Replication {
         }
     }
 
+    /// Takes the operator's word that the unreachable relays have never run, so that no two of them have saved a post.
+    pub(super) fn suspend_unstarted_relays(&mut self, mesh: &mut Mesh) {
+        let unstarted: Vec<_> = mesh.list_peers().filter(|&relay| mesh.get_connection(relay).is_none()).collect();
+        for &relay in &unstarted {
+            let absent = self.absences.relays.entry(mesh.get_key(relay)).or_default();
+            absent.partners.keys.extend(unstarted.iter().filter(|&&other| other != relay).map(|&id| mesh.get_key(id)));
+            absent.has_unsaved_partners = true;
+            mesh.adopt_long_absence(relay);
+        }
+    }
+
     /// Runs once a tick. Behind a partition no further absences are reported, since all relays would name half of the
     /// roster to all others.
     pub(super) fn report_absences(&mut self, context: &mut Context) {

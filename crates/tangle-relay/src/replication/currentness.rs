@@ -3,29 +3,18 @@
 //! The relay must have reconciled with the reachable homes, and those, with itself, must include a current one, two
 //! complete ones, or all homes. A home reconciles with another by that one's inventory, for all tangles at once. Any
 //! other relay reconciles by a channel.
-//! After a roster change the homes may be new to the tangle, so its former homes must not be missing either.
+//! After a roster change the homes may be new to the tangle, so no two of its former homes may have saved a post that
+//! is out of reach (`former_pairs`). And the relay must know that it has the newest roster (`roster_quorum`).
 
 use tangle_core::{IdentityId, TangleId};
 use tangle_sync::Readiness;
 
 use super::Replication;
-use super::coverage::Coverage;
-use super::peers::Evidence;
 use super::tangles::LocalCopy;
 use crate::context::Context;
 use crate::limits::{HOME_COUNT, QUORUM_COUNT};
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, RelaySet};
-
-/// What became of the posts that a former home had.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum FormerCopy {
-    Fetched,
-    /// The relay was removed, or its disk was replaced.
-    Lost,
-    /// The relay is in the roster, and may still bring them.
-    Missing,
-}
 
 impl Replication {
     /// Returns the readiness for a device's new channel. If it is not `Current`, the tangle catches up ahead of others.
@@ -86,6 +75,7 @@ impl Replication {
         let homes = mesh.get_homes(&tangle.0, &mut self.tangles.get_or_add_state(tangle).homes).clone();
         homes.contains(&RelayId::LOCAL)
             && self.epoch.is_settled()
+            && self.epoch.is_roster_confirmed
             && !self.local.is_damaged(tangle)
             && self.local.claim.complete.covers_homes(&homes)
             && self.evaluate_readiness(mesh, tangle) != Readiness::Syncing
@@ -100,6 +90,9 @@ impl Replication {
         }
         if self.ingest_barriers.contains_key(tangle) {
             return Readiness::Syncing;
+        }
+        if !self.epoch.is_roster_confirmed {
+            return if self.epoch.is_settled() { Readiness::Stale } else { Readiness::Syncing };
         }
         let homes = RelaySet::from_slice(mesh.get_homes(&tangle.0, &mut state.homes));
         let is_home = homes.contains(&RelayId::LOCAL);
@@ -171,85 +164,9 @@ impl Replication {
         partner.filter(|_| homes.contains(&RelayId::LOCAL))
     }
 
-    fn find_evidence(&self, relay: RelayId) -> Option<&Evidence> {
-        self.peers.get(relay.to_index())?.evidence.as_ref()
-    }
-
-    /// Tells whether `relay` is known not to be a newcomer whose copy of `tangle` may still be with the former homes.
-    fn is_established(&self, mesh: &Mesh, tangle: &TangleId, relay: RelayId) -> bool {
-        let (claim, accepted) = match self.find_evidence(relay) {
-            _ if relay == RelayId::LOCAL => (&self.local.claim, None),
-            Some(evidence) => (&evidence.claim, evidence.accepted.as_ref()),
-            None => return true,
-        };
-        let has_fetched = |complete: &Coverage| {
-            let list_displaced = || self.former_homes.select_relays(mesh, tangle, |other| other != relay);
-            complete.is_vouched_for(mesh.get_relay_count())
-                && (complete.get_unfetched_count() < 2 || complete.covers_homes(&list_displaced()))
-        };
-        claim.is_founder || has_fetched(&claim.complete) || accepted.is_some_and(has_fetched)
-    }
-
-    /// Tells whether two former homes may have saved a post that this relay lacks, and one of them may still bring it.
-    fn lacks_former_homes(
-        &self,
-        mesh: &Mesh,
-        tangle: &TangleId,
-        homes: &RelaySet,
-        (uses_inventories, is_inherited): (bool, bool),
-    ) -> bool {
-        let is_established = |relay: RelayId| self.is_established(mesh, tangle, relay);
-        if !self.former_homes.has_departures() && homes.iter().all(|&home| is_established(home)) {
-            return false;
-        }
-        let is_listed = |relay: RelayId| relay.to_index() < self.peers.len() && mesh.is_listed(relay);
-        let get_copy = |relay: RelayId, relays: &RelaySet| {
-            let evidence = self.find_evidence(relay);
-            let is_synced = self.tangles.find_state(tangle).is_some_and(|state| state.is_synced_with(relay));
-            let is_complete = match relay {
-                // The current relay vouches for lost copies, but it may have had an older roster.
-                _ if is_inherited
-                    && is_listed(relay)
-                    && mesh.get_connection(relay).is_none()
-                    && !self.absences.is_suspended(mesh, relay) =>
-                {
-                    return FormerCopy::Missing;
-                }
-                _ if is_inherited => true,
-                RelayId::LOCAL => uses_inventories && self.local.claim.complete.covers_homes(relays),
-                _ if !is_listed(relay) => uses_inventories && self.former_homes.was_current_at_removal(relay, relays),
-                _ if is_synced || (uses_inventories && evidence.is_some()) => {
-                    evidence.is_some_and(|found| found.is_complete(relays))
-                }
-                _ => return FormerCopy::Missing,
-            };
-            if is_complete { FormerCopy::Fetched } else { FormerCopy::Lost }
-        };
-        // The order of the departures is unknown, and an earlier one must not hide the homes that followed it.
-        let mut departed = RelaySet::new();
-        loop {
-            let is_eligible = |relay| !departed.contains(&relay) && is_established(relay);
-            let relays = self.former_homes.select_relays(mesh, tangle, is_eligible);
-            let count_copies = |expected| relays.iter().filter(|&&relay| get_copy(relay, &relays) == expected).count();
-            let missing_count = count_copies(FormerCopy::Missing);
-            let is_covered = || {
-                relays.iter().all(|&relay| is_listed(relay))
-                    && get_copy(RelayId::LOCAL, &relays) == FormerCopy::Fetched
-                    && self.covers_partners(mesh, &relays)
-            };
-            if missing_count > 0 && missing_count + count_copies(FormerCopy::Lost) >= QUORUM_COUNT && !is_covered() {
-                return true;
-            }
-            let leavers = relays.iter().filter(|&&relay| !is_listed(relay) || !mesh.is_in_service(relay));
-            let Some(&relay) = leavers.min_by_key(|&&relay| get_copy(relay, &relays)) else { return false };
-            departed.push(relay);
-        }
-    }
-
-    /// Records that this relay has all posts of a relay that was current. An isolated relay does not rely on that,
-    /// since the other one may be isolated with it and not know yet.
+    /// Records that this relay has all posts of a relay that was current.
     pub(super) fn inherit_currentness(&mut self, tangle: &TangleId) {
-        if let Some(state) = self.tangles.find_state_mut(tangle).filter(|_| !self.epoch.is_isolated) {
+        if let Some(state) = self.tangles.find_state_mut(tangle).filter(|_| self.epoch.accepts_vouchers()) {
             state.inherited_epoch = self.epoch.number;
         }
     }

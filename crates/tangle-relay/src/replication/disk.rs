@@ -8,6 +8,7 @@ use tangle_store::{BarrierId, Store};
 
 use super::absences::Absences;
 use super::coverage::{Coverage, EncodedCoverage};
+use super::epoch::Epoch;
 use super::message::{RepairMessage, StoreClaim};
 use super::peers::Evidence;
 use crate::context::Context;
@@ -23,6 +24,9 @@ const PARTLY_COMPLETE_KEY: &[u8] = b"relay/complete_tangles";
 /// The value lists the unfetched relays to which there is no connection.
 const UNREACHED_KEY: &[u8] = b"relay/unreached_relays";
 const REPLACED_KEY: &[u8] = b"relay/was_replaced";
+const MIN_ROSTER_VERSION_KEY: &[u8] = b"relay/min_roster_version";
+/// Present if the relay has ever drained. The value tells whether it has yet to return to service.
+const DRAINED_KEY: &[u8] = b"relay/drained";
 /// The value is the [`TornCommit`] that the store has yet to make up for.
 const TORN_COMMIT_KEY: &[u8] = b"relay/torn_commit";
 
@@ -32,6 +36,17 @@ pub(crate) fn mark_disk_as_replaced(store: &mut Store) {
     store.put_value(REPLACED_KEY, vec![1]);
     store.delete_value(TORN_COMMIT_KEY);
     set_filter_complete(store, false);
+}
+
+/// Makes a relay that opens `store` call nothing current under a roster older than `version`, which it has had before.
+pub(crate) fn require_roster_version(store: &mut Store, version: u64) {
+    if version > get_min_roster_version(store).max(1) {
+        write_value(store, MIN_ROSTER_VERSION_KEY, &version);
+    }
+}
+
+pub(super) fn get_min_roster_version(store: &Store) -> u64 {
+    read_value(store, MIN_ROSTER_VERSION_KEY).unwrap_or(0)
 }
 
 fn delete_claim(store: &mut Store) {
@@ -69,6 +84,7 @@ impl LocalClaim {
             _ => Coverage::without_relays(mesh.list_peers()),
         };
         let current = Coverage::without_relays(mesh.list_peers());
+        let is_founder = is_founder && store.get_value(DRAINED_KEY).is_none();
         let claim = StoreClaim { complete, current, is_founder, was_replaced: store.get_value(REPLACED_KEY).is_some() };
         let mut local = Self { claim, damaged_tangles: BTreeSet::new(), has_grown: false, growth_barrier: None };
         if store.get_open_report().may_have_lost_data() {
@@ -82,9 +98,32 @@ impl LocalClaim {
             for relay in mesh.list_peers().filter(|&relay| !absent_keys.contains(&mesh.get_key(relay))) {
                 local.claim.complete.set_unknown(relay, true);
             }
+            local.claim.was_replaced = true;
+            store.put_value(REPLACED_KEY, vec![1]);
             local.save_claim(store, mesh);
         }
+        local.record_service_state(store, mesh);
         local
+    }
+
+    /// A relay that returns from a drain has missed posts and dropped its copies, so it starts again as an added one.
+    fn record_service_state(&mut self, store: &mut Store, mesh: &Mesh) {
+        let is_draining = !mesh.is_in_service(RelayId::LOCAL);
+        if read_value(store, DRAINED_KEY).unwrap_or(false) == is_draining {
+            return;
+        }
+        write_value(store, DRAINED_KEY, &is_draining);
+        if !is_draining {
+            self.claim.was_replaced = !self.claim.is_intact_addition() && !self.is_store_complete(mesh);
+            self.claim.is_founder = false;
+            match self.claim.was_replaced {
+                true => store.put_value(REPLACED_KEY, vec![1]),
+                false => store.delete_value(REPLACED_KEY),
+            }
+            store.delete_value(TORN_COMMIT_KEY);
+            self.forget_currentness(mesh);
+            self.set_complete(store, mesh, Coverage::without_relays(mesh.list_peers()));
+        }
     }
 
     fn save_claim(&self, store: &mut Store, mesh: &Mesh) {
@@ -132,13 +171,12 @@ impl LocalClaim {
             && (complete.get_unfetched_count() < 2 || !may_lack_tangles())
     }
 
-    /// Extends both claims by the inventories that are `fetched` in full. An isolated relay accepts no other relay's
-    /// currentness, since that one may be isolated with it and not know yet.
+    /// Extends both claims by the inventories that are `fetched` in full.
     pub fn record_inventories(
         &mut self,
         (store, mesh): (&mut Store, &Mesh),
         fetched: &[(RelayId, &Evidence)],
-        (is_isolated, absences): (bool, &Absences),
+        (epoch, absences): (&Epoch, &Absences),
     ) {
         let torn: TornCommit = read_value(store, TORN_COMMIT_KEY).unwrap_or_default();
         let StoreClaim { complete, current, .. } = &mut self.claim;
@@ -147,8 +185,9 @@ impl LocalClaim {
             has_changed |= complete.record_fetch(relay);
             self.has_grown |= current.record_fetch(relay);
         }
-        let is_current =
-            |evidence: &Evidence, third| !is_isolated && !evidence.claim.current.has_gap(RelayId::LOCAL, third);
+        let is_current = |evidence: &Evidence, third| {
+            epoch.accepts_vouchers() && !evidence.claim.current.has_gap(RelayId::LOCAL, third)
+        };
         for &(relay, evidence) in fetched {
             let was_voucher = torn.vouchers.contains(&mesh.get_key(relay));
             has_changed |= complete.record_voucher(relay, |third| {
@@ -163,7 +202,7 @@ impl LocalClaim {
                 });
             }
         }
-        for &(relay, evidence) in fetched {
+        for &(relay, evidence) in fetched.iter().filter(|_| epoch.is_roster_confirmed) {
             self.has_grown |= current.record_voucher(relay, |third| {
                 let homes = [RelayId::LOCAL, relay, third];
                 is_current(evidence, third)
@@ -186,14 +225,16 @@ impl LocalClaim {
 
     /// Follows the change from a roster with the relays `previous`.
     pub fn record_roster(&mut self, store: &mut Store, mesh: &Mesh, previous: &BTreeSet<RelayId>) {
+        let was_outdated = mesh.get_previous_roster_version() < Some(get_min_roster_version(store));
         for coverage in [&mut self.claim.complete, &mut self.claim.current] {
             // A relay with an empty disk starts with an old roster, and may have saved posts with the added relays.
-            let is_unknown = !coverage.is_vouched_for(previous.len());
+            let is_unknown = was_outdated || !coverage.is_vouched_for(previous.len());
             for relay in mesh.list_other_relays().filter(|&relay| mesh.is_listed(relay) != previous.contains(&relay)) {
                 coverage.set_unknown(relay, is_unknown && mesh.is_listed(relay));
             }
         }
         self.save_claim(store, mesh);
+        self.record_service_state(store, mesh);
     }
 
     pub fn forget_currentness(&mut self, mesh: &Mesh) {

@@ -13,7 +13,7 @@ use super::message::{DiskProgress, RepairMessage, StoreClaim};
 use super::peers::{InventoryPhase, PeerState};
 use super::scan::Scope;
 use crate::context::Context;
-use crate::limits::{INVENTORY_TIMEOUT, JOINT_SILENCE_WINDOW};
+use crate::limits::{INVENTORY_TIMEOUT, JOINT_SILENCE_WINDOW, VOUCHER_DELAY_MARGIN};
 use crate::mesh::Mesh;
 use crate::message::Health;
 use crate::placement::RelayId;
@@ -31,6 +31,10 @@ pub(super) struct Epoch {
     /// Set until every relay has sent its inventory or was found unreachable.
     inventory_timeout: Option<Duration>,
     pub is_isolated: bool,
+    /// Whether half of the roster has known of no newer one since the relay last forgot its currentness.
+    pub is_roster_confirmed: bool,
+    /// Until then, a relay that may have missed the last posts of a lost store has yet to notice that.
+    voucher_delay_timeout: Option<Duration>,
     /// Whether the relay has fetched all inventories since it last forgot its currentness.
     is_caught_up: bool,
     /// Whether it has also fetched their content.
@@ -50,6 +54,11 @@ impl Epoch {
         self.number != self.base_number
     }
 
+    /// Tells whether another relay's currentness counts here. That one may be isolated too, and not know yet.
+    pub fn accepts_vouchers(&self) -> bool {
+        !self.is_isolated && self.voucher_delay_timeout.is_none()
+    }
+
     pub fn is_settled(&self) -> bool {
         self.inventory_timeout.is_none()
     }
@@ -60,6 +69,9 @@ impl Replication {
     /// Channels cannot take back `is_current`, so all are closed, and their peers open them again.
     pub fn forget_currentness(&mut self, context: &mut Context) {
         (self.epoch.is_caught_up, self.epoch.has_fetched_content) = (false, false);
+        self.epoch.is_roster_confirmed = false;
+        self.epoch.voucher_delay_timeout = (!self.local.is_store_complete(context.mesh) && !self.local.has_damage())
+            .then(|| context.now.monotonic + context.options.peer_timeout + VOUCHER_DELAY_MARGIN);
         self.local.forget_currentness(context.mesh);
         self.publish_health(context);
         for (tangle, state) in self.tangles.iterate_states() {
@@ -69,6 +81,13 @@ impl Replication {
             }
         }
         self.start_epoch(context, None);
+    }
+
+    /// Runs once a tick. The claims that came during the delay may be outdated, so a relay that needs them asks again.
+    pub(super) fn end_voucher_delay(&mut self, context: &mut Context) {
+        if self.epoch.voucher_delay_timeout.take_if(|timeout| *timeout <= context.now.monotonic).is_some() {
+            self.start_epoch(context, None);
+        }
     }
 
     /// Asks all relays for their inventories, or for what they gained since the roster `base_version`. What was
@@ -157,11 +176,13 @@ impl Replication {
         let fetched: Vec<_> = fetched.collect();
         let absent_count = mesh.list_peers().count() - fetched.len();
         let unvouched: Vec<_> = mesh.list_peers().filter(|&id| !self.local.claim.current.has_vouched(id)).collect();
-        self.local.record_inventories((store, mesh), &fetched, (self.epoch.is_isolated, &self.absences));
+        self.local.record_inventories((store, mesh), &fetched, (&self.epoch, &self.absences));
+        self.epoch.voucher_delay_timeout.take_if(|_| self.local.claim.complete.get_unfetched_count() == 0);
         unvouched.into_iter().for_each(|relay| self.peers[relay.to_index()].is_claim_used = absent_count > 0);
         if absent_count == 0 {
             self.former_homes.forget_removed_relays(store, mesh);
         }
+        let is_fetching_content = is_fetching_content || self.epoch.voucher_delay_timeout.is_some();
         if !is_fetching_content && !std::mem::replace(&mut self.epoch.has_fetched_content, true) {
             tracing::info!(tangle_count = self.tangles.len(), "caught up with the reachable relays");
             if !self.local.is_store_complete(mesh) {
@@ -256,10 +277,13 @@ impl Replication {
         if partners.is_empty() {
             return;
         }
-        for &doubted in
-            partners.iter().chain([&relay]).filter(|&&id| id == relay || context.mesh.get_connection(id).is_none())
-        {
-            self.peers[doubted.to_index()].evidence = None;
+        for &doubted in partners.iter().chain([&relay]) {
+            // A partner that has returned vouches again by its new claim, if it has kept its disk.
+            if doubted == relay || context.mesh.get_connection(doubted).is_none() {
+                self.peers[doubted.to_index()].evidence = None;
+            } else {
+                self.peers[doubted.to_index()].discard_earlier_claims(context.mesh.get_health(doubted));
+            }
             self.local.claim.current.set_unknown(doubted, true);
         }
         self.doubt_tangles(context, relay, |other, _| partners.contains(&other));
@@ -295,6 +319,8 @@ impl Replication {
         tracing::info!("the operator has declared the network new; the disk counts as complete");
         self.local.set_complete(store, mesh, Coverage::default());
         self.local.claim.current = Coverage::default();
+        self.epoch.voucher_delay_timeout = None;
+        self.suspend_unstarted_relays(context.mesh);
         self.start_epoch(context, None);
     }
 
@@ -304,6 +330,8 @@ impl Replication {
             Some("at least half of the relays are silent")
         } else if mesh.get_connected_count() == 1 && mesh.get_relay_count() > 1 && !mesh.is_provisional() {
             Some("no other relay is reachable")
+        } else if mesh.get_relay_count() == 1 && self.epoch.is_settled() && !self.epoch.is_roster_confirmed {
+            Some("the disk has lost the newest roster; run `tangle network status`")
         } else {
             (!self.epoch.has_fetched_content).then_some("catching up with the other relays")
         }

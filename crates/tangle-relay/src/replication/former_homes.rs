@@ -1,7 +1,7 @@
 //! The relays that were a tangle's homes before recent roster changes, and may have posts that its homes lack.
 //!
 //! No relay knows every roster version. But a join only takes tangles from other relays and a departure only adds some,
-//! so the former homes are the selection without the relays that have yet to catch up, and with those that left.
+//! so the former homes are selections among the listed relays and those that left. `former_pairs` chooses them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -71,6 +71,7 @@ pub(super) struct FormerHomes {
     placement: Option<Placement>,
     /// The values under [`REMOVAL_GAPS_PREFIX`].
     removal_gaps: BTreeMap<RelayId, BTreeSet<RelayId>>,
+    removed_count: usize,
 }
 
 impl FormerHomes {
@@ -86,7 +87,9 @@ impl FormerHomes {
             Some((id, keys.iter().filter_map(|key| mesh.find_listed_relay(key)).collect()))
         };
         let removal_gaps = removed.clone().filter_map(load_gaps).collect();
-        Self { placement: has_departures.then(|| Placement::with_draining(listed.chain(removed))), removal_gaps }
+        let removed_count = removed.clone().count();
+        let placement = has_departures.then(|| Placement::with_draining(listed.chain(removed)));
+        Self { placement, removal_gaps, removed_count }
     }
 
     /// Takes over another relay's list, which may have removals from before this relay's first roster.
@@ -105,6 +108,10 @@ impl FormerHomes {
         }
     }
 
+    pub fn get_removed_count(&self) -> usize {
+        self.removed_count
+    }
+
     pub fn has_departures(&self) -> bool {
         self.placement.is_some()
     }
@@ -118,6 +125,20 @@ impl FormerHomes {
     /// Tells whether a removed relay may have saved a post together with `relay` that this relay lacks.
     pub fn has_removal_gap(&self, relay: RelayId) -> bool {
         self.removal_gaps.values().any(|gaps| gaps.contains(&relay))
+    }
+
+    /// Lists the relays that are selected for `tangle` among themselves and those for which `is_settled` holds.
+    pub fn list_candidates(&self, mesh: &Mesh, tangle: &TangleId, is_settled: impl Fn(RelayId) -> bool) -> RelaySet {
+        let (placement, mut skipped) = (self.placement.as_ref().unwrap_or(mesh.get_placement()), BTreeSet::new());
+        let mut candidates = placement.select_relays(&tangle.0, |relay| {
+            skipped.extend((!is_settled(relay)).then_some(relay));
+            !skipped.contains(&relay)
+        });
+        let settled = candidates.clone();
+        let is_selected =
+            |relay: &RelayId| placement.select_among(&tangle.0, settled.iter().chain([relay])).contains(relay);
+        candidates.extend(skipped.into_iter().filter(is_selected));
+        candidates
     }
 
     /// Selects the former homes of `tangle`. A removed relay gets an ID that the mesh does not have.

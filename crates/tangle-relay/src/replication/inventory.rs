@@ -24,7 +24,7 @@ impl Replication {
         let peer = &mut self.peers[relay.to_index()];
         let base_version = base_version.filter(|_| peer.has_inventory());
         (peer.request_number, peer.inventory) = (peer.request_number + 1, InventoryPhase::Awaited);
-        let (number, roster_version) = (peer.request_number, context.mesh.get_roster_version());
+        let (number, roster_version) = (peer.request_number, self.get_known_roster_version(context));
         let remembered = self.history.get_report(context.engine.get_store(), &context.mesh.get_key(relay));
         let request = InventoryRequest { number, roster_version, base_version };
         context.send_repair_message(relay, RepairMessage::InventoryRequest { request, remembered });

@@ -16,6 +16,7 @@ mod currentness;
 mod disk;
 mod epoch;
 mod former_homes;
+mod former_pairs;
 mod handoff;
 mod history;
 mod inventory;
@@ -27,6 +28,7 @@ mod reads;
 mod reconcile;
 mod retained;
 mod retained_answers;
+mod roster_quorum;
 mod scan;
 mod schedule;
 mod status;
@@ -43,7 +45,7 @@ use tangle_sync::{ConnectionId, Readiness};
 
 use self::absences::Absences;
 use self::disk::LocalClaim;
-pub(crate) use self::disk::mark_disk_as_replaced;
+pub(crate) use self::disk::{mark_disk_as_replaced, require_roster_version};
 use self::epoch::Epoch;
 use self::former_homes::FormerHomes;
 pub(crate) use self::former_homes::record_removed_relays;
@@ -116,7 +118,6 @@ impl Replication {
 
     pub fn handle_connected(&mut self, context: &mut Context, relay: RelayId) {
         self.handle_joint_silence(context, relay);
-        self.peers[relay.to_index()].loss_time = None;
         let reports = self.absences.list_own_reports();
         if !reports.is_empty() {
             context.send_repair_message(relay, RepairMessage::Absences(reports));
@@ -166,10 +167,13 @@ impl Replication {
     fn update_isolation(&mut self, context: &mut Context) {
         self.epoch.is_progress_stale = true;
         let was_isolated = std::mem::replace(&mut self.epoch.is_isolated, context.mesh.is_isolated());
-        if self.epoch.is_isolated && !was_isolated {
+        if (self.epoch.is_isolated && !was_isolated)
+            || (self.epoch.is_roster_confirmed && context.mesh.is_majority_silent())
+        {
             tracing::warn!("at least half of the relays are silent; this relay may be cut off");
             self.forget_currentness(context);
         }
+        self.confirm_roster(context);
     }
 
     pub fn handle_message(&mut self, context: &mut Context, relay: RelayId, message: RepairMessage) {
@@ -182,6 +186,7 @@ impl Replication {
                 }
                 self.scan.add_request(relay, request);
                 self.check_disk(context, relay, remembered);
+                self.record_known_roster(context, relay, request.roster_version);
             }
             RepairMessage::Offers(offers) => {
                 for offer in offers.into_iter().filter(|offer| offer.heads.len() <= MAX_OFFER_HEADS) {
@@ -289,6 +294,7 @@ impl Replication {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.history.exchange_progress(context);
+        self.end_voucher_delay(context);
         self.reads.expire_early_votes();
         self.retained.handle_tick();
         self.local.announce_claim(context);

@@ -19,10 +19,17 @@ pub(super) struct Evidence {
     pub lacks_content: bool,
 }
 
+impl StoreClaim<Coverage> {
+    /// Tells whether the relay entered service after the first roster, and has lost no post since.
+    pub fn is_intact_addition(&self) -> bool {
+        !self.is_founder && !self.was_replaced
+    }
+}
+
 impl Evidence {
     /// Tells whether the relay was added to the network, and has had its store ever since.
     pub fn is_intact_addition(&self) -> bool {
-        self.accepted.is_some() && !self.claim.is_founder && !self.claim.was_replaced
+        self.accepted.is_some() && self.claim.is_intact_addition()
     }
 
     pub fn is_complete(&self, homes: &[RelayId]) -> bool {
@@ -47,7 +54,9 @@ pub(super) struct PeerState {
     pub evidence: Option<Evidence>,
     /// Whether this relay became current by a claim of completeness on the present connection.
     pub is_claim_used: bool,
-    /// When the last connection ended, unless there is a new one.
+    /// The newest roster version that the relay knows of, by its last inventory request on the present connection.
+    pub known_roster_version: Option<u64>,
+    /// When the last connection ended.
     pub loss_time: Option<Duration>,
     /// When posts from the relay last failed to arrive here.
     pub lag_time: Option<Duration>,
@@ -77,6 +86,15 @@ impl PeerState {
         (self.inventory, self.evidence) =
             (InventoryPhase::Unverified, Some(Evidence { claim, accepted, lacks_content: false }));
         self.verify_claim(health);
+    }
+
+    /// Forgets what the relay claimed on earlier connections, when it may have had another disk.
+    pub fn discard_earlier_claims(&mut self, health: Health) {
+        if let Some(evidence) = self.evidence.take().filter(|_| self.has_inventory()) {
+            let lacks_content = evidence.lacks_content;
+            self.record_claim(evidence.claim, health);
+            self.evidence.iter_mut().for_each(|found| found.lacks_content = lacks_content);
+        }
     }
 
     /// Accepts or discards the claim of completeness if `health` decides that. Returns whether it accepted it.

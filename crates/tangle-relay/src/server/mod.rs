@@ -3,6 +3,7 @@
 mod directory;
 mod load;
 mod metrics;
+mod run_file;
 mod shards;
 
 use std::net::SocketAddr;
@@ -15,7 +16,8 @@ use tangle_store::{BackupReport, CheckReport, FileDisk, Store, StoreError, Store
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
-pub use self::directory::record_run;
+use self::run_file::RunFile;
+pub use self::run_file::{RunRecord, record_run};
 use self::shards::ShardThreads;
 use crate::limits::MAX_SHARDS;
 use crate::replication::mark_disk_as_replaced;
@@ -47,6 +49,7 @@ pub struct RelayServer {
     metrics: Option<(SocketAddr, JoinHandle<()>)>,
     exit: oneshot::Receiver<()>,
     start_config: RelayConfig,
+    run_file: Arc<RunFile>,
 }
 
 impl RelayServer {
@@ -57,7 +60,7 @@ impl RelayServer {
         let mut store = Store::open(Arc::new(FileDisk::open(data_directory)?), store_options)?;
         directory::detect_copy(data_directory, &mut store)
             .map_err(|cause| StoreError::Directory { directory: data_directory.to_owned(), cause })?;
-        directory::detect_foreign_run(run_path, &mut store);
+        let run_file = RunFile::start_run(run_path, &mut store);
         let report = store.get_open_report();
         tracing::info!(key = %config.secret_key.public_key(), report.was_empty, report.is_damaged, "opened the store");
         let (key, roster) = (config.secret_key.clone(), config.signed_roster.clone());
@@ -80,6 +83,7 @@ impl RelayServer {
         };
         let shards = (0..shard_count).map(|_| transport.create_shard()).collect();
         let node = transport.start(node)?;
+        run_file.clone().track_progress(node.get_handle());
         let shards = ShardThreads::new(shards, node.get_handle());
         // `wait_for_failure` reports a node that has stopped.
         let _ = node.get_handle().submit(|node, _, _| node.set_shard_driver(shards));
@@ -90,7 +94,7 @@ impl RelayServer {
             }
             None => None,
         };
-        Ok(Self { node, listen_address, metrics, exit, start_config: config.clone() })
+        Ok(Self { node, listen_address, metrics, exit, start_config: config.clone(), run_file })
     }
 
     pub fn get_listen_address(&self) -> SocketAddr {
@@ -144,7 +148,9 @@ impl RelayServer {
             drop(sender);
         });
         let _ = receiver.recv();
-        Ok(self.node.shutdown()?.into_store().close()?)
+        let node = self.node.shutdown()?;
+        self.run_file.save_progress(&node);
+        Ok(node.into_store().close()?)
     }
 }
 

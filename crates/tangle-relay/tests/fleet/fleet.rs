@@ -1,5 +1,6 @@
 //! The fixture: relays on virtual hosts, and identity logs that are written straight into their stores.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use tangle_core::{
     Header, Kind, NetworkTicket, PublicKey, RelayInfo, Roster, SecretKey, SignedRoster, TangleId, VerifiedPost,
     create_identity_root, sign_post,
 };
-use tangle_relay::{RelayNode, RelayOptions, RelayStatus, list_homes};
+use tangle_relay::{RelayNode, RelayOptions, RelayStatus, RunRecord, list_homes, record_run};
 use tangle_store::{MemoryDisk, Source, Store, StoreOptions};
 use tangle_virtual::{HostId, Network, NetworkOptions, Stop};
 
@@ -18,8 +19,10 @@ pub struct Fleet {
     pub network: Network,
     pub hosts: Vec<HostId>,
     pub disks: Vec<Arc<MemoryDisk>>,
-    keys: Vec<PublicKey>,
-    roster: SignedRoster,
+    pub keys: Vec<PublicKey>,
+    pub roster: SignedRoster,
+    /// The contents of each relay's run file. A relay without one starts as on a new machine.
+    pub run_records: BTreeMap<usize, RunRecord>,
     configured_rosters: Vec<SignedRoster>,
     start_count: u64,
     pub device_count: u64,
@@ -73,6 +76,7 @@ impl Fleet {
             disks,
             configured_rosters: vec![roster.clone(); relay_count],
             roster,
+            run_records: BTreeMap::new(),
             keys,
             start_count: 0,
             device_count: 0,
@@ -97,10 +101,15 @@ impl Fleet {
 
     /// Signs the next roster, and gives it to the running relays.
     pub fn change_roster(&mut self, change: impl FnOnce(&mut Vec<RelayInfo>)) {
+        self.change_roster_on(&Vec::from_iter(0..self.hosts.len()), change);
+    }
+
+    /// Signs the next roster, and gives it to those of `recipients` that run.
+    pub fn change_roster_on(&mut self, recipients: &[usize], change: impl FnOnce(&mut Vec<RelayInfo>)) {
         let mut roster = Roster { version: self.roster.roster.version + 1, ..self.roster.roster.clone() };
         change(&mut roster.relays);
         self.roster = SignedRoster::sign(roster, &create_key(2, 0)).unwrap();
-        for &host in &self.hosts {
+        for host in recipients.iter().map(|&index| self.hosts[index]) {
             if self.network.is_running(host) {
                 let roster = self.roster.clone();
                 self.network
@@ -112,30 +121,44 @@ impl Fleet {
 
     /// Adds a relay to the roster, starts it, and returns its index.
     pub fn add_relay(&mut self) -> usize {
-        let (index, relay) = (self.hosts.len(), create_relay_info(self.hosts.len()));
-        self.hosts.push(self.network.add_host(&relay.address));
-        self.keys.push(relay.key);
-        self.disks.push(Arc::default());
-        self.change_roster(|relays| relays.push(relay));
-        self.configured_rosters.push(self.roster.clone());
+        let index = self.add_stopped_relay(&Vec::from_iter(0..self.hosts.len()));
         self.start_relay(index);
         index
     }
 
+    /// Gives `recipients` a roster with one more relay, and returns its index.
+    pub fn add_stopped_relay(&mut self, recipients: &[usize]) -> usize {
+        let (index, relay) = (self.hosts.len(), create_relay_info(self.hosts.len()));
+        self.hosts.push(self.network.add_host(&relay.address));
+        self.keys.push(relay.key);
+        self.disks.push(Arc::default());
+        self.change_roster_on(recipients, |relays| relays.push(relay));
+        self.configured_rosters.push(self.roster.clone());
+        index
+    }
+
     pub fn start_relay(&mut self, index: usize) {
-        let (key, store) = (create_key(0, index), Store::open(self.disks[index].clone(), self.store_options.clone()));
+        let key = create_key(0, index);
+        let mut store = Store::open(self.disks[index].clone(), self.store_options.clone()).unwrap();
         self.start_count += 1;
+        if let Some(record) = self.run_records.get_mut(&index) {
+            *record = record_run(&mut store, record, self.start_count.to_string());
+            store.run_until_idle().unwrap();
+        }
         let node = RelayNode::new(
             key.clone(),
             self.configured_rosters[index].clone(),
             RelayOptions::default(),
-            store.unwrap(),
+            store,
             self.start_count,
         );
         self.network.start_node(self.hosts[index], key.public_key(), node.unwrap());
     }
 
     pub fn kill_relay(&mut self, index: usize) {
+        if let Some(record) = self.run_records.get_mut(&index).filter(|_| self.network.is_running(self.hosts[index])) {
+            record.update_progress(self.network.get_node(self.hosts[index]));
+        }
         self.network.stop_node(self.hosts[index], Stop::Kill);
     }
 

@@ -14,5 +14,6 @@ mod repair;
 mod repair_cost;
 mod retained_copies;
 mod rosters;
+mod search;
 mod shards;
 mod slow_relays;

@@ -51,7 +51,7 @@ impl Replacement {
                 Some(_) => {}
             }
         }
-        directory.remove_relay(&self.old_key)?;
+        directory.remove_relay(&self.old_key, false)?;
         Ok(relay)
     }
 }

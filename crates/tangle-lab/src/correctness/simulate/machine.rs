@@ -10,7 +10,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{PostId, RelayInfo, SecretKey, SignedRoster, TangleId};
 use tangle_device::{DeviceNode, NodeOptions};
-use tangle_relay::{RelayNode, record_run};
+use tangle_relay::{RelayNode, RunRecord, record_run};
 use tangle_store::{Lane, MemoryDisk, Store, StoreOptions};
 use tangle_virtual::{HostId, Network, Stop};
 
@@ -32,9 +32,9 @@ pub struct Machine {
     /// The numbers of the reads that fail.
     failing_reads: Range<u64>,
     /// A snapshot of the whole machine: the disk and `run_id`.
-    pub backup: Option<(MemoryDisk, Vec<u8>)>,
+    pub backup: Option<(MemoryDisk, RunRecord)>,
     /// The file beside a relay's configuration, which is on another volume than its store.
-    pub run_id: Vec<u8>,
+    pub run_id: RunRecord,
     pub store_options: StoreOptions,
     /// Whether a damaged record may still remove posts.
     pub is_damaged: bool,
@@ -101,7 +101,7 @@ impl Machine {
             disk: Arc::default(),
             failing_reads: 0..0,
             backup: None,
-            run_id: Vec::new(),
+            run_id: RunRecord::default(),
             store_options,
             is_damaged: false,
             posts_near_damage: Vec::new(),
@@ -195,8 +195,8 @@ impl World {
         let (key, mut store) =
             (secret_key.public_key(), Store::open(machine.disk.clone(), machine.store_options.clone())?);
         if let Some(roster) = machine.configured_roster.clone() {
-            let last_id = std::mem::replace(&mut machine.run_id, self.rng.random::<[u8; 8]>().to_vec());
-            record_run(&mut store, &last_id, &machine.run_id);
+            let id = u64::from_le_bytes(self.rng.random()).to_string();
+            machine.run_id = record_run(&mut store, &machine.run_id, id);
             // As in the relay's process, the node repeats a failed commit.
             let _ = store.run_until_idle();
             let seed = self.rng.random();

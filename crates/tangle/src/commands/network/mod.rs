@@ -70,14 +70,14 @@ enum Command {
     /// Add a relay to the roster, and write its configuration
     AddRelay {
         #[command(flatten)]
-        directory: DirectoryArgument,
+        directory: ChangeArguments,
         #[arg(value_name = "HOST:PORT[=ZONE]")]
         address: RelayAddress,
     },
     /// Move a relay's data to the others, and then remove it from the roster
     RemoveRelay {
         #[command(flatten)]
-        directory: DirectoryArgument,
+        directory: ChangeArguments,
         /// The relay's address or key
         relay: String,
         /// Remove the relay at once, without its data: for one that is lost or compromised
@@ -100,6 +100,25 @@ impl DirectoryArgument {
     fn open(&self) -> anyhow::Result<NetworkDirectory> {
         NetworkDirectory::open(&self.network_dir)
             .with_hint("pass the directory from `tangle network init` as --network-dir")
+    }
+}
+
+#[derive(clap::Args)]
+struct ChangeArguments {
+    #[command(flatten)]
+    directory: DirectoryArgument,
+    /// Change the roster although most relays do not answer: only if those are lost for good
+    #[arg(long)]
+    without_majority: bool,
+}
+
+impl ChangeArguments {
+    fn open(&self) -> anyhow::Result<NetworkDirectory> {
+        let mut directory = self.directory.open()?;
+        if self.without_majority {
+            directory.waive_majority();
+        }
+        Ok(directory)
     }
 }
 
@@ -134,6 +153,16 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 
 fn bootstrap_network(directory: &mut NetworkDirectory, context: &Context) -> anyhow::Result<()> {
     let status = fetch_newest_roster(directory)?;
+    if 2 * status.reachable_count <= status.relays.len() {
+        return Err(create_error(
+            format!(
+                "only {} of {} relays answered, and feeds need a majority",
+                status.reachable_count,
+                status.relays.len()
+            ),
+            "start more relays, or create a network with fewer",
+        ));
+    }
     let has_new_disk = |report: &RelayReport| report.status.as_ref().is_some_and(|found| !found.is_store_complete);
     let status = if status.relays.iter().any(has_new_disk) { directory.bootstrap_relays()? } else { status };
     if let Some(report) = status.relays.iter().find(|report| has_new_disk(report)) {

@@ -33,7 +33,7 @@ pub fn remove_relay(
     if !is_forced {
         wait_for_handoff(directory, &relay, context)?;
     }
-    directory.remove_relay(&relay.key)?;
+    directory.remove_relay(&relay.key, is_forced)?;
     match directory.sync_with_relays()?.count_saving_relays() {
         ..QUORUM_COUNT => context.output.print_note("No post can be saved until you start or add another relay."),
         QUORUM_COUNT => {

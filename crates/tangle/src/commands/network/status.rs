@@ -105,6 +105,10 @@ fn describe_verdict(status: &NetworkStatus) -> &'static str {
     let is_store_complete = |report: &RelayReport| report.status.as_ref().is_some_and(|found| found.is_store_complete);
     let (saving_count, has_absent_relay) = (status.count_saving_relays(), status.reachable_count < status.relays.len());
     match (status.is_fully_replicated, status.may_have_unreachable_tangles) {
+        _ if saving_count >= QUORUM_COUNT && 2 * status.reachable_count < status.relays.len() => {
+            "Feeds may not be current until half of the relays answer. Start them, or remove those that are lost with \
+             `tangle network remove-relay --force --without-majority`."
+        }
         _ if saving_count < QUORUM_COUNT => {
             "No post can be saved. Start or add a relay, or cancel a removal with `tangle network remove-relay --cancel`."
         }

@@ -1,0 +1,140 @@
+//! The file beside the configuration, in which a relay records how far its store had come.
+//!
+//! It is on another volume, so it shows an empty or restored data directory that no other relay remembers.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use tangle_net::NodeHandle;
+use tangle_store::Store;
+
+use crate::RelayNode;
+use crate::limits::TICK_INTERVAL;
+use crate::replication::{mark_disk_as_replaced, require_roster_version};
+use crate::revoked_keys::set_filter_complete;
+use crate::values::{read_value, write_value};
+
+/// The value is the run file's first line before and after the last start.
+const RUN_FILE_KEY: &[u8] = b"relay/run_file";
+
+/// The contents of a run file. The default stands for a missing one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RunRecord {
+    /// Unique for each start.
+    id: String,
+    /// A number of posts that the store has committed.
+    sequence: u64,
+    /// The version of the newest roster that the relay has had.
+    roster_version: u64,
+}
+
+impl RunRecord {
+    /// A file of an earlier release has only the ID.
+    fn parse_text(text: &str) -> Self {
+        let mut lines = text.lines();
+        let id = lines.next().unwrap_or_default().to_owned();
+        let mut parse_number = || lines.next().and_then(|line| line.parse().ok()).unwrap_or(0);
+        Self { id, sequence: parse_number(), roster_version: parse_number() }
+    }
+
+    fn encode_text(&self) -> String {
+        format!("{}\n{}\n{}\n", self.id, self.sequence, self.roster_version)
+    }
+
+    fn encode_id(&self) -> Vec<u8> {
+        if self.id.is_empty() { Vec::new() } else { format!("{}\n", self.id).into_bytes() }
+    }
+
+    pub fn update_progress(&mut self, node: &RelayNode) {
+        self.sequence = node.get_store().get_last_sequence();
+        self.roster_version = self.roster_version.max(node.get_roster().roster.version);
+    }
+}
+
+/// Marks the disk as replaced if `store` is not the one that `last_run` describes, or lacks posts that it had then.
+/// Returns the record of the run with the unique `id`, which the caller must store after the next commit.
+pub fn record_run(store: &mut Store, last_run: &RunRecord, id: String) -> RunRecord {
+    let run = RunRecord { id, sequence: store.get_last_sequence(), roster_version: last_run.roster_version };
+    let (known_ids, last_id) = (read_value::<[Vec<u8>; 2]>(store, RUN_FILE_KEY), last_run.encode_id());
+    if known_ids.is_none() && last_id.is_empty() && store.get_open_report().was_empty {
+        // No key of a new network is revoked. An added relay takes this back.
+        set_filter_complete(store, true);
+    }
+    let is_same_store = known_ids.map_or(last_id.is_empty(), |ids| !last_id.is_empty() && ids.contains(&last_id));
+    if !is_same_store || run.sequence < last_run.sequence {
+        tracing::info!(
+            "the last run used another or a newer store; this one counts as replaced until it has caught up"
+        );
+        mark_disk_as_replaced(store);
+    }
+    require_roster_version(store, last_run.roster_version);
+    write_value(store, RUN_FILE_KEY, &[last_id, run.encode_id()]);
+    run
+}
+
+pub(super) struct RunFile {
+    path: PathBuf,
+    /// What the file holds. The lock also orders the writes.
+    record: Mutex<RunRecord>,
+}
+
+impl RunFile {
+    /// Calls [`record_run`] with the contents of the file `path`, and rewrites it.
+    pub fn start_run(path: &Path, store: &mut Store) -> Arc<Self> {
+        let last_run = RunRecord::parse_text(&std::fs::read_to_string(path).unwrap_or_default());
+        let record = record_run(store, &last_run, format!("{:032x}", rand::random::<u128>()));
+        // The node repeats a failed commit. If none succeeds, the next start errs on the safe side.
+        let _ = store.run_until_idle();
+        if let Err(error) = tangle_store::write_secret_file(path, record.encode_text().as_bytes()) {
+            let path = path.display();
+            tracing::warn!(%path, %error, "cannot record this run, so the store counts as replaced after each start");
+            mark_disk_as_replaced(store);
+        }
+        Arc::new(Self { path: path.to_owned(), record: Mutex::new(record) })
+    }
+
+    fn get_record(&self) -> RunRecord {
+        self.record.lock().expect("no holder of the lock panics").clone()
+    }
+
+    /// Writes `record` if it is ahead of the file. After a failure, the next call tries again.
+    fn save_record(&self, record: RunRecord) {
+        let mut saved = self.record.lock().expect("no holder of the lock panics");
+        if record.sequence > saved.sequence || record.roster_version > saved.roster_version {
+            match overwrite_record(&self.path, &record) {
+                Ok(()) => *saved = record,
+                Err(error) => tracing::debug!(path = %self.path.display(), %error, "cannot update the run file"),
+            }
+        }
+    }
+
+    pub fn save_progress(&self, node: &RelayNode) {
+        let mut record = self.get_record();
+        record.update_progress(node);
+        self.save_record(record);
+    }
+
+    /// Starts a thread that saves the progress of `node` once a tick, until the node stops.
+    pub fn track_progress(self: Arc<Self>, node: NodeHandle<RelayNode>) {
+        std::thread::spawn(move || {
+            loop {
+                let mut record = self.get_record();
+                let result = node.call(move |node, _, _| {
+                    record.update_progress(node);
+                    record
+                });
+                let Ok(record) = result else { return };
+                self.save_record(record);
+                std::thread::sleep(TICK_INTERVAL);
+            }
+        });
+    }
+}
+
+/// Writes in place, since temporary files would break copies of the directory. The text fits one sector and only grows.
+fn overwrite_record(path: &Path, record: &RunRecord) -> std::io::Result<()> {
+    let mut file = std::fs::OpenOptions::new().write(true).open(path)?;
+    file.write_all(record.encode_text().as_bytes())?;
+    file.sync_data()
+}

@@ -1,0 +1,169 @@
+//! A search over sequences of faults and roster changes for a wrong or a missing `is_current`.
+//!
+//! `TANGLE_SEARCH_SEEDS=START..END` selects other sequences than the test suite's sample.
+
+mod world;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use self::world::{Action, World};
+use crate::fleet::{Fleet, create_posts, get_tangle};
+
+const SAMPLE_SEEDS: std::ops::Range<u64> = 0..100;
+const ACTION_COUNT: usize = 40;
+
+/// Performs those of `actions` that are allowed. Then all relays return, and each tangle must become current.
+fn run_actions(relay_count: usize, actions: &[Action]) -> Result<(), String> {
+    let mut world = World::start(relay_count);
+    let ending = [Action::WaitMs(5000), Action::Cut(0)].into_iter().chain((0..7).map(Action::Start));
+    for action in actions.iter().copied().chain(ending) {
+        if world.is_allowed(action) {
+            world.perform_action(action)?;
+        }
+    }
+    world.distribute_roster();
+    world.check_liveness()
+}
+
+/// Saves posts while one relay is down, and starts it once two others are down or have lost their disks.
+fn hide_posts(rng: &mut ChaCha8Rng, host_count: usize) -> Vec<Action> {
+    let [absent, first, second] = [(); 3].map(|()| rng.random_range(0..host_count));
+    let mut actions: Vec<_> = (0..host_count).map(Action::Start).collect();
+    actions.extend([
+        Action::WaitMs(500),
+        Action::Stop(absent),
+        Action::Save,
+        Action::Stop(first),
+        Action::Stop(second),
+    ]);
+    actions.push(Action::Start(absent));
+    actions.extend(rng.random_bool(0.5).then_some(Action::Wipe(second)));
+    actions
+}
+
+fn generate_actions(seed: u64) -> (usize, Vec<Action>) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let relay_count = [1, 2, 3, 3, 4, 4, 4, 5, 5, 5][seed as usize % 10];
+    let (mut actions, mut host_count, mut drained) = (Vec::new(), relay_count, Vec::new());
+    while actions.len() < ACTION_COUNT {
+        let index = rng.random_range(0..host_count);
+        let drained_index = drained.last().copied().filter(|_| rng.random_bool(0.8)).unwrap_or(index);
+        let kind = rng.random_range(0..26);
+        if kind >= 20 {
+            actions.extend(hide_posts(&mut rng, host_count));
+        }
+        // Half of the time, a roster change follows at once.
+        match if kind < 20 { kind } else { rng.random_range(13..25) } {
+            0..3 => actions.extend([Action::Stop(index), Action::Save]),
+            3..6 => {
+                let is_running: Vec<_> = (0..host_count).map(|_| rng.random_bool(0.6)).collect();
+                actions.extend((0..host_count).filter(|&index| !is_running[index]).map(Action::Stop));
+                actions.extend((0..host_count).filter(|&index| is_running[index]).map(Action::Start));
+            }
+            6 => actions.push(Action::Start(index)),
+            7 | 8 => actions.push(Action::Wipe(index)),
+            9 => actions.push(Action::Restore(index)),
+            10 | 11 => actions.extend([Action::Cut(rng.random_range(0..1 << host_count)), Action::Save]),
+            12 => actions.push(Action::Cut(0)),
+            13 | 14 if host_count < 7 => {
+                actions.push(Action::Add);
+                actions.extend(rng.random_bool(0.8).then_some(Action::Start(host_count)));
+                host_count += 1;
+            }
+            15 | 16 => {
+                actions.push(Action::Drain(index));
+                drained.push(index);
+            }
+            17 => actions.push(Action::Cancel(drained_index)),
+            18 => actions.push(Action::Remove(drained_index)),
+            19 => actions.push(Action::Save),
+            _ => {}
+        }
+        actions.extend(rng.random_bool(0.5).then(|| Action::WaitMs([1000, 4000][rng.random_range(0..2)])));
+    }
+    (relay_count, actions)
+}
+
+/// Removes single actions for as long as the sequence still fails.
+fn reduce_actions(relay_count: usize, mut actions: Vec<Action>) -> Vec<Action> {
+    for index in (0..actions.len()).rev() {
+        let removed = actions.remove(index);
+        if run_actions(relay_count, &actions).is_ok() {
+            actions.insert(index, removed);
+        }
+    }
+    actions
+}
+
+#[test]
+fn no_sequence_of_faults_and_roster_changes_makes_is_current_wrong() {
+    let seeds = std::env::var("TANGLE_SEARCH_SEEDS").map_or(SAMPLE_SEEDS, |text| {
+        let (start, end) = text.split_once("..").expect("TANGLE_SEARCH_SEEDS must be START..END");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
+    let failed_seeds = seeds.filter(|&seed| {
+        let (relay_count, actions) = generate_actions(seed);
+        if run_actions(relay_count, &actions).is_ok() {
+            return false;
+        }
+        let actions = reduce_actions(relay_count, actions);
+        println!("seed {seed}: {relay_count} relays, {actions:?}: {}", run_actions(relay_count, &actions).unwrap_err());
+        true
+    });
+    assert_eq!(failed_seeds.collect::<Vec<_>>(), Vec::<u64>::new());
+}
+
+#[test]
+fn two_additions_two_drains_and_a_new_disk_hide_no_post() {
+    use Action::{Add, Drain, Save, Start, Stop, WaitMs, Wipe};
+    let setup = [Add, Add, Start(5), WaitMs(4000), Stop(1), Save];
+    let faults = [Stop(2), Stop(5), Stop(3), Wipe(2), Start(1), Start(4), WaitMs(1000), Drain(3), Drain(1)];
+    run_actions(4, &[&setup[..], &faults].concat()).unwrap();
+}
+
+/// An expected failure: journal/bug-currentness-misses-unseen-saves.md.
+#[test]
+#[should_panic(expected = "the condition is false at")]
+fn a_snapshot_of_a_whole_machine_hides_no_post() {
+    let mut fleet = Fleet::start(3);
+    fleet.kill_relay(2);
+    let snapshot = fleet.disks[0].copy_contents();
+    fleet.save_posts(&[0, 1], create_posts(0, &[1]));
+    (0..2).for_each(|index| fleet.kill_relay(index));
+    fleet.disks[0] = snapshot.into();
+    [0, 2].into_iter().for_each(|index| fleet.start_relay(index));
+    fleet.assert_never_current(&[0, 2], &get_tangle(0));
+}
+
+/// An expected failure: journal/bug-two-absent-homes-block-currentness.md.
+#[test]
+#[should_panic(expected = "the condition is false after")]
+fn a_feed_is_current_after_two_homes_vanish_together() {
+    let (mut fleet, tangle) = (Fleet::start(5), get_tangle(0));
+    let homes = fleet.rank_relays(&tangle);
+    homes[..2].iter().for_each(|&home| fleet.kill_relay(home));
+    fleet.network.run_for(std::time::Duration::from_secs(1));
+    fleet.wait_until_current(homes[2], &tangle, 0);
+}
+
+/// An expected failure: journal/bug-short-packet-loss-claims-current.md.
+#[test]
+#[should_panic(expected = "is current without a post")]
+fn two_homes_that_stop_during_a_short_cut_hide_no_post() {
+    use Action::{Cut, Save, Start, Stop, Wipe};
+    run_actions(5, &[Wipe(2), Stop(4), Save, Save, Wipe(4), Cut(25), Start(0), Save, Stop(0), Wipe(3), Cut(0)])
+        .unwrap();
+}
+
+#[test]
+fn a_relay_that_returns_from_a_drain_is_not_settled_by_an_empty_one() {
+    use Action::{Cancel, Drain, Save, Start, Stop, WaitMs, Wipe};
+    run_actions(5, &[Drain(4), Stop(3), Save, Stop(2), Start(3), Wipe(0), WaitMs(4000), Cancel(4)]).unwrap();
+}
+
+#[test]
+fn an_empty_store_is_not_complete_for_having_had_a_roster_of_one() {
+    use Action::{Add, Save, Start, Stop, Wipe};
+    run_actions(1, &[Add, Start(1), Wipe(0), Add, Start(2), Stop(1), Save, Stop(2), Start(1), Wipe(0)]).unwrap();
+}

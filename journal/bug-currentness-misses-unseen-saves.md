@@ -1,0 +1,11 @@
+# Saves that no reachable relay has seen (open)
+
+Found by a model that read the documents. `is_current` lacks a post if one saver is restored from a snapshot of its whole
+machine, or two substitutes saved it, and every relay that knows of it is unreachable.
+
+Take a second run without the post, in which the restored relay merely restarts. The reachable relays have the same state and get
+the same messages in both, and the second must become current, or two of three relays could not recover from a power cut.
+For substitutes, the second run is any partition in which nobody posts on the other side. No rule on the reachable relays separates
+them. Counting only homes' receipts would close that case, and stop saving whenever two homes are down.
+
+`a_snapshot_of_a_whole_machine_hides_no_post` is the expected failure.

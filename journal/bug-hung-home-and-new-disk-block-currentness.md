@@ -1,0 +1,9 @@
+# A hung home and a new disk block currentness (open)
+
+Found by a model that tested the core. If one home hangs and a second is wiped within 3 s, the third does not vouch for them, and
+their feeds are not current until the first returns or is removed.
+
+The third home cannot tell this from a cut behind which the two saved a post. It could if a relay announced that it is about to
+sign receipts, and if the transport told an orderly close from a reset. That was not built.
+
+`tests/cases/hung_home_and_new_disk_block_currentness.py` is the expected failure.

@@ -1,0 +1,8 @@
+# Two homes that vanish together block currentness (open)
+
+Found by a model that read the documents. The feed's posts flow, but it is not current until one of the two returns or is removed.
+
+The reachable relays see the same if the two run behind a partition and save posts there, and `is_current` must then be false.
+So no rule can call the feed current without the operator's word, which `remove-relay` gives.
+
+`a_feed_is_current_after_two_homes_vanish_together` is the expected failure.
