@@ -6,3 +6,5 @@
 - **Fix:** `former_pairs.rs` tests every pair that can have been homes together under any subset of the unsettled relays. Only an added relay that has never lost its disk counts as intact.
 - **Test:** `tests/cases/replaced_disk_counts_as_newcomer.py`.
 - **Cost:** Such feeds wait for the other saver.
+
+The search then showed that an unreachable relay cannot count as settled while another home has lost posts (seed 2036).

@@ -35,15 +35,20 @@ impl Replication {
     }
 
     /// Tells whether `relay` is settled, provided that `is_sufficient` holds for what it has fetched. One that has sent no
-    /// claim counts as settled: both of its partners must then be fetched, and they stay selected without it.
-    fn is_settled(&self, mesh: &Mesh, relay: RelayId, is_sufficient: impl Fn(&Coverage) -> bool) -> bool {
+    /// claim counts as settled unless one of `homes` has lost posts: its partners stay selected without it.
+    fn is_settled(
+        &self,
+        mesh: &Mesh,
+        (relay, homes): (RelayId, &RelaySet),
+        is_sufficient: impl Fn(&Coverage) -> bool,
+    ) -> bool {
         if !self.is_listed(mesh, relay) || !mesh.is_in_service(relay) {
             return false;
         }
         let (claim, accepted) = match self.find_evidence(relay) {
             _ if relay == RelayId::LOCAL => (&self.local.claim, None),
             Some(evidence) => (&evidence.claim, evidence.accepted.as_ref()),
-            None => return true,
+            None => return !homes.iter().any(|&home| self.has_lost_posts(mesh, home)),
         };
         let has_fetched =
             |complete: &Coverage| complete.is_vouched_for(mesh.get_relay_count()) && is_sufficient(complete);
@@ -103,7 +108,7 @@ impl Replication {
     ) -> bool {
         let removed_count = self.former_homes.get_removed_count();
         let is_always_settled = |relay| {
-            self.is_settled(mesh, relay, |complete| {
+            self.is_settled(mesh, (relay, homes), |complete| {
                 let unfetched_count = complete.get_unfetched_count() as usize;
                 unfetched_count == 0
                     || (unfetched_count + removed_count < QUORUM_COUNT
@@ -121,8 +126,9 @@ impl Replication {
             complete.get_unfetched_count() == 0 || unfetched.count() < QUORUM_COUNT
         };
         let is_pair_lacking = |missing: RelayId, partner: RelayId, third: RelayId| {
-            let is_eligible =
-                |relay| [missing, partner, third].contains(&relay) || self.is_settled(mesh, relay, is_sufficient);
+            let is_eligible = |relay| {
+                [missing, partner, third].contains(&relay) || self.is_settled(mesh, (relay, homes), is_sufficient)
+            };
             let relays = self.former_homes.select_relays(mesh, tangle, is_eligible);
             let is_fetched = |relay| self.classify_copy(mesh, (tangle, &relays), relay, basis) == FormerCopy::Fetched;
             let is_covered = || {

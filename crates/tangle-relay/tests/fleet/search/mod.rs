@@ -167,3 +167,10 @@ fn an_empty_store_is_not_complete_for_having_had_a_roster_of_one() {
     use Action::{Add, Save, Start, Stop, Wipe};
     run_actions(1, &[Add, Start(1), Wipe(0), Add, Start(2), Stop(1), Save, Stop(2), Start(1), Wipe(0)]).unwrap();
 }
+
+#[test]
+fn an_added_relay_that_stops_does_not_hide_the_partner_of_an_empty_one() {
+    use Action::{Add, Save, Start, Stop, WaitMs, Wipe};
+    let actions = [Save, WaitMs(4000), Stop(2), Save, Stop(1), Start(2), Wipe(3), Add, Start(4), Stop(4)];
+    run_actions(4, &actions).unwrap();
+}
