@@ -75,7 +75,8 @@ with Network(3) as network:
     if not IS_CONTROL:
         try:
             new_address = add_relay(network)
-        except SystemExit:
+        except SystemExit as error:
+            require("a roster change needs a majority" in str(error), str(error))
             sys.exit(0)
     feeds = save_second_posts(network, author, feeds, {addresses[1], new_address})
     stop_relays(network, 1, 3)

@@ -4,7 +4,7 @@
 Steps: 4 relays, and two copies of the network directory, as with two operators or a restored backup. Relays 2 and 3
 are stopped, and the first copy runs `add-relay`. Then only relays 2 and 3 run, and the second copy runs
 `add-relay`. All six relays run again, and both copies run `network status --wait`.
-Expected: one of the commands fails, or all relays come to one roster that has both changes.
+Expected: a command refuses for lack of a majority, or all relays come to one roster that has both changes.
 With the bug: both exit 0 with roster version 2. Each copy lists another fifth relay for good, and the check never
 passes.
 --overwrite makes the first change `remove-relay --force` of relay 3, and runs `add-relay` three times from the
@@ -27,11 +27,13 @@ IS_OVERWRITE = "--overwrite" in sys.argv
 def run_network_command(directory, *arguments):
     command = [find_binary("tangle"), "network", *arguments, "--network-dir", directory, "--json"]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    if result.returncode and arguments[0] != "status":
+        require("a roster change needs a majority" in result.stderr, f"{arguments[0]} failed: {result.stderr}")
     return result.returncode, json.loads(result.stdout or "null")
 
 
 def add_relay(network, directory):
-    """Returns the address of the added and started relay, or None if the command failed."""
+    """Returns the address of the added and started relay, or None if the command lacked a majority."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
     exit_code, result = run_network_command(directory, "add-relay", address)
