@@ -30,5 +30,6 @@ async function findResponse(request) {
 }
 
 scope.addEventListener("install", (event) => event.waitUntil(installFiles()));
-scope.addEventListener("activate", (event) => event.waitUntil(deleteOtherVersions()));
+// The tab of the first visit must count as a user of this version, or an update would take over beside it.
+scope.addEventListener("activate", (event) => event.waitUntil(scope.clients.claim().then(deleteOtherVersions)));
 scope.addEventListener("fetch", (event) => event.respondWith(findResponse(event.request)));

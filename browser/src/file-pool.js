@@ -4,6 +4,7 @@
 const SPARE_SLOT_COUNT = 12;
 /** A worker that has just ended may hold its files a moment longer than its lock. */
 const RETRY_DELAYS_MS = [10, 20, 50, 100, 200, 500, 1000, 2000, 4000];
+const ERASURE_SUFFIX = ".erasure";
 
 export class FilePool {
   /** @type {FileSystemSyncAccessHandle[]} */
@@ -23,7 +24,24 @@ export class FilePool {
     for await (const fileName of directory.keys()) slotCount = Math.max(slotCount, Number(fileName) + 1);
     const pool = new FilePool(directory);
     await pool.#openSlots(slotCount);
+    await pool.#finishErasure(name);
     return pool;
+  }
+
+  /** @param {string} name The next `open` empties every file. A marker makes that atomic. */
+  static async requestErasure(name) {
+    await (await navigator.storage.getDirectory()).getFileHandle(name + ERASURE_SUFFIX, { create: true });
+  }
+
+  /** @param {string} name */
+  async #finishErasure(name) {
+    const root = await navigator.storage.getDirectory();
+    if (!(await root.getFileHandle(name + ERASURE_SUFFIX).catch(() => null))) return;
+    for (const handle of this.#handles) {
+      handle.truncate(0);
+      handle.flush();
+    }
+    await root.removeEntry(name + ERASURE_SUFFIX);
   }
 
   get slotCount() {

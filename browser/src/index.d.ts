@@ -15,6 +15,8 @@ export interface Device {
    * It rejects with a `TypeError` if the tab that runs the device closes first. The call may have taken effect then.
    */
   fetch(path: string, options?: RequestInit): Promise<Response>;
+  /** Deletes the device with its key and posts, for all tabs. Its unsaved posts are lost. */
+  erase(): Promise<void>;
   /** Asks the browser never to evict the device's key and posts, and returns whether it agreed. */
   requestPersistence(): Promise<boolean>;
 }

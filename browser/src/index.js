@@ -3,6 +3,7 @@
 /** @import { Device, DeviceOptions } from "./index.js" */
 /** @import { Announcement, TabMessage, WorkerMessage } from "./messages.js" */
 /** @typedef {Extract<WorkerMessage, {type: "answer"}>} Answer */
+import { FilePool } from "./file-pool.js";
 
 const RESTART_DELAY_MS = 1000;
 
@@ -17,7 +18,14 @@ export async function openDevice({ name = "tangle", relayUrls = {} } = {}) {
 class WorkerClient {
   #tab;
   #channel;
+  #options;
   #requestCount = 0;
+  /** @type {Worker | undefined} This tab's worker, which runs the device or waits for its lock. */
+  #ownWorker;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #restartTimer;
+  /** @type {(() => void) | undefined} */
+  #onRestart;
   /** @type {PromiseWithResolvers<string>} The ID of the worker that runs the device. */
   #worker = Promise.withResolvers();
   /** @type {Map<number, PromiseWithResolvers<Answer>>} */
@@ -29,14 +37,18 @@ class WorkerClient {
    */
   constructor(tab, options) {
     this.#tab = tab;
+    this.#options = options;
     new BroadcastChannel(tab).onmessage = ({ data }) => this.#handleMessage(data);
     this.#channel = new BroadcastChannel(`tangle/${options.name}`);
     const sendState = () => this.#sendMessage({ tab, type: "state", isVisible: !document.hidden });
     this.#channel.onmessage = (/** @type {MessageEvent<Announcement | TabMessage>} */ { data }) =>
-      data.type === "started" && sendState();
+      data.type === "started" ? sendState() : data.type === "network" && this.#recordNetwork(data.isOnline);
     document.addEventListener("visibilitychange", sendState);
+    // The worker of a frozen tab would keep the lock and answer nobody.
+    document.addEventListener("freeze", () => this.#stopWorker());
+    document.addEventListener("resume", () => this.#startWorker());
     sendState();
-    this.#startWorker(options);
+    this.#startWorker();
   }
 
   /** @type {Device["fetch"]} */
@@ -58,21 +70,48 @@ class WorkerClient {
     return new Response(status === 204 ? null : stream, { status, headers: { "Content-Type": contentType } });
   }
 
+  async erase() {
+    await this.#worker.promise;
+    await FilePool.requestErasure(this.#options.name);
+    this.#sendMessage({ tab: this.#tab, type: "restart", id: this.#requestCount++ });
+    await new Promise((resolve) => (this.#onRestart = () => resolve(undefined)));
+  }
+
   requestPersistence() {
     return navigator.storage.persist();
   }
 
-  /** @param {Required<DeviceOptions>} options */
-  #startWorker(options) {
-    const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
-    worker.postMessage(options);
-    // The store survives any interruption, so a worker that has trapped is replaced.
-    worker.onerror = ({ message = "its script could not be loaded" }) => {
-      worker.onerror = null;
-      worker.terminate();
-      this.#rejectCalls(`the device has failed: ${message}`);
-      setTimeout(() => this.#startWorker(options), RESTART_DELAY_MS);
+  #startWorker() {
+    this.#stopWorker();
+    const worker = (this.#ownWorker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" }));
+    worker.postMessage({ options: this.#options, isOnline: !sessionStorage.getItem(this.#getOfflineKey()) });
+    // The store survives any interruption, so a worker that has trapped or failed to start is replaced.
+    worker.onerror = (event) => {
+      event.preventDefault();
+      const reason = `the device has failed: ${event.message ?? "its script could not be loaded"}`;
+      console.warn(reason);
+      this.#stopWorker();
+      this.#rejectCalls(reason);
+      this.#restartTimer = setTimeout(() => this.#startWorker(), RESTART_DELAY_MS);
     };
+  }
+
+  #stopWorker() {
+    clearTimeout(this.#restartTimer);
+    if (!this.#ownWorker) return;
+    this.#ownWorker.onerror = null;
+    this.#ownWorker.terminate();
+    this.#ownWorker = undefined;
+  }
+
+  #getOfflineKey() {
+    return `tangle/${this.#options.name}/offline`;
+  }
+
+  /** @param {boolean} isOnline It applies if this tab takes the device over, also after a reload. */
+  #recordNetwork(isOnline) {
+    sessionStorage.setItem(this.#getOfflineKey(), isOnline ? "" : "true");
+    this.#ownWorker?.postMessage({ isOnline });
   }
 
   /** @param {TabMessage & {id: number}} message */
@@ -92,6 +131,8 @@ class WorkerClient {
   /** @param {WorkerMessage} message */
   #handleMessage(message) {
     if (message.type === "ready") {
+      this.#recordNetwork(message.isOnline);
+      this.#onRestart?.();
       this.#rejectCalls("the device has restarted");
       this.#worker.resolve(message.worker);
       this.#worker = Promise.withResolvers();

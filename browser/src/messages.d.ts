@@ -4,13 +4,13 @@
 export type TabMessage = { tab: string } & (
   | { type: "state"; isVisible: boolean }
   | { type: "request"; worker: string; id: number; method: string; path: string; headers: string[]; body: Uint8Array }
-  | { type: "read" | "cancel"; id: number }
+  | { type: "read" | "cancel" | "restart"; id: number }
 );
 
-/** On the channel `tangle/NAME`, when a worker has got the lock. */
-export type Announcement = { type: "started" };
+/** On the channel `tangle/NAME`, when a worker has got the lock, and when it has answered a change of the network setting. */
+export type Announcement = { type: "started" } | { type: "network"; isOnline: boolean };
 
 /** On the channel that the tab's ID names. */
 export type WorkerMessage =
-  | { type: "ready"; worker: string }
+  | { type: "ready"; worker: string; isOnline: boolean }
   | { type: "answer"; id: number; error?: string; status?: number; contentType?: string; chunk?: Uint8Array };

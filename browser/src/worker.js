@@ -5,7 +5,10 @@
 import { FilePool } from "./file-pool.js";
 import initialize, { Host } from "./wasm/tangle.js";
 
-const WORKER_ID = crypto.randomUUID();
+const WORKER_ID = crypto.randomUUID(); /** The time in which the tabs learn why a start has failed. */
+const FAILURE_REPORT_DELAY_MS = 200;
+/** The network setting, which the tabs pass from one worker to the next. */
+let isOnline = true;
 
 /** One tab's requests. */
 class TabSession {
@@ -14,15 +17,18 @@ class TabSession {
   #responses = new Map();
   #channel;
   #host;
+  #name;
 
   /**
    * @param {string} tab
    * @param {Promise<Host>} host
+   * @param {string} name
    */
-  constructor(tab, host) {
+  constructor(tab, host, name) {
+    this.#name = name;
     this.#channel = new BroadcastChannel(tab);
     this.#host = host;
-    this.#sendMessage({ type: "ready", worker: WORKER_ID });
+    this.#sendMessage({ type: "ready", worker: WORKER_ID, isOnline });
   }
 
   /** @param {Exclude<TabMessage, {type: "state"}>} message */
@@ -36,7 +42,10 @@ class TabSession {
           await this.#host
         ).handleRequest(message.method, message.path, message.headers, message.body);
         this.#responses.set(id, response);
+        if (/^\/v1\/(network|identity)/.test(message.path)) await this.#announceNetwork();
         this.#sendMessage({ type: "answer", id, status: response.status, contentType: response.contentType });
+      } else if (message.type === "restart") {
+        reportError(new Error("a tab has asked for a restart"));
       } else {
         const chunk = message.type === "read" ? await this.#responses.get(id)?.readChunk() : undefined;
         if (!chunk) this.#endResponse(id);
@@ -46,6 +55,13 @@ class TabSession {
       this.#endResponse(id);
       this.#sendMessage({ type: "answer", id, error: error instanceof Error ? error.message : String(error) });
     }
+  }
+
+  async #announceNetwork() {
+    isOnline = await (await this.#host).isOnline();
+    const channel = new BroadcastChannel(`tangle/${this.#name}`);
+    channel.postMessage(/** @satisfies {Announcement} */ ({ type: "network", isOnline }));
+    channel.close();
   }
 
   close() {
@@ -74,15 +90,17 @@ function resolveRelayUrl(address, relayUrls) {
 /** @type {(name: string, relayUrls: Record<string, string>) => Promise<never>} */
 function runDevice(name, relayUrls) {
   const host = Promise.all([FilePool.open(name), initialize()]).then(([pool]) =>
-    Host.open(pool, (/** @type {string} */ address) => resolveRelayUrl(address, relayUrls)),
+    Host.open(pool, (/** @type {string} */ address) => resolveRelayUrl(address, relayUrls), isOnline),
   );
+  // The waiting requests get the error first. The tab then replaces this worker, which releases the lock.
+  host.catch((error) => setTimeout(() => reportError(error), FAILURE_REPORT_DELAY_MS));
   /** @type {Map<string, TabSession>} */
   const sessions = new Map();
   const updateBackground = async () =>
     (await host).setBackground(![...sessions.values()].some((session) => session.isVisible));
   /** @param {string} tab */
   const addSession = (tab) => {
-    const session = new TabSession(tab, host);
+    const session = new TabSession(tab, host, name);
     sessions.set(tab, session);
     // The tab holds this lock for as long as it exists.
     void navigator.locks.request(tab, () => {
@@ -93,7 +111,8 @@ function runDevice(name, relayUrls) {
     return session;
   };
   const channel = new BroadcastChannel(`tangle/${name}`);
-  channel.onmessage = async (/** @type {MessageEvent<TabMessage>} */ { data: message }) => {
+  channel.onmessage = async (/** @type {MessageEvent<TabMessage | Announcement>} */ { data: message }) => {
+    if (!("tab" in message)) return;
     const session = sessions.get(message.tab) ?? addSession(message.tab);
     if (message.type !== "state") return session.handleMessage(message);
     session.isVisible = message.isVisible;
@@ -103,5 +122,7 @@ function runDevice(name, relayUrls) {
   return new Promise(() => {});
 }
 
-onmessage = ({ data: { name, relayUrls } }) =>
-  navigator.locks.request(`tangle/${name}`, () => runDevice(name, relayUrls));
+onmessage = ({ data: { options, ...setting } }) => {
+  isOnline = setting.isOnline;
+  if (options) void navigator.locks.request(`tangle/${options.name}`, () => runDevice(options.name, options.relayUrls));
+};

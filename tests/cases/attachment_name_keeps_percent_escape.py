@@ -1,5 +1,4 @@
 # Requires: chromium
-# Expected failure: name is 'shelf 24%22
 """A double quote in a file name becomes `%22` when the page uploads the file.
 
 Steps: in Chromium, attach a file named `shelf 24" wide.txt` and send it. Read the post's attachment name.

@@ -1,5 +1,4 @@
 # Requires: chromium browser-app
-# Expected failure: the second tab gets no answer
 """One failed start of the browser device is permanent for all tabs, until the user closes the tab in which it
 happened.
 

@@ -1,11 +1,10 @@
-# Expected failure: the URL changed from|the page's token got HTTP 401
-"""The origin and token of an open web page must still work after the daemon restarts.
+"""An open web page must be able to reconnect after the daemon restarts.
 
-Steps: start `tangle daemon` without --api, and redeem a web login as the page does. Stop the daemon with SIGTERM,
-start it again, and repeat the page's GET /v1/status with the page's origin and token. Do the same with a fixed --api
-port. --control omits the restarts.
-Expected: 200 in both cases, so that the page reconnects.
-With the bug: without --api, the daemon has another port. With a fixed port, the answer is 401.
+Steps: start `tangle daemon` without --api, redeem a web login and get the renewal key, as the page does. Stop the
+daemon with SIGTERM, and start it again. Do the same with a fixed --api port. --control omits the restarts.
+Expected: the same origin and the same renewal key, with which the page decrypts the new token. The old token is void.
+tests/clients/drafts.test.js checks the page itself.
+With the bug: without --api, the daemon has another port. With a fixed port, the page can get no valid token.
 """
 
 import http.client
@@ -49,10 +48,13 @@ with Network(3) as network:
         device.arguments = ["daemon", "--no-discovery", *api_arguments]
         restart_daemon(device)
         page_url, page_token = device.api["url"], redeem_web_login(device)
+        renewal_key = device.call("GET", "/web-logins/renewal-key")
         if "--control" not in sys.argv:
             restart_daemon(device)
+            if (status_code := request_status_code(device.api["url"], page_token)) != 401:
+                failures.append(f"{label}: the old token got HTTP {status_code}, expected 401")
         if device.api["url"] != page_url:
             failures.append(f"{label}: the URL changed from {page_url} to {device.api['url']}")
-        elif (status_code := request_status_code(page_url, page_token)) != 200:
-            failures.append(f"{label}: the page's token got HTTP {status_code}, expected 200")
+        elif device.call("GET", "/web-logins/renewal-key") != renewal_key:
+            failures.append(f"{label}: the renewal key changed")
     require(not failures, "; ".join(failures))

@@ -1,5 +1,4 @@
 # Requires: chromium
-# Expected failure: has the GPS latitude
 """The page sends a photo with its GPS position if the file name has no extension that the browser maps to image/*.
 
 Steps: in Chromium, attach a JPEG with Exif GPS tags under the name IMG_0001, leave the option for originals off,

@@ -1,6 +1,7 @@
 // Hosts the browser app and the relays behind nginx with TLS, and runs browsers that can be killed.
 
-/** @import { Harness } from "./support.js" */
+/** @import { TestContext } from "node:test" */
+/** @import { Page } from "playwright-core" */
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
@@ -9,7 +10,8 @@ import { createServer } from "node:net";
 import { userInfo } from "node:os";
 import { join } from "node:path";
 import { chromium } from "playwright-core";
-import { REPOSITORY, TIMEOUT_MS, findChromium, stopProcess, waitUntil } from "./support.js";
+import { clickButton, findPost, takeScreenshot } from "./page-support.js";
+import { Harness, REPOSITORY, TIMEOUT_MS, findChromium, stopProcess, waitUntil } from "./support.js";
 
 export const APP_URL = "https://app.test/";
 export const TARGET_DIRECTORY = process.env.CARGO_TARGET_DIR ?? join(REPOSITORY, "target");
@@ -123,4 +125,33 @@ export class Phone {
 /** @type {(page: {evaluate(script: string): Promise<any>}, method: string, path: string, body?: object) => Promise<any>} */
 export function callPageApi(page, ...parameters) {
   return page.evaluate(`import("/js/api.js").then(({ callApi }) => callApi(...${JSON.stringify(parameters)}))`);
+}
+
+/** @param {TestContext} context */
+export async function createGarden(context) {
+  const harness = new Harness(context);
+  const community = await startCommunity(harness);
+  const owner = await harness.startDevice("--name", "Wu Lin", "--network", community.network);
+  const feedPath = `/feeds/${(await owner.callApi("POST", "/feeds", { name: "Garden" })).id}`;
+  await owner.callApi("POST", `${feedPath}/posts?wait=saved`, { text: "Tomatoes are in" });
+  const { ticket } = await owner.callApi("POST", `${feedPath}/invites`, { role: "writer" });
+  const createPhone = () => {
+    const phone = new Phone(harness, community.port);
+    context.after(() => phone.checkNoFaults());
+    return phone;
+  };
+  return { harness, community, owner, feedPath, link: `${APP_URL}#${ticket}`, createPhone };
+}
+
+/** @param {Page} page It shows an invite link. Returns the recovery phrase. */
+export async function joinAsNewcomer(page) {
+  await page.getByLabel("Your name").fill("Zhao Min");
+  await takeScreenshot(page, "browser-setup");
+  await clickButton(page, "Join");
+  await page.locator(".phrase").waitFor();
+  const words = await page.locator(".phrase li").allTextContents();
+  await takeScreenshot(page, "browser-phrase");
+  await clickButton(page, "I have written them down");
+  await findPost(page, "Tomatoes are in").waitFor();
+  return words.join(" ");
 }

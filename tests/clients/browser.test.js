@@ -1,6 +1,5 @@
 // The browser app as a device, in headless Chromium behind a real reverse proxy.
 
-/** @import { TestContext } from "node:test" */
 /** @import { Page } from "playwright-core" */
 /** @import { Device } from "./support.js" */
 import assert from "node:assert/strict";
@@ -8,38 +7,9 @@ import { createHash } from "node:crypto";
 import { appendFileSync, cpSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { APP_URL, Phone, TARGET_DIRECTORY, callPageApi, startCommunity } from "./browser-support.js";
-import { clickButton, findPost, listTexts, publishPost, takeScreenshot } from "./page-support.js";
-import { Harness, REPOSITORY, waitUntil } from "./support.js";
-
-/** @param {TestContext} context */
-async function createGarden(context) {
-  const harness = new Harness(context);
-  const community = await startCommunity(harness);
-  const owner = await harness.startDevice("--name", "Wu Lin", "--network", community.network);
-  const feedPath = `/feeds/${(await owner.callApi("POST", "/feeds", { name: "Garden" })).id}`;
-  await owner.callApi("POST", `${feedPath}/posts?wait=saved`, { text: "Tomatoes are in" });
-  const { ticket } = await owner.callApi("POST", `${feedPath}/invites`, { role: "writer" });
-  const createPhone = () => {
-    const phone = new Phone(harness, community.port);
-    context.after(() => phone.checkNoFaults());
-    return phone;
-  };
-  return { harness, community, owner, feedPath, link: `${APP_URL}#${ticket}`, createPhone };
-}
-
-/** @param {Page} page It shows an invite link. Returns the recovery phrase. */
-async function joinAsNewcomer(page) {
-  await page.getByLabel("Your name").fill("Zhao Min");
-  await takeScreenshot(page, "browser-setup");
-  await clickButton(page, "Join");
-  await page.locator(".phrase").waitFor();
-  const words = await page.locator(".phrase li").allTextContents();
-  await takeScreenshot(page, "browser-phrase");
-  await clickButton(page, "I have written them down");
-  await findPost(page, "Tomatoes are in").waitFor();
-  return words.join(" ");
-}
+import { APP_URL, TARGET_DIRECTORY, callPageApi, createGarden, joinAsNewcomer } from "./browser-support.js";
+import { clickButton, findPost, listTexts, publishPost } from "./page-support.js";
+import { REPOSITORY, waitUntil } from "./support.js";
 
 /** @type {(page: Page, owner: Device, feedPath: string) => Promise<void>} */
 function waitForEqualDigests(page, owner, feedPath) {

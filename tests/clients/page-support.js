@@ -6,7 +6,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { chromium } from "playwright-core";
-import { REPOSITORY, TIMEOUT_MS, findChromium } from "./support.js";
+import { Harness, REPOSITORY, TIMEOUT_MS, findChromium } from "./support.js";
 
 /** @type {(page: Page, name: string) => Promise<void>} */
 export const clickButton = (page, name) => page.getByRole("button", { name, exact: true }).last().click();
@@ -54,4 +54,50 @@ export async function startBrowser(context) {
 export async function clickPostAction(page, text, action) {
   await findPost(page, text).locator(".avatar").click();
   await findPost(page, text).getByRole("button", { name: action, exact: true }).click();
+}
+
+/**
+ * @param {TestContext} context
+ * @param {number} postCount
+ * @param {BrowserContextOptions} options
+ */
+export async function openGarden(context, postCount, options = DESKTOP) {
+  const { openPage, checkNoFaults } = await startBrowser(context);
+  context.after(checkNoFaults);
+  const harness = new Harness(context);
+  const device = await harness.startDevice("--name", "Wu Lin");
+  const path = `/feeds/${(await device.callApi("POST", "/feeds", { name: "Garden" })).id}`;
+  const posts = Array.from({ length: postCount }, (_, index) => ({ text: `Post ${index}.` }));
+  const { ids } = await device.callApi("POST", `${path}/posts/batch`, { posts });
+  const page = await openPage(device, options);
+  await page.getByRole("link", { name: "Garden" }).click();
+  await findPost(page, `Post ${postCount - 1}.`).waitFor();
+  /** @param {string} name */
+  const addWriter = async (name) => {
+    const writer = await harness.startDevice("--name", name);
+    await device.callApi("POST", `${path}/grants`, {
+      identities: [(await writer.callApi("GET", "/status")).contact],
+      role: "writer",
+    });
+    return writer;
+  };
+  return { harness, openPage, addWriter, device, path, ids, page, input: page.locator(".composer textarea") };
+}
+
+/** @param {Page} page Opens its URL in another tab of its profile. */
+export async function openSecondTab(page) {
+  const tab = await page.context().newPage();
+  tab.setDefaultTimeout(TIMEOUT_MS);
+  await tab.goto(page.url());
+  await tab.locator("article").first().waitFor();
+  return tab;
+}
+
+/** @type {(page: Page, name: string, buffer: Buffer) => Promise<void>} */
+export const attachFile = (page, name, buffer) =>
+  page.locator(".composer input[type=file]").setInputFiles({ name, mimeType: "application/octet-stream", buffer });
+
+/** @param {Page} page */
+export async function closeDialogs(page) {
+  while ((await page.locator("dialog[open]").count()) > 0) await page.keyboard.press("Escape");
 }

@@ -1,39 +1,9 @@
 // Everyday use of the page: drafts, scrolling, touch, lists and links.
 
-/** @import { TestContext } from "node:test" */
-/** @import { BrowserContextOptions } from "playwright-core" */
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { DESKTOP, clickButton, clickPostAction, findPost, listTexts, startBrowser } from "./page-support.js";
-import { Harness, waitUntil } from "./support.js";
-
-/**
- * @param {TestContext} context
- * @param {number} postCount
- * @param {BrowserContextOptions} options
- */
-async function openGarden(context, postCount, options = DESKTOP) {
-  const { openPage, checkNoFaults } = await startBrowser(context);
-  context.after(checkNoFaults);
-  const harness = new Harness(context);
-  const device = await harness.startDevice("--name", "Wu Lin");
-  const path = `/feeds/${(await device.callApi("POST", "/feeds", { name: "Garden" })).id}`;
-  const posts = Array.from({ length: postCount }, (_, index) => ({ text: `Post ${index}.` }));
-  const { ids } = await device.callApi("POST", `${path}/posts/batch`, { posts });
-  const page = await openPage(device, options);
-  await page.getByRole("link", { name: "Garden" }).click();
-  await findPost(page, `Post ${postCount - 1}.`).waitFor();
-  /** @param {string} name */
-  const addWriter = async (name) => {
-    const writer = await harness.startDevice("--name", name);
-    await device.callApi("POST", `${path}/grants`, {
-      identities: [(await writer.callApi("GET", "/status")).contact],
-      role: "writer",
-    });
-    return writer;
-  };
-  return { openPage, addWriter, device, path, ids, page, input: page.locator(".composer textarea") };
-}
+import { DESKTOP, clickButton, clickPostAction, findPost, listTexts, openGarden } from "./page-support.js";
+import { waitUntil } from "./support.js";
 
 test("a draft, a reply and an edit outlast a reload and a change of feed", async (context) => {
   const { page, input } = await openGarden(context, 2);
@@ -64,7 +34,6 @@ test("posts that are sent while the daemon is slow or failing each appear once, 
   // The daemon takes the post, and its response is lost.
   await (await firstRequest).fetch();
   await (await firstRequest).abort();
-  await clickButton(page, "Send again");
   await findPost(page, "Two").getByText("On this device").waitFor();
   assert.deepEqual(await listTexts(page), ["Post 0.", "One", "Two"]);
 });

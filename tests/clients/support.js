@@ -102,8 +102,8 @@ export class Device {
     this.apiFile = join(this.dataDirectory, "api.json");
   }
 
-  async start() {
-    const parameters = ["daemon", "--no-discovery", "--api", "127.0.0.1:0", "--listen", "127.0.0.1:0"];
+  async start(apiAddress = "127.0.0.1:0") {
+    const parameters = ["daemon", "--no-discovery", "--api", apiAddress, "--listen", "127.0.0.1:0"];
     this.#daemon = (await this.#harness.startProcess(BINARY, [...parameters, "--data-dir", this.dataDirectory])).child;
   }
 

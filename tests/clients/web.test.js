@@ -1,6 +1,5 @@
 // The web page in headless Chromium. Screenshots go to target/screenshots.
 
-/** @import { Page } from "playwright-core" */
 /** @import { Device } from "./support.js" */
 import assert from "node:assert/strict";
 import { join } from "node:path";
@@ -9,6 +8,7 @@ import {
   DESKTOP,
   clickButton,
   clickPostAction,
+  closeDialogs,
   findPost,
   listTexts,
   publishPost,
@@ -18,11 +18,6 @@ import {
 import { Harness, waitUntil } from "./support.js";
 
 const CHINESE_PHONE = { viewport: { width: 360, height: 680 }, locale: "zh-CN", hasTouch: true, isMobile: true };
-
-/** @param {Page} page */
-async function closeDialogs(page) {
-  while ((await page.locator("dialog[open]").count()) > 0) await page.keyboard.press("Escape");
-}
 
 test("two people with three devices share a feed, and one device is revoked", async (context) => {
   const { openPage, checkNoFaults } = await startBrowser(context);

@@ -16,13 +16,17 @@ Reflect.get(globalThis, "trustedTypes")?.createPolicy("default", { createScriptU
 const config = await loadConfig();
 const device = await openDevice({ relayUrls: config.relay_urls });
 // The first download of the module has the link to itself, and the service worker then finds it in the HTTP cache.
-void device.fetch("/v1/status").then(() => navigator.serviceWorker?.register("/service-worker.js").catch(console.warn));
+void device
+  .fetch("/v1/status")
+  .catch(console.warn)
+  .then(() => navigator.serviceWorker?.register("/service-worker.js").catch(console.warn));
 
 /** @type {typeof import("../../../crates/tangle-api/web/js/backend.js").backend} */
 export const backend = {
   isBrowserDevice: true,
   fetch: (path, options) => device.fetch(path, options),
   storeToken: () => {},
+  eraseDevice: () => device.erase(),
   requestPersistence: () => device.requestPersistence(),
   network: config.network,
 };

@@ -2,16 +2,18 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tangle_core::NetworkTicket;
 use tangle_device::error::DiskError;
-use tangle_device::{Device, DeviceOptions, Error, get_invite_network};
-use tokio::sync::{Mutex, watch};
+use tangle_device::{Device, DeviceOptions, Error, PendingIdentity, get_invite_network};
+use tokio::sync::{Mutex, MutexGuard, watch};
 
 use crate::convert::convert_all;
 use crate::create_router;
@@ -25,17 +27,20 @@ const DATA_DIRECTORY: &str = "browser storage";
 #[derive(Clone, Default)]
 pub struct BrowserApi {
     device: watch::Sender<Option<(Device, Router)>>,
-    /// Held while a request sets the device up, since nothing else locks the store.
-    setup_lock: Arc<Mutex<()>>,
+    /// Held while a request sets the device up, since nothing else locks the store. It guards the identity whose
+    /// phrase awaits a confirmation.
+    setup_lock: Arc<Mutex<Option<PendingIdentity>>>,
+    /// Whether the storage has an identity, also while its device is stopped.
+    is_initialized: Arc<AtomicBool>,
 }
 
 impl BrowserApi {
     /// Only scripts of the same origin reach the worker, so this token is no secret.
     pub const TOKEN: &str = "same-origin";
 
-    pub async fn open() -> tangle_device::Result<Self> {
+    pub async fn open(is_online: bool) -> tangle_device::Result<Self> {
         let api = Self::default();
-        api.open_device().await.map(|()| api)
+        api.open_device(is_online).await.map(|()| api)
     }
 
     pub fn get_device(&self) -> Option<Device> {
@@ -48,22 +53,40 @@ impl BrowserApi {
         }
         Router::new()
             .route("/v1/identity", post(create_identity))
+            .route("/v1/identity/confirmation", post(confirm_identity))
             .route("/v1/identity/pairing", post(pair_device))
             .route("/v1/identity/recovery", post(recover_identity))
-            .fallback(async || {
-                ApiError::from(Error::from(DiskError::NotInitialized { directory: DATA_DIRECTORY.into() }))
+            .fallback(async |State(api): State<Self>| match api.is_initialized.load(Ordering::Relaxed) {
+                true => ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "recovery_running", "a recovery is running"),
+                false => Error::from(DiskError::NotInitialized { directory: DATA_DIRECTORY.into() }).into(),
             })
             .with_state(self.clone())
     }
 
-    async fn open_device(&self) -> tangle_device::Result<()> {
-        match Device::open(Path::new(DATA_DIRECTORY), DeviceOptions::default()).await {
+    async fn open_device(&self, is_online: bool) -> tangle_device::Result<()> {
+        match Device::open(Path::new(DATA_DIRECTORY), DeviceOptions { is_online, ..DeviceOptions::default() }).await {
             Err(Error::Disk(DiskError::NotInitialized { .. })) => Ok(()),
             result => result.map(|device| self.set_device(device)),
         }
     }
 
+    fn lock_setup(&self) -> ApiResult<MutexGuard<'_, Option<PendingIdentity>>> {
+        Ok(self
+            .setup_lock
+            .try_lock()
+            .map_err(|_| Error::from(DiskError::Locked { directory: DATA_DIRECTORY.into() }))?)
+    }
+
+    /// Fails if the storage has an identity, without stopping its device.
+    fn check_uninitialized(&self) -> ApiResult<()> {
+        match self.is_initialized.load(Ordering::Relaxed) {
+            true => Err(Error::from(DiskError::AlreadyInitialized { directory: DATA_DIRECTORY.into() }).into()),
+            false => Ok(()),
+        }
+    }
+
     fn set_device(&self, device: Device) {
+        self.is_initialized.store(true, Ordering::Relaxed);
         self.device.send_replace(Some((device.clone(), create_router(device, Self::TOKEN))));
     }
 
@@ -72,11 +95,10 @@ impl BrowserApi {
         &self,
         start_device: impl Future<Output = tangle_device::Result<(Device, T)>>,
     ) -> ApiResult<T> {
-        let _guard = self
-            .setup_lock
-            .try_lock()
-            .map_err(|_| Error::from(DiskError::Locked { directory: DATA_DIRECTORY.into() }))?;
+        let (mut pending_identity, mut is_online) = (self.lock_setup()?, true);
+        *pending_identity = None;
         if let Some((device, _)) = self.device.send_replace(None) {
+            is_online = !device.get_status().await.is_ok_and(|status| !status.is_online);
             device.shutdown().await;
         }
         match start_device.await {
@@ -84,7 +106,7 @@ impl BrowserApi {
                 self.set_device(device);
                 Ok(value)
             }
-            Err(error) => self.open_device().await.and(Err(error))?,
+            Err(error) => self.open_device(is_online).await.and(Err(error))?,
         }
     }
 }
@@ -95,6 +117,15 @@ struct IdentityRequest {
     name: String,
     network: Option<String>,
     invite: Option<String>,
+    /// Whether the identity is stored only by `POST /v1/identity/confirmation`.
+    #[serde(default)]
+    needs_confirmation: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ConfirmationRequest {
+    phrase: String,
 }
 
 #[derive(Deserialize)]
@@ -122,14 +153,36 @@ async fn create_identity(
     JsonBody(request): JsonBody<IdentityRequest>,
 ) -> ApiResult<Json<Value>> {
     let network = select_network(request.network.as_deref(), request.invite.as_deref())?;
-    let creation = Device::create(Path::new(DATA_DIRECTORY), &request.name, network, DeviceOptions::default());
-    Ok(Json(json!({ "recovery_phrase": api.replace_device(creation).await?.to_string() })))
+    api.check_uninitialized()?;
+    let (mut pending_identity, directory) = (api.lock_setup()?, Path::new(DATA_DIRECTORY));
+    // The store is open in only one of them.
+    *pending_identity = None;
+    let identity = PendingIdentity::create(directory, &request.name, network, DeviceOptions::default()).await?;
+    let phrase = identity.get_phrase().to_string();
+    match request.needs_confirmation {
+        true => *pending_identity = Some(identity),
+        false => api.set_device(identity.commit().await?),
+    }
+    Ok(Json(json!({ "recovery_phrase": phrase })))
+}
+
+async fn confirm_identity(
+    State(api): State<BrowserApi>,
+    JsonBody(request): JsonBody<ConfirmationRequest>,
+) -> ApiResult<Json<Value>> {
+    let mut pending_identity = api.lock_setup()?;
+    let identity = pending_identity.take_if(|identity| identity.get_phrase().to_string() == request.phrase);
+    let detail = "these words are no longer valid, because another tab has closed or started a setup; start again";
+    let identity = identity.ok_or_else(|| ApiError::new(StatusCode::CONFLICT, "phrase_expired", detail))?;
+    api.set_device(identity.commit().await?);
+    Ok(Json(json!({})))
 }
 
 async fn pair_device(
     State(api): State<BrowserApi>,
     JsonBody(request): JsonBody<PairingRequest>,
 ) -> ApiResult<Json<Value>> {
+    api.check_uninitialized()?;
     let pairing = Device::link(Path::new(DATA_DIRECTORY), &request.ticket, DeviceOptions::default());
     api.replace_device(async { Ok((pairing.await?, Json(json!({})))) }).await
 }

@@ -28,4 +28,4 @@ pub use access::generate_token;
 pub use browser::BrowserApi;
 pub use server::create_router;
 #[cfg(unix)]
-pub use server::serve;
+pub use server::{serve, serve_with_renewal_key};

@@ -27,6 +27,8 @@ pub(crate) struct ApiState {
     pub token: Arc<str>,
     pub is_loopback_only: bool,
     pub login_codes: LoginCodes,
+    /// See [`serve_with_renewal_key`].
+    pub renewal_key: [u8; 32],
     /// Ends the event streams, which would otherwise delay a shutdown.
     pub shutdown: CancellationToken,
 }
@@ -34,7 +36,7 @@ pub(crate) struct ApiState {
 impl ApiState {
     fn new(device: Device, token: &str, is_loopback_only: bool) -> Self {
         let (login_codes, shutdown) = Default::default();
-        Self { device, token: token.into(), is_loopback_only, login_codes, shutdown }
+        Self { device, token: token.into(), is_loopback_only, login_codes, renewal_key: rand::random(), shutdown }
     }
 }
 
@@ -51,7 +53,20 @@ pub async fn serve(
     token: &str,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let state = ApiState::new(device, token, listener.local_addr()?.ip().is_loopback());
+    serve_with_renewal_key(listener, device, token, rand::random(), shutdown).await
+}
+
+/// Like [`serve`]. A page that was logged in to an earlier server with the same `renewal_key` gets `token` without a
+/// new login. Use a key at one address only: a program at an earlier address could relay the page's challenge.
+#[cfg(unix)]
+pub async fn serve_with_renewal_key(
+    listener: tokio::net::TcpListener,
+    device: Device,
+    token: &str,
+    renewal_key: [u8; 32],
+    shutdown: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let state = ApiState { renewal_key, ..ApiState::new(device, token, listener.local_addr()?.ip().is_loopback()) };
     let cancellation = state.shutdown.clone();
     // With Nagle's algorithm an event would wait for the acknowledgement of the one before it.
     let listener = listener.tap_io(|stream| {

@@ -30,15 +30,23 @@ const FILES: &[(&str, &str)] = include_files![
     "js/drafts.js",
     "js/errors-zh.js",
     "js/feed.js",
+    "js/file-store.js",
     "js/i18n.js",
     "js/inspector.js",
     "js/invites.js",
+    "js/links.js",
+    "js/locks.js",
     "js/main.js",
     "js/members.js",
     "js/messages-en.js",
     "js/messages-zh.js",
+    "js/metadata.js",
+    "js/outbox.js",
     "js/post.js",
+    "js/read-marker.js",
+    "js/recovery.js",
     "js/refresh.js",
+    "js/revocations.js",
     "js/setup.js",
     "js/sidebar.js",
     "js/ticket.js",
@@ -49,7 +57,8 @@ const FILES: &[(&str, &str)] = include_files![
 ];
 
 pub(crate) fn create_routes() -> Router<ApiState> {
-    FILES.iter().fold(Router::new(), |router, &(path, content)| {
+    let router = Router::new().route("/encrypted-token/{challenge}", get(crate::routes::login::encrypt_token));
+    FILES.iter().fold(router, |router, &(path, content)| {
         let media_type = match path.rsplit('.').next() {
             Some("html") => "text/html; charset=utf-8",
             Some("css") => "text/css; charset=utf-8",

@@ -22,13 +22,13 @@ pub struct Host(BrowserApi);
 #[wasm_bindgen]
 impl Host {
     /// Opens the device in `pool`, if it has one. `resolve_url` gives the WebSocket URL of a `HOST:PORT`.
-    pub async fn open(pool: FilePool, resolve_url: js_sys::Function) -> Result<Self, JsError> {
+    pub async fn open(pool: FilePool, resolve_url: js_sys::Function, is_online: bool) -> Result<Self, JsError> {
         console_error_panic_hook::set_once();
         tangle_net::set_url_resolver(move |address| {
             resolve_url.call1(&JsValue::NULL, &address.into()).ok()?.as_string()
         });
         tangle_device::mount_file_pool(pool)?;
-        Ok(Self(BrowserApi::open().await?))
+        Ok(Self(BrowserApi::open(is_online).await?))
     }
 
     #[wasm_bindgen(js_name = setBackground)]
@@ -36,6 +36,14 @@ impl Host {
         match self.0.get_device() {
             Some(device) => Ok(device.set_background(is_background).await?),
             None => Ok(()),
+        }
+    }
+
+    #[wasm_bindgen(js_name = isOnline)]
+    pub async fn is_online(&self) -> Result<bool, JsError> {
+        match self.0.get_device() {
+            Some(device) => Ok(device.get_status().await?.is_online),
+            None => Ok(true),
         }
     }
 

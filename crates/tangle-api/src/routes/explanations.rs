@@ -18,7 +18,9 @@ use crate::types::*;
 pub async fn explain_post(caller: Caller, Path(id): Path<String>) -> ApiResult<Json<Explanation>> {
     let (tangle, id) = caller.resolve_post(id).await?;
     let explanation = caller.device.read_committed(move |node| node.explain_post(tangle, id)).await?;
+    let has_revoked_key = caller.device.read_committed(move |node| node.has_revoked_key(tangle, id)).await?;
     Ok(Json(Explanation {
+        has_revoked_key,
         id: id.to_string(),
         feed: tangle.to_string(),
         verdict: explanation.verdict.into(),

@@ -6,8 +6,9 @@ use tangle_core::TangleId;
 use tangle_device::DeviceNode;
 
 use crate::caller::{Caller, list_visible_feeds};
-use crate::error::ApiResult;
-use crate::extract::{JsonBody, Path};
+use crate::convert::format_ids;
+use crate::error::{ApiError, ApiResult};
+use crate::extract::{JsonBody, Path, Query};
 use crate::types::*;
 
 /// Creates a feed, members-only by default.
@@ -76,11 +77,32 @@ pub async fn leave_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<S
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Marks all of a feed's posts as read on this device.
-#[utoipa::path(put, path = "/v1/feeds/{feed}/read-marker", params(("feed" = String, Path)), responses((status = 204)))]
-pub async fn mark_read(caller: Caller, Path(feed): Path<String>) -> ApiResult<StatusCode> {
+/// Lists the IDs of the first 1,000 unread posts, in arrival order.
+#[utoipa::path(get, path = "/v1/feeds/{feed}/read-marker", params(("feed" = String, Path)), responses((status = 200, body = IdsResponse)))]
+pub async fn list_unread_posts(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<IdsResponse>> {
     let feed = caller.resolve_feed(&feed).await?;
-    caller.device.call_and_commit(move |node, _| node.get_feed(feed).and_then(|_| node.mark_read(feed))).await?;
+    let ids = caller.device.call(move |node, _| node.get_feed(feed).and_then(|_| node.list_unread_posts(feed))).await?;
+    Ok(Json(IdsResponse { ids: format_ids(&ids) }))
+}
+
+/// Marks the feed's posts as read on this device.
+#[utoipa::path(put, path = "/v1/feeds/{feed}/read-marker", params(("feed" = String, Path), ReadMarkerQuery), responses((status = 204)))]
+pub async fn mark_read(
+    caller: Caller,
+    Path(feed): Path<String>,
+    Query(query): Query<ReadMarkerQuery>,
+) -> ApiResult<StatusCode> {
+    let feed = caller.resolve_feed(&feed).await?;
+    let last_id = query.through.map(|id| id.parse()).transpose();
+    let last_id = last_id.map_err(|error| ApiError::invalid_input(format!("through is not a post ID: {error}")))?;
+    let move_marker = move |node: &mut DeviceNode, _| {
+        node.get_feed(feed)?;
+        match last_id {
+            Some(id) => node.mark_read_through(feed, id),
+            None => node.mark_read(feed),
+        }
+    };
+    caller.device.call_and_commit(move_marker).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

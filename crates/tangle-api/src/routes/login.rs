@@ -54,3 +54,30 @@ pub async fn redeem_web_login(
     codes.swap_remove(index);
     Ok(Json(TokenResponse { token: state.token.to_string() }))
 }
+
+/// Returns the key with which an open page recognizes the daemon, and decrypts its token after a restart.
+#[utoipa::path(get, path = "/v1/web-logins/renewal-key", responses((status = 200, body = RenewalKey)))]
+pub async fn get_renewal_key(State(state): State<ApiState>) -> Json<RenewalKey> {
+    Json(RenewalKey { key: state.renewal_key.to_vec() })
+}
+
+/// The response of `GET /v1/web-logins/renewal-key`.
+#[derive(serde::Serialize, utoipa::ToSchema)]
+pub struct RenewalKey {
+    /// The 32 bytes of an AES-256-GCM key.
+    key: Vec<u8>,
+}
+
+/// Returns a nonce, and then the token under the renewal key with `challenge` as the associated data.
+#[cfg(unix)]
+pub(crate) async fn encrypt_token(
+    State(state): State<ApiState>,
+    axum::extract::Path(challenge): axum::extract::Path<String>,
+) -> Vec<u8> {
+    use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+    let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &state.renewal_key).expect("the key has 32 bytes"));
+    let (nonce, mut ciphertext) = (rand::random::<[u8; NONCE_LEN]>(), state.token.as_bytes().to_vec());
+    key.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(challenge), &mut ciphertext)
+        .expect("the token is shorter than the cipher's limit");
+    [&nonce[..], &ciphertext].concat()
+}

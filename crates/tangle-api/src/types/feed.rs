@@ -1,7 +1,7 @@
 //! Feeds and their members.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::Role;
 
@@ -47,6 +47,14 @@ pub struct Feed {
     /// Equal on two peers exactly when they have the same valid posts.
     pub digest: String,
     pub is_current: bool,
+}
+
+/// The query of `PUT /v1/feeds/{feed}/read-marker`, which returns 204.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ReadMarkerQuery {
+    /// A whole post ID. The posts that arrived after it stay unread. The default marks all posts.
+    pub through: Option<String>,
 }
 
 /// The response of `GET /v1/feeds/{feed}/members`.

@@ -136,7 +136,7 @@ pub struct VisibilityRequest {
     pub is_hidden: bool,
 }
 
-/// The query of `GET /v1/feeds/{feed}/posts`. `PUT /v1/feeds/{feed}/read-marker` marks all posts as read and returns 204.
+/// The query of `GET /v1/feeds/{feed}/posts`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct PostPageQuery {
@@ -198,6 +198,9 @@ pub struct Explanation {
     pub role_chain: Vec<PostSummary>,
     /// The revocations that reject or label the post.
     pub revocations: Vec<PostSummary>,
+    /// Whether the key that signed the post, or its present text, has been revoked since.
+    #[serde(default)]
+    pub has_revoked_key: bool,
     /// The ancestors that a held post waits for.
     pub missing: Vec<String>,
 }

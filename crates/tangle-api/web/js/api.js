@@ -1,6 +1,7 @@
 // Calls the device's API.
 
 import { backend } from "./backend.js";
+import { runExclusively } from "./locks.js";
 
 const RECONNECT_DELAY_MS = 1000;
 
@@ -35,9 +36,17 @@ async function sendRequest(method, path, body, headers) {
 }
 
 /** @type {(...parameters: Parameters<typeof sendRequest>) => Promise<any>} */
-export async function callApi(...parameters) {
-  const response = await sendRequest(...parameters);
-  return response.status === 204 ? undefined : response.json();
+export async function callApi(method, path, body, headers) {
+  const sendAndParse = async () => {
+    const response = await sendRequest(method, path, body, headers);
+    return response.status === 204 ? undefined : response.json();
+  };
+  const isIdempotent = method === "GET" || method === "PUT" || Boolean(headers?.["Idempotency-Key"]);
+  // The open calls fail when another tab takes the device over.
+  const canRepeat = backend.isBrowserDevice && isIdempotent;
+  return sendAndParse().catch((error) =>
+    canRepeat && !(error instanceof ApiError) ? sendAndParse() : Promise.reject(error),
+  );
 }
 
 /** @param {string} path The part after `/v1`. */
@@ -58,7 +67,20 @@ export async function redeemLoginCode() {
  * Calls `onChange` after anything on the device has changed, and when the stream opens or breaks.
  * @param {() => void} onChange
  */
-export async function watchChanges(onChange) {
+export function watchChanges(onChange) {
+  // A browser opens at most six connections to the daemon, so all tabs share one stream.
+  if (backend.isBrowserDevice || !navigator.locks) return readChanges(onChange);
+  const channel = new BroadcastChannel("tangle.changes");
+  channel.onmessage = onChange;
+  const announceChange = () => {
+    channel.postMessage(null);
+    onChange();
+  };
+  return runExclusively("changes", () => readChanges(announceChange));
+}
+
+/** @param {() => void} onChange */
+async function readChanges(onChange) {
   for (;;) {
     try {
       // `EventSource` cannot send a token. The events have no data, so the chunks need no parsing.

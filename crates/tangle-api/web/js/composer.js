@@ -1,22 +1,32 @@
-// The form that publishes a post, a reply or an edit.
+// The form that queues a post, a reply or an edit.
 
-/** @import { Mode, PendingPost } from "./drafts.js" */
+/** @import { Draft, Mode, PendingPost } from "./drafts.js" */
+/** @import { StoredFile } from "./file-store.js" */
 /** @import { Post } from "./types.js" */
-import { callApi } from "./api.js";
-import { FilePicker, UnreadablePhotoError } from "./attachments.js";
-import { describeError } from "./dialog.js";
-import { html, renderButton, setChildren } from "./dom.js";
-import { getDraft, saveDraft } from "./drafts.js";
+import { html, renderButton, renderIfChanged } from "./dom.js";
+import {
+  addPendingPost,
+  discardEdit,
+  draftEvents,
+  getDraft,
+  listPendingPosts,
+  removePendingPost,
+  setRefusal,
+  updateDraft,
+} from "./drafts.js";
+import { deleteFiles, storeFile } from "./file-store.js";
 import { messages } from "./i18n.js";
+import { discardPendingPost, sendPendingPosts, transientErrors } from "./outbox.js";
 
 export class Composer {
-  #draft;
-  #isSending = false;
   #feedId;
-  #onPublished;
+  #identity;
+  /** The stored text that `#input` last showed. The input is ahead of it while the storage is full. */
+  #storedText = "";
 
   #modeLine = html("div", { class: "row muted", hidden: true });
   #pendingList = html("div", { class: "stack" });
+  #fileList = html("div", { class: "attachments", hidden: true });
   #errorText = html("p", { class: "error", role: "alert" });
   #input = html("textarea", {
     class: "grow",
@@ -26,34 +36,39 @@ export class Composer {
     oninput: () => this.#recordInput(),
     onkeydown: (event) => this.#handleKey(event),
   });
-  /** The key stays until the post changes, so that sending again after a lost response makes no second post. */
-  #upload = { text: "", key: "" };
-  #picker = new FilePicker(() => (this.#upload.key = generateKey()));
+  #fileInput = html("input", { type: "file", multiple: true, hidden: true, onchange: () => this.#addFiles() });
+  #attachButton = renderButton(messages.attach, () => this.#fileInput.click());
   #button = renderButton(messages.send, () => this.#queuePost(), "primary");
   element = html(
     "div",
     { class: "composer" },
     this.#pendingList,
-    this.#picker.element,
+    this.#fileInput,
+    this.#fileList,
     this.#errorText,
     this.#modeLine,
-    html("div", { class: "row input" }, this.#input, this.#picker.button, this.#button),
+    html("div", { class: "row input" }, this.#input, this.#attachButton, this.#button),
   );
 
   /**
    * @param {string} feedId
+   * @param {string} identity
    * @param {() => void} onPublished
+   * @param {AbortSignal} signal Ends the updates.
    */
-  constructor(feedId, onPublished) {
+  constructor(feedId, identity, onPublished, signal) {
     this.#feedId = feedId;
-    this.#onPublished = onPublished;
-    this.#draft = getDraft(feedId);
-    void this.#sendPendingPosts();
+    this.#identity = identity;
+    /** @param {any} event */
+    const handlePublished = ({ detail: post }) => post.feedId === feedId && !post.editedId && onPublished();
+    draftEvents.addEventListener("published", handlePublished, { signal });
+    draftEvents.addEventListener("change", () => this.#showDraft(), { signal });
+    this.#showDraft();
   }
 
   /** @param {boolean} canWrite */
   setEnabled(canWrite) {
-    this.#input.disabled = this.#picker.button.disabled = this.#button.disabled = !canWrite;
+    this.#input.disabled = this.#attachButton.disabled = this.#button.disabled = !canWrite;
     this.#input.placeholder = canWrite ? messages.writePost : messages.cannotWrite;
   }
 
@@ -67,59 +82,135 @@ export class Composer {
     this.#setMode({ editedId: post.id }, post.text);
   }
 
-  /** @param {Mode} mode */
-  #setMode(mode, editedText = "") {
-    Object.assign(this.#draft, { mode, editedText });
-    this.#showDraft();
+  /** @param {Mode} mode An unsent rewrite takes precedence over `postText`. */
+  #setMode(mode, postText = "") {
+    this.#update((draft) =>
+      Object.assign(draft, { mode, editedText: draft.changedEdits[mode.editedId ?? ""] ?? postText }),
+    );
     this.#input.focus();
   }
 
-  #showDraft() {
-    const { mode, text, editedText, pendingPosts } = this.#draft;
-    saveDraft(this.#feedId);
-    const value = mode.editedId ? editedText : text;
-    // An assignment would end an input method's composition.
-    if (this.#input.value !== value) this.#input.value = value;
-    const label = mode.editedId ? messages.editing : mode.replyTo && messages.replyingTo(mode.repliedName ?? "");
-    this.#modeLine.hidden = !label;
-    this.#picker.button.hidden = Boolean(mode.editedId);
-    setChildren(this.#modeLine, [
-      html("span", { class: "grow truncate" }, label),
-      renderButton(messages.cancel, () => this.#setMode({}), "quiet"),
-    ]);
-    setChildren(
-      this.#pendingList,
-      pendingPosts.map((post) => this.#renderPendingPost(post)),
-    );
+  #cancelMode() {
+    this.#update((draft) => (draft.mode.editedId ? discardEdit(draft, draft.mode.editedId) : (draft.mode = {})));
+    this.#input.focus();
   }
 
-  /** @param {PendingPost} post */
+  /** @param {(draft: Draft) => unknown} change Returns whether the result was stored. */
+  #update(change) {
+    try {
+      updateDraft(this.#feedId, change);
+      this.#errorText.textContent = "";
+      return true;
+    } catch (error) {
+      if (!(error instanceof DOMException)) throw error;
+      this.#errorText.textContent = messages.draftNotStored;
+      return false;
+    }
+  }
+
+  #showDraft() {
+    const { mode, text, editedText, changedEdits, files, keepsOriginals } = getDraft(this.#feedId);
+    const value = mode.editedId ? editedText : text;
+    // An assignment would end an input method's composition.
+    if (this.#storedText !== value && this.#input.value !== value) this.#input.value = value;
+    this.#storedText = value;
+    const label = mode.editedId ? messages.editing : mode.replyTo && messages.replyingTo(mode.repliedName ?? "");
+    this.#modeLine.hidden = !label;
+    this.#attachButton.hidden = Boolean(mode.editedId);
+    renderIfChanged(this.#modeLine, label, () => [
+      html("span", { class: "grow truncate" }, label),
+      renderButton(messages.cancel, () => this.#cancelMode(), "quiet"),
+    ]);
+    this.#fileList.hidden = !files.length || Boolean(mode.editedId);
+    renderIfChanged(this.#fileList, files, () => this.#renderFiles(files));
+    this.#fileList.querySelectorAll("input").forEach((checkbox) => (checkbox.checked = keepsOriginals));
+    const posts = listPendingPosts().filter((post) => post.feedId === this.#feedId && post.identity === this.#identity);
+    const otherEdits = Object.entries(changedEdits).filter(([postId]) => postId !== mode.editedId);
+    renderIfChanged(this.#pendingList, [posts, otherEdits, [...transientErrors]], () => [
+      ...posts.flatMap((post) => this.#renderPendingPost(post)),
+      ...otherEdits.map(([postId, text]) => this.#renderUnsentEdit(postId, text)),
+    ]);
+  }
+
+  /** @param {StoredFile[]} files */
+  #renderFiles(files) {
+    const buttons = files.map((file) => {
+      const onclick = () => {
+        this.#update((draft) => {
+          draft.files = draft.files.filter(({ id }) => id !== file.id);
+          draft.keepsOriginals &&= draft.files.length > 0;
+        });
+        deleteFiles([file]);
+      };
+      return html("button", { type: "button", "aria-label": messages.detach(file.name), onclick }, `${file.name} ✕`);
+    });
+    /** @type {HTMLInputElement} */
+    const checkbox = html("input", {
+      type: "checkbox",
+      onchange: () => this.#update((draft) => (draft.keepsOriginals = checkbox.checked)),
+    });
+    return [...buttons, html("label", { class: "row muted" }, checkbox, messages.keepOriginals)];
+  }
+
+  /** @param {PendingPost} post Only a refused post returns to the input, since any other may have been published. */
   #renderPendingPost(post) {
+    const { replyTo, repliedName, editedId, text, files, refusal } = post;
     const returnToInput = () => {
-      const { replyTo, repliedName, editedId, text } = post;
-      this.#removePendingPost(post);
-      if (!editedId) this.#draft.text = [text, this.#draft.text].filter(Boolean).join("\n");
-      this.#setMode({ replyTo, repliedName, editedId }, editedId && text);
+      const isStored = this.#update((draft) => {
+        if (editedId) draft.changedEdits[editedId] = text;
+        else draft.text = [text, draft.text].filter(Boolean).join("\n");
+        draft.files.unshift(...files);
+      });
+      if (!isStored) return;
+      removePendingPost(post);
+      this.#setMode({ replyTo, repliedName, editedId });
     };
+    const sendAgain = () => {
+      setRefusal(post, undefined);
+      sendPendingPosts(this.#identity);
+    };
+    const error = refusal ?? transientErrors.get(post.key);
+    const row = html(
+      "div",
+      { class: "row muted pending", "data-key": post.key },
+      html("bdi", { class: "grow truncate" }, [text, ...files.map(({ name }) => name)].filter(Boolean).join(" · ")),
+      refusal ? renderButton(messages.sendAgain, sendAgain, "quiet") : messages.sending,
+      refusal && renderButton(messages.edit, returnToInput, "quiet"),
+      error && renderButton(messages.discard, () => discardPendingPost(post), "quiet"),
+    );
+    return [row, error && html("p", { class: "error", role: "alert" }, error)];
+  }
+
+  /** @type {(postId: string, text: string) => HTMLElement} */
+  #renderUnsentEdit(postId, text) {
     return html(
       "div",
-      { class: "row muted pending" },
-      html("bdi", { class: "grow truncate" }, post.text),
-      this.#isSending ? messages.sending : renderButton(messages.sendAgain, () => this.#sendPendingPosts(), "quiet"),
-      !this.#isSending && renderButton(messages.edit, returnToInput, "quiet"),
+      { class: "row muted", "data-key": postId },
+      html("span", { class: "grow truncate" }, messages.unsentEdit(text)),
+      renderButton(messages.edit, () => this.#setMode({ editedId: postId }), "quiet"),
+      renderButton(messages.discard, () => this.#update((draft) => discardEdit(draft, postId)), "quiet"),
     );
   }
 
   #recordInput() {
-    this.#draft[this.#draft.mode.editedId ? "editedText" : "text"] = this.#input.value;
-    saveDraft(this.#feedId);
+    const text = this.#input.value;
+    this.#update((draft) => {
+      if (draft.mode.editedId) draft.editedText = draft.changedEdits[draft.mode.editedId] = text;
+      else draft.text = text;
+    });
+  }
+
+  #addFiles() {
+    const files = [...(this.#fileInput.files ?? [])].map(storeFile);
+    this.#update((draft) => draft.files.push(...files));
+    this.#fileInput.value = "";
   }
 
   /** @param {KeyboardEvent} event */
   #handleKey(event) {
     // An input method uses Enter and Escape while it composes characters. Safari marks that only by the key code.
     if (event.isComposing || event.keyCode === 229) return;
-    if (event.key === "Escape") this.#setMode({});
+    if (event.key === "Escape") this.#cancelMode();
     if (event.key === "Enter" && !event.shiftKey) {
       event.preventDefault();
       this.#queuePost();
@@ -127,67 +218,17 @@ export class Composer {
   }
 
   #queuePost() {
-    const [text, { mode }] = [this.#input.value, this.#draft];
-    if (!mode.editedId && this.#picker.files.length) return void this.#sendFiles();
-    if (!text.trim()) return;
-    this.#draft.pendingPosts.push({ ...mode, text, key: generateKey() });
-    if (!mode.editedId) this.#draft.text = "";
-    this.#setMode({});
-    void this.#sendPendingPosts();
+    const [text, feedId, identity] = [this.#input.value, this.#feedId, this.#identity];
+    this.#update((draft) => {
+      const { mode, keepsOriginals } = draft;
+      const files = mode.editedId ? [] : draft.files;
+      if (!text.trim() && !files.length) return;
+      addPendingPost({ ...mode, text, files, keepsOriginals, feedId, identity });
+      this.#storedText = text;
+      if (mode.editedId) discardEdit(draft, mode.editedId);
+      else Object.assign(draft, { text: "", mode: {}, files: [], keepsOriginals: false });
+    });
+    this.#input.focus();
+    sendPendingPosts(identity);
   }
-
-  /** Files cannot wait in a stored draft, so this post stays in the form until the device has it. */
-  async #sendFiles() {
-    const { text, mode } = this.#draft;
-    if (text !== this.#upload.text) this.#upload = { text, key: generateKey() };
-    [this.element.inert, this.#button.textContent] = [true, messages.sending];
-    try {
-      const form = await this.#picker.buildForm(text, mode.replyTo);
-      await callApi("POST", `/feeds/${this.#feedId}/posts/upload`, form, { "Idempotency-Key": this.#upload.key });
-      this.#picker.setFiles([]);
-      Object.assign(this.#draft, { text: "", mode: {} });
-      this.#errorText.textContent = "";
-      this.#onPublished();
-    } catch (error) {
-      this.#errorText.textContent = error instanceof UnreadablePhotoError ? error.message : describeError(error);
-    }
-    [this.element.inert, this.#button.textContent] = [false, messages.send];
-    this.#setMode(this.#draft.mode);
-  }
-
-  /** Sends them in order, up to the first failure. */
-  async #sendPendingPosts() {
-    if (this.#isSending) return;
-    this.#isSending = true;
-    try {
-      for (let post; (post = this.#draft.pendingPosts[0]);) {
-        const { text, editedId, replyTo, key } = post;
-        this.#showDraft();
-        if (editedId) await callApi("PATCH", `/posts/${editedId}`, { text });
-        else
-          await callApi(
-            "POST",
-            `/feeds/${this.#feedId}/posts`,
-            { text, reply_to: replyTo },
-            { "Idempotency-Key": key },
-          );
-        this.#removePendingPost(post);
-        if (!editedId) this.#onPublished();
-      }
-    } catch (error) {
-      this.#errorText.textContent = describeError(error);
-    }
-    this.#isSending = false;
-    this.#showDraft();
-  }
-
-  /** @param {PendingPost} post */
-  #removePendingPost(post) {
-    this.#draft.pendingPosts = this.#draft.pendingPosts.filter((other) => other !== post);
-    this.#errorText.textContent = "";
-  }
-}
-
-function generateKey() {
-  return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }

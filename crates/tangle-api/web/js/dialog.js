@@ -5,10 +5,13 @@ import { ApiError } from "./api.js";
 import { backend } from "./backend.js";
 import { html, renderButton, renderIfChanged } from "./dom.js";
 import { messages, translateError } from "./i18n.js";
-import { refreshers, requestRefresh } from "./refresh.js";
+import { StallError, refreshers, requestRefresh } from "./refresh.js";
 
 /** @param {unknown} error */
 export function describeError(error) {
+  if (error instanceof StallError) return messages.deviceStalled;
+  if (error instanceof ApiError && Object.hasOwn(messages.setupErrors, error.code))
+    return Reflect.get(messages.setupErrors, error.code);
   if (error instanceof ApiError) return `${messages.failed}: ${translateError(error)}`;
   return backend.isBrowserDevice ? messages.workerFailed(String(error)) : messages.daemonUnreachable;
 }
@@ -18,7 +21,13 @@ export function openDialog(title, ...children) {
   /** @type {HTMLDialogElement} */
   const dialog = html(
     "dialog",
-    { "aria-label": title, onclose: () => dialog.remove() },
+    {
+      "aria-label": title,
+      onclose: () => {
+        dialog.remove();
+        void requestRefresh();
+      },
+    },
     html(
       "header",
       { class: "row" },

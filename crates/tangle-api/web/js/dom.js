@@ -45,7 +45,7 @@ const renderedData = new WeakMap();
  * @param {() => Child[]} render
  */
 export function renderIfChanged(container, data, render) {
-  const json = JSON.stringify(data);
+  const json = JSON.stringify(data ?? null);
   if (renderedData.get(container) === json) return;
   renderedData.set(container, json);
   /** @param {Element | null} control */
@@ -64,6 +64,17 @@ export function applyIdentityColor(element, identity) {
   const hue = [...identity].reduce((hash, character) => (hash * 31 + character.charCodeAt(0)) % 359, 0);
   element.style.setProperty("--hue", String(hue));
   return element;
+}
+
+/** A list can move between the two clicks of a double click, and the second must not press another button. */
+export function suppressRepeatedClicks() {
+  /** @param {MouseEvent} event */
+  const suppressClick = (event) => {
+    if (event.detail < 2 || !(event.target instanceof Element) || !event.target.closest("button")) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  addEventListener("click", suppressClick, { capture: true });
 }
 
 const graphemeSegmenter = new Intl.Segmenter();

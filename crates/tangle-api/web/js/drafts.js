@@ -1,26 +1,100 @@
-// Unsent text, which outlasts a reload.
+// Each feed's draft and the queued posts, in local storage. All tabs share them, so nothing is cached, and each queued
+// post has a key of its own.
+
+/** @import { StoredFile } from "./file-store.js" */
+import { generateId } from "./file-store.js";
 
 /** @typedef {{replyTo?: string, repliedName?: string, editedId?: string}} Mode */
-/** @typedef {Mode & {text: string, key: string}} PendingPost `key` makes a repeated request harmless. */
-/** @typedef {{text: string, editedText: string, mode: Mode, pendingPosts: PendingPost[]}} Draft */
+/**
+ * @typedef {object} Draft
+ * @property {string} text
+ * @property {string} editedText The text of the edit in `mode`.
+ * @property {Record<string, string>} changedEdits The unsent rewrites by post ID, also outside `mode`.
+ * @property {Mode} mode
+ * @property {StoredFile[]} files
+ * @property {boolean} keepsOriginals
+ */
+/**
+ * @typedef {object} QueueFields
+ * @property {string} key The idempotency key.
+ * @property {string} feedId
+ * @property {string} identity The author. Another person's daemon may later have this origin.
+ * @property {number} order
+ * @property {string} [refusal] Why it was refused. It is sent again only on request.
+ */
+/** @typedef {Mode & Pick<Draft, "text" | "files" | "keepsOriginals"> & QueueFields} PendingPost */
 
-/** @type {Map<string, Draft>} */
-const drafts = new Map();
-const createDraft = () => ({ text: "", editedText: "", mode: {}, pendingPosts: [] });
-/** @param {string} feedId */
-const getStorageKey = (feedId) => `tangle.draft.${feedId}`;
+const DRAFT_PREFIX = "tangle.draft.";
+const PENDING_PREFIX = "tangle.pending.";
+
+/** Dispatches `change` after any tab has changed a draft or a queued post. */
+export const draftEvents = new EventTarget();
+export const announceChange = () => draftEvents.dispatchEvent(new Event("change"));
+addEventListener("storage", announceChange);
+
+/** @type {() => Draft} */
+const createDraft = () => ({ text: "", editedText: "", changedEdits: {}, mode: {}, files: [], keepsOriginals: false });
+/** @param {string} key */
+const readRecord = (key) => JSON.parse(localStorage.getItem(key) ?? "null");
+/** @param {string} prefix */
+const listKeys = (prefix) => Object.keys(localStorage).filter((key) => key.startsWith(prefix));
+
+export const listDraftFeedIds = () => listKeys(DRAFT_PREFIX).map((key) => key.slice(DRAFT_PREFIX.length));
 
 /** @type {(feedId: string) => Draft} */
 export function getDraft(feedId) {
-  const draft =
-    drafts.get(feedId) ?? JSON.parse(localStorage.getItem(getStorageKey(feedId)) ?? "null") ?? createDraft();
-  drafts.set(feedId, draft);
-  return draft;
+  return { ...createDraft(), ...readRecord(DRAFT_PREFIX + feedId) };
 }
 
-/** @param {string} feedId */
-export function saveDraft(feedId) {
-  const json = JSON.stringify(getDraft(feedId));
-  if (json === JSON.stringify(createDraft())) localStorage.removeItem(getStorageKey(feedId));
-  else localStorage.setItem(getStorageKey(feedId), json);
+/** @type {(feedId: string, change: (draft: Draft) => unknown) => void} */
+export function updateDraft(feedId, change) {
+  const draft = getDraft(feedId);
+  change(draft);
+  const json = JSON.stringify(draft);
+  if (json === JSON.stringify(createDraft())) localStorage.removeItem(DRAFT_PREFIX + feedId);
+  else localStorage.setItem(DRAFT_PREFIX + feedId, json);
+  announceChange();
+}
+
+/** @type {(draft: Draft, postId: string) => void} */
+export function discardEdit(draft, postId) {
+  delete draft.changedEdits[postId];
+  if (draft.mode.editedId === postId) Object.assign(draft, { mode: {}, editedText: "" });
+}
+
+/** @returns {PendingPost[]} Oldest first. */
+export function listPendingPosts() {
+  return listKeys(PENDING_PREFIX)
+    .flatMap((key) => readRecord(key) ?? [])
+    .sort((left, right) => left.order - right.order);
+}
+
+/** @param {Omit<PendingPost, "key" | "order"> & {key?: string}} post */
+export function addPendingPost({ key = generateId(), ...post }) {
+  const order = (listPendingPosts().at(-1)?.order ?? 0) + 1;
+  localStorage.setItem(PENDING_PREFIX + key, JSON.stringify({ ...post, key, order }));
+}
+
+/** @type {(post: PendingPost, refusal: string | undefined) => void} */
+export function setRefusal(post, refusal) {
+  const key = PENDING_PREFIX + post.key;
+  if (readRecord(key)) localStorage.setItem(key, JSON.stringify({ ...post, refusal }));
+  announceChange();
+}
+
+/** @param {PendingPost} post Its files stay. */
+export function removePendingPost(post) {
+  localStorage.removeItem(PENDING_PREFIX + post.key);
+  announceChange();
+}
+
+/** @type {(feedId: string, identity: string) => void} Release 7edd28b kept the queued posts inside the draft. */
+export function migrateDraft(feedId, identity) {
+  const { pendingPosts, mode, editedText } = readRecord(DRAFT_PREFIX + feedId) ?? {};
+  if (!pendingPosts) return;
+  for (const post of pendingPosts) addPendingPost({ ...post, feedId, identity, files: [], keepsOriginals: false });
+  updateDraft(feedId, (draft) => {
+    Reflect.deleteProperty(draft, "pendingPosts");
+    if (mode.editedId) draft.changedEdits[mode.editedId] = editedText;
+  });
 }

@@ -30,7 +30,8 @@ export const chineseErrors = {
   unknown_phrase_word: ({ number, closest }) => `恢复短语的第 ${number} 个词有误。请检查是否应为 ${closest}。`,
   foreign_recovery_phrase: () => "这个恢复短语不属于此身份。请检查。",
   recovery_phrase_required: () => "帖子已交换，但部分频道仍无法解密。请在同步时提供恢复短语。",
-  recovery_not_repeated: () => "此设备是在没有网络时恢复的，之前的设备仍可能撤销它。请使用网络的邀请码再恢复一次，帖子会保留。",
+  recovery_not_repeated: () =>
+    "此设备是在没有网络时恢复的，之前的设备仍可能撤销它。请使用网络的邀请码再恢复一次，帖子会保留。",
   wrong_phrase_checksum: () => "恢复短语校验失败。请检查每个词及其顺序。",
   // Feeds and posts
   feed_not_followed: () => "你没有关注此频道。请先加入或关注它。",

@@ -1,36 +1,53 @@
 // The pane of the selected feed.
 
 /** @import { Feed, Status } from "./types.js" */
-import { callApi } from "./api.js";
 import { Composer } from "./composer.js";
 import { html, renderButton, renderIfChanged } from "./dom.js";
 import { messages } from "./i18n.js";
 import { openInvites } from "./invites.js";
 import { isAdmin, openMembers } from "./members.js";
+import { ReadMarker } from "./read-marker.js";
+import { requestRefresh } from "./refresh.js";
 import { Timeline } from "./timeline.js";
 
 export class FeedPane {
   #header = html("header", { class: "row" });
   #composer;
   #timeline;
+  #readMarker;
+  #lifetime = new AbortController();
 
-  /** @param {string} feedId */
-  constructor(feedId) {
+  /**
+   * @param {string} feedId
+   * @param {string} identity
+   */
+  constructor(feedId, identity) {
     this.feedId = feedId;
-    this.#composer = new Composer(feedId, () => this.#timeline.showNewest());
+    this.#composer = new Composer(feedId, identity, () => this.#timeline.showNewest(), this.#lifetime.signal);
     this.#timeline = new Timeline(feedId, {
       startReply: (post) => this.#composer.startReply(post),
       startEdit: (post) => this.#composer.startEdit(post),
     });
+    this.#readMarker = new ReadMarker(feedId, (id) => this.#timeline.showPost(id));
+    this.#timeline.element.addEventListener("scroll", () => this.#recordVisiblePosts() && requestRefresh());
     this.elements = [
       this.#header,
+      this.#readMarker.element,
       this.#timeline.element,
       html("div", { class: "newest-anchor" }, this.#timeline.newestButton),
       this.#composer.element,
     ];
   }
 
-  /** @type {(feed: Feed, status: Status) => Promise<boolean>} Returns whether the feed's posts were marked as read. */
+  close() {
+    this.#lifetime.abort();
+  }
+
+  #recordVisiblePosts() {
+    return this.#readMarker.recordVisiblePosts(this.#timeline.listVisibleIds());
+  }
+
+  /** @type {(feed: Feed, status: Status) => Promise<number>} Returns the number of posts that stay unread. */
   async refresh(feed, status) {
     const role = status.is_revoked ? null : feed.role;
     const rights = { identity: status.identity, canWrite: role !== null && role !== "reader", canHide: isAdmin(role) };
@@ -55,8 +72,7 @@ export class FeedPane {
     this.#composer.setEnabled(rights.canWrite);
     await this.#timeline.refresh(rights);
 
-    const isRead = feed.unread_count > 0 && !document.hidden && this.#timeline.isAtNewest();
-    if (isRead) await callApi("PUT", `/feeds/${feed.id}/read-marker`);
-    return isRead;
+    this.#recordVisiblePosts();
+    return this.#readMarker.refresh(feed.unread_count);
   }
 }

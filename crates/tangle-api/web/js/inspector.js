@@ -19,17 +19,10 @@ export async function openInspector(id) {
     callApi("GET", `/posts/${id}/explanation`),
     callApi("GET", `/posts/${id}/neighborhood`),
   ]);
+  const warning = selectWarning(explanation);
   openDialog(
     messages.inspect,
-    explanation.verdict === "valid" &&
-      explanation.revocations.length > 0 &&
-      html(
-        "p",
-        { class: "banner" },
-        explanation.revocations.some(({ kind }) => kind !== "revoke")
-          ? messages.stolenDevicePost
-          : messages.lateDescription,
-      ),
+    explanation.verdict === "valid" && warning && html("p", { class: "banner" }, warning),
     html(
       "details",
       {},
@@ -47,6 +40,13 @@ export async function openInspector(id) {
       ),
     ),
   );
+}
+
+/** @param {Explanation} explanation */
+function selectWarning({ revocations, has_revoked_key }) {
+  if (revocations.some(({ kind }) => kind !== "revoke")) return messages.stolenDevicePost;
+  if (has_revoked_key) return messages.revokedDevicePost;
+  return revocations.length > 0 && messages.lateDescription;
 }
 
 /** @param {PostSummary} post */

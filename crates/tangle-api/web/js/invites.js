@@ -26,8 +26,13 @@ export function openInvites(feed) {
     };
     await showInvite((await callApi("POST", path, request)).ticket);
   };
-  /** @type {() => Promise<Invite[]>} */
-  const listOpenInvites = async () => (await callApi("GET", path)).invites.filter(isOpen);
+  /** @type {Map<string, Invite>} An invite that ends keeps its row, so that no other moves under the pointer. */
+  const shownInvites = new Map();
+  const listOpenInvites = async () => {
+    for (const invite of (await callApi("GET", path)).invites)
+      if (isOpen(invite) || shownInvites.has(invite.id)) shownInvites.set(invite.id, invite);
+    return [...shownInvites.values()];
+  };
   openForm(
     messages.invite,
     messages.createInvite,
@@ -64,10 +69,19 @@ function showInvite(ticket) {
 function renderInvite(path, invite) {
   const { ticket } = invite;
   const summary = messages.inviteSummary(invite.use_count, invite.max_use_count, formatTime(invite.expires_at));
+  const description = html(
+    "div",
+    { class: "grow" },
+    messages.levels[invite.role],
+    html("p", { class: "muted" }, summary),
+  );
+  const attributes = { class: "row entry", "data-key": invite.id };
+  if (!isOpen(invite))
+    return html("div", attributes, description, html("span", { class: "badge" }, messages.inviteEnded));
   return html(
     "div",
-    { class: "row entry" },
-    html("div", { class: "grow" }, messages.levels[invite.role], html("p", { class: "muted" }, summary)),
+    attributes,
+    description,
     ticket
       ? renderButton(messages.show, () => runAction(() => showInvite(ticket)))
       : html("span", { class: "muted" }, messages.inviteOfOtherDevice),

@@ -4,15 +4,18 @@
 import { ApiError, callApi, redeemLoginCode, watchChanges } from "./api.js";
 import { backend } from "./backend.js";
 import { describeError } from "./dialog.js";
-import { html, renderIfChanged, setChildren } from "./dom.js";
+import { html, renderIfChanged, setChildren, suppressRepeatedClicks } from "./dom.js";
 import { FeedPane } from "./feed.js";
 import { formatTime, language, messages } from "./i18n.js";
 import { renderJoinBanner } from "./invites.js";
+import { refreshOutbox } from "./outbox.js";
+import { explainPairingLink } from "./recovery.js";
 import { refreshers, requestRefresh, setRefreshOutcomeHandler } from "./refresh.js";
+import { changeBanners, refreshChangeBanners } from "./revocations.js";
 import { renderSetup } from "./setup.js";
-import { getDistinctName, openJoinForm, renderSidebar, sidebar } from "./sidebar.js";
+import { getDistinctName, openJoinForm, renderSidebar, showConnection, sidebar } from "./sidebar.js";
 import { findLinkedTicket, removeLinkedTicket } from "./ticket.js";
-import { renderAccessWarning } from "./warnings.js";
+import { isRecoveryUnconfirmed, renderAccessWarning, renderRecoveryBanner } from "./warnings.js";
 
 /** A delivery problem can begin by the passing of time alone, with no `change` event. */
 const POLL_INTERVAL_MS = 5000;
@@ -26,6 +29,8 @@ let pane;
 const setup = html("div", { class: "setup-page", hidden: true });
 /** @type {boolean | undefined} Undefined until the browser has been asked. */
 let isPersistent;
+/** The last pairing link that needs no explanation, because it got one or the setup page offered it. */
+let handledPairingLink = "";
 
 async function refreshPage() {
   // The fragment is read before the list, so that a feed that was just created is in it.
@@ -44,9 +49,17 @@ async function refreshPage() {
     openJoinForm(findLinkedTicket("invite"));
     removeLinkedTicket();
   }
+  const pairingLink = findLinkedTicket("link");
+  if (backend.isBrowserDevice && pairingLink && pairingLink !== handledPairingLink) explainPairingLink(status);
+  handledPairingLink = findLinkedTicket("link");
+  await refreshOutbox(
+    status.identity,
+    feeds.map(({ id }) => id),
+  );
   const feed = feeds.find(({ id }) => id === selectedId);
   if (pane?.feedId !== feed?.id) {
-    pane = feed && new FeedPane(feed.id);
+    pane?.close();
+    pane = feed && new FeedPane(feed.id, status.identity);
     setChildren(main, pane?.elements ?? [emptyNotice]);
     document.body.classList.toggle("has-feed", Boolean(feed));
   }
@@ -55,15 +68,23 @@ async function refreshPage() {
   const shownJoins = joins.filter(
     (join) => join.state === "refused" || (join.state === "pending" && join.feed === feed?.id),
   );
-  renderIfChanged(statusBanners, [warnings, shownJoins, status.access_warnings], () => [
-    ...warnings.map((warning) => html("p", { class: "banner" }, warning)),
-    ...shownJoins.map(renderJoinBanner),
-    ...status.access_warnings.map((warning) => renderAccessWarning(warning, status, feeds)),
-  ]);
-  if (feed && (await pane?.refresh({ ...feed, name: getDistinctName(feed, feeds) }, status))) feed.unread_count = 0;
+  const offersRecovery = backend.isBrowserDevice && isRecoveryUnconfirmed(status);
+  const accessWarnings = status.access_warnings.filter(({ code }) => !offersRecovery || code !== "incomplete_recovery");
+  renderIfChanged(
+    statusBanners,
+    [warnings, shownJoins, accessWarnings, offersRecovery && [status.unsaved_count]],
+    () => [
+      ...warnings.map((warning) => html("p", { class: "banner" }, warning)),
+      ...shownJoins.map(renderJoinBanner),
+      offersRecovery && renderRecoveryBanner(status),
+      ...accessWarnings.map((warning) => renderAccessWarning(warning, status, feeds)),
+    ],
+  );
+  if (feed && pane) feed.unread_count = await pane.refresh({ ...feed, name: getDistinctName(feed, feeds) }, status);
   renderSidebar(status, feeds, feed?.id);
   const unreadCount = feeds.reduce((sum, { unread_count }) => sum + unread_count, 0);
   document.title = unreadCount > 0 ? `(${unreadCount}) tangle` : "tangle";
+  await refreshChangeBanners(status, feeds);
 }
 
 /** @type {(status: Status, feed: Feed | undefined) => string[]} */
@@ -71,6 +92,7 @@ function listWarnings(status, feed) {
   const problem = status.delivery_problem;
   return [
     status.is_revoked && messages.deviceRevoked,
+    status.relay_refusal && messages.relayRefusal(status.relay_refusal),
     feed?.is_removed && messages.removedFromFeed,
     problem &&
       messages.deliveryProblem(formatTime(problem.since), messages.problemCauses[problem.code] ?? problem.detail),
@@ -83,7 +105,11 @@ function showRefreshOutcome(error) {
   const isLoggedOut = error instanceof ApiError && error.status === 401;
   const needsSetup = error instanceof ApiError && error.causeCode === "not_initialized";
   if (needsSetup) renderIfChanged(setup, location.hash, () => [renderSetup()]);
+  if (needsSetup) handledPairingLink = findLinkedTicket("link");
+  else if (!error) renderIfChanged(setup, null, () => []);
+  if (error) showConnection(messages.connections.unknown);
   setup.hidden = !needsSetup;
+  statusBanners.hidden = changeBanners.hidden = needsSetup;
   errorBanner.hidden = !error || needsSetup;
   errorBanner.textContent = isLoggedOut ? messages.loginNeeded : error ? describeError(error) : "";
   sidebar.hidden = main.hidden = isLoggedOut || needsSetup;
@@ -96,11 +122,12 @@ async function handleNavigation() {
 
 document.documentElement.lang = language;
 document.body.append(
-  html("div", { class: "banners", role: "status" }, errorBanner, statusBanners),
+  html("div", { class: "banners", role: "status" }, errorBanner, statusBanners, changeBanners),
   sidebar,
   main,
   setup,
 );
+suppressRepeatedClicks();
 refreshers.add(refreshPage);
 setRefreshOutcomeHandler(showRefreshOutcome);
 addEventListener("hashchange", handleNavigation);

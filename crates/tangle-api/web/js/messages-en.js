@@ -36,6 +36,26 @@ export const english = {
   recovered: (names) => `This device is yours again. These have lost access: ${names}.`,
   /** @type {(detail: string) => string} */
   workerFailed: (detail) => `tangle has stopped in this browser (${detail}). Reload the page if it does not resume.`,
+  deviceStalled: "The device is not answering. What you see may be out of date.",
+  /** @type {(names: string) => string} */
+  recoveryPending: (names) => `These still work until the relays have their revocation: ${names}. Keep this page open.`,
+  recoveryUnconfirmed:
+    "The relays have not confirmed your recovery, so a stolen device may still work, and the 24 words may be wrong. Recover again once you are online.",
+  recoverAgain: "Recover again",
+  eraseDevice: "Erase and start over",
+  /** @type {(count: number) => string} */
+  eraseWarning: (count) =>
+    "This deletes the key and the posts in this browser, so that you can link it or recover here." +
+    (count > 0 ? ` Posts and changes that no relay has confirmed will be lost: ${count}.` : ""),
+  /** @type {(name: string) => string} */
+  alreadyPaired: (name) => `This browser is already a device of ${name}. Open the link in another browser or profile.`,
+  setupErrors: {
+    recovery_running: "A recovery is running in this browser.",
+    phrase_expired: "These words are no longer valid, because another tab closed or started a setup. Start again.",
+    other_identity: "These words belong to another identity than the one in this browser.",
+  },
+  /** @type {(reason: string) => string} */
+  relayRefusal: (reason) => `The relays refuse this device: ${reason}.`,
   deviceRevoked: "This device has been revoked. It can no longer post or receive posts.",
   /** @type {(time: string, cause: string) => string} */
   deliveryProblem: (time, cause) => `Your posts have not been saved since ${time}. ${cause}`,
@@ -53,6 +73,9 @@ export const english = {
     offline: "Offline",
     local: "No relay network",
     revoked: "Revoked",
+    refused: "Refused by the relays",
+    recovering: "Recovery not confirmed",
+    unknown: "Not answering",
   },
   /** @type {(count: number, total: number) => string} */
   catchingUp: (count, total) => `Catching up: ${count} of ${total} feeds`,
@@ -89,6 +112,14 @@ export const english = {
   send: "Send",
   sending: "Sending…",
   sendAgain: "Send again",
+  discard: "Discard",
+  draftNotStored: "This browser's storage cannot hold this text. Shorten it, or discard other drafts.",
+  unsentEdit: (/** @type {string} */ text) => `Unsent edit: ${text}`,
+  missingFile: (/** @type {string} */ name) => `${name} is no longer available. Press Edit, and attach it again.`,
+  showUnread: "Show the first",
+  markRead: "Mark all as read",
+  revokedDevicePost:
+    "This post was written or edited on a device that its owner later revoked. If it was stolen by then, do not trust the post.",
   findMember: "Find a member",
   technicalDetails: "Technical details",
   stolenDevicePost: "This post was written on a device that its owner has reported stolen. Do not trust it.",
@@ -110,6 +141,8 @@ export const english = {
   earlierPost: "Reply to an earlier post",
   deleteWarning:
     "The post is erased on this device now, and on members' devices when they next connect. The relays and your other devices keep a copy for 7 days, unless set otherwise, so that you can restore it. Former members, earlier export files and backups still have it.",
+  deleteUnsavedWarning:
+    "No relay has confirmed this text. Unless one has it by now, no copy will remain, and you cannot restore it.",
   removePost: "Remove",
   removePostWarning:
     "The post is erased on members' devices when they next connect. The relays and the author's devices keep a copy for 7 days, unless set otherwise, so that an admin can restore it. Former members, earlier export files and backups still have it.",
@@ -126,7 +159,7 @@ export const english = {
     removed: "Removed by an admin",
     unsupported: "This version cannot show this post",
     awaiting_key: "The key for this text has not arrived yet",
-    missing: "The text has not arrived yet",
+    missing: "The text has not arrived yet, or no copy of it remains",
   },
   onDevice: "○ On this device",
   onAnotherDevice: "◔ On another device",
@@ -190,6 +223,7 @@ export const english = {
   inviteOfOtherDevice: "The code is on another device",
   openInvites: "Open invites",
   show: "Show",
+  inviteEnded: "Ended",
   withdraw: "Withdraw",
   inviteInstructions: "Give this code to the newcomer, who enters it under “Join” or in `tangle feed join`.",
   /** @type {(count: number, total: number, time: string) => string} */
@@ -212,9 +246,14 @@ export const english = {
   manageNeeded: "To link or revoke a device, use one that can manage devices, or your recovery phrase.",
   revokedDevice: "Device revoked",
   addedNothing: "It had added no device and no member.",
-  additions: "It had added the following. Revoke any that you do not recognize.",
-  /** @type {(count: number) => string} */
-  recentChanges: (count) => `Recent edits, deletions and hidings on that device: ${count}.`,
+  additions: "It had added or promoted the following. Revoke any that you do not recognize.",
+  additionsUnknown: "Not known yet: what it did since this device was last up to date.",
+  /** @type {(name: string, feed: string, role: string) => string} */
+  grantedRole: (name, feed, role) => `${name}, added or promoted to ${role} in ${feed}`,
+  promotionHint: "If they were a member before, lower their role under “Members” instead.",
+  showReport: "What it did",
+  /** @type {(device: string, count: number) => string} */
+  recentChanges: (device, count) => `Recent edits, deletions and hidings on the revoked ${device}: ${count}.`,
   undoChanges: "Undo them",
   undoWarning: "Undoing also shows the posts again that you deleted there yourself.",
   revocationSigned: "Revocation signed",

@@ -8,6 +8,7 @@ import { confirmAction, runAction } from "./dialog.js";
 import { html, renderAvatar, renderButton } from "./dom.js";
 import { formatTime, messages } from "./i18n.js";
 import { openInspector } from "./inspector.js";
+import { renderLinks } from "./links.js";
 
 const QUOTE_LENGTH = 200;
 
@@ -51,17 +52,10 @@ export function renderPost(post, repliedPost, rights, actions) {
   ];
 }
 
-/** @param {string} text A link shows its own address, which ends before punctuation and any character beyond ASCII. */
-function renderLinks(text) {
-  const parts = text.split(/(https?:\/\/[\w#$%&+,./:;=?@~!*-]*[\w#/=-])/);
-  return parts.map((part, index) =>
-    index % 2 ? html("a", { href: part, target: "_blank", rel: "noreferrer", dir: "ltr" }, part) : part,
-  );
-}
-
 /** @param {Post} post */
 function renderDeliveryState(post) {
-  if (post.is_saved === undefined) return null;
+  // The receipts of a post without its text say nothing about that text.
+  if (post.is_saved === undefined || post.state === "missing") return null;
   if (post.is_saved) return html("span", { class: "delivery saved" }, messages.saved);
   const deviceLabel = post.has_peer_copy ? messages.onAnotherDevice : messages.onDevice;
   return html("span", { class: "delivery" }, post.receipt_count ? messages.onOneRelay : deviceLabel);
@@ -84,7 +78,9 @@ function renderActions(post, rights, actions) {
   const restorePost = isDeleted ? () => callApi("POST", `${path}/restorations`) : toggleVisibility;
   const confirmRemoval = () =>
     confirmAction(messages.removePost, messages.removePostWarning, () => callApi("POST", `${path}/removals`));
-  const confirmDeletion = () => confirmAction(messages.delete, messages.deleteWarning, () => callApi("DELETE", path));
+  const deletionWarning =
+    post.is_saved === false && !post.receipt_count ? messages.deleteUnsavedWarning : messages.deleteWarning;
+  const confirmDeletion = () => confirmAction(messages.delete, deletionWarning, () => callApi("DELETE", path));
   return [
     rights.canWrite && renderButton(messages.reply, () => actions.startReply(post), "quiet"),
     rights.canWrite &&

@@ -3,6 +3,11 @@
 /** @type {Set<() => Promise<void>>} */
 export const refreshers = new Set();
 
+/** A pass that takes longer is reported as failed until it ends. */
+const STALL_TIMEOUT_MS = 10_000;
+
+export class StallError extends Error {}
+
 /** @type {(error: unknown) => void} */
 let reportOutcome = () => {};
 let isRunning = false;
@@ -22,7 +27,9 @@ export async function requestRefresh() {
     isRequested = false;
     /** @type {unknown} */
     let firstError = null;
+    const timer = setTimeout(() => reportOutcome(new StallError()), STALL_TIMEOUT_MS);
     for (const refresh of refreshers) await refresh().catch((error) => (firstError ??= error));
+    clearTimeout(timer);
     reportOutcome(firstError);
   }
   isRunning = false;

@@ -1,11 +1,11 @@
-// What a browser shows until it is a device: creating an identity, pairing, and recovering by the phrase.
+// What a browser shows until it is a device: creating an identity, or pairing.
 
 import { callApi } from "./api.js";
 import { backend } from "./backend.js";
-import { getDeviceName } from "./devices.js";
-import { openDialog, openForm, renderForm, runAction } from "./dialog.js";
+import { openForm, renderForm, runAction } from "./dialog.js";
 import { html, renderButton, renderField } from "./dom.js";
 import { messages, toggleLanguage } from "./i18n.js";
+import { openRecoveryForm } from "./recovery.js";
 import { joinFeed } from "./sidebar.js";
 import { findLinkedTicket, removeLinkedTicket, renderCopyButton, renderTicketInput } from "./ticket.js";
 
@@ -27,7 +27,7 @@ export function renderSetup() {
         () => openForm(messages.pairThisDevice, ...describePairingForm("")),
         "quiet",
       ),
-    renderButton(messages.hasPhrase, () => openRecoveryForm(messages.recoveryWarning), "quiet"),
+    renderButton(messages.hasPhrase, () => openRecoveryForm(), "quiet"),
   );
 }
 
@@ -38,9 +38,12 @@ function renderIdentityForm(linkedInvite) {
   const needsInvite = !linkedInvite && !backend.network;
   const createIdentity = async () => {
     const request = { name: name.value, invite: invite.value || undefined, network: backend.network };
-    showPhrase((await callApi("POST", "/identity", request)).recovery_phrase);
-    removeLinkedTicket();
-    if (invite.value) await runAction(() => joinFeed(invite.value, 0));
+    const phrase = (await callApi("POST", "/identity", { ...request, needs_confirmation: true })).recovery_phrase;
+    showPhrase(phrase, async () => {
+      await callApi("POST", "/identity/confirmation", { phrase });
+      removeLinkedTicket();
+      if (invite.value) await runAction(() => joinFeed(invite.value, 0));
+    });
   };
   return renderForm(
     linkedInvite || needsInvite ? messages.join : messages.create,
@@ -50,10 +53,12 @@ function renderIdentityForm(linkedInvite) {
   );
 }
 
-/** @param {string} phrase It is stored nowhere, so only the dialog's own buttons close it. */
-function showPhrase(phrase) {
-  const dialog = openDialog(
+/** @type {(phrase: string, storeIdentity: () => Promise<void>) => void} No identity exists until the person has the words. */
+function showPhrase(phrase, storeIdentity) {
+  openForm(
     messages.levels.recovery,
+    messages.phraseSaved,
+    storeIdentity,
     html("p", {}, messages.phraseInstructions),
     html(
       "ol",
@@ -61,9 +66,7 @@ function showPhrase(phrase) {
       ...phrase.split(" ").map((word) => html("li", {}, word)),
     ),
     renderCopyButton(phrase),
-    renderButton(messages.phraseSaved, () => dialog.close(), "primary"),
   );
-  dialog.setAttribute("closedby", "none");
 }
 
 /** @type {(linkedTicket: string) => Parameters<typeof renderForm>} */
@@ -79,26 +82,4 @@ function describePairingForm(linkedTicket) {
     html("p", {}, messages.pairingInstructions),
     renderField(messages.pairingCode, ticket),
   ];
-}
-
-/**
- * @param {string} warning Says which devices lose access.
- * @param {string | null} [network]
- */
-export function openRecoveryForm(warning, network = backend.network) {
-  const phrase = renderTicketInput("");
-  const invite = renderTicketInput(findLinkedTicket("invite"));
-  const recoverIdentity = async () => {
-    const request = { phrase: phrase.value, invite: invite.value || undefined, network };
-    const names = (await callApi("POST", "/identity/recovery", request)).revoked_keys.map(getDeviceName);
-    openDialog(messages.recover, html("p", {}, messages.recovered(messages.nameList(names, names.length))));
-  };
-  openForm(
-    messages.recover,
-    messages.recover,
-    recoverIdentity,
-    html("p", {}, warning),
-    renderField(messages.levels.recovery, phrase),
-    !network && !invite.value && renderField(messages.anyInvite, invite),
-  );
 }

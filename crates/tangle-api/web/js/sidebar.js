@@ -7,12 +7,14 @@ import { openForm, runAction } from "./dialog.js";
 import { html, renderAvatar, renderButton, renderField, renderIfChanged } from "./dom.js";
 import { messages, toggleLanguage } from "./i18n.js";
 import { renderTicketInput } from "./ticket.js";
+import { isRecoveryUnconfirmed } from "./warnings.js";
 
 /** How long the join form stays open for the inviter's answer. The request outlives it. */
 const JOIN_TIMEOUT_S = 3;
 
 const feedList = html("ul", { class: "feeds" });
 const footer = html("footer");
+const connectionText = html("p", { class: "muted connection" });
 
 export const sidebar = html(
   "nav",
@@ -45,32 +47,38 @@ export function renderSidebar(status, feeds, selectedId) {
   renderIfChanged(feedList, [entries, selectedId], () =>
     entries.map((feed) => renderFeedLink(feed, feed.id === selectedId)),
   );
-  const connection = describeConnection(status);
+  showConnection(describeConnection(status));
   const toggleOnline = () => callApi("PUT", "/network", { is_online: !status.is_online });
-  renderIfChanged(footer, [status.name, status.level, status.is_online, connection], () => [
-    html(
-      "div",
-      { class: "row" },
-      renderAvatar(status.identity, status.name),
+  renderIfChanged(
+    footer,
+    [status.identity, status.name, status.level, status.is_online, status.is_revoked, status.network],
+    () => [
       html(
         "div",
-        { class: "grow" },
-        html("p", { class: "truncate" }, html("strong", {}, status.name)),
+        { class: "row" },
+        renderAvatar(status.identity, status.name),
         html(
-          "p",
-          { class: connection === messages.connections.current ? "muted connection current" : "muted connection" },
-          connection,
+          "div",
+          { class: "grow" },
+          html("p", { class: "truncate" }, html("strong", {}, status.name)),
+          connectionText,
         ),
       ),
-    ),
-    html(
-      "div",
-      { class: "row wrap" },
-      renderButton(messages.devices, () => openDevices(status), "quiet"),
-      renderButton(messages.rename, () => openNameForm(status.name), "quiet"),
-      renderButton(status.is_online ? messages.goOffline : messages.goOnline, () => runAction(toggleOnline), "quiet"),
-    ),
-  ]);
+      html(
+        "div",
+        { class: "row wrap" },
+        renderButton(messages.devices, () => openDevices(status), "quiet"),
+        renderButton(messages.rename, () => openNameForm(status.name), "quiet"),
+        renderButton(status.is_online ? messages.goOffline : messages.goOnline, () => runAction(toggleOnline), "quiet"),
+      ),
+    ],
+  );
+}
+
+/** @param {string} text */
+export function showConnection(text) {
+  connectionText.textContent = text;
+  connectionText.classList.toggle("current", text === messages.connections.current);
 }
 
 /** @type {(feed: Feed, feeds: Feed[]) => string} Feeds with one name are numbered in the order of their IDs. */
@@ -84,6 +92,8 @@ function describeConnection(status) {
   if (status.is_revoked) return messages.connections.revoked;
   if (!status.network) return messages.connections.local;
   if (!status.is_online) return messages.connections.offline;
+  if (status.relay_refusal) return messages.connections.refused;
+  if (isRecoveryUnconfirmed(status)) return messages.connections.recovering;
   if (!status.is_connected) return messages.connections.connecting;
   return status.is_current
     ? messages.connections.current

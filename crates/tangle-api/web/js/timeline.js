@@ -52,7 +52,7 @@ export class Timeline {
    */
   constructor(feedId, actions) {
     this.#feedId = feedId;
-    this.#actions = { ...actions, showPost: (/** @type {string} */ id) => this.#showPost(id) };
+    this.#actions = { ...actions, showPost: (/** @type {string} */ id) => this.showPost(id) };
     this.newestButton.hidden = true;
     const observer = new ResizeObserver(() => this.isAtNewest() && this.#scrollToEnd());
     [this.element, this.#list].forEach((element) => observer.observe(element));
@@ -60,6 +60,13 @@ export class Timeline {
 
   isAtNewest() {
     return this.#anchor === "end" && this.#isPinned;
+  }
+
+  listVisibleIds() {
+    const { top, bottom } = this.element.getBoundingClientRect();
+    /** @param {DOMRect} box */
+    const isVisible = (box) => box.bottom > top + END_MARGIN_PX && box.top < bottom - END_MARGIN_PX;
+    return [...this.#articles].filter(([, article]) => isVisible(article.getBoundingClientRect())).map(([id]) => id);
   }
 
   showNewest() {
@@ -115,7 +122,7 @@ export class Timeline {
   }
 
   /** @param {string} id A reply can name any ID, and an unknown one fails here instead of in every refresh. */
-  async #showPost(id) {
+  async showPost(id) {
     await this.#fetchPage(`after=${id}&limit=1`);
     this.#target = id;
   }

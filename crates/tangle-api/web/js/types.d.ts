@@ -13,6 +13,8 @@ export interface Status {
   is_revoked: boolean;
   is_online: boolean;
   is_connected: boolean;
+  relay_refusal: string | null;
+  unsaved_count: number;
   is_current: boolean;
   feed_count: number;
   current_feed_count: number;
@@ -40,6 +42,7 @@ export interface Feed {
   unread_count: number;
   backlog_count: number;
   last_arrival: number;
+  digest: string;
 }
 
 export interface Post {
@@ -110,6 +113,11 @@ export interface KeyRevocation {
   is_confirmed: boolean;
 }
 
+export interface RevokedChange {
+  id: string;
+  key: string;
+}
+
 export interface PostSummary {
   id: string;
   kind:
@@ -135,4 +143,5 @@ export interface Explanation {
   key_chain: PostSummary[];
   role_chain: PostSummary[];
   revocations: PostSummary[];
+  has_revoked_key: boolean;
 }

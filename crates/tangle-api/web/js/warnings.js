@@ -2,11 +2,34 @@
 
 /** @import { AccessWarning, Feed, Status } from "./types.js" */
 import { callApi } from "./api.js";
+import { backend } from "./backend.js";
 import { getDeviceName } from "./devices.js";
 import { confirmAction, runAction } from "./dialog.js";
 import { html, renderButton } from "./dom.js";
 import { messages } from "./i18n.js";
 import { openMembers } from "./members.js";
+import { confirmErasure, openRecoveryForm } from "./recovery.js";
+
+/** @type {(status: Status, ...codes: AccessWarning["code"][]) => boolean} */
+export function hasWarning(status, ...codes) {
+  return status.access_warnings.some(({ code }) => codes.includes(code));
+}
+
+/** @param {Status} status A recovery with words that no relay knows leaves an identity without a name, and no warning. */
+export function isRecoveryUnconfirmed(status) {
+  return hasWarning(status, "incomplete_recovery") || (backend.isBrowserDevice && !status.name);
+}
+
+/** @param {Status} status */
+export function renderRecoveryBanner(status) {
+  return html(
+    "div",
+    { class: "banner row wrap" },
+    html("span", { class: "grow" }, messages.recoveryUnconfirmed),
+    renderButton(messages.recoverAgain, () => openRecoveryForm(status.network)),
+    renderButton(messages.eraseDevice, () => confirmErasure(status), "danger"),
+  );
+}
 
 /** @type {(warning: AccessWarning, status: Status, feeds: Feed[]) => HTMLElement} */
 export function renderAccessWarning(warning, status, feeds) {

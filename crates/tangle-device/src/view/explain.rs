@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, BinaryHeap};
 
-use tangle_core::{Explanation, Graph, Kind, Post, PostId, Rejection, TangleId, Verdict};
+use tangle_core::{ChangedValue, Explanation, Graph, Kind, Post, PostId, PrincipalError, Rejection, TangleId, Verdict};
 
 use super::limits::{NEIGHBOR_COUNT, NEIGHBOR_SEARCH_LENGTH};
 use super::reader::FeedReader;
@@ -32,6 +32,23 @@ impl DeviceNode {
     /// Returns the grants that make the post valid, the revocation that rejects it, or the ancestors that it lacks.
     pub fn explain_post(&mut self, tangle: TangleId, id: PostId) -> Result<PostExplanation> {
         self.read_feed(tangle, |reader| reader.explain_post(&id))
+    }
+
+    /// Tells whether the key that signed the message `id`, or its winning edit, has been revoked since.
+    pub fn has_revoked_key(&mut self, feed: TangleId, id: PostId) -> Result<bool> {
+        self.read_feed(feed, |reader| {
+            let index = reader.read_graph(|graph| graph.get_index(&id).filter(|&index| graph.is_content(index)))?;
+            let Some(index) = index else { return Ok(false) };
+            let edit = reader.get_outcome(index)?.get_winner(ChangedValue::Text);
+            let (is_cancelled, (identity, key)) = reader.read_graph(|graph| {
+                (graph.get_cancelled_proofs(index, None).is_key_cancelled, graph.get_author(index))
+            })?;
+            // Until a key notice is posted, only the identity log knows that an own key is revoked.
+            let own = &reader.context.identity;
+            Ok(is_cancelled
+                || (identity == own.id && own.log.get_principal(&key) == Err(PrincipalError::Revoked))
+                || edit.map_or(Ok(false), |edit| reader.is_signer_revoked(edit))?)
+        })
     }
 
     /// Lists the valid post `id` with its nearest ancestors, descendants and concurrent posts, parents first.

@@ -19,6 +19,7 @@ mod stream;
 mod tests;
 mod types;
 mod undo;
+mod unread;
 mod write;
 
 pub use attachments::AttachmentId;

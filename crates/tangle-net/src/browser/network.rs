@@ -138,7 +138,12 @@ impl Io for Network {
     }
 
     fn set_keepalive(&mut self, id: ConnectionId, keepalive: Keepalive) {
-        self.connections.entry(id).and_modify(|connection| connection.keepalive = keepalive);
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        // A shorter timeout counts from now: the peer may not yet send heartbeats at the matching interval.
+        if keepalive.timeout < connection.keepalive.timeout {
+            connection.last_receive_time = self.now;
+        }
+        connection.keepalive = keepalive;
     }
 
     fn watch_silence(&mut self, id: ConnectionId, duration: Duration) {

@@ -3,9 +3,9 @@
 //! A short command holds a shared lock on the file while it uses the API. A server that stops first removes the file
 //! and then waits for those locks, so that no command loses its server halfway.
 
-use std::fs::File;
+use std::fs::{File, OpenOptions};
 use std::io::Write;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,8 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "api.json";
+/// Holds the disk space of `api.json` while that does not exist, so that a server can start on a full disk.
+const RESERVE_FILE_NAME: &str = "api.reserve";
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -50,6 +52,22 @@ pub fn acquire_lease(directory: &Path) -> Option<(ApiAddress, ApiLease)> {
 /// Removes the file that a killed server left.
 pub fn remove_stale_file(directory: &Path) {
     let _ = std::fs::remove_file(directory.join(FILE_NAME));
+    reserve_space(directory);
+}
+
+fn reserve_space(directory: &Path) {
+    if !directory.join(RESERVE_FILE_NAME).metadata().is_ok_and(|metadata| metadata.len() > 0) {
+        let _ = write_reserve_file(directory, b"\n");
+    }
+}
+
+/// Overwrites in place, which keeps the file's block.
+fn write_reserve_file(directory: &Path, content: &[u8]) -> std::io::Result<File> {
+    let path = directory.join(RESERVE_FILE_NAME);
+    let mut file = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    file.set_permissions(std::fs::Permissions::from_mode(0o600))?;
+    file.write_all(content)?;
+    file.set_len(content.len() as u64).map(|()| file)
 }
 
 impl ApiFile {
@@ -57,9 +75,9 @@ impl ApiFile {
     pub fn create(directory: &Path, address: &ApiAddress) -> anyhow::Result<Self> {
         let path = directory.join(FILE_NAME);
         let write_file = || {
-            let mut file = tempfile::NamedTempFile::new_in(directory)?;
-            writeln!(file, "{}", serde_json::to_string(address)?)?;
-            anyhow::Ok(file.persist(&path)?)
+            let file = write_reserve_file(directory, format!("{}\n", serde_json::to_string(address)?).as_bytes())?;
+            std::fs::rename(directory.join(RESERVE_FILE_NAME), &path)?;
+            anyhow::Ok(file)
         };
         let file = write_file().with_context(|| format!("cannot write {}", path.display()))?;
         Ok(Self { path, file, is_temporary: address.is_temporary })
@@ -73,5 +91,7 @@ impl ApiFile {
         while self.file.try_lock().is_err() && (self.is_temporary || Instant::now() < deadline) {
             tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
         }
+        drop(self.file);
+        self.path.parent().into_iter().for_each(reserve_space);
     }
 }

@@ -6,6 +6,7 @@
 mod api_file;
 mod client;
 mod events;
+mod page_origin;
 mod relay_wait;
 mod server;
 

@@ -21,7 +21,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 #[command(next_help_heading = "Options of the running device")]
 pub struct ServerOptions {
-    /// Address of the HTTP API; port 0 picks a free port
+    /// Address of the HTTP API; port 0 picks a free port, the previous one if it can
     #[arg(long, env = "TANGLE_API", value_name = "ADDR", default_value = "127.0.0.1:0", value_parser = parse_address)]
     pub api: SocketAddr,
     #[command(flatten)]
@@ -71,8 +71,11 @@ impl ApiServer {
     /// Listens with a new token, and writes `api.json`.
     pub async fn start(device: &Device, options: &ServerOptions) -> anyhow::Result<Self> {
         let (address, is_temporary) = (options.api, options.is_temporary);
-        let listener = tokio::net::TcpListener::bind(address).await;
-        let listener = listener
+        let listener = match is_temporary {
+            true => tokio::net::TcpListener::bind(address).await.map(|listener| (listener, rand::random())),
+            false => super::page_origin::bind_listener(device.get_data_directory(), address).await,
+        };
+        let (listener, renewal_key) = listener
             .with_context(|| format!("cannot serve the API on {address}"))
             .with_hint("pass another address with --api; port 0 picks a free port")?;
         let address = listener.local_addr()?;
@@ -87,7 +90,9 @@ impl ApiServer {
         let api_file = ApiFile::create(device.get_data_directory(), &published)?;
         let (stop_sender, stop_receiver) = oneshot::channel();
         let (device, token, stop) = (device.clone(), published.token.clone(), async { drop(stop_receiver.await) });
-        let task = tokio::spawn(async move { tangle_api::serve(listener, device, &token, stop).await });
+        let task = tokio::spawn(async move {
+            tangle_api::serve_with_renewal_key(listener, device, &token, renewal_key, stop).await
+        });
         Ok(Self { client: Client::connect(published.url, published.token), api_file, stop_sender, task })
     }
 

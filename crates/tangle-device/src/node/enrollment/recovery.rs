@@ -38,7 +38,9 @@ impl RecoveryRequest {
         let Some(replaced_key) = self.replaced_key.clone() else { return Err(error) };
         let rng_seed = blake3::derive_key("tangle v2 replaced device seed", &rng_seed);
         let node = DeviceNode::open(store, replaced_key, NodeOptions { rng_seed, ..Default::default() })?;
-        let needs_recovery = node.context.identity.get_level() < Some(KeyLevel::Manage)
+        // A browser has no other data directory to recover into.
+        let needs_recovery = cfg!(not(unix))
+            || node.context.identity.get_level() < Some(KeyLevel::Manage)
             || node.access.recovery.is_incomplete()
             || node.key_repair.needs_phrase();
         if !needs_recovery || node.get_identity() != derive_identity_id(&self.phrase.derive_recovery_key().public_key())

@@ -1,0 +1,76 @@
+// The files of drafts and queued posts, in IndexedDB.
+
+import { runExclusively } from "./locks.js";
+
+/** @typedef {{id: string, name: string}} StoredFile */
+
+const STORE_NAME = "files";
+/** A newer file may belong to a draft that another tab has just written. */
+const MIN_ORPHAN_AGE_MS = 60_000;
+
+/** @type {Map<string, File>} This tab's files, which it can send also if the browser refuses to store them. */
+const attachedFiles = new Map();
+const opening = indexedDB.open("tangle.attachments");
+opening.onupgradeneeded = () => opening.result.createObjectStore(STORE_NAME);
+const database = waitForResult(opening).catch(console.warn);
+
+/** @type {<T>(request: IDBRequest<T>) => Promise<T>} */
+function waitForResult(request) {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+  });
+}
+
+/** @type {<T>(mode: IDBTransactionMode, createRequest: (store: IDBObjectStore) => IDBRequest<T>) => Promise<T | void>} */
+async function runTransaction(mode, createRequest) {
+  try {
+    const transaction = (await database)?.transaction(STORE_NAME, mode);
+    if (!transaction) return;
+    const request = createRequest(transaction.objectStore(STORE_NAME));
+    transaction.commit();
+    return await waitForResult(request);
+  } catch (error) {
+    console.warn(error);
+  }
+}
+
+/** Returns a unique ID that starts with the time. */
+export function generateId() {
+  return [Date.now(), ...crypto.getRandomValues(new Uint32Array(4))].join("-");
+}
+
+/** @type {(file: File) => StoredFile} */
+export function storeFile(file) {
+  const id = generateId();
+  attachedFiles.set(id, file);
+  // A `File` would be stored as a reference to its path, whose content can change.
+  const storeContent = async (/** @type {ArrayBuffer} */ content) =>
+    attachedFiles.has(id) && runTransaction("readwrite", (store) => store.put({ content, type: file.type }, id));
+  void runExclusively(`file.${id}`, () => file.arrayBuffer().then(storeContent, console.warn));
+  return { id, name: file.name };
+}
+
+/** @type {(file: StoredFile) => Promise<File | undefined>} Returns undefined if its tab closed before it was stored. */
+export function loadFile({ id, name }) {
+  return runExclusively(`file.${id}`, async () => {
+    const record = await runTransaction("readonly", (store) => store.get(id));
+    return record ? new File([record.content], name, { type: record.type }) : attachedFiles.get(id);
+  });
+}
+
+/** @param {{id: string}[]} files */
+export function deleteFiles(files) {
+  for (const { id } of files) {
+    attachedFiles.delete(id);
+    void runTransaction("readwrite", (store) => store.delete(id));
+  }
+}
+
+/** @param {() => StoredFile[]} listUsedFiles */
+export async function deleteOrphanedFiles(listUsedFiles) {
+  const ids = ((await runTransaction("readonly", (store) => store.getAllKeys())) ?? []).map(String);
+  const usedIds = new Set(listUsedFiles().map(({ id }) => id));
+  const isOrphaned = (/** @type {string} */ id) => !usedIds.has(id) && parseInt(id) < Date.now() - MIN_ORPHAN_AGE_MS;
+  deleteFiles(ids.filter(isOrphaned).map((id) => ({ id })));
+}

@@ -1,0 +1,108 @@
+// What the daemon's page says about a revoked device, and about relays that refuse.
+
+/** @import { TestContext } from "node:test" */
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { findFreePort } from "./browser-support.js";
+import { DESKTOP, clickButton, clickPostAction, closeDialogs, findPost, startBrowser } from "./page-support.js";
+import { BINARY, Harness } from "./support.js";
+
+/** @param {TestContext} context The owner has a phone and a laptop, and Li Na is a writer. */
+async function openPhone(context) {
+  const { openPage, checkNoFaults } = await startBrowser(context);
+  context.after(checkNoFaults);
+  const harness = new Harness(context);
+  const network = await harness.startNetwork();
+  const phone = await harness.startDevice("--name", "Wu Lin", "--network", network);
+  const path = `/feeds/${(await phone.callApi("POST", "/feeds", { name: "Garden" })).id}`;
+  const writer = await harness.startDevice("--name", "Li Na", "--network", network);
+  const identities = [(await writer.callApi("GET", "/status")).contact];
+  await phone.callApi("POST", `${path}/grants`, { identities, role: "writer" });
+  const { id } = await phone.callApi("POST", `${path}/posts?wait=saved`, { text: "Original" });
+  await writer.callApi("PUT", `${path}/subscription`);
+  const laptop = await harness.startDevice("--link", (await phone.callApi("POST", "/devices/invites", {})).ticket);
+  await laptop.callApi("GET", "/status?wait=current");
+  const page = await openPage(phone, DESKTOP);
+  await page.getByRole("link", { name: "Garden" }).click();
+  const revokeLaptop = async () => {
+    for (const label of ["Devices", "This device was stolen", "Revoke"]) await clickButton(page, label);
+  };
+  return { openPage, phone, laptop, writer, identities, path, postPath: `/posts/${id}`, page, revokeLaptop };
+}
+
+test("the report of an offline revocation waits for the relays, and can be opened again", async (context) => {
+  const { phone, laptop, identities, path, postPath, page, revokeLaptop } = await openPhone(context);
+  await phone.callApi("PUT", "/network", { is_online: false });
+  await laptop.callApi("POST", `${path}/grants`, { identities, role: "admin" });
+  await laptop.callApi("PATCH", postPath, { text: "Forged" });
+  await laptop.callApi("POST", `${path}/posts?wait=saved`, { text: "By the thief" });
+  await revokeLaptop();
+  const report = page.getByRole("dialog", { name: "Revocation signed" });
+  await report.getByText("Not known yet").waitFor();
+  assert.equal(await page.getByText("It had added no device").count(), 0);
+  await phone.callApi("PUT", "/network", { is_online: true });
+  await report.getByText(/Li Na.*added or promoted to Admin/).waitFor();
+  await report.getByRole("button", { name: "Undo them" }).waitFor();
+  await page.reload();
+  await page.locator(".banners").getByRole("button", { name: "Undo them" }).click();
+  await clickButton(page, "Undo them");
+  await findPost(page, "Original").waitFor();
+  await page.getByText("Undo them").waitFor({ state: "detached" });
+
+  for (const label of ["Devices", "What it did", "Revoke"]) await clickButton(page, label);
+  await page.getByText("If they were a member before").waitFor();
+  assert.equal((await phone.callApi("GET", `${path}/members`)).members.length, 2);
+});
+
+test("changes that arrive after an online revocation can be undone", async (context) => {
+  const { laptop, postPath, page, revokeLaptop } = await openPhone(context);
+  await laptop.callApi("PUT", "/network", { is_online: false });
+  await laptop.callApi("PATCH", postPath, { text: "Forged" });
+  await revokeLaptop();
+  await page.getByText("It had added no device and no member.").waitFor();
+  await closeDialogs(page);
+  await laptop.callApi("PUT", "/network", { is_online: true });
+  await page.getByRole("button", { name: "Undo them" }).waitFor();
+});
+
+test("every member's details warn of what a device wrote or edited before its revocation", async (context) => {
+  const { openPage, phone, laptop, writer, path, postPath, page, revokeLaptop } = await openPhone(context);
+  await laptop.callApi("PATCH", postPath, { text: "Forged" });
+  await laptop.callApi("POST", `${path}/posts?wait=saved`, { text: "By the thief" });
+  await findPost(page, "By the thief").waitFor();
+  await revokeLaptop();
+  await page.getByText("The relays now have the revocation.").waitFor();
+  await closeDialogs(page);
+  await phone.callApi("POST", `${path}/posts?wait=saved`, { text: "Afterwards" });
+  const writerPage = await openPage(writer, DESKTOP);
+  await writerPage.getByRole("link", { name: "Garden" }).click();
+  for (const reader of [page, writerPage]) {
+    for (const text of ["Afterwards", "Forged", "By the thief"]) {
+      await clickPostAction(reader, text, "Details");
+      await reader.getByText("Technical details").waitFor();
+      assert.equal(await reader.getByText("its owner later revoked").count(), text === "Afterwards" ? 0 : 1, text);
+      await closeDialogs(reader);
+    }
+  }
+});
+
+test("a closed network's refusal is shown in the page's language", async (context) => {
+  const { openPage, checkNoFaults } = await startBrowser(context);
+  const harness = new Harness(context);
+  const directory = join(harness.directory, "network");
+  const addresses = (await Promise.all([0, 1, 2].map(findFreePort))).map((port) => `127.0.0.1:${port}`);
+  const output = execFileSync(BINARY, ["network", "init", "--json", "--output-dir", directory, ...addresses]);
+  const { identity } = await (await harness.startDevice("--name", "Operator")).callApi("GET", "/status");
+  for (const index of addresses.keys()) {
+    const path = join(directory, `relay-${index}`);
+    writeFileSync(`${path}.toml`, `allowed_identities = ["${identity}"]\n${readFileSync(`${path}.toml`)}`);
+    await harness.startProcess(BINARY, ["relay", "--config", `${path}.toml`, "--data-dir", path]);
+  }
+  const device = await harness.startDevice("--name", "赵敏", "--network", JSON.parse(output.toString()).network);
+  await (await openPage(device, DESKTOP)).getByText("The relays refuse this device: the network is closed").waitFor();
+  await (await openPage(device, { ...DESKTOP, locale: "zh-CN" })).getByText("此网络不对外开放").waitFor();
+  checkNoFaults();
+});
