@@ -1,5 +1,3 @@
-# Expected failure: last event is awaiting_key
-# Racy: the failure depends on timing
 """After a crash during a gap, a resumed event stream never announces the key.
 
 Steps: an offline admin removes a member, which starts a new epoch, and publishes a post. Meanwhile the owner grants

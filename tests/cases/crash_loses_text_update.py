@@ -1,6 +1,4 @@
 # Requires: strace
-# Expected failure: the text arrived, but the stream had the events
-# Racy: the failure depends on timing
 """After a crash, a text that an event showed as `missing` arrives without a `post_update`.
 
 Steps: Zhao's device gets the restore of a deleted post before its text. Its disk writes take 200 ms (strace). Its

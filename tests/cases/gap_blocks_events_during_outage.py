@@ -1,5 +1,3 @@
-# Expected failure: of another feed's \d+ posts
-# Racy: the failure depends on timing
 """Without a relay, one post in a gap blocks the events of every feed if a download is pending.
 
 Steps: the relays stop. A newcomer tries to download a file, which stays requested. A post under an epoch that raced

@@ -1,5 +1,3 @@
-# Expected failure: and no event has
-# Racy: the failure depends on timing
 """The event of a post in a gap is not sent after 7 s, but only at the device's next unrelated commit.
 
 Steps: an offline admin removes a member, which starts a new epoch, and publishes a post. Meanwhile the owner grants

@@ -1,5 +1,3 @@
-# Expected failure: last event is awaiting_key
-# Racy: the failure depends on timing
 """A gap that closes through the identity log sends no event, so a client shows `awaiting_key` for good.
 
 Steps: a person's offline laptop revokes an app, which starts a new identity epoch, and publishes a post. Meanwhile

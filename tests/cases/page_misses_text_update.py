@@ -1,5 +1,3 @@
-# Expected failure: missing texts arrived without an event
-# Racy: the failure depends on timing
 """A text that a page showed as `missing` arrives without a `post_update` event.
 
 Steps: a new member follows a feed of 20,000 posts, which a home sends headers first. The client reads the first

@@ -1,5 +1,3 @@
-# Expected failure: has 2 `post` events for one post
-# Racy: the failure depends on timing
 """A replay by one client makes the stream of another client repeat a `post` event.
 
 Steps: a client follows events, and gets a post. An edit of it arrives before its key. A second client replays the

@@ -1,5 +1,3 @@
-# Expected failure: last events lack it
-# Racy: the failure depends on timing
 """The event stream announces a restored post as `missing`, and never announces its text.
 
 Steps: three relays, an author and three members with open event streams. The author publishes 240 posts, and

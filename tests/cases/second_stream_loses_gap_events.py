@@ -1,5 +1,3 @@
-# Expected failure: the first stream lacks \d+ post events
-# Racy: the failure depends on timing
 """After a gap of more than 256 posts, a second event stream lacks `post` events, and the first one repeats some.
 
 Steps: an offline writer removes a member, which starts a new epoch, and publishes 300 posts. Meanwhile the owner

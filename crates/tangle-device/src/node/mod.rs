@@ -123,7 +123,8 @@ impl DeviceNode {
 
     /// Returns a number that grows with every commit, receipt and change of the status.
     pub fn get_change_count(&self) -> u64 {
-        self.context.change_count
+        // A commit of only late arrivals raises no store event, but event streams must read it.
+        self.context.change_count.wrapping_add(self.get_store().get_last_sequence())
     }
 }
 

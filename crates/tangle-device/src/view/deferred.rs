@@ -17,6 +17,9 @@ use crate::{DeviceNode, Result};
 
 /// By feed, oldest first.
 const DEFERRALS: Table<VecDeque<(PostId, Deferral)>> = Table::new("deferred-events/1/");
+/// By feed, the highest sequence number of an event that was deferred or sent without its key. The first reader
+/// decides, so that all streams agree.
+const DECIDED_SEQUENCES: Table<u64> = Table::new("decided-events/1/");
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Deferral {
@@ -51,9 +54,11 @@ impl DeviceNode {
         is_body_arrival: bool,
         events: &mut Vec<PostEvent>,
     ) -> Result<()> {
-        let is_awaiting =
-            |event: &PostEvent| event.kind == EventKind::Post && event.post.state == TextState::AwaitingKey;
-        let may_defer = events.iter().any(is_awaiting) && !self.is_revoked() && self.context.find_role(feed)?.is_some();
+        let undecided = self.list_undecided_sequences(feed, events)?;
+        let may_defer = !undecided.is_empty() && !self.is_revoked() && self.context.find_role(feed)?.is_some();
+        if let Some(sequence) = undecided.last() {
+            DECIDED_SEQUENCES.put(self.get_store_mut(), &feed.0, sequence);
+        }
         let stored = DEFERRALS.get(self.get_store(), &feed.0).unwrap_or_default();
         let mut deferrals = stored.clone();
         events.retain_mut(|event| match deferrals.iter_mut().find(|(id, _)| *id == event.post.id) {
@@ -64,7 +69,7 @@ impl DeviceNode {
                 true
             }
             Some(_) => event.kind != EventKind::Post,
-            None if may_defer && is_awaiting(event) => {
+            None if may_defer && undecided.contains(&event.sequence) => {
                 let is_full = deferrals.len() == MAX_DEFERRED_EVENTS;
                 let has_room =
                     !is_full || deferrals.pop_front_if(|(_, state)| matches!(state, Deferral::Placed(_))).is_some();
@@ -80,6 +85,25 @@ impl DeviceNode {
             DEFERRALS.put(self.get_store_mut(), &feed.0, &deferrals);
         }
         Ok(())
+    }
+
+    /// Lists the `post` events that no reader has reached and whose messages await their keys. A message of which only
+    /// an edit awaits its key is left out, because a stream may have sent it before the edit arrived.
+    fn list_undecided_sequences(&mut self, feed: TangleId, events: &[PostEvent]) -> Result<Vec<u64>> {
+        let mut sequences = Vec::new();
+        for event in events {
+            if (event.kind, event.post.state) == (EventKind::Post, TextState::AwaitingKey)
+                && Some(event.sequence) > DECIDED_SEQUENCES.get(self.get_store(), &feed.0)
+                && self.read_feed(feed, |reader| {
+                    let index = reader.find_message(&event.post.id)?;
+                    let post = reader.read_posts(&[index])?.remove(0);
+                    Ok(reader.read_content(&post, index)? == Err(TextState::AwaitingKey))
+                })?
+            {
+                sequences.push(event.sequence);
+            }
+        }
+        Ok(sequences)
     }
 
     /// Returns the feeds for [`release_events`](Self::release_events), which is all of them if `may_have_new_keys`.

@@ -27,13 +27,15 @@ impl DeviceNode {
                 arrival.range.end = arrival.range.end.min(arrival.range.start + read_count as u32);
                 remaining_count -= arrival.range.len();
                 let previous_count = batch.events.len();
+                let expects_bodies = self.expects_bodies(&arrival.tangle);
                 self.read_feed(arrival.tangle, |reader| {
+                    reader.waits_for_bodies = expects_bodies;
                     reader.append_events(&arrival, is_body_arrival, &mut batch.events)
                 })?;
                 let mut new_events = batch.events[previous_count..].iter();
                 if let Some(offset) =
                     new_events.position(|event| matches!(event.post.state, TextState::Missing | TextState::AwaitingKey))
-                    && self.expects_bodies(&arrival.tangle)
+                    && expects_bodies
                 {
                     let sequence = batch.events[previous_count + offset].sequence - 1;
                     batch.events.truncate(previous_count + offset);
@@ -62,7 +64,7 @@ impl DeviceNode {
     /// Tells whether the missing bodies of `feed` are yet to be asked for at a home, or its keys are on their way.
     pub(super) fn expects_bodies(&self, feed: &TangleId) -> bool {
         let has_missing_body = || matches!(self.get_store().find_newest_missing_body(feed, u32::MAX), Ok(Some(_)));
-        self.uses_relays()
+        self.is_relay_expected()
             && self.is_feed_followed(feed)
             && (self.expects_keys(feed) || !self.is_tangle_synced(feed) && has_missing_body())
     }
@@ -78,7 +80,7 @@ impl FeedReader<'_> {
         let mut entries = Vec::new();
         let mut subject_indexes = Vec::new();
         for (sequence, index) in (arrival.first_sequence..).zip(arrival.range.clone()) {
-            if let Some((kind, subject_index)) = self.classify_entry(index)? {
+            if let Some((kind, subject_index)) = self.classify_entry(index, is_body_arrival)? {
                 entries.push((
                     sequence,
                     if is_body_arrival && kind == EventKind::Post { EventKind::Update } else { kind },
@@ -96,7 +98,7 @@ impl FeedReader<'_> {
     }
 
     /// Returns the event of the entry at `index`, if it has one, with the index of the post that the event carries.
-    fn classify_entry(&mut self, index: u32) -> Result<Option<(EventKind, u32)>> {
+    fn classify_entry(&mut self, index: u32, is_late: bool) -> Result<Option<(EventKind, u32)>> {
         let (is_content, is_revocation) = self.read_graph(|graph| {
             let is_revocation =
                 graph.get_control_post(index).map(|post| matches!(post.kind(), Kind::Revoke { .. } | Kind::KeyNotice));
@@ -111,7 +113,7 @@ impl FeedReader<'_> {
         let post = self.read_posts(&[index])?.remove(0);
         let Some((_, target)) = Change::decode(index, post.body().bytes_or_empty()) else {
             let is_key_post = KeyPost::decode(post.body().bytes_or_empty()).is_some();
-            let is_awaited = is_key_post && self.context.is_awaited_key_post(self.feed, index)?;
+            let is_awaited = is_key_post && (is_late || self.context.is_awaited_key_post(self.feed, index)?);
             return Ok(is_awaited.then_some((EventKind::Key, index)));
         };
         let target_index = self.read_graph(|graph| {

@@ -86,9 +86,8 @@ impl DeviceNode {
         if !self.get_store().contains_tangle(&feed) {
             return Err(crate::error::ViewError::EmptyFeed { feed }.into());
         }
-        let expects_bodies = self.expects_bodies(&feed);
         let Self { context, outbox, view: cache, .. } = self;
-        let mut reader = FeedReader { context, outbox, cache, feed, expects_bodies, entry_count: 0 };
+        let mut reader = FeedReader { context, outbox, cache, feed, waits_for_bodies: false, entry_count: 0 };
         reader.scan_new_entries()?;
         read(&mut reader)
     }

@@ -15,8 +15,8 @@ pub(super) struct FeedReader<'a> {
     pub outbox: &'a Outbox,
     pub cache: &'a mut OutcomeCache,
     pub feed: TangleId,
-    /// See [`DeviceNode::expects_bodies`](crate::DeviceNode::expects_bodies).
-    pub expects_bodies: bool,
+    /// Whether the caller discards posts with missing bodies and reads them again, so that they need no late arrival.
+    pub waits_for_bodies: bool,
     pub entry_count: u32,
 }
 
@@ -64,7 +64,7 @@ impl FeedReader<'_> {
             Some(_) => self.context.get_store_mut().read_part(&self.feed, index, COMMON_PART)?,
             None => post.body().bytes().cloned(),
         };
-        if content.is_none() && !self.expects_bodies {
+        if content.is_none() && !self.waits_for_bodies {
             self.context.get_store_mut().watch_missing_entry(&self.feed, index);
         }
         content.map_or(Ok(Err(TextState::Missing)), |content| self.decrypt_content(post, content))

@@ -86,6 +86,7 @@ pub struct Store {
     /// Tangles that await repair. Nothing is inserted into them.
     damaged_tangles: BTreeSet<TangleId>,
     lost_posts: BTreeMap<TangleNumber, LostPosts>,
+    watched_entries: content::WatchedEntries,
     blob_faults: SharedBlobFaults,
     /// `None` until `track_control_posts` is called.
     unprocessed: Option<unprocessed::UnprocessedRanges>,

@@ -74,6 +74,7 @@ impl Store {
             maintenance: Default::default(),
             damaged_tangles: Default::default(),
             lost_posts: Default::default(),
+            watched_entries: Default::default(),
             blob_faults: Default::default(),
             unprocessed: None,
             revocation_scan: None,
@@ -101,6 +102,7 @@ impl Store {
         }
         store.load_row_spaces()?;
         store.load_lost_posts();
+        store.watch_stored_entries();
         store.repair_recovered_tangles(suspect_extents)?;
         if is_rebuilt {
             store.reapply_all_changes();

@@ -8,7 +8,10 @@ use tangle_store::{RowKey, Store, StoreError};
 
 use crate::Result;
 use crate::node::Context;
-use crate::node::values::encode_record;
+use crate::node::values::{self, encode_record};
+
+/// The feeds in which a post has been shown as awaiting its key. No log entry implies that, so it is not a row.
+const AWAITING_FEEDS: values::Table<bool> = values::Table::new("key-awaiting-feeds/1/");
 
 /// The first byte of a row's key. An epoch is named by the log index of its announcement.
 #[derive(Clone, Copy)]
@@ -24,9 +27,9 @@ enum Table {
     Sources,
     /// By epoch and ID: the requests that lack answers.
     Requests,
-    /// Present while a post has been shown as awaiting its key.
+    /// Written by earlier releases in place of `AWAITING_FEEDS`.
     IsKeyAwaited,
-    /// By log index: the posts that ended such a wait.
+    /// Written by earlier releases, by log index: the posts whose first arrival is a `key` event.
     Unlocks,
 }
 
@@ -165,18 +168,24 @@ impl KeyRows<'_> {
     }
 
     pub(super) fn record_awaited_key(&mut self) {
-        self.put_rows(0, [(build_key(Table::IsKeyAwaited, &[]), Some(encode_record(&true)))]);
+        if AWAITING_FEEDS.get(self.store, &self.feed.0).is_none() {
+            AWAITING_FEEDS.put(self.store, &self.feed.0, &true);
+        }
     }
 
-    /// Records that entry `index` has opened an epoch.
+    /// Records that entry `index` has opened an epoch. If a key was awaited, the entry becomes a late arrival, which
+    /// is the `key` event: streams may have passed its first arrival.
     pub(super) fn record_unlock(&mut self, index: u32) -> Result<()> {
-        let awaited_key = build_key(Table::IsKeyAwaited, &[]);
-        if self.get_row::<bool>(&awaited_key)?.is_some() {
-            let (has_gaps, value) = (!self.list_gaps()?.is_empty(), || encode_record(&true));
-            self.put_rows(
-                index,
-                [(awaited_key, has_gaps.then(value)), (build_index_key(Table::Unlocks, index), Some(value()))],
-            );
+        let legacy_key = build_key(Table::IsKeyAwaited, &[]);
+        if self.get_row::<bool>(&legacy_key)?.is_some() {
+            self.record_awaited_key();
+            self.put_rows(index, [(legacy_key, None)]);
+        }
+        if AWAITING_FEEDS.get(self.store, &self.feed.0).is_some() {
+            if self.list_gaps()?.is_empty() {
+                AWAITING_FEEDS.delete(self.store, &self.feed.0);
+            }
+            self.store.record_late_arrivals(&self.feed, &[index]);
         }
         Ok(())
     }

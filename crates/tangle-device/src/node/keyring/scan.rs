@@ -26,7 +26,7 @@ impl Context {
         self.run_scan(feed, Some(index))
     }
 
-    /// Tells whether entry `index` brought a key while posts were shown as awaiting one.
+    /// Scans the key posts, and tells whether an earlier release made the first arrival of entry `index` a `key` event.
     pub fn is_awaited_key_post(&mut self, feed: TangleId, index: u32) -> Result<bool> {
         self.scan_key_posts(feed)?;
         self.get_key_rows(feed).is_unlock(index)

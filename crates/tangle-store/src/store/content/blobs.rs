@@ -133,13 +133,7 @@ impl Store {
 
     /// Emits `event` once everything that is queued now is durable.
     pub(super) fn emit_after_commit(&mut self, event: StoreEvent) {
-        match &event {
-            StoreEvent::BodiesCommitted { tangle, indexes, .. } => self.record_watched_arrivals(tangle, indexes),
-            StoreEvent::PartsCommitted { tangle, index, concerns_readers: true, .. } => {
-                self.record_watched_arrivals(tangle, &[*index])
-            }
-            _ => {}
-        }
+        self.record_watched_arrivals(&event);
         self.commits.emit_when_durable(self.commits.get_last_needed_number(), event, &mut self.events);
     }
 }

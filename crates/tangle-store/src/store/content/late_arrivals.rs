@@ -1,5 +1,6 @@
 //! Gives an entry a second arrival sequence number when its bytes come after a reader has seen it without them.
 
+use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +9,7 @@ use tangle_core::TangleId;
 use crate::index::schema::{LATE_ARRIVAL_PREFIX, WATCHED_RANGE_PREFIX};
 use crate::log::record::TangleNumber;
 use crate::serialization::encode_value;
-use crate::{Arrival, Store};
+use crate::{Arrival, Store, StoreEvent};
 
 /// The runs of late arrivals that are kept. A reader that is further behind sees those entries only as they are now.
 const MAX_LATE_RUNS: usize = 16_384;
@@ -26,15 +27,40 @@ fn build_run_key(last_sequence: u64) -> Vec<u8> {
     [LATE_ARRIVAL_PREFIX, &last_sequence.to_be_bytes()].concat()
 }
 
-fn build_watch_key(tangle: &TangleId) -> Vec<u8> {
-    [WATCHED_RANGE_PREFIX, &tangle.0].concat()
+/// The entries that a reader may have seen without their bytes. It is not stored, so a crash cannot lose a part of it.
+#[derive(Default)]
+pub(in crate::store) struct WatchedEntries {
+    /// Each log's length when the store was opened. A reader of an earlier process may have seen any of those entries.
+    initial_counts: BTreeMap<TangleNumber, u32>,
+    ranges: BTreeMap<TangleNumber, Range<u32>>,
+}
+
+impl WatchedEntries {
+    fn contains(&self, tangle: TangleNumber, index: u32) -> bool {
+        self.initial_counts.get(&tangle).is_some_and(|count| index < *count)
+            || self.ranges.get(&tangle).is_some_and(|range| range.contains(&index))
+    }
 }
 
 impl Store {
+    pub(in crate::store) fn watch_stored_entries(&mut self) {
+        if self.options.tracks_arrivals {
+            let counts = self.index.tangles.iter().map(|(number, indexed)| (*number, indexed.count));
+            self.watched_entries.initial_counts = counts.collect();
+        }
+    }
+
     /// Records that a reader has seen entry `index` without its bytes, so that their commit counts as a late arrival.
     pub fn watch_missing_entry(&mut self, tangle: &TangleId, index: u32) {
-        let range = self.get_watched_range(tangle).unwrap_or(index..index);
-        self.put_value(&build_watch_key(tangle), encode_value(&(range.start.min(index)..range.end.max(index + 1))));
+        let Some(number) = self.tangles.get(tangle).and_then(|state| state.number) else { return };
+        let range = self.watched_entries.ranges.entry(number).or_insert(index..index);
+        *range = range.start.min(index)..range.end.max(index + 1);
+        // Bytes that already await their commit were queued before this call, possibly without a late arrival.
+        let is_supplied =
+            |event| get_supplied_entries(event).is_some_and(|(id, indexes)| id == tangle && indexes.contains(&index));
+        if self.commits.iterate_pending_events().any(is_supplied) {
+            self.record_late_arrivals(tangle, &[index]);
+        }
     }
 
     /// Makes the committed entries `indexes`, which ascend, late arrivals of the next commit.
@@ -72,21 +98,19 @@ impl Store {
         self.iterate_late_runs(sequence.saturating_sub(1)).next().is_some_and(|run| run.first_sequence <= sequence)
     }
 
-    /// Records those of the ascending entries `indexes` that a reader has seen without their bytes.
-    pub(super) fn record_watched_arrivals(&mut self, tangle: &TangleId, indexes: &[u32]) {
-        let range = self.get_watched_range(tangle).unwrap_or_default();
-        self.record_late_arrivals(
-            tangle,
-            &Vec::from_iter(indexes.iter().copied().filter(|index| range.contains(index))),
-        );
+    /// Records those of the entries that `event` supplies with bytes that a reader may have seen without them.
+    pub(super) fn record_watched_arrivals(&mut self, event: &StoreEvent) {
+        if let Some((tangle, indexes)) = get_supplied_entries(event)
+            && let Some(number) = self.tangles.get(tangle).and_then(|state| state.number)
+        {
+            let watched = indexes.iter().copied().filter(|index| self.watched_entries.contains(number, *index));
+            self.record_late_arrivals(tangle, &Vec::from_iter(watched));
+        }
     }
 
+    /// Deletes the watched range that an earlier release stored.
     pub(in crate::store) fn forget_watched_range(&mut self, tangle: &TangleId) {
-        self.delete_value(&build_watch_key(tangle));
-    }
-
-    fn get_watched_range(&self, tangle: &TangleId) -> Option<Range<u32>> {
-        postcard::from_bytes(self.get_value(&build_watch_key(tangle))?).ok()
+        self.delete_value(&[WATCHED_RANGE_PREFIX, &tangle.0].concat());
     }
 
     fn iterate_late_runs(&self, after_sequence: u64) -> impl Iterator<Item = LateRun> {
@@ -94,5 +118,16 @@ impl Store {
         values
             .take_while(|(key, _)| key.starts_with(LATE_ARRIVAL_PREFIX))
             .filter_map(|(_, value)| postcard::from_bytes(value).ok())
+    }
+}
+
+/// Returns the ascending indexes of the entries whose bytes become readable with `event`.
+fn get_supplied_entries(event: &StoreEvent) -> Option<(&TangleId, &[u32])> {
+    match event {
+        StoreEvent::BodiesCommitted { tangle, indexes, .. } => Some((tangle, indexes)),
+        StoreEvent::PartsCommitted { tangle, index, concerns_readers: true, .. } => {
+            Some((tangle, std::slice::from_ref(index)))
+        }
+        _ => None,
     }
 }

@@ -33,6 +33,7 @@ pub(super) use self::bans::Bans;
 pub(super) use self::blobs::PendingBlobs;
 pub(crate) use self::blobs::TangleBlobs;
 pub use self::bodies::{MissingBody, Supply};
+pub(super) use self::late_arrivals::WatchedEntries;
 pub use self::parts::{Audience, PostWithParts, SliceAnswer};
 pub use self::retained_copies::{RetainedAnswer, RetainedEntry};
 pub use self::retention::ClockReading;
