@@ -48,7 +48,10 @@ impl Query {
         for index in graph.list_heads() {
             posts.entry(graph.get_id(index)).or_default().is_head = true;
         }
-        for &index in indexes.iter().filter(|&&index| index < graph.len()) {
+        // A receipt names no tangle, so one for a linked identity post would count for its identity log. The receipts of
+        // the post that links it cover it here.
+        let is_linked = |index: u32| graph.get_control_post(index).is_some_and(|post| post.tangle() != tangle);
+        for &index in indexes.iter().filter(|&&index| index < graph.len() && !is_linked(index)) {
             posts.entry(graph.get_id(index)).or_default().index = Some(index);
         }
         Self { entry_count: graph.len(), deadline: None, required_count, has_entries: !indexes.is_empty(), posts }
@@ -94,5 +97,25 @@ impl Query {
             unconfirmed_indexes.sort_unstable();
             Outcome::EntriesConfirmed { unconfirmed_indexes }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::Context;
+
+    #[test]
+    fn a_query_requests_no_receipt_for_a_linked_identity_post() {
+        let mut context = Context::create_for_test(1);
+        let feed = context.identity.personal_feed.unwrap();
+        let check_query = |graph: &Graph| {
+            let linked_ids = graph.iterate_control_posts(0..graph.len()).filter(|post| post.tangle() != feed);
+            let linked_ids = Vec::from_iter(linked_ids.map(|post| post.id()));
+            assert!(!linked_ids.is_empty());
+            let mut query = Query::new(graph, feed, &Vec::from_iter(0..graph.len()), SAVED_RECEIPT_COUNT);
+            assert!(query.start_requests(Duration::ZERO).all(|id| !linked_ids.contains(&id)));
+        };
+        context.get_store_mut().read_uncommitted_graph(&feed, check_query).unwrap();
     }
 }
