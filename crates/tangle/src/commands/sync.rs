@@ -104,7 +104,14 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
         status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
     }
     if status.is_revoked {
-        return Err(create_error("this device is revoked", "pair it again in a new data directory"));
+        let hint = match status.unsaved_count {
+            0 => "pair it again in a new data directory".to_owned(),
+            count => format!(
+                "keep this data directory, which has {} that no relay has confirmed, and pair it again in a new one",
+                format_count(count, "post")
+            ),
+        };
+        return Err(create_error("this device is revoked", &hint));
     }
     if is_done(&status).await? {
         print_access_warnings(session).await?;

@@ -67,7 +67,8 @@ impl RelayWait {
                 status.is_relay_expected
                     || status.network.is_some() && status.is_online && progressed_at.elapsed() < CONNECT_TIMEOUT
             };
-            if status.is_revoked
+            // A revoked device still uploads the posts that it signed before it learned of its revocation.
+            if status.is_revoked && status.unsaved_count == 0 && !status.is_uploading
                 || !(status.is_connected || may_connect)
                 || started_at.elapsed() > timeout
                 || progressed_at.elapsed() > if status.is_connected { STALL_TIMEOUT } else { PENDING_CONNECT_TIMEOUT }
