@@ -1,7 +1,7 @@
 //! `api.json`, through which other programs find the daemon. Only the holder of the data directory's lock changes it.
 //!
-//! A short command holds a shared lock on the file while it uses the API. A server that stops first removes the file
-//! and then waits for those locks, so that no command loses its server halfway.
+//! A short command holds a shared lock on the file while it uses the API. A server that stops waits for those
+//! locks, so that no command loses its server halfway.
 
 use std::fs::{File, OpenOptions};
 use std::io::Write;
@@ -84,11 +84,14 @@ impl ApiFile {
     }
 
     /// Removes the file, and waits for the commands that hold a lease. Nobody has asked a temporary server to stop, so
-    /// it waits without a timeout.
+    /// it waits without a timeout, and serves new commands meanwhile.
     pub async fn withdraw(self) {
+        while self.is_temporary && self.file.try_lock().is_err() {
+            tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+        }
         let _ = std::fs::remove_file(&self.path);
         let deadline = Instant::now() + RELEASE_TIMEOUT;
-        while self.file.try_lock().is_err() && (self.is_temporary || Instant::now() < deadline) {
+        while !self.is_temporary && self.file.try_lock().is_err() && Instant::now() < deadline {
             tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
         }
         drop(self.file);
