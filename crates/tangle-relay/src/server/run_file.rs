@@ -6,6 +6,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use tangle_core::PublicKey;
 use tangle_net::NodeHandle;
 use tangle_store::Store;
 
@@ -27,6 +28,8 @@ pub struct RunRecord {
     sequence: u64,
     /// The version of the newest roster that the relay has had.
     roster_version: u64,
+    /// The public key of the relay that had this roster.
+    relay_key: Option<PublicKey>,
 }
 
 impl RunRecord {
@@ -35,11 +38,13 @@ impl RunRecord {
         let mut lines = text.lines();
         let id = lines.next().unwrap_or_default().to_owned();
         let mut parse_number = || lines.next().and_then(|line| line.parse().ok()).unwrap_or(0);
-        Self { id, sequence: parse_number(), roster_version: parse_number() }
+        let (sequence, roster_version) = (parse_number(), parse_number());
+        Self { id, sequence, roster_version, relay_key: lines.next().and_then(|line| line.parse().ok()) }
     }
 
     fn encode_text(&self) -> String {
-        format!("{}\n{}\n{}\n", self.id, self.sequence, self.roster_version)
+        let key_line = self.relay_key.map(|key| format!("{key}\n")).unwrap_or_default();
+        format!("{}\n{}\n{}\n{key_line}", self.id, self.sequence, self.roster_version)
     }
 
     fn encode_id(&self) -> Vec<u8> {
@@ -55,7 +60,7 @@ impl RunRecord {
 /// Marks the disk as replaced if `store` is not the one that `last_run` describes, or lacks posts that it had then.
 /// Returns the record of the run with the unique `id`, which the caller must store after the next commit.
 pub fn record_run(store: &mut Store, last_run: &RunRecord, id: String) -> RunRecord {
-    let run = RunRecord { id, sequence: store.get_last_sequence(), roster_version: last_run.roster_version };
+    let run = RunRecord { id, sequence: store.get_last_sequence(), ..last_run.clone() };
     let (known_ids, last_id) = (read_value::<[Vec<u8>; 2]>(store, RUN_FILE_KEY), last_run.encode_id());
     if known_ids.is_none() && last_id.is_empty() && store.get_open_report().was_empty {
         // No key of a new network is revoked. An added relay takes this back.
@@ -81,8 +86,12 @@ pub(super) struct RunFile {
 
 impl RunFile {
     /// Calls [`record_run`] with the contents of the file `path`, and rewrites it.
-    pub fn start_run(path: &Path, store: &mut Store) -> Arc<Self> {
-        let last_run = RunRecord::parse_text(&std::fs::read_to_string(path).unwrap_or_default());
+    pub fn start_run(path: &Path, store: &mut Store, relay_key: PublicKey) -> Arc<Self> {
+        let mut last_run = RunRecord::parse_text(&std::fs::read_to_string(path).unwrap_or_default());
+        if last_run.relay_key.replace(relay_key).is_some_and(|key| key != relay_key) {
+            // The file describes another relay, whose roster may be another network's.
+            last_run.roster_version = 0;
+        }
         let record = record_run(store, &last_run, format!("{:032x}", rand::random::<u128>()));
         // The node repeats a failed commit. If none succeeds, the next start errs on the safe side.
         let _ = store.run_until_idle();
