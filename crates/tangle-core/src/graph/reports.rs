@@ -29,18 +29,22 @@ impl Graph {
     /// Returns the other members with a live grant that `issuers` issued, directly or through the admins that they added.
     ///
     /// `invited_grants` maps the entries of grants to those of the invites that they answer. Such a grant also counts as
-    /// issued by the invite's author. With a `revoker`, the search ends at each live admin whom that one cannot remove.
+    /// issued by the invite's author.
+    ///
+    /// A `continuation` has the revoker of an earlier cascade and the index of the first entry that it has not examined.
+    /// Only grants from that index on are then reported, for members who have no other live grant, and the search ends at
+    /// each admin who stays.
     pub fn list_added_members(
         &self,
         issuers: Issuers,
         invited_grants: &BTreeMap<u32, u32>,
-        revoker: Option<&IdentityId>,
+        continuation: Option<(&IdentityId, u32)>,
     ) -> Vec<Member> {
         let excluded = match &issuers {
             Issuers::Keys { identity, .. } => std::slice::from_ref(identity),
             Issuers::Admins { identities, .. } => identities,
         };
-        self.list_derived_grants(issuers, invited_grants, revoker)
+        self.list_derived_grants(issuers, invited_grants, continuation)
             .into_iter()
             .filter(|&grant| !self.authority.get_grant(grant).is_key)
             .map(|grant| self.authority.get_grant_subject(grant).get_identity())
@@ -72,10 +76,10 @@ impl Graph {
         &self,
         issuers: Issuers,
         invited_grants: &BTreeMap<u32, u32>,
-        revoker: Option<&IdentityId>,
+        continuation: Option<(&IdentityId, u32)>,
     ) -> Vec<u32> {
         let (mut reached, trusted) = self.list_issuer_grants(issuers);
-        let (mut grants, mut subjects) = (Vec::new(), HashSet::default());
+        let (mut grants, mut subjects, mut derived) = (Vec::new(), HashSet::default(), HashSet::default());
         for index in reached.iter().min().map_or(NONE, |first| *first)..self.authority.grants.len() {
             let grant = self.authority.get_grant(index);
             let control = self.authority.get_control(grant.control);
@@ -84,20 +88,30 @@ impl Graph {
             let mut proofs = [grant.proof, control.proofs.key_grant].into_iter().chain(invite_proofs);
             let is_derived = proofs.any(|proof| reached.contains(&proof));
             if is_derived && grant.proof != NONE && control.log_index < self.len() && !trusted.contains(&index) {
-                let is_remaining_admin = |revoker: &IdentityId| {
+                derived.insert(index);
+                let is_examined = continuation.is_some_and(|(_, first_index)| control.log_index < first_index);
+                let is_remaining_admin = |(revoker, _): (&IdentityId, u32)| {
                     !grant.is_key
                         && grant.get_role() >= Role::Admin
                         && self.is_live(index)
-                        && !self.may_remove(revoker, &self.authority.get_grant_subject(index).get_identity())
+                        && (is_examined
+                            || !self.may_remove(revoker, &self.authority.get_grant_subject(index).get_identity()))
                 };
-                if !revoker.is_some_and(is_remaining_admin) {
+                if !continuation.is_some_and(is_remaining_admin) {
                     reached.insert(index);
                 }
-                if !subjects.contains(&grant.subject) && self.is_live(index) {
+                if !is_examined && !subjects.contains(&grant.subject) && self.is_live(index) {
                     subjects.insert(grant.subject);
                     grants.push(index);
                 }
             }
+        }
+        if continuation.is_some() {
+            grants.retain(|&grant| {
+                let subject = self.authority.get_grant_subject(grant).get_identity();
+                self.authority.get_grant(grant).is_key
+                    || self.iterate_role_grants(&subject).all(|other| derived.contains(&other) || !self.is_live(other))
+            });
         }
         grants
     }

@@ -21,7 +21,7 @@ fn a_report_lists_what_a_key_added_transitively() {
     let issuers = Issuers::Keys { identity: owner.identity, keys: &[stolen.key()], trusted_key: owner.phone.key() };
     assert_eq!(peer.feed.list_added_members(issuers, &Default::default(), None), members);
     // The writer cannot remove the admin, so the search ends there.
-    assert_eq!(peer.feed.list_added_members(issuers, &Default::default(), Some(&writer.identity)), members[..1]);
+    assert_eq!(peer.feed.list_added_members(issuers, &Default::default(), Some((&writer.identity, 0))), members[..1]);
     assert_eq!(peer.logs[&owner.identity].list_keys_added_by(&[stolen.key()], &added.key()), []);
     let issuers = Issuers::Admins { identities: &[admin.identity], revocation: None };
     assert_eq!(peer.feed.list_added_members(issuers, &Default::default(), None), members[1..]);

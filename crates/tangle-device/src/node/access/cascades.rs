@@ -58,7 +58,7 @@ impl DeviceNode {
             return Ok(());
         }
         // An admin who stays would otherwise have everyone removed whom they add from now on.
-        let added = list_added_members(context, feed, &issuers, Some(&identity))?;
+        let added = list_added_members(context, feed, &issuers, Some((&identity, range.start)))?;
         let removed = context
             .get_store_mut()
             .read_uncommitted_graph(&feed, |graph| select_removable(graph, &identity, &added))?;

@@ -121,12 +121,12 @@ pub(super) fn select_removable(graph: &Graph, revoker: &IdentityId, members: &[M
 }
 
 /// Lists the members that each of `issuers` added to `feed`, by a grant or by an invite. See
-/// [`Graph::list_added_members`] for `revoker`.
+/// [`Graph::list_added_members`] for `continuation`.
 pub(super) fn list_added_members(
     context: &mut Context,
     feed: TangleId,
     issuers: &[Issuers],
-    revoker: Option<&IdentityId>,
+    continuation: Option<(&IdentityId, u32)>,
 ) -> Result<Vec<Membership>> {
     let store = context.get_store_mut();
     let invited_grants = match index_invited_grants(store, feed) {
@@ -135,7 +135,9 @@ pub(super) fn list_added_members(
         result => log_failure("read the invites of a feed", result).unwrap_or_default(),
     };
     let mut members = store.read_uncommitted_graph(&feed, |graph| {
-        Vec::from_iter(issuers.iter().flat_map(|issuers| graph.list_added_members(*issuers, &invited_grants, revoker)))
+        Vec::from_iter(
+            issuers.iter().flat_map(|issuers| graph.list_added_members(*issuers, &invited_grants, continuation)),
+        )
     })?;
     let mut identities = BTreeSet::new();
     members.retain(|member| identities.insert(member.identity));
