@@ -29,7 +29,7 @@ define_error! {
             => (Conflict, "unconfirmed_admin_role"),
         #[error(
             "this network has no identity {identity}; check the phrase and the network ticket, or omit the network if \
-             the identity has never been online"
+             the identity has never been online; in that device's data directory, --defer-revocation then joins a first network"
         )]
         IdentityNotOnNetwork { identity: IdentityId } => (NotFound, "identity_not_on_network"),
         #[error(

@@ -71,9 +71,18 @@ impl Device {
         kept_keys: &[String],
         options: DeviceOptions,
     ) -> Result<Self> {
-        let directory = data_directory.to_owned();
         let request =
             RecoveryRequest { kept_keys: kept_keys.to_vec(), ..RecoveryRequest::new(phrase.clone(), network) };
+        Self::recover_with_request(data_directory, request, options).await
+    }
+
+    /// Like [`Self::recover`]. The `replaced_key` of `request` is read from `data_directory`.
+    pub async fn recover_with_request(
+        data_directory: &Path,
+        request: RecoveryRequest,
+        options: DeviceOptions,
+    ) -> Result<Self> {
+        let directory = data_directory.to_owned();
         let start_recovery = move || {
             let (store, replaced_key) = match open_uninitialized_store(&directory) {
                 Err(Error::Disk(DiskError::AlreadyInitialized { .. })) => {

@@ -6,7 +6,7 @@ use anyhow::{Context as _, anyhow};
 use serde_json::json;
 use tangle_api::types::{AccessWarningCode, DeviceKey};
 use tangle_core::NetworkTicket;
-use tangle_device::{AccessWarning, Device, DeviceOptions, PendingIdentity, RecoveryPhrase};
+use tangle_device::{AccessWarning, Device, DeviceOptions, PendingIdentity, RecoveryPhrase, RecoveryRequest};
 
 use super::feed::{format_join, join_feed};
 use super::warnings::format_access_warning;
@@ -58,7 +58,9 @@ pub struct Args {
     #[arg(long, value_name = "KEY", conflicts_with_all = ["name", "link"])]
     keep: Vec<String>,
     /// Omit the warning that a recovery without --network revokes the earlier keys only when a sync brings them
-    #[arg(long, conflicts_with_all = ["name", "link", "network"])]
+    ///
+    /// With --network, in the data directory of such a recovery: join although the network has never had the identity.
+    #[arg(long, conflicts_with_all = ["name", "link"])]
     defer_revocation: bool,
     #[command(flatten, next_help_heading = "Options of --link, which takes the history from a device nearby")]
     peers: PeerOptions,
@@ -74,7 +76,9 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let (directory, options) = (context.get_data_directory()?, get_brief_options(context));
     let device = if args.recover {
         let phrase = read_phrase_text()?.parse()?;
-        let device = Device::recover(&directory, &phrase, network, &args.keep, options).await?;
+        let (kept_keys, is_first_network) = (args.keep, args.defer_revocation);
+        let request = RecoveryRequest { kept_keys, is_first_network, ..RecoveryRequest::new(phrase, network) };
+        let device = Device::recover_with_request(&directory, request, options).await?;
         let warnings = device.get_status().await?.access_warnings;
         if warnings.contains(&AccessWarning::IncompleteRecovery) && !args.defer_revocation {
             print_to_stderr(DEFERRED_REVOCATION_NOTE);

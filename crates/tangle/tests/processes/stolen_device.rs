@@ -146,7 +146,9 @@ fn a_recovery_without_a_network_joins_one_only_with_the_phrase() -> Result<()> {
     let error = recovered.run_command(&["connect", &network.ticket])?.into_stdout().unwrap_err();
     assert_contains(&error.to_string(), "init --recover --network");
     // The identity has never been on this network.
-    recovered.init(&["--recover", "--network", &network.ticket], phrase)?;
+    let error = recovered.init(&["--recover", "--network", &network.ticket], phrase).unwrap_err();
+    assert_contains(&error.to_string(), "this network has no identity");
+    recovered.init(&["--recover", "--network", &network.ticket, "--defer-revocation"], phrase)?;
     recovered.run_json(&["sync"]).map(drop)
 }
 

@@ -25,11 +25,13 @@ pub struct RecoveryRequest {
     pub kept_keys: Vec<String>,
     /// The key of the device that the store belongs to, if any.
     pub replaced_key: Option<SecretKey>,
+    /// Whether a device that is replaced in place may join a network that has never had the identity.
+    pub is_first_network: bool,
 }
 
 impl RecoveryRequest {
     pub fn new(phrase: RecoveryPhrase, network: Option<NetworkTicket>) -> Self {
-        Self { phrase, network, kept_keys: Vec::new(), replaced_key: None }
+        Self { phrase, network, kept_keys: Vec::new(), replaced_key: None, is_first_network: false }
     }
 
     /// Returns `store` if it is empty, or if it belongs to a device of the identity that needs a recovery.
@@ -80,7 +82,7 @@ impl LogFetch {
         self.node.is_current() || !self.node.uses_relays() || self.deadline.is_none()
     }
 
-    /// Fails in a new store if the network has nothing of the identity, since no key could be revoked.
+    /// Fails if the network has nothing of the identity, since no key could be revoked, unless `is_first_network` is set.
     pub fn create_plan(&self) -> Result<RecoveryPlan> {
         let Self { node, request, .. } = self;
         let (network, roster) = (node.gateway.network.clone(), node.gateway.roster.clone());
@@ -88,7 +90,7 @@ impl LogFetch {
         // A device that is replaced in place brings its own log, and has no other way to join its first network.
         let is_unknown = node.is_tangle_current(&identity) && log.len() <= 1;
         let is_log_current = node.is_tangle_current(&identity) && !is_unknown;
-        if is_unknown && request.replaced_key.is_none() {
+        if is_unknown && !(request.is_first_network && request.replaced_key.is_some()) {
             return Err(AccessError::IdentityNotOnNetwork { identity }.into());
         }
         // A whole key need not be in the log.
