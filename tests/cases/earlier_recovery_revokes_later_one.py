@@ -59,8 +59,8 @@ def main() -> None:
         run_cli(laptop, "connect", network.ticket)
         for source, destination in ((phone, laptop), (laptop, phone)):
             archive = network.directory / f"{source.name}.export"
-            run_cli(source, "export", archive)
-            run_cli(destination, "import", archive)
+            run_json(source, "export", archive)
+            run_json(destination, "import", archive)
         post = run_cli(phone, "post", "Wu", "after the laptop connected", "--wait")
         require(post.returncode == 0, f"the phone cannot post: {post.stderr.splitlines()[:1]}")
 

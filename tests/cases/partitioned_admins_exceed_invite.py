@@ -28,8 +28,15 @@ with Network(3) as network:
         # A refusal is an outcome too.
         with contextlib.suppress(ApiError):
             newcomer.call("POST", "/joins", {"ticket": ticket})
+        # A relay that has started alone withholds the grant from the newcomer, so the answerer is asked.
         wait_until(
-            lambda: newcomer.get_feed(feed)["role"] or newcomer.call("GET", "/joins")["joins"][0]["state"] == "refused",
+            lambda: (
+                any(
+                    member["identity"] == newcomer.identity
+                    for member in answerer.call("GET", f"/feeds/{feed}/members")["members"]
+                )
+                or newcomer.call("GET", "/joins")["joins"][0]["state"] == "refused"
+            ),
             "setup: the request has an outcome",
             60,
         )
