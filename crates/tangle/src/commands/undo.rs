@@ -1,5 +1,7 @@
 //! `tangle undo`.
 
+use std::time::Duration;
+
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::TimeZone;
@@ -9,7 +11,7 @@ use crate::context::Context;
 use crate::error::create_error;
 use crate::output::escape_line;
 use crate::output::format::{format_count, format_table, format_time, format_variant, shorten_id};
-use crate::session::{encode_component, run_synced};
+use crate::session::{Session, encode_component, is_flushed, run_synced};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -77,6 +79,9 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         let (count, mut reversal) = (format_count(list.changes.len() as u64, "change"), None);
         let outcome = if args.yes {
             let reversal: &Reversal = reversal.insert(session.client.post("/v1/reversals", &request).await?);
+            if session.device.is_some() && !list.changes.is_empty() {
+                wait_for_upload(session).await?;
+            }
             format!("Undid {}.", format_count((list.changes.len() - reversal.remaining_ids.len()) as u64, "change"))
         } else if args.confirm {
             let Confirmation { change_count } = session.client.post("/v1/confirmations", &request).await?;
@@ -91,6 +96,16 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     .await?;
     context.output.print_result(&result, || format_changes(&result.list, &outcome))?;
     check_completion(&result)
+}
+
+/// Without a daemon, nothing uploads the reversals after the command, and thousands outlast its brief flush.
+async fn wait_for_upload(session: &Session) -> anyhow::Result<()> {
+    let status = session.get_relay_wait().wait_until(Duration::MAX, async |status| Ok(is_flushed(status))).await?;
+    if status.network.is_some() && status.unsaved_count > 0 {
+        let posts = format_count(status.unsaved_count, "post");
+        session.output.print_note(&format!("No two relays have saved {posts} yet. Run `tangle sync`."));
+    }
+    Ok(())
 }
 
 fn format_changes(list: &RevokedChangeList, outcome: &str) -> String {
