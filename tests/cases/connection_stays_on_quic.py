@@ -1,5 +1,3 @@
-# Expected failure: post arrived: False
-# Racy: the failure depends on timing
 """A device's TCP join can overtake its handshake confirmation. The connection then stays on QUIC for its lifetime.
 
 Without a valid session ticket (each start of the daemon, each restart of the relay), the relay registers the join

@@ -1,6 +1,4 @@
 # Requires: root nft
-# Expected failure: datagrams: saved after
-# Racy: the failure depends on timing
 """A device whose UDP flow is dropped during an upload waits for about 18 s, although TCP to the same relay works.
 
 Steps: three relays behind a link of 40 ms and 50 Mbit/s. A firewall passes the first datagrams of each UDP flow and

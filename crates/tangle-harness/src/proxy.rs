@@ -34,6 +34,7 @@ struct Conditions {
     /// Indexed by [`Direction`].
     is_cut: [bool; 2],
     datagram_filter: Option<DatagramFilter>,
+    holds_new_streams: bool,
 }
 
 impl Conditions {
@@ -93,6 +94,11 @@ impl Proxy {
         self.conditions.send_modify(|conditions| conditions.datagram_filter = Some(Arc::new(filter)));
     }
 
+    /// While `is_holding`, a new TCP connection does not reach the target. Datagrams pass.
+    pub fn hold_new_streams(&self, is_holding: bool) {
+        self.conditions.send_modify(|conditions| conditions.holds_new_streams = is_holding);
+    }
+
     /// Cuts both directions.
     pub fn cut(&self) {
         self.conditions.send_modify(|conditions| conditions.is_cut = [true; 2]);
@@ -127,6 +133,7 @@ async fn forward_connection(
     target: SocketAddr,
     mut conditions: watch::Receiver<Conditions>,
 ) -> std::io::Result<()> {
+    let _ = conditions.wait_for(|conditions| !conditions.holds_new_streams).await;
     wait_until_open(&mut conditions, Direction::ToTarget).await;
     // The local TCP handshake was immediate, so its round trip is added here.
     let round_trip = conditions.borrow().one_way_delay * 2;

@@ -125,6 +125,11 @@ impl Connection {
         self.quic.as_ref().is_none_or(|path| path.is_output_moved())
     }
 
+    /// Returns since when output on QUIC has had no answer. Input on TCP does not show that it arrives.
+    pub fn get_unanswered_quic_time(&self) -> Option<Duration> {
+        self.quic.as_ref()?.stream.unanswered_time
+    }
+
     /// Tells whether there are bytes for the TCP socket.
     pub fn has_output(&self) -> bool {
         (self.writes_to_tcp() && self.session.has_output())

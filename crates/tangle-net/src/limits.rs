@@ -64,6 +64,12 @@ pub const NARROW_LINK_LIFETIME: Duration = Duration::from_secs(600);
 pub const MAX_TCP_RACE_DELAY: Duration = Duration::from_millis(50);
 pub const MIN_TCP_RACE_DELAY: Duration = Duration::from_millis(5);
 
+/// A client's longest keepalive interval while it is on QUIC. Many NATs forget a UDP flow after 30 s.
+pub const MAX_QUIC_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+
+/// A QUIC path has fallen silent if its data has had no answer for this long.
+pub const QUIC_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// After a QUIC path has fallen silent, connections start on TCP for this long.
 pub const QUIC_PAUSE_DURATION: Duration = Duration::from_secs(60);
 

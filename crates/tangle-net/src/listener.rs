@@ -11,8 +11,38 @@ use socket2::{Domain, Socket, Type};
 /// Holds the devices of a failed relay, which arrive together. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 16_384;
 
+/// Binds the TCP listener and, if `accepts_quic`, the UDP port of the same number. Without that port, connections start
+/// on TCP.
+pub(crate) fn bind_sockets(address: &str, accepts_quic: bool) -> io::Result<(TcpListener, Option<Socket>)> {
+    const MAX_REJECTED_PORT_COUNT: usize = 32;
+    // For port 0, the kernel chooses a number that is free for TCP only. A port that stays bound is not chosen again.
+    let is_any_port = address.trim().ends_with(":0");
+    let mut rejected_listeners = Vec::new();
+    loop {
+        let listener = bind_listener(address)?;
+        let address = listener.local_addr()?;
+        match accepts_quic.then(|| bind_udp_socket(address)).transpose() {
+            Ok(udp_socket) => return Ok((listener, udp_socket)),
+            Err(_) if is_any_port && rejected_listeners.len() < MAX_REJECTED_PORT_COUNT => {
+                rejected_listeners.push(listener)
+            }
+            Err(error) => {
+                tracing::warn!(%error, %address, "cannot listen on the UDP port; a reconnect will take one more round trip");
+                return Ok((listener, None));
+            }
+        }
+    }
+}
+
+fn bind_udp_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.set_reuse_port(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
+
 /// Listens on the first usable address that `address` resolves to.
-pub(crate) fn bind_listener(address: &str) -> io::Result<TcpListener> {
+fn bind_listener(address: &str) -> io::Result<TcpListener> {
     let mut result = Err(io::Error::new(ErrorKind::NotFound, "the name has no address"));
     for socket_address in address.trim().to_socket_addrs()? {
         result = result.or_else(|_| bind_socket(socket_address));

@@ -12,7 +12,7 @@ use crate::discovery::Discovery;
 use crate::event_loop::{EventLoop, LISTENER_TOKEN, WAKER_TOKEN};
 use crate::handle::LoopSender;
 use crate::limits::RESERVED_FILE_DESCRIPTORS;
-use crate::listener::{InboundLimiter, bind_listener};
+use crate::listener::{InboundLimiter, bind_sockets};
 use crate::network::{Network, NetworkSettings, QuicSettings};
 use crate::{NetError, NodeHandle, RunningNode, SessionConfig, TrafficCounters, TransportOptions};
 
@@ -21,6 +21,7 @@ pub struct Transport {
     options: TransportOptions,
     session_config: Arc<SessionConfig>,
     listener: Option<mio::net::TcpListener>,
+    udp_socket: Option<socket2::Socket>,
     listen_address: Option<SocketAddr>,
     counters: Arc<TrafficCounters>,
     limiter: InboundLimiter,
@@ -29,15 +30,17 @@ pub struct Transport {
 impl Transport {
     pub fn bind(options: TransportOptions) -> Result<Self, NetError> {
         let bind = |address: &String| {
-            bind_listener(address).map_err(|cause| NetError::Listen { address: address.clone(), cause })
+            bind_sockets(address, options.accepts_quic)
+                .map_err(|cause| NetError::Listen { address: address.clone(), cause })
         };
-        let listener = options.listen_address.as_ref().map(bind).transpose()?;
+        let (listener, udp_socket) = options.listen_address.as_ref().map(bind).transpose()?.unzip();
         let max_connections = options.max_connections.min(get_inbound_capacity());
         Ok(Self {
             limiter: InboundLimiter::new(max_connections, options.max_connections_per_address),
             session_config: SessionConfig::new(&options.secret_key, options.protocol_version),
             listen_address: listener.as_ref().map(mio::net::TcpListener::local_addr).transpose()?,
             listener,
+            udp_socket: udp_socket.flatten(),
             counters: Arc::default(),
             options,
         })
@@ -58,6 +61,7 @@ impl Transport {
             options: TransportOptions::new(self.options.secret_key.clone()),
             session_config: self.session_config.clone(),
             listener: None,
+            udp_socket: None,
             listen_address: None,
             counters: self.counters.clone(),
             limiter: self.limiter.clone(),
@@ -104,7 +108,7 @@ impl Transport {
     }
 
     fn create_loop<N: Node>(self, node: N) -> Result<(NodeHandle<N>, EventLoop<N>, ExitGuard), NetError> {
-        let Self { options, session_config, mut listener, listen_address, counters, limiter } = self;
+        let Self { options, session_config, mut listener, udp_socket, listen_address, counters, limiter } = self;
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
         if let Some(listener) = &mut listener {
@@ -125,8 +129,8 @@ impl Transport {
         };
         let mut network = Network::new(settings, poll.registry().try_clone()?, limiter, notifier, counters.clone());
         network.discovery = discovery;
-        if let Some(address) = listen_address.filter(|_| options.accepts_quic) {
-            network.listen_on_udp(address);
+        if let Some(socket) = udp_socket {
+            network.listen_on_udp(socket)?;
         }
         let event_loop = EventLoop::new(node, poll, network, listener, requests, notifications);
         let handle = NodeHandle { requests: request_sender, listen_address, counters };

@@ -16,7 +16,7 @@ use super::Network;
 use super::fast_start::QuicPath;
 use crate::connection::Connection;
 use crate::handle::{LoopSender, Notification};
-use crate::limits::{DATAGRAM_BATCH_COUNT, MAX_QUIC_CONNECTIONS, UNVALIDATED_QUIC_RATE};
+use crate::limits::{DATAGRAM_BATCH_COUNT, MAX_QUIC_CONNECTIONS, QUIC_PAUSE_DURATION, UNVALIDATED_QUIC_RATE};
 use crate::quic::{Arrival, JoinRegistration, JoinTable, QuicConfig, QuicEndpoint, QuicStream, Route};
 use crate::session::{JoinToken, Role, Session};
 
@@ -74,6 +74,11 @@ impl QuicSockets {
         !self.readable_endpoints.is_empty() || !self.scheduled_writes.is_empty()
     }
 
+    /// Starts the next connections on TCP, since some firewalls pass the first datagrams of a flow and drop the rest.
+    pub fn pause_connecting(&mut self, now: Duration) {
+        self.pause_end_time = now + QUIC_PAUSE_DURATION;
+    }
+
     pub fn connect(
         &mut self,
         now: Duration,
@@ -118,13 +123,10 @@ impl QuicSockets {
 }
 
 impl Network {
-    /// Accepts connections that start on QUIC. Without the socket, they start on TCP.
-    pub fn listen_on_udp(&mut self, address: SocketAddr) {
-        let result = QuicEndpoint::bind(&self.quic.settings.config, address);
-        if let Err(error) = result.and_then(|endpoint| self.quic.insert_endpoint(LISTENER_ID, endpoint, &self.registry))
-        {
-            tracing::warn!(%error, %address, "cannot listen on the UDP port; a reconnect will take one more round trip");
-        }
+    /// Accepts connections that start on QUIC.
+    pub fn listen_on_udp(&mut self, socket: socket2::Socket) -> io::Result<()> {
+        let endpoint = QuicEndpoint::listen(&self.quic.settings.config, socket)?;
+        self.quic.insert_endpoint(LISTENER_ID, endpoint, &self.registry)
     }
 
     /// Reads a batch of datagrams from each readable socket.

@@ -17,7 +17,7 @@ use super::datagrams::get_endpoint_id;
 use crate::connection::Phase;
 use crate::dial::{Dial, register_socket};
 use crate::limits::{
-    MAX_QUIC_DURATION, MAX_TCP_RACE_DELAY, MIN_TCP_RACE_DELAY, QUIC_PAUSE_DURATION, QUIC_WRITE_CHUNK_BYTES,
+    MAX_QUIC_DURATION, MAX_TCP_RACE_DELAY, MIN_TCP_RACE_DELAY, QUIC_ANSWER_TIMEOUT, QUIC_WRITE_CHUNK_BYTES,
 };
 use crate::quic::{JoinRegistration, QuicStream};
 use crate::session::JoinToken;
@@ -103,11 +103,7 @@ impl Network {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let Some(path) = connection.quic.as_mut().filter(|path| !path.is_tcp_in_use()) else { return };
         match path.join_token {
-            Some(token) if connection.is_inbound => {
-                path.stream.mark_address_validated();
-                path.join_registration.get_or_insert_with(|| self.quic.register_join_token(token, id));
-            }
-            _ if connection.socket.is_none() => {}
+            _ if connection.is_inbound || connection.socket.is_none() => {}
             Some(token) => {
                 path.tcp_state = TcpState::Joined;
                 connection.unsent_bytes = self.settings.session_config.create_join_message(token);
@@ -120,6 +116,17 @@ impl Network {
             }
         }
         self.schedule_write(id);
+    }
+
+    /// Lets a TCP socket join an inbound connection. The caller has not yet sent the answer that gives the client the
+    /// token.
+    pub(super) fn register_join_token(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.is_inbound)
+            && let Some(path) = &mut connection.quic
+            && let Some(token) = path.join_token.or_else(|| connection.session.derive_early_join_token())
+        {
+            path.join_registration.get_or_insert_with(|| self.quic.register_join_token(token, id));
+        }
     }
 
     /// Passes the socket of `id`, which has sent a join message, to the connection that it names.
@@ -135,6 +142,8 @@ impl Network {
             && let Ok(socket) = register_socket(socket, id, &self.registry)
             && self.limiter.try_acquire(connection.remote_ip)
         {
+            // The token shows that the client has received the answer at its UDP address.
+            path.stream.mark_address_validated();
             (connection.socket, path.tcp_state) = (Some(socket), TcpState::Joined);
             self.schedule_write(id);
         }
@@ -197,6 +206,7 @@ impl Network {
             && connection.phase == Phase::Open
             && (connection.is_inbound || path.stream.is_input_finished);
         let is_move_due = may_move && path.stream.get_handoff_time() <= self.now;
+        let previous_byte_count = path.stream.written_byte_count;
         let is_empty = !path.is_output_moved()
             && path.stream.write_bytes(self.now, || {
                 let mut chunk = Vec::new();
@@ -228,7 +238,12 @@ impl Network {
             }
         }
         let sent_bytes = path.stream.transmit(self.now, endpoint, &mut self.write_buffer) as u64;
-        connection.bytes_sent += sent_bytes;
+        // As on TCP, these are the bytes that the transport has accepted. Retransmissions are no progress.
+        connection.bytes_sent += path.stream.written_byte_count - previous_byte_count;
+        let is_unanswered = path.stream.unanswered_time.is_some_and(|time| time + QUIC_ANSWER_TIMEOUT < self.now);
+        if is_unanswered && path.is_chosen && !connection.is_inbound {
+            self.quic.pause_connecting(self.now);
+        }
         self.counters.bytes_sent.fetch_add(sent_bytes, Ordering::Relaxed);
         path.timer_time = change_time.min(path.stream.timer_time);
         if path.stream.is_complete() {
@@ -247,10 +262,6 @@ impl Network {
         let Some(path) = connection.quic.take() else { return };
         if !path.is_chosen && !path.is_tcp_in_use() {
             connection.handshake_start_time = self.now;
-        }
-        // Some firewalls pass the first datagrams of a flow and drop the rest.
-        if connection.is_silent && !connection.is_inbound && !path.stream.is_input_finished {
-            self.quic.pause_end_time = self.now + QUIC_PAUSE_DURATION;
         }
         let endpoint_id = get_endpoint_id(id, connection.is_inbound);
         let sent_bytes = self.quic.close_stream(self.now, endpoint_id, path.stream, &self.registry);

@@ -7,7 +7,7 @@ use tangle_sync::{ConnectionId, DisconnectReason, Event, Io};
 
 use super::Network;
 use crate::connection::{Connection, Phase};
-use crate::limits::HEARTBEAT_SLOT_COUNT;
+use crate::limits::{HEARTBEAT_SLOT_COUNT, MAX_QUIC_KEEPALIVE_INTERVAL};
 
 impl Network {
     /// Ensures that the connection's timer fires no later than its next deadline or heartbeat.
@@ -51,6 +51,9 @@ impl Network {
         connection.stall_detector.check_socket(self.now, connection.socket.as_ref(), connection.bytes_sent);
         if get_silence_time(connection) < self.now {
             connection.is_silent = true;
+            if connection.quic.is_some() && !connection.is_inbound {
+                self.quic.pause_connecting(self.now);
+            }
             self.events.push_back(Event::Silent { connection: id });
         }
         if get_heartbeat_time(connection) < self.now {
@@ -77,8 +80,9 @@ fn get_timer_time(connection: &Connection) -> Duration {
 }
 
 fn get_silence_time(connection: &Connection) -> Duration {
+    let start_time = connection.last_receive_time.min(connection.get_unanswered_quic_time().unwrap_or(Duration::MAX));
     match connection.phase {
-        Phase::Open if !connection.is_silent => connection.last_receive_time.saturating_add(connection.watched_silence),
+        Phase::Open if !connection.is_silent => start_time.saturating_add(connection.watched_silence),
         _ => Duration::MAX,
     }
 }
@@ -88,7 +92,10 @@ fn get_heartbeat_time(connection: &Connection) -> Duration {
     if connection.phase != Phase::Open {
         return Duration::MAX;
     }
-    let interval = connection.keepalive.interval;
+    let mut interval = connection.keepalive.interval;
+    if connection.quic.is_some() && !connection.is_inbound {
+        interval = interval.min(MAX_QUIC_KEEPALIVE_INTERVAL);
+    }
     let time_us = connection.last_write_time.saturating_add(interval).as_micros() as u64;
     let slot_us = (interval.as_micros() as u64 / HEARTBEAT_SLOT_COUNT).max(1);
     Duration::from_micros(time_us - time_us % slot_us)

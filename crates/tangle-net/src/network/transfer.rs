@@ -56,7 +56,7 @@ impl Network {
         if connection.accepts_input_at(self.now) {
             connection.last_receive_time = self.now;
         }
-        if std::mem::take(&mut connection.is_silent) {
+        if connection.get_unanswered_quic_time().is_none() && std::mem::take(&mut connection.is_silent) {
             self.arm_timer(id);
         }
         self.schedule_read(id);
@@ -185,6 +185,7 @@ impl Network {
                 Received::Handshake(peer) => {
                     if let Some(path) = &mut connection.quic {
                         path.join_token = Some(peer.derive_join_token());
+                        path.stream.mark_address_validated();
                     }
                     if !connection.is_inbound {
                         if self.tickets.len() >= MAX_STORED_TICKETS {
@@ -220,6 +221,7 @@ impl Network {
                 connection.phase = Phase::Open;
                 self.update_tcp_state(id);
             }
+            self.register_join_token(id);
             self.schedule_write(id);
             self.arm_timer(id);
         } else if connection.web_socket.as_ref().is_some_and(|web_socket| web_socket.has_output()) {

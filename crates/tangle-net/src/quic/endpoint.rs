@@ -33,10 +33,7 @@ pub(crate) struct QuicEndpoint {
 
 impl QuicEndpoint {
     /// Further sockets may bind `address`, and the kernel assigns each client to one of them.
-    pub fn bind(config: &QuicConfig, address: SocketAddr) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-        socket.set_reuse_port(true)?;
-        socket.bind(&address.into())?;
+    pub fn listen(config: &QuicConfig, socket: Socket) -> io::Result<Self> {
         Self::new(socket, Endpoint::new(config.endpoint.clone(), Some(config.server.clone()), false, None))
     }
 

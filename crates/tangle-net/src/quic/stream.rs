@@ -40,7 +40,9 @@ pub(crate) struct QuicStream {
     pub is_lost: bool,
     pub timer_time: Duration,
     unsent_bytes: Bytes,
-    written_byte_count: u64,
+    pub written_byte_count: u64,
+    /// When stream data was first sent after the peer's last datagram.
+    pub unanswered_time: Option<Duration>,
     last_step_time: Duration,
     last_transfer_time: Duration,
     /// The bytes received less the bytes sent, until the peer has proved that it receives at its address.
@@ -78,6 +80,7 @@ impl QuicStream {
             timer_time: Duration::MAX,
             unsent_bytes: Bytes::new(),
             written_byte_count: 0,
+            unanswered_time: None,
             last_step_time: now,
             last_transfer_time: now,
             send_allowance: (!is_validated).then_some(0),
@@ -112,6 +115,7 @@ impl QuicStream {
             self.rates.first_window.store(rate.min(self.max_first_rate), Ordering::Relaxed);
         }
         self.connection.streams().accept(Dir::Bi);
+        self.unanswered_time = None;
         self.send_allowance = self.send_allowance.map(|allowance| allowance + length);
     }
 
@@ -196,11 +200,15 @@ impl QuicStream {
         if self.written_byte_count < SHORT_STREAM_BYTES {
             self.duplication_count += new_loss_count.min(2) as usize;
         }
+        let previous_frame_count = self.connection.stats().frame_tx.stream;
         let sent_bytes = self.send_packets(now, endpoint, buffer) + self.send_duplicates(endpoint);
         if sent_bytes > 0 {
             self.duplication_count = 0;
         }
         let frame_count = self.connection.stats().frame_tx.stream;
+        if frame_count > previous_frame_count {
+            self.unanswered_time.get_or_insert(now);
+        }
         // Until the server has answered, a ping would be padded to a whole datagram.
         if (self.connection.side().is_server() || !self.connection.is_handshaking())
             && std::mem::replace(&mut self.sent_frame_count, frame_count) != frame_count

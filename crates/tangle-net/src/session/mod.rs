@@ -160,6 +160,12 @@ impl Session {
         self.is_authenticated
     }
 
+    /// Returns the join token at a server that has answered a client with early data. That client may join before its
+    /// confirmation of the handshake has arrived.
+    pub(crate) fn derive_early_join_token(&self) -> Option<JoinToken> {
+        self.handshake.as_ref()?.early_client.as_ref().map(|(peer, _)| peer.derive_join_token())
+    }
+
     pub(crate) fn is_early_client(&self) -> bool {
         matches!(self.handshake.as_deref(), Some(Handshake { role: Role::EarlyClient { .. }, .. }))
     }

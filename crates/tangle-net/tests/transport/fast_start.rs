@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use tangle_harness::{Direction, Proxy};
 use tangle_net::TransportOptions;
-use tangle_sync::{ConnectionId, DisconnectReason, Event};
+use tangle_sync::{ConnectionId, DisconnectReason, Event, Keepalive};
 
-use crate::support::{Peer, create_options};
+use crate::support::{Peer, TIMEOUT, create_options};
 
 /// A client that reaches its server through a proxy.
 struct Pair {
@@ -34,6 +34,14 @@ impl Pair {
         answer_request(&self.client, &self.server)
     }
 
+    /// Like `exchange_request`, but TCP cannot win the race of the first flight if a thread is descheduled.
+    fn exchange_request_on_quic(&self) -> (ConnectionId, ConnectionId) {
+        self.proxy.hold_new_streams(true);
+        let connections = self.exchange_request();
+        self.proxy.hold_new_streams(false);
+        connections
+    }
+
     fn close_connection(&self, connection: ConnectionId) {
         self.client.run_on_loop(move |io| io.close(connection));
         assert_eq!(self.server.expect_closed(), DisconnectReason::ClosedByPeer);
@@ -55,7 +63,7 @@ fn answer_request(client: &Peer, server: &Peer) -> (ConnectionId, ConnectionId) 
     assert_eq!((server_info.peer_key, server.expect_frame()), (client.key, "request".into()));
     server.send_frame(server_connection, b"answer");
     let (client_connection, client_info) = client.expect_connected();
-    assert_eq!((client_info.peer_key, client.expect_frame()), (server.key, "answer".into()));
+    assert_eq!((client_info.peer_key, receive_frame(client)), (server.key, "answer".into()));
     (client_connection, server_connection)
 }
 
@@ -74,7 +82,7 @@ fn receive_frame(peer: &Peer) -> bytes::Bytes {
 fn request_of_a_returning_client_arrives_before_the_server_has_sent_it_anything() {
     let pair = Pair::start();
     pair.proxy.set_round_trip(Duration::from_millis(200));
-    let (connection, server_connection) = pair.exchange_request();
+    let (connection, server_connection) = pair.exchange_request_on_quic();
     // The address token precedes this frame.
     pair.server.send_frame(server_connection, b"later");
     pair.client.expect_frame();
@@ -99,7 +107,7 @@ fn frames_stay_in_order_through_loss_and_the_move_to_tcp() {
         count.fetch_add(datagram.len(), Ordering::Relaxed);
         !datagram_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(17)
     });
-    let (client_connection, server_connection) = pair.exchange_request();
+    let (client_connection, server_connection) = pair.exchange_request_on_quic();
     let create_frame = |index: usize| vec![index as u8; 50_000 + index];
     for (sender, connection, receiver) in
         [(&pair.server, server_connection, &pair.client), (&pair.client, client_connection, &pair.server)]
@@ -134,7 +142,7 @@ fn idle_connection_moves_to_tcp() {
         *time.lock().unwrap() = Instant::now();
         true
     });
-    let (client_connection, server_connection) = pair.exchange_request();
+    let (client_connection, server_connection) = pair.exchange_request_on_quic();
     while last_datagram_time.lock().unwrap().elapsed() < Duration::from_secs(4) {
         std::thread::sleep(Duration::from_millis(50));
     }
@@ -144,6 +152,44 @@ fn idle_connection_moves_to_tcp() {
     assert_eq!([pair.client.expect_frame(), pair.server.expect_frame()], ["on TCP"; 2]);
     pair.server.wait_until_connection_count(1);
     assert_eq!(pair.server.handle.get_counters().get_quic_start_count(), 1);
+}
+
+#[test]
+fn join_that_overtakes_the_confirmation_moves_the_connection_to_tcp() {
+    let pair = Pair::start();
+    pair.proxy.set_round_trip(Duration::from_millis(200));
+    pair.proxy.hold_new_streams(true);
+    pair.send_request();
+    pair.client.expect_connected();
+    // The confirmation is still in the proxy's queue.
+    pair.proxy.filter_datagrams(|direction, _| direction == Direction::FromTarget);
+    pair.proxy.hold_new_streams(false);
+    std::thread::sleep(Duration::from_millis(500));
+    pair.proxy.filter_datagrams(|_, _| true);
+    let (connection, _) = pair.server.expect_connected();
+    // Only writes to TCP are counted.
+    let get_write_count = || pair.server.handle.get_counters().get_write_count();
+    let (first_write_count, deadline) = (get_write_count(), Instant::now() + TIMEOUT);
+    while get_write_count() < first_write_count + 3 {
+        assert!(Instant::now() < deadline, "the connection stayed on QUIC");
+        pair.server.send_frame(connection, b"post");
+        assert_eq!(pair.client.expect_frame(), "post");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn client_that_stays_on_quic_refreshes_its_flow_despite_a_long_keepalive_interval() {
+    let pair = Pair::start();
+    pair.proxy.hold_new_streams(true);
+    let (client_connection, server_connection) = pair.exchange_request();
+    let keepalive = Keepalive { interval: Duration::from_secs(300), timeout: Duration::from_secs(900) };
+    pair.client.run_on_loop(move |io| io.set_keepalive(client_connection, keepalive));
+    pair.server.run_on_loop(move |io| io.set_keepalive(server_connection, keepalive));
+    // The proxy forgets a flow after 30 s.
+    std::thread::sleep(Duration::from_secs(32));
+    pair.server.send_frame(server_connection, b"post");
+    assert_eq!(pair.client.expect_frame(), "post");
 }
 
 #[test]
@@ -165,7 +211,7 @@ fn tcp_serves_a_client_whose_datagrams_are_dropped_in_either_direction_or_refuse
 fn client_starts_on_tcp_after_a_firewall_has_dropped_the_rest_of_a_flow() {
     let pair = Pair::start();
     pair.proxy.set_round_trip(Duration::from_millis(400));
-    let (connection, _) = pair.exchange_request();
+    let (connection, _) = pair.exchange_request_on_quic();
     pair.proxy.filter_datagrams(|_, _| false);
     pair.client.run_on_loop(move |io| io.watch_silence(connection, Duration::from_millis(100)));
     assert!(matches!(pair.client.receive_event(), Event::Silent { .. }));
@@ -180,14 +226,14 @@ fn client_starts_on_tcp_after_a_firewall_has_dropped_the_rest_of_a_flow() {
 fn replayed_datagrams_reach_no_node_and_are_not_amplified() {
     let pair = Pair::start();
     pair.proxy.set_round_trip(Duration::from_millis(200));
-    pair.close_connection(pair.exchange_request().0);
+    pair.close_connection(pair.exchange_request_on_quic().0);
     let recorded = Arc::new(Mutex::new(Vec::new()));
     let datagrams = recorded.clone();
     pair.proxy.filter_datagrams(move |direction, datagram| {
         datagrams.lock().unwrap().extend((direction == Direction::ToTarget).then(|| datagram.to_vec()));
         true
     });
-    pair.close_connection(pair.exchange_request().0);
+    pair.close_connection(pair.exchange_request_on_quic().0);
     pair.server.wait_until_connection_count(0);
 
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -207,7 +253,7 @@ fn replayed_datagrams_reach_no_node_and_are_not_amplified() {
 fn last_frame_and_the_close_arrive_on_quic() {
     let pair = Pair::start();
     pair.proxy.set_round_trip(Duration::from_millis(100));
-    let (_, connection) = pair.exchange_request();
+    let (_, connection) = pair.exchange_request_on_quic();
     pair.server.run_on_loop(move |io| {
         io.send(connection, &[&[7; 30_000]]);
         io.close(connection);
@@ -235,5 +281,16 @@ fn early_attempt_names_a_wrong_key_another_version_or_a_connection_limit() {
         send_request(&client, &server.address, &server);
         let message = client.expect_closed().to_string();
         assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn port_0_selects_a_number_that_is_also_free_for_udp() {
+    tangle_net::raise_open_file_limit();
+    let sockets = Vec::from_iter((0..500).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()));
+    let used_addresses = Vec::from_iter(sockets.iter().map(|socket| socket.local_addr().unwrap()));
+    for _ in 0..500 {
+        let address = tangle_net::Transport::bind(create_options()).unwrap().get_listen_address().unwrap();
+        assert!(!used_addresses.contains(&address), "UDP port {} is in use", address.port());
     }
 }

@@ -2,8 +2,8 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
 use tangle_net::{Transport, TransportOptions};
-use tangle_sync::DisconnectReason;
 use tangle_sync::limits::PROTOCOL_VERSION;
+use tangle_sync::{DisconnectReason, Event};
 
 use crate::support::{Peer, TIMEOUT, create_options};
 
@@ -123,7 +123,19 @@ fn a_busy_server_completes_handshakes_and_keeps_their_first_frames() {
         [b"1", b"2"].iter().for_each(|frame| client.send_frame(connection, *frame));
         std::thread::sleep(2 * tangle_net::limits::LOAD_WINDOW);
         drop(resume_sender);
-        assert_eq!(server.expect_connected().1.peer_key, client.key);
-        assert_eq!([server.expect_frame(), server.expect_frame()], [&b"1"[..], b"2"]);
+        // The server may get an early flight on both paths. The salt names the connection that the client keeps.
+        let salt = client.expect_connected().1.salt;
+        let (mut kept_connection, mut frames) = (None, Vec::new());
+        while frames.len() < 2 {
+            match server.receive_event() {
+                Event::Connected { connection, info } if info.salt == salt => {
+                    assert_eq!(info.peer_key, client.key);
+                    kept_connection = Some(connection);
+                }
+                Event::Frame { connection, frame } if Some(connection) == kept_connection => frames.push(frame),
+                event => assert!(is_early && event.get_connection() != kept_connection, "unexpected event"),
+            }
+        }
+        assert_eq!(frames, [&b"1"[..], b"2"]);
     }
 }
