@@ -1,4 +1,3 @@
-# Expected failure: the local storage has a post's text after the erasure
 # Requires: chromium browser-app
 """Erasing a browser's device leaves its drafts in the browser, with the text of a post that was being edited.
 

@@ -1,5 +1,3 @@
-# Expected failure: the second tab publishes its post
-# Racy: the failure depends on timing
 # Requires: chromium
 """A tab that is frozen while it sends a post keeps all other tabs from sending in that feed.
 

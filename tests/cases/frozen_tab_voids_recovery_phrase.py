@@ -1,5 +1,3 @@
-# Expected failure: no identity exists: These words are no longer valid
-# Racy: the failure depends on timing
 # Requires: chromium browser-app
 """The 24 words become invalid if the only tab is frozen while the person records them in another app.
 

@@ -1,5 +1,3 @@
-# Expected failure: opening the page changed the text
-# Racy: the failure depends on timing
 # Requires: chromium
 """The page sends an edit a second time, which overwrites a later edit.
 

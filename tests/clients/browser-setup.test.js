@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { APP_URL, callPageApi, createGarden, joinAsNewcomer } from "./browser-support.js";
-import { clickButton, closeDialogs, findPost, publishPost } from "./page-support.js";
+import { attachFile, clickButton, closeDialogs, findPost, publishPost } from "./page-support.js";
 import { waitUntil } from "./support.js";
 
 const UNUSED_PHRASE = `${"abandon ".repeat(23)}art`;
@@ -101,4 +101,35 @@ test("a pairing link is explained in a live browser, and pairs a revoked one", a
   await page.getByRole("link", { name: "Garden" }).click();
   await publishPost(page, "Linked again");
   await findPost(page, "Linked again").getByText("Saved").waitFor();
+});
+
+test("a confirmation can be repeated, and fails once other words were confirmed", async (context) => {
+  const { link, createPhone } = await createGarden(context);
+  const page = await createPhone().openPage(link);
+  const createIdentity = (/** @type {string} */ name) =>
+    callPageApi(page, "POST", "/identity", { name, needs_confirmation: true });
+  const [first, second] = [await createIdentity("First"), await createIdentity("Second")];
+  await page.reload();
+  await page.locator(".setup").waitFor();
+  for (let count = 0; count < 2; count++) await callPageApi(page, "POST", "/identity/confirmation", first.confirmation);
+  await assert.rejects(callPageApi(page, "POST", "/identity/confirmation", second.confirmation), /no longer valid/);
+  assert.equal((await callPageApi(page, "GET", "/status")).name, "First");
+});
+
+test("an erasure deletes a draft and its file", async (context) => {
+  const { link, createPhone } = await createGarden(context);
+  const page = await createPhone().openPage(link);
+  await joinAsNewcomer(page);
+  await page.locator(".composer textarea").fill("Private");
+  await attachFile(page, "list.txt", Buffer.from("beans"));
+  const countFiles = () =>
+    page.evaluate(`new Promise((resolve) => {
+      indexedDB.open("tangle.attachments").onsuccess = ({ target }) => {
+        target.result.transaction("files").objectStore("files").count().onsuccess = (event) => resolve(event.target.result);
+      };
+    })`);
+  await waitUntil("the file is stored", async () => (await countFiles()) === 1);
+  await page.evaluate("import('/js/backend.js').then(({ backend }) => backend.eraseDevice())");
+  await page.locator(".setup").waitFor();
+  assert.deepEqual([await countFiles(), await page.evaluate("Object.keys(localStorage)")], [0, []]);
 });

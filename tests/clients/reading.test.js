@@ -139,6 +139,19 @@ test("eight tabs can post, and see the post after the first has closed", async (
   await findPost(tabs[6], "From the second").waitFor();
 });
 
+test("eight tabs can post without Web Locks, which an insecure context lacks", async (context) => {
+  const { page } = await openGarden(context, 1);
+  await page.context().addInitScript("delete Navigator.prototype.locks");
+  await page.reload();
+  assert.equal(await page.evaluate("navigator.locks"), undefined);
+  const tabs = [];
+  while (tabs.length < 7) tabs.push(await openSecondTab(page));
+  await publishPost(tabs[6], "From the last");
+  await page.close();
+  await publishPost(tabs[0], "From the second");
+  await findPost(tabs[6], "From the second").waitFor();
+});
+
 test("thumbnails that wait leave a connection for a post, and load after a failure", async (context) => {
   const { page } = await openGarden(context, 1);
   /** @type {import("playwright-core").Route[]} */

@@ -1,6 +1,7 @@
 // Connects the page to the device in this browser.
 
 import { openDevice } from "../device/index.js";
+import { deleteAllDrafts } from "./drafts.js";
 
 /** A launch never waits for the network, so a changed configuration applies from the next one. */
 async function loadConfig() {
@@ -26,7 +27,7 @@ export const backend = {
   isBrowserDevice: true,
   fetch: (path, options) => device.fetch(path, options),
   storeToken: () => {},
-  eraseDevice: () => device.erase(),
+  eraseDevice: () => deleteAllDrafts().then(() => device.erase()),
   requestPersistence: () => device.requestPersistence(),
   network: config.network,
 };

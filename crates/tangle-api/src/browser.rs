@@ -8,11 +8,11 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tangle_core::NetworkTicket;
 use tangle_device::error::DiskError;
-use tangle_device::{Device, DeviceOptions, Error, PendingIdentity, get_invite_network};
+use tangle_device::{Device, DeviceNode, DeviceOptions, Error, PendingIdentity, get_invite_network};
 use tokio::sync::{Mutex, MutexGuard, watch};
 
 use crate::convert::convert_all;
@@ -27,9 +27,8 @@ const DATA_DIRECTORY: &str = "browser storage";
 #[derive(Clone, Default)]
 pub struct BrowserApi {
     device: watch::Sender<Option<(Device, Router)>>,
-    /// Held while a request sets the device up, since nothing else locks the store. It guards the identity whose
-    /// phrase awaits a confirmation.
-    setup_lock: Arc<Mutex<Option<PendingIdentity>>>,
+    /// Held while a request sets the device up, since nothing else locks the store.
+    setup_lock: Arc<Mutex<()>>,
     /// Whether the storage has an identity, also while its device is stopped.
     is_initialized: Arc<AtomicBool>,
 }
@@ -70,7 +69,7 @@ impl BrowserApi {
         }
     }
 
-    fn lock_setup(&self) -> ApiResult<MutexGuard<'_, Option<PendingIdentity>>> {
+    fn lock_setup(&self) -> ApiResult<MutexGuard<'_, ()>> {
         Ok(self
             .setup_lock
             .try_lock()
@@ -95,8 +94,7 @@ impl BrowserApi {
         &self,
         start_device: impl Future<Output = tangle_device::Result<(Device, T)>>,
     ) -> ApiResult<T> {
-        let (mut pending_identity, mut is_online) = (self.lock_setup()?, true);
-        *pending_identity = None;
+        let (_guard, mut is_online) = (self.lock_setup()?, true);
         if let Some((device, _)) = self.device.send_replace(None) {
             is_online = !device.get_status().await.is_ok_and(|status| !status.is_online);
             device.shutdown().await;
@@ -122,10 +120,13 @@ struct IdentityRequest {
     needs_confirmation: bool,
 }
 
-#[derive(Deserialize)]
+/// All that defines an unconfirmed identity. The tab keeps it, because the worker may be replaced at any time.
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ConfirmationRequest {
-    phrase: String,
+    seed: [u8; 32],
+    name: String,
+    network: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -154,27 +155,37 @@ async fn create_identity(
 ) -> ApiResult<Json<Value>> {
     let network = select_network(request.network.as_deref(), request.invite.as_deref())?;
     api.check_uninitialized()?;
-    let (mut pending_identity, directory) = (api.lock_setup()?, Path::new(DATA_DIRECTORY));
-    // The store is open in only one of them.
-    *pending_identity = None;
-    let identity = PendingIdentity::create(directory, &request.name, network, DeviceOptions::default()).await?;
-    let phrase = identity.get_phrase().to_string();
+    let (_guard, directory) = (api.lock_setup()?, Path::new(DATA_DIRECTORY));
+    let (seed, name, ticket) = (rand::random(), request.name, network.as_ref().map(NetworkTicket::to_string));
+    let identity = PendingIdentity::create_from_seed(directory, seed, &name, network, DeviceOptions::default()).await?;
+    let mut response = json!({ "recovery_phrase": identity.get_phrase().to_string() });
     match request.needs_confirmation {
-        true => *pending_identity = Some(identity),
+        true => response["confirmation"] = json!(ConfirmationRequest { seed, name, network: ticket }),
         false => api.set_device(identity.commit().await?),
     }
-    Ok(Json(json!({ "recovery_phrase": phrase })))
+    Ok(Json(response))
 }
 
 async fn confirm_identity(
     State(api): State<BrowserApi>,
     JsonBody(request): JsonBody<ConfirmationRequest>,
 ) -> ApiResult<Json<Value>> {
-    let mut pending_identity = api.lock_setup()?;
-    let identity = pending_identity.take_if(|identity| identity.get_phrase().to_string() == request.phrase);
-    let detail = "these words are no longer valid, because another tab has closed or started a setup; start again";
-    let identity = identity.ok_or_else(|| ApiError::new(StatusCode::CONFLICT, "phrase_expired", detail))?;
-    api.set_device(identity.commit().await?);
+    let (_guard, directory) = (api.lock_setup()?, Path::new(DATA_DIRECTORY));
+    let ConfirmationRequest { seed, name, network } = request;
+    match api.get_device() {
+        // The response to an earlier confirmation was lost.
+        Some(device) if device.get_key() == DeviceNode::derive_device_key(&seed).public_key() => {}
+        Some(_) => {
+            let detail = "these words are no longer valid, because another tab has set this browser up";
+            return Err(ApiError::new(StatusCode::CONFLICT, "phrase_expired", detail));
+        }
+        None => {
+            let network = select_network(network.as_deref(), None)?;
+            api.set_device(
+                Device::create_from_seed(directory, seed, &name, network, DeviceOptions::default()).await?.0,
+            );
+        }
+    }
     Ok(Json(json!({})))
 }
 

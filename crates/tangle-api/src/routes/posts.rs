@@ -110,16 +110,22 @@ pub async fn get_post(caller: Caller, Path(id): Path<String>) -> ApiResult<Json<
 #[utoipa::path(
     patch,
     path = "/v1/posts/{id}",
-    params(("id" = String, Path)),
+    params(("id" = String, Path), ("Idempotency-Key" = Option<String>, Header, nullable = false)),
     request_body = EditPostRequest,
     responses((status = 200, body = Post))
 )]
 pub async fn edit_post(
     caller: Caller,
     Path(id): Path<String>,
+    headers: HeaderMap,
     JsonBody(request): JsonBody<EditPostRequest>,
 ) -> ApiResult<Json<Post>> {
-    change_post(&caller, id, PostChange::Edit { text: request.text }).await
+    let Some(idempotency_key) = parse_idempotency_key(&headers)? else {
+        return change_post(&caller, id, PostChange::Edit { text: request.text }).await;
+    };
+    let (feed, id) = caller.resolve_post(id).await?;
+    caller.device.edit_post_once(feed, id, request.text, caller.get_app_key(), idempotency_key).await?;
+    Ok(Json(read_post(&caller, feed, id).await?.post))
 }
 
 /// Erases the text, the edits and the attachments of an own post.

@@ -21,10 +21,12 @@ export class ApiError extends Error {
  * @param {string} path The part after `/v1`.
  * @param {object} [body]
  * @param {Record<string, string>} [headers]
+ * @param {AbortSignal} [signal]
  */
-async function sendRequest(method, path, body, headers) {
+async function sendRequest(method, path, body, headers, signal) {
   const response = await backend.fetch(`/v1${path}`, {
     method,
+    signal,
     body: body instanceof FormData ? body : body && JSON.stringify(body),
     headers: {
       ...(body instanceof FormData ? {} : { "Content-Type": "application/json" }),
@@ -49,9 +51,9 @@ export async function callApi(method, path, body, headers) {
   );
 }
 
-/** @param {string} path The part after `/v1`. */
-export async function fetchBlob(path) {
-  return (await sendRequest("GET", path)).blob();
+/** @type {(path: string, signal?: AbortSignal) => Promise<Blob>} `path` is the part after `/v1`. */
+export async function fetchBlob(path, signal) {
+  return (await sendRequest("GET", path, undefined, {}, signal)).blob();
 }
 
 /** Exchanges a login code in the URL for the token. After a failure an earlier token may still work. */
@@ -69,26 +71,27 @@ export async function redeemLoginCode() {
  */
 export function watchChanges(onChange) {
   // A browser opens at most six connections to the daemon, so all tabs share one stream.
-  if (backend.isBrowserDevice || !navigator.locks) return readChanges(onChange);
+  if (backend.isBrowserDevice) return readChanges(onChange);
   const channel = new BroadcastChannel("tangle.changes");
   channel.onmessage = onChange;
   const announceChange = () => {
     channel.postMessage(null);
     onChange();
   };
-  return runExclusively("changes", () => readChanges(announceChange));
+  return runExclusively("changes", (signal) => readChanges(announceChange, signal));
 }
 
-/** @param {() => void} onChange */
-async function readChanges(onChange) {
+/** @type {(onChange: () => void, signal?: AbortSignal) => Promise<never>} */
+async function readChanges(onChange, signal) {
   for (;;) {
     try {
       // `EventSource` cannot send a token. The events have no data, so the chunks need no parsing.
-      const reader = (await sendRequest("GET", "/events?changes_only=true")).body?.getReader();
+      const reader = (await sendRequest("GET", "/events?changes_only=true", undefined, {}, signal)).body?.getReader();
       while (reader && !(await reader.read()).done) onChange();
     } catch {
       // The requests of `onChange` fail in the same way, and report it.
     }
+    signal?.throwIfAborted();
     onChange();
     await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
   }

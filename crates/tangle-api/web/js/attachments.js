@@ -32,7 +32,7 @@ const visibilityObserver = new IntersectionObserver((entries) => {
 /** @type {(path: string, purpose: "thumbnail" | "click") => Promise<Blob>} A file that the device lacks holds its connection. */
 function fetchAttachment(path, purpose) {
   if (backend.isBrowserDevice) return fetchBlob(path);
-  return runExclusively(`${purpose}.${fetchCount++ % CONNECTION_COUNT}`, () => fetchBlob(path));
+  return runExclusively(`${purpose}.${fetchCount++ % CONNECTION_COUNT}`, (signal) => fetchBlob(path, signal));
 }
 
 /** @param {Post} post */

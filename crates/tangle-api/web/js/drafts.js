@@ -2,7 +2,8 @@
 // post has a key of its own.
 
 /** @import { StoredFile } from "./file-store.js" */
-import { generateId } from "./file-store.js";
+import { deleteAllFiles, generateId } from "./file-store.js";
+import { LOCK_PREFIX } from "./locks.js";
 
 /** @typedef {{replyTo?: string, repliedName?: string, editedId?: string}} Mode */
 /**
@@ -30,7 +31,7 @@ const PENDING_PREFIX = "tangle.pending.";
 /** Dispatches `change` after any tab has changed a draft or a queued post. */
 export const draftEvents = new EventTarget();
 export const announceChange = () => draftEvents.dispatchEvent(new Event("change"));
-addEventListener("storage", announceChange);
+window.addEventListener("storage", ({ key }) => key?.startsWith(LOCK_PREFIX) || announceChange());
 
 /** @type {() => Draft} */
 const createDraft = () => ({ text: "", editedText: "", changedEdits: {}, mode: {}, files: [], keepsOriginals: false });
@@ -97,4 +98,11 @@ export function migrateDraft(feedId, identity) {
     Reflect.deleteProperty(draft, "pendingPosts");
     if (mode.editedId) draft.changedEdits[mode.editedId] = editedText;
   });
+}
+
+/** Deletes all drafts and queued posts, with their files. */
+export async function deleteAllDrafts() {
+  for (const key of [DRAFT_PREFIX, PENDING_PREFIX].flatMap(listKeys)) localStorage.removeItem(key);
+  announceChange();
+  await deleteAllFiles();
 }

@@ -74,3 +74,8 @@ export async function deleteOrphanedFiles(listUsedFiles) {
   const isOrphaned = (/** @type {string} */ id) => !usedIds.has(id) && parseInt(id) < Date.now() - MIN_ORPHAN_AGE_MS;
   deleteFiles(ids.filter(isOrphaned).map((id) => ({ id })));
 }
+
+export async function deleteAllFiles() {
+  attachedFiles.clear();
+  await runTransaction("readwrite", (store) => store.clear());
+}

@@ -51,7 +51,7 @@ export const english = {
   alreadyPaired: (name) => `This browser is already a device of ${name}. Open the link in another browser or profile.`,
   setupErrors: {
     recovery_running: "A recovery is running in this browser.",
-    phrase_expired: "These words are no longer valid, because another tab closed or started a setup. Start again.",
+    phrase_expired: "These words are no longer valid, because another tab has set this browser up. Discard them.",
     other_identity: "These words belong to another identity than the one in this browser.",
   },
   /** @type {(reason: string) => string} */

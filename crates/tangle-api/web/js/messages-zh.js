@@ -42,7 +42,7 @@ export const chinese = {
   alreadyPaired: (name) => `此浏览器已是 ${name} 的设备。请在另一个浏览器或用户配置中打开此链接。`,
   setupErrors: {
     recovery_running: "此浏览器正在恢复身份。",
-    phrase_expired: "另一个标签页已关闭或开始了设置，这些单词已失效。请重新开始。",
+    phrase_expired: "另一个标签页已完成此浏览器的设置，这些单词已失效。请将其丢弃。",
     other_identity: "这些单词不属于此浏览器中的身份。",
   },
   relayRefusal: (reason) => {

@@ -79,7 +79,7 @@ async function trySendPost(post) {
 /** @param {PendingPost} post */
 async function sendPost({ feedId, key, text, editedId, replyTo, files, keepsOriginals }) {
   const [path, headers] = [`/feeds/${feedId}/posts`, { "Idempotency-Key": key }];
-  if (editedId) return callApi("PATCH", `/posts/${editedId}`, { text });
+  if (editedId) return callApi("PATCH", `/posts/${editedId}`, { text }, headers);
   if (!files.length) return callApi("POST", path, { text, reply_to: replyTo }, headers);
   const form = new FormData();
   // A string field would get its line breaks rewritten.

@@ -38,9 +38,9 @@ function renderIdentityForm(linkedInvite) {
   const needsInvite = !linkedInvite && !backend.network;
   const createIdentity = async () => {
     const request = { name: name.value, invite: invite.value || undefined, network: backend.network };
-    const phrase = (await callApi("POST", "/identity", { ...request, needs_confirmation: true })).recovery_phrase;
-    showPhrase(phrase, async () => {
-      await callApi("POST", "/identity/confirmation", { phrase });
+    const response = await callApi("POST", "/identity", { ...request, needs_confirmation: true });
+    showPhrase(response.recovery_phrase, async () => {
+      await callApi("POST", "/identity/confirmation", response.confirmation);
       removeLinkedTicket();
       if (invite.value) await runAction(() => joinFeed(invite.value, 0));
     });

@@ -27,6 +27,19 @@ impl Device {
         self.wait_for_restored_texts(may_restore.then_some(feed).into_iter().collect()).await
     }
 
+    /// Makes and commits the edit of [`DeviceNode::edit_post_once`].
+    pub async fn edit_post_once(
+        &self,
+        feed: TangleId,
+        target: PostId,
+        text: String,
+        app_key: Option<PublicKey>,
+        idempotency_key: String,
+    ) -> Result<()> {
+        self.call_and_commit(move |node, now| node.edit_post_once(now, feed, target, text, app_key, idempotency_key))
+            .await
+    }
+
     /// Syncs the unfollowed feeds, or only `feed` if it is one, so that their changes can be listed and undone. Returns those
     /// that the relays have not sent.
     pub async fn sync_unfollowed_feeds(&self, feed: Option<TangleId>) -> Result<Vec<TangleId>> {

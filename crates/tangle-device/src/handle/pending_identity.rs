@@ -31,7 +31,8 @@ impl PendingIdentity {
         Self::create_from_seed(data_directory, rand::random(), name, network, options).await
     }
 
-    pub(super) async fn create_from_seed(
+    /// Like [`Self::create`]. The phrase and the device key are functions of `seed`, which must be secret and uniformly random.
+    pub async fn create_from_seed(
         data_directory: &Path,
         seed: [u8; 32],
         name: &str,

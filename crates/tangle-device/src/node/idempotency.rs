@@ -1,14 +1,17 @@
-//! The results of publish requests with an idempotency key. Each is committed together with its posts.
+//! The results of publish requests and edits with an idempotency key. Each is committed together with its posts.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{PostId, TangleId};
+use tangle_core::{PostId, PublicKey, TangleId};
 use tangle_store::Store;
+use tangle_sync::Time;
 
+use super::DeviceNode;
 use super::values::{Table, encode_record};
 use crate::error::FeedError;
 use crate::limits::MAX_IDEMPOTENT_POSTS;
+use crate::view::PostChange;
 use crate::{PublishRequest, Result};
 
 const RESULTS: Table<ResultRecord> = Table::new("idempotency/1/");
@@ -79,5 +82,27 @@ impl IdempotencyKeys {
             RESULTS.delete(store, &key_hash);
             self.post_count -= count;
         }
+    }
+}
+
+impl DeviceNode {
+    /// Edits `target` like [`Self::change_post`], unless a request with `idempotency_key` has already made that edit.
+    pub fn edit_post_once(
+        &mut self,
+        now: Time,
+        feed: TangleId,
+        target: PostId,
+        text: String,
+        app_key: Option<PublicKey>,
+        idempotency_key: String,
+    ) -> Result<()> {
+        let bodies = vec![encode_record(&("edit", target, &text)).into()];
+        let request = PublishRequest { bodies, idempotency_key: Some(idempotency_key), app_key, ..Default::default() };
+        let request = IdempotentRequest::new(&feed, &request).expect("the request has an idempotency key");
+        if request.find_result(self.get_store())?.is_none() {
+            self.change_post(now, feed, target, PostChange::Edit { text }, app_key)?;
+            self.idempotency.record_result(self.context.engine.get_store_mut(), request, &[target]);
+        }
+        Ok(())
     }
 }
