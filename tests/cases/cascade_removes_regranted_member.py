@@ -1,5 +1,3 @@
-# Expected failure: phone removed Carol, whom the owner had granted a role
-# Racy: the failure depends on timing
 """A stored cascade acts on a partly downloaded feed, and removes a member whom the owner has since granted a new role.
 
 Steps: Wu, an admin, revokes a laptop with `--cascade` while the phone is offline. The laptop adds Carol. The owner

@@ -1,5 +1,3 @@
-# Expected failure: Wu's post in Garden is unsaved
-# Racy: the failure depends on timing
 """A stolen device uses up its owner's quota for other people's posts, and revoking it frees nothing.
 
 Steps: the relays have a storage quota of 2 MB. A thief writes 5,000 posts offline into each of four feeds, grants

@@ -15,7 +15,7 @@ use super::HOME_SOURCE;
 use super::daily_quota::{DailyQuotas, UploadSize};
 use super::evidence::ReceiptEvidence;
 use super::grace_period::{Decision, GracePeriods};
-use super::storage_quota::{CarriedCharge, StorageQuota};
+use super::storage_quota::StorageQuota;
 use crate::limits::{OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, RelayLimits};
 
 /// What a post counts against a quota beyond its body, references and subjects.
@@ -76,8 +76,8 @@ impl Admission {
             return self.storage_quota.charge_upload(
                 store,
                 policy.1.identity_storage_bytes,
-                &uploader,
-                upload.body_bytes,
+                (upload.tangle, &uploader),
+                (upload.body_bytes, 0),
             );
         }
         let is_member = store.read_uncommitted_graph(upload.tangle, |graph| {
@@ -211,11 +211,13 @@ impl Admission {
         let charge =
             self.daily_quotas.prepare_charge(now.monotonic, (upload.tangle, uploader), &size, is_revocation_upload)?;
         if !is_revocation_upload {
-            let limit = limits.identity_storage_bytes;
-            let carried =
-                CarriedCharge::prepare(store, limit, (&uploader.identity, upload.tangle), size.carried_bytes)?;
-            self.storage_quota.charge_upload(store, limit, uploader, size.sum_bytes() - size.carried_bytes)?;
-            carried.apply(store);
+            let byte_counts = (size.sum_bytes() - size.carried_bytes, size.carried_bytes);
+            self.storage_quota.charge_upload(
+                store,
+                limits.identity_storage_bytes,
+                (upload.tangle, uploader),
+                byte_counts,
+            )?;
         }
         self.daily_quotas.apply_charge(charge);
         Ok(())

@@ -398,6 +398,14 @@ impl Engine {
         self.find_active_channel(channel).map_or(0, Channel::get_backlog_count)
     }
 
+    /// Tells whether a channel has begun to receive a stream of posts of `tangle`, and not all of it is committed.
+    pub fn is_receiving_posts(&self, tangle: &TangleId) -> bool {
+        self.list_channels(tangle)
+            .into_iter()
+            .filter_map(|id| self.find_active_channel(id))
+            .any(Channel::is_receiving_posts)
+    }
+
     /// Tells whether this end's [`Admission`] has ended the channel's uploads. The peer's `Synced` is then discarded.
     pub fn is_refusing_uploads(&self, channel: ChannelId) -> bool {
         self.find_active_channel(channel).is_some_and(Channel::is_refusing_uploads)

@@ -1,10 +1,14 @@
 //! The cascades that this device has signed. Each stays in force for the grants that arrive later: those that a revoked key
 //! signed before its key notice, and those with which other admins answered an invite of the revoked key or admin.
+//!
+//! A removal beats a concurrent grant, so a cascade waits for the rest of the download that brought a grant.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use tangle_core::{IdentityId, Issuers, Kind, PostId, PublicKey, Role, TangleId};
+use tangle_store::Store;
 use tangle_sync::Time;
 
 use super::members::{list_added_members, select_removable};
@@ -16,6 +20,33 @@ use crate::node::{Context, DeviceNode};
 const KEY_CASCADES: Table<PublicKey> = Table::new("key-cascade/1/");
 /// By feed: the first `revoke` of each cascade, with the admins that it started from.
 const ADMIN_CASCADES: Table<Vec<(PostId, Vec<IdentityId>)>> = Table::new("admin-cascade/1/");
+/// By feed: the index of the first received entry that the cascades have yet to examine.
+const UNEXAMINED_INDEXES: Table<u32> = Table::new("cascade-index/1/");
+
+/// A peer may be the thief's, and a home may never catch up, so a cascade waits only this long for either.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The feeds with unexamined grants, each with the end of its wait for a peer or a home that has not caught up. That is
+/// `None` before such a wait.
+pub(super) struct PendingCascades(BTreeMap<TangleId, Option<Duration>>);
+
+impl PendingCascades {
+    pub fn load(store: &Store) -> Self {
+        Self(UNEXAMINED_INDEXES.list(store).into_iter().map(|(feed, _)| (feed.into(), None)).collect())
+    }
+
+    pub fn contains(&self, feed: &TangleId) -> bool {
+        self.0.contains_key(feed)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.0.values().flatten().copied().min()
+    }
+}
 
 pub(super) fn record_key_cascade(context: &mut Context, keys: &[PublicKey]) {
     let trusted_key = context.key;
@@ -29,24 +60,67 @@ pub(super) fn record_admin_cascade(context: &mut Context, feed: TangleId, revoca
 }
 
 impl DeviceNode {
-    /// Removes the members that the received entries `range` of `feed` have brought under a cascade.
+    /// Has the cascades examine the received entries `range` of `feed`, if those include a grant.
     pub(in crate::node) fn continue_cascades(&mut self, now: Time, feed: TangleId, range: Range<u32>) -> Result<()> {
+        let (identity, store) = (self.context.identity.id, self.context.get_store_mut());
+        if KEY_CASCADES.list(store).is_empty() && ADMIN_CASCADES.get(store, &feed.0).is_none() {
+            return Ok(());
+        }
+        let is_due = store.read_uncommitted_graph(&feed, |graph| {
+            let mut posts = graph.iterate_control_posts(range.start.min(graph.len())..range.end.min(graph.len()));
+            graph.get_role(&identity) >= Some(Role::Admin)
+                && posts.any(|post| matches!(post.kind(), Kind::Grant { .. }))
+        })?;
+        if is_due {
+            let first_index = UNEXAMINED_INDEXES.get(store, &feed.0).unwrap_or(u32::MAX).min(range.start);
+            UNEXAMINED_INDEXES.put(store, &feed.0, &first_index);
+            self.access.pending_cascades.0.entry(feed).or_default();
+            self.advance_cascades(now);
+        }
+        Ok(())
+    }
+
+    /// Runs the cascades of the feeds whose downloads have ended.
+    pub(in crate::node) fn advance_cascades(&mut self, now: Time) {
+        for feed in Vec::from_iter(self.access.pending_cascades.0.keys().copied()) {
+            if !self.is_download_awaited(now, &feed) && self.access.pending_cascades.0.remove(&feed).is_some() {
+                self.run_step(now, feed, "continue the cascades", move |node, now| {
+                    let Some(first_index) = UNEXAMINED_INDEXES.get(node.get_store(), &feed.0) else { return Ok(()) };
+                    node.remove_added_members(now, feed, first_index)?;
+                    UNEXAMINED_INDEXES.delete(node.get_store_mut(), &feed.0);
+                    Ok(())
+                });
+                self.access.changes.record_lookup_change(feed);
+            }
+        }
+    }
+
+    fn is_download_awaited(&mut self, now: Time, feed: &TangleId) -> bool {
+        let (subscriptions, engine) = (&self.subscriptions, &self.context.engine);
+        let is_gateway_sending = !subscriptions.is_synced(feed)
+            && engine.list_channels(feed).iter().any(|channel| self.gateway.is_session(channel.connection));
+        let may_lack_posts =
+            engine.is_receiving_posts(feed) || self.is_relay_expected() && !subscriptions.is_current(feed);
+        let Some(deadline) = self.access.pending_cascades.0.get_mut(feed) else { return false };
+        if is_gateway_sending {
+            *deadline = None;
+            return true;
+        }
+        may_lack_posts && now.monotonic < *deadline.get_or_insert(now.monotonic + DOWNLOAD_TIMEOUT)
+    }
+
+    /// Removes the members that the entries of `feed` from `first_index` on have brought under a cascade.
+    fn remove_added_members(&mut self, now: Time, feed: TangleId, first_index: u32) -> Result<()> {
         let (context, mut keys_by_trusted_key) = (&mut self.context, BTreeMap::<_, Vec<_>>::new());
+        if !context.identity.is_live_device() {
+            return Ok(());
+        }
         for (key, trusted_key) in KEY_CASCADES.list(context.get_store()) {
             keys_by_trusted_key.entry(trusted_key).or_default().push(PublicKey(key));
         }
         let admin_cascades = ADMIN_CASCADES.get(context.get_store(), &feed.0).unwrap_or_default();
-        if keys_by_trusted_key.is_empty() && admin_cascades.is_empty() || !context.identity.is_live_device() {
-            return Ok(());
-        }
         let identity = context.identity.id;
-        let issuers = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-            let mut posts = graph.iterate_control_posts(range.start.min(graph.len())..range.end.min(graph.len()));
-            if graph.get_role(&identity) < Some(Role::Admin)
-                || !posts.any(|post| matches!(post.kind(), Kind::Grant { .. }))
-            {
-                return Vec::new();
-            }
+        let issuers: Vec<_> = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
             let keys =
                 keys_by_trusted_key.iter().map(|(&trusted_key, keys)| Issuers::Keys { identity, keys, trusted_key });
             let admins = admin_cascades.iter().filter_map(|(revocation, identities)| {
@@ -54,11 +128,8 @@ impl DeviceNode {
             });
             keys.chain(admins).collect()
         })?;
-        if issuers.is_empty() {
-            return Ok(());
-        }
         // An admin who stays would otherwise have everyone removed whom they add from now on.
-        let added = list_added_members(context, feed, &issuers, Some((&identity, range.start)))?;
+        let added = list_added_members(context, feed, &issuers, Some((&identity, first_index)))?;
         let removed = context
             .get_store_mut()
             .read_uncommitted_graph(&feed, |graph| select_removable(graph, &identity, &added))?;

@@ -58,6 +58,10 @@ impl Changes {
         self.lookup_counts.contains_key(identity)
     }
 
+    pub fn record_lookup_change(&mut self, tangle: TangleId) {
+        self.changed_lookups.insert(tangle);
+    }
+
     pub fn poll_changed_lookup(&mut self) -> Option<IdentityId> {
         self.changed_lookups.pop_first()
     }
@@ -242,6 +246,7 @@ impl DeviceNode {
                 // A notice waits without end for a home that cannot catch up.
                 let is_blocked = |tangle| subscriptions.is_synced(tangle) && !subscriptions.is_current(tangle);
                 !unsynced.is_empty()
+                    || !self.access.pending_cascades.is_empty()
                     || self.access.deliveries.is_any_in_progress()
                     || !(is_blocked(identity) || self.access.notices.iterate_pending_feeds().all(is_blocked))
             }

@@ -35,6 +35,7 @@ use crate::{Contact, KeyInfo, Member, Result};
 pub(super) struct Access {
     changes: changes::Changes,
     feed_lookups: feed_lookups::FeedLookups,
+    pending_cascades: cascades::PendingCascades,
     pub notices: notices::Notices,
     pub deliveries: delivery::Deliveries,
     reviews: reviews::Reviews,
@@ -46,6 +47,7 @@ impl Access {
         Self {
             changes: Default::default(),
             feed_lookups: Default::default(),
+            pending_cascades: cascades::PendingCascades::load(store),
             notices: Default::default(),
             deliveries: delivery::Deliveries::load(store),
             reviews: reviews::Reviews::load(store),
@@ -55,7 +57,10 @@ impl Access {
 
     /// Tells whether `tangle` must be synced, followed or not.
     pub fn needs_tangle(&self, tangle: &TangleId) -> bool {
-        self.notices.is_pending(tangle) || self.changes.is_looked_up(tangle) || self.feed_lookups.contains(tangle)
+        self.notices.is_pending(tangle)
+            || self.changes.is_looked_up(tangle)
+            || self.feed_lookups.contains(tangle)
+            || self.pending_cascades.contains(tangle)
     }
 
     /// Returns a tangle for which [`needs_tangle`](Self::needs_tangle) may have changed.
@@ -69,6 +74,7 @@ impl Access {
             self.notices.get_next_timeout(),
             self.deliveries.get_next_timeout(),
             self.feed_lookups.get_next_timeout(),
+            self.pending_cascades.get_next_timeout(),
         ]
         .into_iter()
         .flatten()

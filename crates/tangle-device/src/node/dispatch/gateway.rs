@@ -163,6 +163,7 @@ impl DeviceNode {
         match *event {
             EngineEvent::Synced { tangle, status, .. } => {
                 self.access.notices.handle_synced(&self.context, tangle);
+                self.advance_cascades(now);
                 if status.is_current && tangle == self.context.identity.id {
                     self.run_step(now, tangle, "complete the recovery", |node, now| {
                         node.access.recovery.handle_current_log(&mut node.context, now)

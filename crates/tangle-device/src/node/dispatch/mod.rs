@@ -183,6 +183,7 @@ impl DeviceNode {
     }
 
     fn flush_access(&mut self, now: Time) {
+        self.advance_cascades(now);
         self.access.notices.post_due_notices(&mut self.context, now, |tangle| self.subscriptions.is_current(tangle));
         self.propagate_changes(now);
         let Self { access, context, gateway, subscriptions, .. } = self;

@@ -288,6 +288,7 @@ impl Channel {
 
     fn submit_posts(&mut self, context: &mut Context, input: DecodedPosts, admission: &mut Admission) -> Result {
         let DecodedPosts { mut posts, is_last, size, priority } = input;
+        self.receiver.is_in_stream = !is_last;
         self.receiver.backlog_count =
             if is_last { 0 } else { self.receiver.backlog_count.saturating_sub(posts.len() as u32) };
         let (store, tangle, source) = (&mut *context.store, &self.tangle, self.key.to_source());

@@ -157,6 +157,10 @@ impl Channel {
         self.receiver.backlog_count
     }
 
+    pub fn is_receiving_posts(&self) -> bool {
+        self.receiver.is_in_stream && !self.is_refusing_uploads() || !self.receiver.submitted.is_empty()
+    }
+
     pub fn is_refusing_uploads(&self) -> bool {
         self.receiver.state == receiver::ReceiveState::Refusing
     }

@@ -1,0 +1,11 @@
+# partitioned_admins_exceed_invite
+
+**Found by** a model that reviewed or tested the documented limits. It is still open.
+
+**Symptom.** Two admins who cannot reach each other both admit an invite's last use.
+
+**Why no fix exists.** Neither can tell a partition from the other being switched off. Any admin may answer alone, also without
+relays, so both answer. A quorum or a single answerer would keep the count, and give up that availability. Voiding one grant
+afterwards by rule would change verdicts of post format 1, and the person would already have read the feed.
+
+**Test.** `tests/cases/partitioned_admins_exceed_invite.py`, an expected failure.

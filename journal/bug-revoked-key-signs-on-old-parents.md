@@ -1,0 +1,13 @@
+# revoked_key_signs_on_old_parents
+
+**Found by** a model that reviewed or tested the documented limits. It is still open.
+
+**Symptom.** A revoked device signs posts and deletions that lack its revocation in their past, and they are valid.
+
+**Why validity cannot change.** An honest offline device signs the same bytes before the revocation, and a signer chooses its
+timestamps. Promise 4 judges such a post by its own past, so no peer may reject it.
+
+**What could narrow it.** A concurrent deletion could be reverted without `undo`. That would publish again what an honest retired
+device deleted, so it is left to the owner. It has not been built.
+
+**Test.** `tests/cases/revoked_key_signs_on_old_parents.py`, an expected failure.
