@@ -1,5 +1,3 @@
-# Expected failure: longest delay of GET /v1/status
-# Racy: the failure depends on timing
 """After a removal and many offline posts in a large members-only feed, a direct sync freezes both daemons and fails.
 
 Steps: a feed has 2,000 members. The owner removes one. 100 writers that have seen the removal each post once

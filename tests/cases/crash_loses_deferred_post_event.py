@@ -1,5 +1,3 @@
-# Expected failure: expected one `post` event for a shown post
-# Racy: the failure depends on timing
 # Requires: strace
 """After a crash, a resumed stream never sends the `post` event that it had deferred for a missing key.
 

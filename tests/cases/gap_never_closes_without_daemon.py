@@ -1,6 +1,4 @@
 # Variants: --holder
-# Expected failure: the key for this text has not arrived yet
-# Racy: the failure depends on timing
 """A gap is never repaired for a member who uses the command line without a daemon, although a holder is online.
 
 Steps: 3 relays. The owner removes someone. A writer posts offline, which announces an epoch, while an admin grants

@@ -1,5 +1,3 @@
-# Expected failure: bytes after leaving, and repeated
-# Racy: the failure depends on timing
 """Revoking any key downloads a feed that the person has left, and repeats all of its events.
 
 Steps: a member leaves a feed of 300 long posts, and its device deletes the feed. The member then revokes an app that

@@ -1,5 +1,3 @@
-# Expected failure: gets the key that an online member holds
-# Racy: the failure depends on timing
 """A gap stays open although a member with the key is online, because another gap of the same author has no holder.
 
 Steps: after a removal, an author's phone and laptop each publish offline under a new epoch. The owner grants a

@@ -1,4 +1,3 @@
-# Expected failure: expected one `post` event for each post
 """A resumed event stream repeats every post of a feed after the person leaves it and joins again.
 
 Steps: Wu's daemon streams three posts of Garden. Wu leaves Garden, the device deletes its copy, and Wu joins with a

@@ -1,4 +1,3 @@
-# Expected failure: expected one `post` event, got
 """A replay by one client makes the stream of another client repeat the `post` event of a post that was hidden.
 
 Steps: a post in a gap arrives together with its hiding, and a client gets its `post` event. It is shown again,

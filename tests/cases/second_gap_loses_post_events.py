@@ -1,4 +1,3 @@
-# Expected failure: shown posts have no `post` event
 """A client that was disconnected during two gaps gets no `post` event for posts of the first.
 
 Steps: 200 posts arrive in a gap. Client A reads past them, since their events are deferred, and disconnects. Client

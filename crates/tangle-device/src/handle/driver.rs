@@ -38,7 +38,7 @@ impl ObservableNode for DeviceNode {
     }
 
     fn needs_flush(&self) -> bool {
-        self.get_store().has_queued_loads()
+        self.get_store().has_queued_loads() || self.context.has_uncommitted_read
     }
 }
 

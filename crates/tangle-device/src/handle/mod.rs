@@ -86,7 +86,12 @@ impl Device {
         &self,
         operation: impl FnOnce(&mut DeviceNode, Time) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
-        self.0.driver.call(operation).await
+        let operation = |node: &mut DeviceNode, now| node.read_with_barrier(|node| operation(node, now));
+        // A device whose writes fail still answers reads.
+        let result = self.0.driver.call_and_wait(operation, |node, (_, barrier)| {
+            Ok(barrier.is_none_or(|barrier| node.is_barrier_reached(barrier) || check_writes(node).is_err()))
+        });
+        Ok(result.await?.0)
     }
 
     /// Runs `operation` like [`Device::call`], once the store's queue of writes has room.

@@ -67,7 +67,7 @@ impl Device {
             let feeds = BTreeSet::from_iter(if feeds.is_empty() { node.list_followed_feeds() } else { feeds });
             // On a full disk the export has only the stored envelopes.
             for &feed in &feeds {
-                match node.context.rebuild_key_parts(feed) {
+                match node.context.rebuild_key_parts(feed, 0..0) {
                     Err(error) if error.is_loading() => return Err(error),
                     result => _ = log_failure("rebuild envelopes", result),
                 }

@@ -42,6 +42,8 @@ pub(crate) struct Context {
     pub(super) identity_change: Option<IdentityChange>,
     pub(super) reached_barrier: Option<BarrierId>,
     pub(super) change_count: u64,
+    /// Whether a read has shown a state whose later event depends on a value that is not durable yet.
+    pub has_uncommitted_read: bool,
 }
 
 impl Context {
@@ -64,6 +66,7 @@ impl Context {
             identity_change: None,
             reached_barrier: None,
             change_count: 0,
+            has_uncommitted_read: false,
         })
     }
 

@@ -96,6 +96,7 @@ pub struct DeviceNode {
     first_sync: Option<enrollment::FirstSync>,
     invites: invite::Invites,
     pub(crate) deferred_events: crate::view::DeferredEvents,
+    pub(crate) announced: crate::view::AnnouncedMessages,
     pub(crate) view: crate::view::OutcomeCache,
 }
 

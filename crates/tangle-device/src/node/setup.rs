@@ -166,7 +166,8 @@ impl DeviceNode {
             gateway: gateway::Gateway::load(&mut context, options.is_online),
             peers: peer::Peers::load(&context, options.listen_addresses),
             invites: invite::Invites::load(&mut context),
-            deferred_events: crate::view::DeferredEvents::load(context.get_store()),
+            deferred_events: crate::view::DeferredEvents::load(context.get_store_mut()),
+            announced: Default::default(),
             view: Default::default(),
             context,
         };

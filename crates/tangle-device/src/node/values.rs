@@ -23,6 +23,10 @@ impl<T: Serialize + DeserializeOwned> Table<T> {
         store.put_value(&self.build_key(name), encode_record(record));
     }
 
+    pub fn is_uncommitted(&self, store: &Store, name: &[u8; 32]) -> bool {
+        store.is_value_uncommitted(&self.build_key(name))
+    }
+
     /// Reads what [`put_unsynced`](Self::put_unsynced) wrote.
     pub fn get_unsynced(&self, store: &Store, name: &[u8; 32]) -> Option<T> {
         decode_record(self.0, store.get_unsynced_value(&self.build_key(name))?)

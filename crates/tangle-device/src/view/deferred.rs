@@ -1,13 +1,17 @@
 //! Postpones the event of a message that awaits its key, without holding up other events.
 //!
 //! A gap normally closes within seconds. The message then becomes a late arrival, so its one event has its text.
+//!
+//! Each `post` event has one sequence number for all streams. Only the first reader to reach a message can defer it,
+//! the deferral is committed before that reader continues, and it is kept as long as the feed.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tangle_core::{PostId, TangleId};
-use tangle_store::Store;
+use tangle_store::{Arrival, Store};
 use tangle_sync::Time;
 
 use super::limits::{MAX_DEFERRED_EVENTS, MAX_EVENT_DEFERRAL};
@@ -15,100 +19,120 @@ use super::{EventKind, PostEvent, TextState};
 use crate::node::values::Table;
 use crate::{DeviceNode, Result};
 
-/// By feed, oldest first.
-const DEFERRALS: Table<VecDeque<(PostId, Deferral)>> = Table::new("deferred-events/1/");
-/// By feed, the highest sequence number of an event that was deferred or sent without its key. The first reader
-/// decides, so that all streams agree.
-const DECIDED_SEQUENCES: Table<u64> = Table::new("decided-events/1/");
+/// By message: its feed, and the sequence number of its event once that is released.
+const DEFERRALS: Table<(TangleId, Option<u64>)> = Table::new("deferred-events/2/");
+/// By feed. Written by earlier releases.
+const LEGACY_DEFERRALS: Table<Vec<(PostId, LegacyDeferral)>> = Table::new("deferred-events/1/");
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-enum Deferral {
+#[derive(Serialize, Deserialize)]
+enum LegacyDeferral {
     Pending,
-    /// The message has a late arrival, which no reader has reached yet.
     Released,
-    /// The event has this sequence number.
     Placed(u64),
 }
 
-/// The feeds with pending events, each with the time at which they are released without their keys.
 #[derive(Default)]
-pub(crate) struct DeferredEvents(BTreeMap<TangleId, Option<Duration>>);
+struct PendingEvents {
+    posts: BTreeSet<PostId>,
+    /// When they are released without their keys.
+    deadline: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(crate) struct DeferredEvents {
+    pending: BTreeMap<TangleId, PendingEvents>,
+    /// By the sequence number of the event.
+    released: BTreeMap<u64, (TangleId, PostId)>,
+    /// The last sequence number at the start. A reader of an earlier process may have reached it.
+    initial_sequence: u64,
+    /// By feed, the highest sequence number that a reader has reached since the start.
+    read_sequences: BTreeMap<TangleId, u64>,
+}
 
 impl DeferredEvents {
-    pub fn load(store: &Store) -> Self {
-        let feeds = DEFERRALS.list(store).into_iter();
-        let feeds = feeds.filter(|(_, deferrals)| deferrals.iter().any(|(_, state)| *state == Deferral::Pending));
-        Self(feeds.map(|(feed, _)| (TangleId::from_bytes(feed), None)).collect())
+    pub fn load(store: &mut Store) -> Self {
+        for (feed, deferrals) in LEGACY_DEFERRALS.list(store) {
+            for (id, deferral) in deferrals {
+                let sequence = if let LegacyDeferral::Placed(sequence) = deferral { Some(sequence) } else { None };
+                DEFERRALS.put(store, &id.0, &(TangleId::from_bytes(feed), sequence));
+            }
+            LEGACY_DEFERRALS.delete(store, &feed);
+        }
+        let mut events = Self { initial_sequence: store.get_last_sequence(), ..Self::default() };
+        for (id, (feed, sequence)) in DEFERRALS.list(store) {
+            match sequence {
+                Some(sequence) => _ = events.released.insert(sequence, (feed, PostId(id))),
+                None => _ = events.pending.entry(feed).or_default().posts.insert(PostId(id)),
+            }
+        }
+        events
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.0.values().map(|deadline| deadline.unwrap_or_default()).min()
+        self.pending.values().map(|pending| pending.deadline.unwrap_or_default()).min()
+    }
+
+    pub(super) fn delete_feed(&mut self, store: &mut Store, feed: &TangleId) {
+        let released = self.released.extract_if(.., |_, (other, _)| other == feed).map(|(_, (_, id))| id);
+        let pending = self.pending.remove(feed).unwrap_or_default().posts;
+        released.chain(pending).for_each(|id| DEFERRALS.delete(store, &id.0));
     }
 }
 
 impl DeviceNode {
     /// Removes the postponed ones from the `events` of one arrival, or puts them at their late arrival.
-    pub(super) fn apply_deferrals(
-        &mut self,
-        feed: TangleId,
-        is_body_arrival: bool,
-        events: &mut Vec<PostEvent>,
-    ) -> Result<()> {
-        let undecided = self.list_undecided_sequences(feed, events)?;
-        let may_defer = !undecided.is_empty() && !self.is_revoked() && self.context.find_role(feed)?.is_some();
-        if let Some(sequence) = undecided.last() {
-            DECIDED_SEQUENCES.put(self.get_store_mut(), &feed.0, sequence);
-        }
-        let stored = DEFERRALS.get(self.get_store(), &feed.0).unwrap_or_default();
-        let mut deferrals = stored.clone();
-        events.retain_mut(|event| match deferrals.iter_mut().find(|(id, _)| *id == event.post.id) {
-            Some((_, state)) if is_body_arrival => {
-                if [Deferral::Released, Deferral::Placed(event.sequence)].contains(state) {
-                    (*state, event.kind) = (Deferral::Placed(event.sequence), EventKind::Post);
-                }
-                true
+    pub(super) fn apply_deferrals(&mut self, feed: TangleId, events: &mut Vec<PostEvent>) -> Result<()> {
+        let Some(last_sequence) = events.last().map(|event| event.sequence) else { return Ok(()) };
+        let awaits_key = |event: &PostEvent| event.post.state == TextState::AwaitingKey;
+        let may_defer = events.iter().any(awaits_key) && !self.is_revoked() && self.context.find_role(feed)?.is_some();
+        let DeferredEvents { pending, released, initial_sequence, read_sequences } = &mut self.deferred_events;
+        let (context, read_sequence) = (&mut self.context, read_sequences.entry(feed).or_insert(*initial_sequence));
+        events.retain_mut(|event| {
+            let id = event.post.id;
+            if released.get(&event.sequence) == Some(&(feed, id)) {
+                event.kind = EventKind::Post;
+                return true;
             }
-            Some(_) => event.kind != EventKind::Post,
-            None if may_defer && undecided.contains(&event.sequence) => {
-                let is_full = deferrals.len() == MAX_DEFERRED_EVENTS;
-                let has_room =
-                    !is_full || deferrals.pop_front_if(|(_, state)| matches!(state, Deferral::Placed(_))).is_some();
-                if has_room {
-                    deferrals.push_back((event.post.id, Deferral::Pending));
-                    self.deferred_events.0.entry(feed).or_default();
-                }
-                !has_room
+            if event.kind != EventKind::Post || (!may_defer && pending.is_empty() && released.is_empty()) {
+                return true;
             }
-            None => true,
+            if DEFERRALS.get(context.get_store(), &id.0).is_none() {
+                let is_full = pending.get(&feed).is_some_and(|pending| pending.posts.len() >= MAX_DEFERRED_EVENTS);
+                if !may_defer || !awaits_key(event) || event.sequence <= *read_sequence || is_full {
+                    return true;
+                }
+                pending.entry(feed).or_default().posts.insert(id);
+                DEFERRALS.put(context.get_store_mut(), &id.0, &(feed, None));
+            }
+            context.has_uncommitted_read |= DEFERRALS.is_uncommitted(context.get_store(), &id.0);
+            false
         });
-        if deferrals != stored {
-            DEFERRALS.put(self.get_store_mut(), &feed.0, &deferrals);
-        }
+        *read_sequence = last_sequence.max(*read_sequence);
         Ok(())
     }
 
-    /// Lists the `post` events that no reader has reached and whose messages await their keys. A message of which only
-    /// an edit awaits its key is left out, because a stream may have sent it before the edit arrived.
-    fn list_undecided_sequences(&mut self, feed: TangleId, events: &[PostEvent]) -> Result<Vec<u64>> {
-        let mut sequences = Vec::new();
-        for event in events {
-            if (event.kind, event.post.state) == (EventKind::Post, TextState::AwaitingKey)
-                && Some(event.sequence) > DECIDED_SEQUENCES.get(self.get_store(), &feed.0)
-                && self.read_feed(feed, |reader| {
-                    let index = reader.find_message(&event.post.id)?;
-                    let post = reader.read_posts(&[index])?.remove(0);
-                    Ok(reader.read_content(&post, index)? == Err(TextState::AwaitingKey))
-                })?
-            {
-                sequences.push(event.sequence);
+    /// Returns the first released event in `after_sequence + 1..=max_sequence`. Its late arrival alone does not suffice,
+    /// since the store discards old ones, and those of entries that a repair has moved.
+    pub(super) fn find_released_arrival(&mut self, after_sequence: u64, max_sequence: u64) -> Result<Option<Arrival>> {
+        let sequences = (Bound::Excluded(after_sequence), Bound::Unbounded);
+        while let Some((&first_sequence, &(tangle, id))) = self.deferred_events.released.range(sequences).next()
+            && first_sequence <= max_sequence
+        {
+            if let Some(index) = self.get_store_mut().read_graph(&tangle, |graph| graph.get_index(&id))? {
+                return Ok(Some(Arrival { first_sequence, tangle, range: index..index + 1 }));
             }
+            // Damage has taken the message, and this reader passes its number. It gets a new one when it returns.
+            self.deferred_events.released.remove(&first_sequence);
+            self.deferred_events.pending.entry(tangle).or_default().posts.insert(id);
+            DEFERRALS.put(self.get_store_mut(), &id.0, &(tangle, None));
+            self.context.has_uncommitted_read = true;
         }
-        Ok(sequences)
+        Ok(None)
     }
 
     /// Returns the feeds for [`release_events`](Self::release_events), which is all of them if `may_have_new_keys`.
     pub(crate) fn list_releasable_feeds(&mut self, now: Time, may_have_new_keys: bool) -> Vec<(TangleId, bool)> {
-        let feeds = self.deferred_events.0.iter_mut().filter_map(|(feed, deadline)| {
+        let feeds = self.deferred_events.pending.iter_mut().filter_map(|(feed, PendingEvents { deadline, .. })| {
             let is_timed_out = deadline.take_if(|deadline| *deadline <= now.monotonic).is_some();
             deadline.get_or_insert(now.monotonic + MAX_EVENT_DEFERRAL);
             (is_timed_out || may_have_new_keys).then_some((*feed, is_timed_out))
@@ -118,28 +142,25 @@ impl DeviceNode {
 
     /// Releases the pending events of `feed` whose keys have arrived, or with `is_timed_out` all of them.
     pub(crate) fn release_events(&mut self, feed: TangleId, is_timed_out: bool) -> Result<()> {
-        let mut deferrals = DEFERRALS.get(self.get_store(), &feed.0).unwrap_or_default();
-        let pending = deferrals.iter().filter(|(_, state)| *state == Deferral::Pending);
-        let indexes: BTreeSet<u32> = self
-            .get_store_mut()
-            .read_graph(&feed, |graph| pending.filter_map(|(id, _)| graph.get_index(id)).collect())?;
-        let indexes = Vec::from_iter(indexes);
-        let posts =
-            if indexes.is_empty() { Vec::new() } else { self.read_feed(feed, |reader| reader.render_posts(&indexes))? };
-        let (awaiting, released): (Vec<_>, Vec<_>) =
-            indexes.into_iter().zip(posts).partition(|(_, post)| !is_timed_out && post.state == TextState::AwaitingKey);
-        if awaiting.is_empty() {
-            self.deferred_events.0.remove(&feed);
-        } else if released.is_empty() {
+        let Some(pending) = self.deferred_events.pending.get(&feed) else { return Ok(()) };
+        let mut indexes: Vec<u32> = (self.context.get_store_mut())
+            .read_graph(&feed, |graph| pending.posts.iter().filter_map(|id| graph.get_index(id)).collect())?;
+        if indexes.is_empty() {
             return Ok(());
         }
-        for (id, state) in deferrals.iter_mut().filter(|(_, state)| *state == Deferral::Pending) {
-            if !awaiting.iter().any(|(_, post)| post.id == *id) {
-                *state = Deferral::Released;
-            }
+        indexes.sort_unstable();
+        let posts = self.read_feed(feed, |reader| reader.render_posts(&indexes))?;
+        let (indexes, posts): (Vec<_>, Vec<_>) = (indexes.into_iter().zip(posts))
+            .filter(|(_, post)| is_timed_out || post.state != TextState::AwaitingKey)
+            .unzip();
+        let (store, DeferredEvents { pending, released, .. }) =
+            (self.context.get_store_mut(), &mut self.deferred_events);
+        for (sequence, post) in store.record_late_arrivals(&feed, &indexes).into_iter().zip(posts) {
+            DEFERRALS.put(store, &post.id.0, &(feed, Some(sequence)));
+            released.insert(sequence, (feed, post.id));
+            pending.entry(feed).or_default().posts.remove(&post.id);
         }
-        DEFERRALS.put(self.get_store_mut(), &feed.0, &deferrals);
-        self.get_store_mut().record_late_arrivals(&feed, &Vec::from_iter(released.into_iter().map(|(index, _)| index)));
+        pending.retain(|_, pending| !pending.posts.is_empty());
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use tangle_core::encryption::KeyPost;
 use tangle_core::{Change, Kind, TangleId};
-use tangle_store::Arrival;
+use tangle_store::{Arrival, BarrierId};
 
 use super::limits::{MAX_EVENT_BATCH_TEXT_BYTES, READ_CHUNK_POST_COUNT};
 use super::reader::FeedReader;
@@ -10,8 +10,29 @@ use super::{EventBatch, EventKind, PostEvent, TextState};
 use crate::{DeviceNode, Result};
 
 impl DeviceNode {
+    /// Runs `read`. If it returns a barrier too, the output must not be delivered before that is reached, or a crash could
+    /// lose an event that follows from it.
+    pub fn read_with_barrier<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, Option<BarrierId>)> {
+        self.context.has_uncommitted_read = false;
+        Ok((read(self)?, self.context.has_uncommitted_read.then(|| self.request_barrier())))
+    }
+
     /// Lists the next events after `after_sequence`, in `feeds` or else in all feeds. 0 is the start of the history.
+    /// Call it within [`read_with_barrier`](Self::read_with_barrier), as [`Device::call`](crate::Device::call) does.
     pub fn list_events(&mut self, after_sequence: u64, feeds: Option<&[TangleId]>) -> Result<EventBatch> {
+        self.read_event_batch(after_sequence, feeds, after_sequence == 0)
+    }
+
+    /// `is_new_reader` says that the reader has had no event of a feed that was deleted since.
+    pub(super) fn read_event_batch(
+        &mut self,
+        after_sequence: u64,
+        feeds: Option<&[TangleId]>,
+        is_new_reader: bool,
+    ) -> Result<EventBatch> {
         let mut batch = EventBatch { sequence: after_sequence, ..EventBatch::default() };
         let mut remaining_count = READ_CHUNK_POST_COUNT;
         let count_text_bytes =
@@ -26,24 +47,29 @@ impl DeviceNode {
                 let read_count = remaining_count.min(2 + 3 * batch.events.len());
                 arrival.range.end = arrival.range.end.min(arrival.range.start + read_count as u32);
                 remaining_count -= arrival.range.len();
-                let previous_count = batch.events.len();
+                let mut events = Vec::new();
                 let expects_bodies = self.expects_bodies(&arrival.tangle);
                 self.read_feed(arrival.tangle, |reader| {
                     reader.waits_for_bodies = expects_bodies;
-                    reader.append_events(&arrival, is_body_arrival, &mut batch.events)
+                    reader.append_events(&arrival, is_body_arrival, &mut events)
                 })?;
-                let mut new_events = batch.events[previous_count..].iter();
-                if let Some(offset) =
-                    new_events.position(|event| matches!(event.post.state, TextState::Missing | TextState::AwaitingKey))
-                    && expects_bodies
-                {
-                    let sequence = batch.events[previous_count + offset].sequence - 1;
-                    batch.events.truncate(previous_count + offset);
+                let is_awaited = |event: &&PostEvent| {
+                    expects_bodies && matches!(event.post.state, TextState::Missing | TextState::AwaitingKey)
+                };
+                let awaited_sequence = events.iter().find(is_awaited).map(|event| event.sequence);
+                if let Some(sequence) = awaited_sequence {
+                    events.retain(|event| event.sequence < sequence);
+                    arrival.range.end = arrival.range.start + (sequence - arrival.first_sequence) as u32;
+                }
+                self.apply_deferrals(arrival.tangle, &mut events)?;
+                self.announced.record_read(arrival.tangle, arrival.range.end);
+                if !is_new_reader {
+                    self.convert_repeated_events(&arrival.tangle, &mut events);
+                }
+                batch.events.append(&mut events);
+                if let Some(sequence) = awaited_sequence.map(|sequence| sequence - 1) {
                     return Ok(EventBatch { sequence, has_more: false, awaited_feed: Some(arrival.tangle), ..batch });
                 }
-                let mut new_events = batch.events.split_off(previous_count);
-                self.apply_deferrals(arrival.tangle, is_body_arrival, &mut new_events)?;
-                batch.events.append(&mut new_events);
             } else {
                 // A whole run is skipped in one step, so that a backlog does not delay another feed's events.
                 remaining_count -= 1;
@@ -58,7 +84,10 @@ impl DeviceNode {
     fn find_next_arrival(&mut self, after_sequence: u64) -> Result<Option<(Arrival, bool)>> {
         let late_arrival = self.get_store().find_next_late_arrival(after_sequence).map(|arrival| (arrival, true));
         let arrival = self.get_store_mut().find_next_arrival(after_sequence)?.map(|arrival| (arrival, false));
-        Ok(arrival.into_iter().chain(late_arrival).min_by_key(|(arrival, _)| arrival.first_sequence))
+        let next = arrival.into_iter().chain(late_arrival).min_by_key(|(arrival, _)| arrival.first_sequence);
+        let max_sequence =
+            next.as_ref().map_or(self.get_store().get_last_sequence(), |(next, _)| next.first_sequence - 1);
+        Ok(self.find_released_arrival(after_sequence, max_sequence)?.map(|arrival| (arrival, true)).or(next))
     }
 
     /// Tells whether the missing bodies of `feed` are yet to be asked for at a home, or its keys are on their way.

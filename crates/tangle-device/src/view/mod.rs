@@ -3,6 +3,7 @@
 //! Only durable posts are shown. The operations are methods of [`DeviceNode`]; run them with
 //! [`Device::call`](crate::Device::call), or follow new messages with a [`PostStream`].
 
+mod announced;
 mod attachments;
 mod deferred;
 mod events;
@@ -30,6 +31,7 @@ use tangle_core::{Graph, IdentityId, PostId, TangleId};
 pub use types::*;
 pub use write::encode_message;
 
+pub(crate) use self::announced::AnnouncedMessages;
 pub(crate) use self::deferred::DeferredEvents;
 pub(crate) use self::index::OutcomeCache;
 use self::reader::FeedReader;

@@ -65,7 +65,7 @@ impl FeedReader<'_> {
             None => post.body().bytes().cloned(),
         };
         if content.is_none() && !self.waits_for_bodies {
-            self.context.get_store_mut().watch_missing_entry(&self.feed, index);
+            self.context.has_uncommitted_read |= self.context.get_store_mut().watch_missing_entry(&self.feed, index);
         }
         content.map_or(Ok(Err(TextState::Missing)), |content| self.decrypt_content(post, content))
     }

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tangle_core::TangleId;
+use tangle_store::BarrierId;
 use tokio::sync::watch;
 
 use super::{EventBatch, PostEvent};
@@ -27,23 +28,33 @@ struct Cursor {
     /// Whether the device's thread has skipped a read because `batch` was occupied.
     is_behind: bool,
     awaited_feed: Option<TangleId>,
+    /// `batch` is withheld until this is reached.
+    barrier: Option<BarrierId>,
+    /// The node's count of deleted feeds when this cursor read from the start of the history.
+    initial_deletion_count: Option<u64>,
 }
 
 impl Cursor {
-    /// Reads the next batch unless one is waiting or nothing has arrived. Returns whether it did.
+    /// Reads the next batch unless one is waiting or nothing has arrived. Returns whether a batch became available.
     fn read_batch(&mut self, node: &mut DeviceNode) -> bool {
         let has_arrivals = node.get_store().get_last_sequence() > self.sequence
             && !self.awaited_feed.is_some_and(|feed| node.expects_bodies(&feed));
         self.is_behind = has_arrivals;
         if !has_arrivals || self.batch.is_some() {
-            return false;
+            return self.barrier.take_if(|barrier| node.is_barrier_reached(*barrier)).is_some();
         }
-        let Some(batch) =
-            tangle_store::Store::try_step(node, |node| node.list_events(self.sequence, self.feeds.as_deref()))
-        else {
+        let deletion_count = Some(node.announced.deletion_count);
+        if self.sequence == 0 {
+            self.initial_deletion_count = deletion_count;
+        }
+        let is_new_reader = self.initial_deletion_count == deletion_count;
+        let read = |node: &mut DeviceNode| node.read_event_batch(self.sequence, self.feeds.as_deref(), is_new_reader);
+        let Some(result) = tangle_store::Store::try_step(node, |node| node.read_with_barrier(read)) else {
             self.is_behind = false;
             return false;
         };
+        self.barrier = result.as_ref().ok().and_then(|(_, barrier)| *barrier);
+        let batch = result.map(|(batch, _)| batch);
         if let Ok(batch) = &batch {
             self.is_behind = batch.has_more;
             self.awaited_feed = batch.awaited_feed;
@@ -54,7 +65,7 @@ impl Cursor {
             };
         }
         self.batch = Some(batch);
-        true
+        self.barrier.is_none()
     }
 }
 
@@ -67,6 +78,8 @@ impl PostStream {
     pub fn new(device: Device, after_sequence: u64, feeds: Option<Vec<TangleId>>) -> Self {
         let cursor = Arc::new(Mutex::new(Cursor {
             awaited_feed: None,
+            barrier: None,
+            initial_deletion_count: None,
             feeds,
             sequence: after_sequence,
             batch: None,
@@ -89,10 +102,12 @@ impl PostStream {
             self.wake_ups.mark_unchanged();
             let is_behind = {
                 let mut cursor = lock_cursor(&self.cursor);
-                if let Some(batch) = cursor.batch.take() {
+                if cursor.barrier.is_none()
+                    && let Some(batch) = cursor.batch.take()
+                {
                     return Ok(batch?.events);
                 }
-                cursor.is_behind
+                cursor.is_behind && cursor.barrier.is_none()
             };
             if is_behind {
                 let cursor = self.cursor.clone();

@@ -64,8 +64,10 @@ pub(super) struct Loads {
     openings: HashMap<TangleId, Arc<RowPages>>,
     page_loads: HashSet<TangleId>,
     prefetches: HashSet<TangleId>,
-    /// The error of a tangle's last job. The next call that would start a job gets it instead.
-    errors: HashMap<TangleId, io::Error>,
+    /// The errors of jobs. Each goes to the next call that would start a job for its tangle.
+    pub errors: Vec<(TangleId, io::Error)>,
+    /// The entries whose parts the owner computes on demand, each with whether it has been asked to.
+    deferred_parts: HashMap<(TangleId, u32), bool>,
     /// The open graphs with a damaged page. They are rebuilt once all of their entries are in the log.
     damaged_graphs: BTreeSet<TangleId>,
     /// The tangles for which the owner awaits a [`StoreEvent::Loaded`].
@@ -86,7 +88,7 @@ impl Loads {
     /// Must precede any change to the log or the rows of a tangle whose graph is not open.
     pub fn cancel_opening(&mut self, tangle: &TangleId) {
         self.openings.remove(tangle).inspect(|pages| pages.close());
-        self.errors.remove(tangle);
+        self.errors.retain(|(other, _)| other != tangle);
         self.bulk_end_indexes.remove(tangle);
     }
 }
@@ -193,7 +195,38 @@ impl Store {
     }
 
     fn check_last_load(&mut self, tangle: &TangleId) -> Result<()> {
-        self.loads.errors.remove(tangle).map_or(Ok(()), |error| Err(error.into()))
+        let Some((_, error)) = self.loads.errors.extract_if(.., |(other, _)| other == tangle).next() else {
+            return Ok(());
+        };
+        if let Some(step) = &mut self.steps.current {
+            let copy = error.raw_os_error().map(io::Error::from_raw_os_error);
+            step.load_errors.push((*tangle, copy.unwrap_or_else(|| io::Error::new(error.kind(), error.to_string()))));
+        }
+        Err(error.into())
+    }
+
+    /// Makes the next read of the slices of entry `index` raise [`StoreEvent::PartsRequested`], and parks such reads
+    /// until [`finish_deferred_parts`](Self::finish_deferred_parts).
+    pub fn defer_parts(&mut self, tangle: &TangleId, index: u32) {
+        self.loads.deferred_parts.entry((*tangle, index)).or_default();
+    }
+
+    /// Resumes the reads after the round trip of a job, during which the owner serves other events.
+    pub fn finish_deferred_parts(&mut self, tangle: &TangleId, index: u32) {
+        if self.loads.deferred_parts.remove(&(*tangle, index)).is_some() && self.loads.prefetches.insert(*tangle) {
+            self.ready_tasks
+                .push_back(Task::Load(LoadRequest::Prefetch { tangle: *tangle, read: Box::new(|| Ok(())) }));
+        }
+    }
+
+    pub(super) fn check_deferred_parts(&mut self, tangle: &TangleId, index: u32) -> Result<()> {
+        let Some(is_requested) = self.loads.deferred_parts.get_mut(&(*tangle, index)).filter(|_| !may_block()) else {
+            return Ok(());
+        };
+        if !std::mem::replace(is_requested, true) {
+            self.events.push_back(StoreEvent::PartsRequested { tangle: *tangle, index });
+        }
+        Err(self.park_call(tangle))
     }
 
     pub(super) fn start_page_load(&mut self, tangle: &TangleId) -> Result<()> {
@@ -323,7 +356,7 @@ impl Store {
             Err(OpeningError::DamagedPages) => self.discard_pages(&tangle),
             Err(OpeningError::DamagedLog) if !was_compacted => _ = self.report_damage(&tangle),
             Err(OpeningError::DamagedLog | OpeningError::WouldBlock) => {}
-            Err(OpeningError::Io(error)) => _ = self.loads.errors.insert(tangle, error),
+            Err(OpeningError::Io(error)) => self.loads.errors.push((tangle, error)),
         }
         false
     }

@@ -14,6 +14,9 @@ pub(super) struct Step {
     pub awaited_tangle: Option<TangleId>,
     /// The tangles of all parked calls.
     pub parked_tangles: Vec<TangleId>,
+    /// The errors of jobs that its calls have got. A repetition gets them again, or a step that ignores one failed read and
+    /// is parked by another would alternate between the two for ever.
+    pub load_errors: Vec<(TangleId, std::io::Error)>,
     /// A step that has inserted posts cannot be repeated.
     pub has_inserted_posts: bool,
     /// After any insertion, also a repeatable one, the step must not fail for lack of capacity.
@@ -93,9 +96,13 @@ impl Store {
     pub fn try_step<O: AsMut<Store>, T>(owner: &mut O, step: impl FnOnce(&mut O) -> T) -> Option<T> {
         let outer = owner.as_mut().steps.current.replace(Step::default());
         let output = step(owner);
-        let steps = &mut owner.as_mut().steps;
+        let Self { steps, loads, .. } = owner.as_mut();
         let mut step = std::mem::replace(&mut steps.current, outer).expect("the step was started above");
+        if step.awaited_tangle.is_some() {
+            loads.errors.append(&mut step.load_errors);
+        }
         if let Some(outer) = &mut steps.current {
+            outer.load_errors.append(&mut step.load_errors);
             outer.has_inserted_posts |= step.has_inserted_posts;
             outer.is_admitted |= step.is_admitted;
         }

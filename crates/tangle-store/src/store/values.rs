@@ -16,6 +16,11 @@ impl Store {
         }
     }
 
+    /// Tells whether the last change of `key` is not durable yet.
+    pub fn is_value_uncommitted(&self, key: &[u8]) -> bool {
+        self.commits.values.contains_key(key)
+    }
+
     /// Sets a value in the next commit. `request_barrier` tells when it is durable. A key has at most 16 KiB, and
     /// those that start with the byte 255 are the store's own.
     pub fn put_value(&mut self, key: &[u8], value: Vec<u8>) {

@@ -289,3 +289,21 @@ fn a_step_over_more_tangles_than_the_cache_holds_ends_and_inserts_once() {
     store.run_until_idle().unwrap();
     assert_eq!(store.get_statistics().committed_post_count, 20);
 }
+
+#[test]
+fn a_step_that_ignores_failed_reads_ends() {
+    let (feeds, disk) = ([1, 2].map(|seed| Feed::new(seed, 100, 10)), create_disk());
+    let mut store = open_store(&disk);
+    feeds.iter().for_each(|feed| _ = ingest_posts(&mut store, feed.id, feed.get_posts(..)));
+    store.close().unwrap();
+    let mut store = open_cold_store(&disk);
+    disk.set_failing_reads(0..1_000_000);
+    let read_feeds = |store: &mut Store| {
+        [0, 1, 0].map(|index| store.read_graph(&feeds[index].id, |graph| graph.get_id(50)).is_err())
+    };
+    let failures = (0..100).find_map(|_| {
+        store.run_queued_loads();
+        call_without_blocking(|| Store::try_step(&mut store, read_feeds))
+    });
+    assert_eq!(failures, Some([true; 3]));
+}

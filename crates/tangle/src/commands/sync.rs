@@ -21,6 +21,8 @@ Examples:
 
 /// Requests to join come from other relays than the feeds do, and an empty mailbox sends no answer to wait for.
 const MAILBOX_DELAY: Duration = Duration::from_secs(1);
+/// It covers the longest delay of a first request for a key, and that of its answer.
+const KEY_REPAIR_TIMEOUT: Duration = Duration::from_secs(15);
 /// A sync on the local network ends after this long without progress. It covers discovery and the probes of 200 devices.
 const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Transferring this much counts as progress. Heartbeats take minutes to reach it.
@@ -101,6 +103,13 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
         tokio::time::sleep(MAILBOX_DELAY).await;
         let are_answered = async |_: &Status| Ok(!device.call(|node, _| Ok(node.is_answering_invites())).await?);
         session.get_relay_wait().wait_until(Duration::MAX, are_answered).await?;
+        status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
+    }
+    if let Some(device) = session.device.as_ref().filter(|_| status.is_current)
+        && device.call(|node, now| Ok(node.is_repairing_keys(now))).await?
+    {
+        let are_repaired = async |_: &Status| Ok(!device.call(|node, now| Ok(node.is_repairing_keys(now))).await?);
+        session.get_relay_wait().wait_until(KEY_REPAIR_TIMEOUT, are_repaired).await?;
         status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
     }
     if status.is_revoked {

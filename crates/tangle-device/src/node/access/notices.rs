@@ -33,6 +33,8 @@ pub(in crate::node) struct Notices {
     parked: BTreeSet<(Duration, TangleId)>,
     /// The feeds that have become or ceased to be pending.
     changed: BTreeSet<TangleId>,
+    /// The deleted feeds that become pending unless a live key has left them, with the times for `pending`.
+    left: BTreeMap<TangleId, Duration>,
 }
 
 impl Notices {
@@ -82,6 +84,23 @@ impl Notices {
             self.changed.insert(feed);
         } else if self.pending.remove(&feed).is_some() {
             self.changed.insert(feed);
+        }
+    }
+
+    /// Keeps the newly pending feeds from being downloaded again if a live key has left them, and they are deleted.
+    pub fn skip_left_feeds(&mut self, context: &mut Context, feed_list: &FeedList) {
+        let is_deleted = |feed: &&TangleId| feed_list.is_left(feed) && !context.get_store().contains_tangle(feed);
+        self.left.extend(self.changed.iter().filter(is_deleted).filter_map(|feed| self.pending.remove_entry(feed)));
+        if !self.left.is_empty()
+            && let Some(result) =
+                tangle_store::Store::try_step(context, |context| feed_list.list_unfollowed_feeds(context))
+        {
+            let listed_feeds = log_failure("read the feed list", result);
+            for (feed, time) in std::mem::take(&mut self.left) {
+                if !feed_list.is_left(&feed) || listed_feeds.as_ref().is_none_or(|feeds| feeds.contains(&feed)) {
+                    self.schedule_if_unchecked(context, feed, time);
+                }
+            }
         }
     }
 

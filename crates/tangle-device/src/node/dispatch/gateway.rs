@@ -58,7 +58,7 @@ impl DeviceNode {
     /// A feed that is still in use, or has posts in retention, stays until the next audit.
     fn delete_feed(&mut self, feed: TangleId) -> Result<()> {
         if self.context.engine.list_channels(&feed).is_empty() && !self.get_store_mut().has_retained_bytes(&feed)? {
-            self.get_store_mut().drop_tangle(&feed)?;
+            self.drop_feed(feed)?;
             self.outbox.handle_deletion(&mut self.context, feed);
             self.invites.handle_damage(&mut self.context, feed);
             self.delete_read_marker(&feed);

@@ -25,6 +25,11 @@ impl DeviceNode {
         }
     }
 
+    /// Tells whether the device is about to request a missing key or to answer a request, or awaits such an answer.
+    pub fn is_repairing_keys(&self, now: Time) -> bool {
+        self.key_repair.is_active(now)
+    }
+
     /// Tells whether a relay is about to send more of `feed`, or of the identity log that opens its envelopes.
     pub(crate) fn expects_keys(&self, feed: &TangleId) -> bool {
         let is_pending = |tangle| !self.is_tangle_synced(tangle) && self.subscriptions.get_refusal(tangle).is_none();
@@ -37,18 +42,18 @@ impl DeviceNode {
             StoreEvent::Committed { tangle, ref range, source, .. }
                 if self.key_repair.handle_commit(store, tangle, range.clone()) =>
             {
-                self.complete_key_parts(now, tangle, source);
+                self.complete_key_parts(now, tangle, range.clone(), source);
             }
             StoreEvent::PartsCommitted { tangle, index, source, concerns_readers: true } if source != LOCAL_SOURCE => {
                 self.key_repair.schedule_check(store, tangle);
                 self.run_step(now, tangle, "read a key post", move |node, _| {
                     node.context.rescan_key_post(tangle, index)
                 });
-                self.complete_key_parts(now, tangle, source);
+                self.complete_key_parts(now, tangle, index..index + 1, source);
             }
             StoreEvent::PartsRequested { tangle, index } => {
                 self.run_step(now, tangle, "rebuild envelopes", move |node, _| {
-                    node.context.rebuild_requested_parts(tangle, index)
+                    node.context.answer_parts_request(tangle, index)
                 });
             }
             StoreEvent::Damaged { tangle } => self.context.keyring.handle_renumbering(&tangle),
@@ -57,11 +62,13 @@ impl DeviceNode {
     }
 
     /// A direct peer needs all envelopes, and only a home is known to have had all when it sent one.
-    fn complete_key_parts(&mut self, now: Time, feed: TangleId, source: Source) {
+    fn complete_key_parts(&mut self, now: Time, feed: TangleId, indexes: std::ops::Range<u32>, source: Source) {
         let mut channels = self.context.engine.list_channels(&feed).into_iter();
         let has_peer = channels.any(|channel| !self.gateway.is_session(channel.connection));
         if source != LOCAL_SOURCE && (has_peer || source == IMPORT_SOURCE || !self.gateway.is_connected()) {
-            self.run_step(now, feed, "rebuild envelopes", move |node, _| node.context.rebuild_key_parts(feed));
+            self.run_step(now, feed, "rebuild envelopes", move |node, _| {
+                node.context.rebuild_key_parts(feed, indexes.clone())
+            });
         }
     }
 }

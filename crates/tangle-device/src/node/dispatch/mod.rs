@@ -84,6 +84,8 @@ impl Node for DeviceNode {
                 break;
             }
         }
+        // The engine's flush has started the commit that a read needs, or will after the one in flight.
+        self.context.has_uncommitted_read = false;
         self.finish_processed_tangles();
         self.commits.report_ended_work(&mut self.context);
     }
@@ -150,6 +152,7 @@ impl DeviceNode {
             self.access.notices.schedule_if_unchecked(&self.context, tangle, now.monotonic);
             self.update_subscription(tangle);
         }
+        self.access.notices.skip_left_feeds(&mut self.context, &self.feed_list);
         while let Some(tangle) = self.access.poll_changed_tangle() {
             self.update_subscription(tangle);
         }

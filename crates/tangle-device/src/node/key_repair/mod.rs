@@ -21,7 +21,7 @@ use super::Context;
 use super::values::Table;
 use crate::Result;
 use crate::error::log_failure;
-use crate::limits::READ_RETRY_INTERVAL;
+use crate::limits::{MAX_KEY_ANSWER_DELAY, READ_RETRY_INTERVAL};
 
 /// The feeds to check at the next start, each with whether it has a gap that needs the recovery phrase.
 const UNSETTLED_FEEDS: Table<bool> = Table::new("key-repair/1/");
@@ -70,6 +70,12 @@ impl KeyRepair {
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.check_times.values().copied().chain(self.identity.get_next_timeout()).min()
+    }
+
+    /// Tells whether a request, an answer or the wait for one ends within the longest delay of a first round.
+    pub fn is_active(&self, now: Time) -> bool {
+        !self.parked_feeds.is_empty()
+            || self.get_next_timeout().is_some_and(|time| time <= now.monotonic + 2 * MAX_KEY_ANSWER_DELAY)
     }
 
     /// Tells whether a recovery ended before it had opened the recovery key's envelopes in every feed.

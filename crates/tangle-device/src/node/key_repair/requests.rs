@@ -23,6 +23,10 @@ pub(super) struct Requests {
     /// The rounds since the number of gaps last fell. Each doubles the delay of the next.
     round_count: u32,
     gap_count: usize,
+    /// Whether every author of a gap has an open request. Those do not delay the first request for another author.
+    is_answer_expected: bool,
+    /// When every online holder has answered the last round.
+    answer_deadline: Option<Duration>,
     /// By request.
     answer_times: BTreeMap<PostId, Duration>,
     /// The answers that each member has got until `quota_end_time`. Requests must not use up this device's own quotas.
@@ -33,33 +37,45 @@ pub(super) struct Requests {
 impl Requests {
     /// Requests the newest `gaps`, which usually open the others. Returns when to call it again.
     ///
-    /// One request at a time is open for each author's epochs, so epochs that nobody holds cost few posts.
+    /// A round requests one epoch of each author and doubles the delay, so epochs that nobody holds cost few posts.
     pub fn request_gaps(&mut self, context: &mut Context, now: Time, gaps: Vec<EpochRow>) -> Result<Option<Duration>> {
         if gaps.len() < std::mem::replace(&mut self.gap_count, gaps.len()) {
             (self.round_count, self.round_time) = (0, None);
         }
-        let mut authors = BTreeSet::new();
-        for gap in &gaps {
+        let (mut awaited_authors, mut authors, mut due_gaps) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        for gap in gaps.into_iter().rev() {
             if let Some((id, answer_count)) = gap.own_request
-                && (answer_count == u8::MAX || awaits_answer(context, gap, &id)?)
+                && (answer_count == u8::MAX || awaits_answer(context, &gap, &id)?)
             {
-                authors.insert(gap.epoch.origin.identity);
+                awaited_authors.insert(gap.epoch.origin.identity);
+            } else if authors.insert(gap.epoch.origin.identity) {
+                due_gaps.push(gap);
             }
         }
-        let due_gaps = gaps.into_iter().rev().filter(|gap| authors.insert(gap.epoch.origin.identity));
-        let due_gaps = Vec::from_iter(due_gaps.take(MAX_KEY_REQUESTS_PER_ROUND));
-        if due_gaps.is_empty() {
+        due_gaps.sort_by_key(|gap| awaited_authors.contains(&gap.epoch.origin.identity));
+        due_gaps.truncate(MAX_KEY_REQUESTS_PER_ROUND);
+        self.answer_deadline.take_if(|deadline| awaited_authors.is_empty() || *deadline <= now.monotonic);
+        // The answer to an open request usually opens the author's other epochs, so they wait for longer than it takes.
+        let is_answer_expected = due_gaps.iter().all(|gap| awaited_authors.contains(&gap.epoch.origin.identity));
+        let min_delay = if is_answer_expected { MAX_KEY_ANSWER_DELAY } else { KEY_REQUEST_DELAY };
+        if std::mem::replace(&mut self.is_answer_expected, is_answer_expected) && !is_answer_expected {
             (self.round_count, self.round_time) = (0, None);
-            return Ok(None);
+        }
+        if due_gaps.is_empty() {
+            (self.round_count, self.round_time) = (if awaited_authors.is_empty() { 0 } else { self.round_count }, None);
+            return Ok(self.answer_deadline);
         }
         if self.round_time.is_some_and(|time| time <= now.monotonic) {
             tracing::debug!(feed = %due_gaps[0].epoch.origin.tangle, gap_count = self.gap_count, "requesting epochs");
             due_gaps.into_iter().try_for_each(|gap| context.request_epoch(now, gap))?;
             // A parked round stays due.
             (self.round_count, self.round_time) = (self.round_count + 1, None);
+            self.answer_deadline = Some(now.monotonic + MAX_KEY_ANSWER_DELAY + KEY_REQUEST_DELAY);
+            // The commit of the requests causes the call that schedules the next round.
+            return Ok(self.answer_deadline);
         }
         // The answer to one device's request serves the person's other devices, which therefore wait for different times.
-        let delay = HOUR.min(KEY_REQUEST_DELAY * 2u32.saturating_pow(self.round_count));
+        let delay = (KEY_REQUEST_DELAY * 2u32.saturating_pow(self.round_count)).clamp(min_delay, HOUR);
         Ok(Some(*self.round_time.get_or_insert_with(|| now.monotonic + context.rng.random_range(delay..2 * delay))))
     }
 

@@ -104,7 +104,7 @@ impl Context {
             }
             let Some(row) = row else { return Ok(Plaintext::Available(bytes)) };
             let Some(secret) = row.secret else {
-                self.get_key_rows(feed).record_awaited_key();
+                self.has_uncommitted_read |= self.get_key_rows(feed).record_awaited_key();
                 return Ok(Plaintext::AwaitingKey);
             };
             if self.keyring.recent_secrets.len() >= MAX_CACHED_EPOCH_SECRETS {

@@ -1,5 +1,7 @@
 //! Rebuilds other members' envelopes, which a home does not send, for a direct peer, an export or a relay that lacks them.
 
+use std::ops::Range;
+
 use tangle_core::encryption::{Audience, KeyPost, LINK_BYTES, build_key_parts};
 use tangle_core::{Graph, TangleId};
 
@@ -10,7 +12,9 @@ use crate::node::{Context, LOCAL_SOURCE};
 
 impl Context {
     /// Stores all parts of the announcements and the shares of the epochs that no other opens. Those open the rest.
-    pub fn rebuild_key_parts(&mut self, feed: TangleId) -> Result<()> {
+    ///
+    /// An entry costs one encryption for each member, so those outside `immediate_indexes` wait until their parts are read.
+    pub fn rebuild_key_parts(&mut self, feed: TangleId, immediate_indexes: Range<u32>) -> Result<()> {
         let count_entries = |graph: &Graph| (graph.is_feed() && !graph.is_public()).then(|| graph.len());
         let Some(entry_count) = self.get_store_mut().read_graph(&feed, count_entries)? else { return Ok(()) };
         self.scan_key_posts(feed)?;
@@ -18,24 +22,39 @@ impl Context {
             let mut indexes = self.get_key_rows(feed).list_sources(row.index)?;
             indexes.push(row.index);
             indexes.retain(|index| (row.rebuilt_count..entry_count).contains(index));
+            // A share can open an epoch whose announcement has not been checked against the rules.
+            let has_new_source = indexes.iter().any(|index| immediate_indexes.contains(index));
+            let mut rebuilt_count = entry_count;
             for &index in &indexes {
-                let is_complete =
-                    self.get_store_mut().has_all_parts(&feed, index)? || self.rebuild_post(&row, index)?;
-                if !is_complete && index == row.index {
+                if self.get_store_mut().has_all_parts(&feed, index)? {
+                    continue;
+                }
+                if !(immediate_indexes.contains(&index) || has_new_source && index == row.index) {
+                    self.get_store_mut().defer_parts(&feed, index);
+                    rebuilt_count = rebuilt_count.min(index);
+                } else if !self.rebuild_post(&row, index)? && index == row.index {
                     // No home may ever have all of its parts, and then none signs a receipt for a post under it.
                     row.has_irregular_parts = true;
                     self.keyring.writing_epochs.remove(&feed);
                 }
             }
             if !indexes.is_empty() {
-                self.get_key_rows(feed).put_epoch(&EpochRow { rebuilt_count: entry_count, ..row });
+                self.get_key_rows(feed).put_epoch(&EpochRow { rebuilt_count, ..row });
             }
         }
         Ok(())
     }
 
-    /// Stores all parts of entry `index`, if it announces or shares a held epoch.
-    pub fn rebuild_requested_parts(&mut self, feed: TangleId, index: u32) -> Result<()> {
+    /// Stores all parts of entry `index`, if it announces or shares a held epoch, and resumes their readers.
+    pub fn answer_parts_request(&mut self, feed: TangleId, index: u32) -> Result<()> {
+        let result = self.rebuild_requested_parts(feed, index);
+        if !self.get_store().is_step_parked() {
+            self.get_store_mut().finish_deferred_parts(&feed, index);
+        }
+        result
+    }
+
+    fn rebuild_requested_parts(&mut self, feed: TangleId, index: u32) -> Result<()> {
         self.scan_key_posts(feed)?;
         let epoch_index = match self.read_key_post(feed, index)? {
             Some(KeyPost::Share { .. }) => {

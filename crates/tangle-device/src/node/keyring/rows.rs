@@ -167,10 +167,12 @@ impl KeyRows<'_> {
         self.list_rows(&build_key(Table::Requests, &[]))
     }
 
-    pub(super) fn record_awaited_key(&mut self) {
+    /// Returns whether the record is not durable yet.
+    pub(super) fn record_awaited_key(&mut self) -> bool {
         if AWAITING_FEEDS.get(self.store, &self.feed.0).is_none() {
             AWAITING_FEEDS.put(self.store, &self.feed.0, &true);
         }
+        AWAITING_FEEDS.is_uncommitted(self.store, &self.feed.0)
     }
 
     /// Records that entry `index` has opened an epoch. If a key was awaited, the entry becomes a late arrival, which

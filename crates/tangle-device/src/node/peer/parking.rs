@@ -26,7 +26,7 @@ pub(in crate::node) struct Parking {
 impl Parking {
     pub(super) fn rebuild_key_parts(&mut self, scope: &mut Scope, feed: TangleId) {
         self.tangles.extend(tangle_store::Store::list_parked_reads(scope.context, |context| {
-            match context.rebuild_key_parts(feed) {
+            match context.rebuild_key_parts(feed, 0..0) {
                 Err(error) if error.is_loading() => _ = self.key_part_rebuilds.insert(feed),
                 result => _ = crate::error::log_failure("rebuild envelopes", result),
             }

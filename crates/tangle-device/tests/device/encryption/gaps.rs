@@ -190,6 +190,29 @@ fn event_of_a_post_in_a_gap_comes_once_with_its_text_and_holds_up_no_other() {
     assert_eq!(read_events(&mut world, start).0, [fifth, fourth]);
 }
 
+#[test]
+fn crash_after_a_read_in_a_gap_keeps_the_key_event() {
+    let mut world = World::start();
+    let (owner, members) = (world.add_person(), [(); 2].map(|()| world.add_person()));
+    let (feed, victim) = (world.create_rotated_feed(owner, &members), members[1]);
+    ModifiedClient::replace_device(&mut world, members[0], feed).rotate_without(&mut world, owner, victim, false);
+    world.network.run_for(IMMEDIATE / 2);
+    let node = world.get_node(victim);
+    let cursor = node.get_store().get_last_sequence();
+    // The second read writes nothing, and depends on the commit of the first.
+    let [_, (texts, barrier)] = [(); 2].map(|()| node.read_with_barrier(|node| Ok(list_texts(node, feed))).unwrap());
+    assert_eq!(texts, INCOMPLETE_HISTORY);
+    if let Some(barrier) = barrier {
+        world.call(victim, |_, _| ());
+        world.wait_until(victim, |node| node.is_barrier_reached(barrier));
+    }
+    world.network.stop_node(victim, Stop::Kill);
+    world.start_device(victim, true);
+    world.network.run_for(Duration::from_secs(10));
+    let events = world.get_node(victim).list_events(cursor, None).unwrap().events;
+    assert_eq!(Vec::from_iter(events.iter().map(|event| event.kind)), [EventKind::Key]);
+}
+
 /// ```text
 /// third ── revoke ─┬─ epoch ── post             (each of 10 writers)
 ///                  └─ 21 grants, 20 revokes     (the owner, all for one person)

@@ -51,33 +51,43 @@ impl Store {
     }
 
     /// Records that a reader has seen entry `index` without its bytes, so that their commit counts as a late arrival.
-    pub fn watch_missing_entry(&mut self, tangle: &TangleId, index: u32) {
-        let Some(number) = self.tangles.get(tangle).and_then(|state| state.number) else { return };
+    /// Returns whether it has queued that late arrival, whose commit may then follow that of the bytes.
+    pub fn watch_missing_entry(&mut self, tangle: &TangleId, index: u32) -> bool {
+        let Some(number) = self.tangles.get(tangle).and_then(|state| state.number) else { return false };
         let range = self.watched_entries.ranges.entry(number).or_insert(index..index);
         *range = range.start.min(index)..range.end.max(index + 1);
         // Bytes that already await their commit were queued before this call, possibly without a late arrival.
         let is_supplied =
             |event| get_supplied_entries(event).is_some_and(|(id, indexes)| id == tangle && indexes.contains(&index));
-        if self.commits.iterate_pending_events().any(is_supplied) {
-            self.record_late_arrivals(tangle, &[index]);
-        }
+        self.commits.iterate_pending_events().any(is_supplied)
+            && !self.record_late_arrivals(tangle, &[index]).is_empty()
     }
 
-    /// Makes the committed entries `indexes`, which ascend, late arrivals of the next commit.
-    pub fn record_late_arrivals(&mut self, tangle: &TangleId, indexes: &[u32]) {
+    /// Returns the length that the tangle's log had when the store was opened, or 0 if it was dropped since.
+    pub fn get_initial_entry_count(&self, tangle: &TangleId) -> u32 {
+        let number = self.tangles.get(tangle).and_then(|state| state.number);
+        number.and_then(|number| self.watched_entries.initial_counts.get(&number).copied()).unwrap_or(0)
+    }
+
+    /// Makes the committed entries `indexes`, which ascend, late arrivals of the next commit. Returns their sequence
+    /// numbers.
+    pub fn record_late_arrivals(&mut self, tangle: &TangleId, indexes: &[u32]) -> Vec<u64> {
         let Some(number) = self.tangles.get(tangle).and_then(|state| state.number).filter(|_| !indexes.is_empty())
         else {
-            return;
+            return Vec::new();
         };
+        let mut all_sequences = Vec::with_capacity(indexes.len());
         for run in indexes.chunk_by(|previous, next| previous + 1 == *next) {
             let (sequences, range) =
                 (self.commits.allocate_sequences(run.len() as u64), run[0]..run[0] + run.len() as u32);
             let run =
                 LateRun { first_sequence: sequences.start, tangle: number, epoch: self.index.get_epoch(number), range };
             self.put_value(&build_run_key(sequences.end - 1), encode_value(&run));
+            all_sequences.extend(sequences);
         }
         let oldest = self.list_values(LATE_ARRIVAL_PREFIX).into_iter().rev().skip(MAX_LATE_RUNS);
         Vec::from_iter(oldest.map(|(key, _)| key.to_vec())).iter().for_each(|key| self.delete_value(key));
+        all_sequences
     }
 
     /// Returns the first durable run of late arrivals above `after_sequence`.

@@ -178,6 +178,7 @@ impl Store {
             return Ok(Vec::new());
         }
         self.apply_changes(tangle)?;
+        posts.iter().try_for_each(|post| self.check_deferred_parts(tangle, post.index))?;
         let read_posts = posts.to_vec();
         let found: Vec<_> = self.read_content(tangle, move |reader| {
             let withheld = reader.list_withheld(&Vec::from_iter(read_posts.iter().map(|post| post.index)))?;
@@ -248,6 +249,7 @@ impl Store {
         let Some(&last_id) = ids.last().filter(|_| !is_incomplete_epoch && !is_denied) else {
             return Ok(SliceAnswer::default());
         };
+        self.check_deferred_parts(tangle, index)?;
         let requested_count = ids.len();
         ids.retain(|&id| contains_slice(&state.slice_ids, &root, id));
         if root.is_addressed && self.own_identity.is_some() && ids.len() < requested_count {

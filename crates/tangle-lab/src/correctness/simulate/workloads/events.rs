@@ -26,6 +26,8 @@ pub const WORKLOAD: Workload = Workload {
 struct Client {
     cursor: u64,
     received_posts: History,
+    /// The posts of left feeds that have had an update.
+    redownloaded_posts: History,
 }
 
 /// By host and disk generation.
@@ -40,13 +42,12 @@ fn read_events(world: &mut World, host: HostId) -> Result<()> {
     while let Ok(batch) =
         world.network.call_node(host, |node: &mut DeviceNode, _, _| node.list_events(client.cursor, None))
     {
+        // A device that has restarted cannot know how far a client had read the feed that it deletes.
+        let updates = batch.events.iter().filter(|event| event.kind == EventKind::Update).map(|event| &event.post);
+        let updates = updates.filter(|post| world.ledger.left_feeds.contains(&(identity, post.feed)));
+        client.redownloaded_posts.extend(updates.map(|post| post.id));
         for post in batch.events.iter().filter(|event| event.kind == EventKind::Post).map(|event| &event.post) {
-            let may_arrive_again = world.ledger.left_feeds.contains(&(identity, post.feed));
-            ensure!(
-                client.received_posts.insert(post.id) || may_arrive_again,
-                "{address} repeats the event of post {}",
-                post.id
-            );
+            ensure!(client.received_posts.insert(post.id), "{address} repeats the event of post {}", post.id);
             let is_message = world.feeds.iter().any(|(feed, _)| *feed == post.feed)
                 || !post.text.is_empty()
                 || post.state == tangle_device::view::TextState::AwaitingKey
@@ -65,12 +66,15 @@ fn check_completeness(world: &mut World) -> Result<()> {
     for host in world.list_hosts(Machine::is_awake_device) {
         read_events(world, host)?;
         let Machine { address, disk_generation, .. } = &world.machines[host.0];
-        let received_posts = &world.state.events.0[&(host, *disk_generation)].received_posts;
+        let Client { received_posts, redownloaded_posts, .. } = &world.state.events.0[&(host, *disk_generation)];
         for feed in world.network.get_node::<DeviceNode>(host).list_followed_feeds() {
             for id in world.ledger.get_ids(host, &feed).difference(received_posts) {
                 let is_message =
                     world.ledger.model.get_valid_post(id).is_some_and(|post| *post.kind() == Kind::Content);
-                ensure!(!is_message, "{address} has no event for post {id} of feed {feed}");
+                ensure!(
+                    !is_message || redownloaded_posts.contains(id),
+                    "{address} has no event for post {id} of feed {feed}"
+                );
             }
         }
     }
