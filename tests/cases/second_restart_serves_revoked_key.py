@@ -1,5 +1,3 @@
-# Expected failure: read a withheld post after the relay's next restart
-# Racy: the failure depends on timing
 """A relay that withholds posts from a possibly revoked key serves them after its next restart.
 
 Steps, with 3 relays and a members-only feed:

@@ -1,5 +1,3 @@
-# Expected failure: read a later post, although a reachable relay had the removal
-# Racy: the failure depends on timing
 """A restarted relay releases a withheld post to a removed member before it has fetched the removal.
 
 Steps, with 3 relays, and a members-only feed whose first two homes are STALE and INFORMED:

@@ -135,6 +135,8 @@ impl RelayNode {
         let mut engine = Engine::new(store);
         if revocation_wait != RevocationWait::Ended {
             engine.start_withholding();
+        } else {
+            engine.get_store_mut().untrack_first_appends();
         }
         Ok(Self { roles, mesh, engine, options, counters, loopback, shards })
     }

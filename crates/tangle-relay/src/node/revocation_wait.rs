@@ -3,8 +3,9 @@
 //! It first merges another relay's filter of revoked keys. Then it releases each feed once no reachable relay is about
 //! to send more of it, since a feed has the removals of its own members.
 
+use std::time::Duration;
+
 use tangle_core::TangleId;
-use tangle_sync::Readiness;
 
 use super::Roles;
 use crate::context::Context;
@@ -16,7 +17,8 @@ pub(super) enum RevocationWait {
     Filter(u64),
     /// The channels of the sessions that must authenticate again close before the next tick.
     Sessions,
-    Feeds,
+    /// The value is the start time of this phase.
+    Feeds(Duration),
     Ended,
 }
 
@@ -30,7 +32,7 @@ impl Roles {
         let RevocationWait::Filter(digest) = self.revocation_wait else { return };
         if self.revoked_keys.has_merged_filter() {
             self.gateway.set_awaiting_revocations(context, false);
-            self.revocation_wait = RevocationWait::Feeds;
+            self.revocation_wait = RevocationWait::Feeds(context.now.monotonic);
             if self.revoked_keys.compute_digest() != digest {
                 self.gateway.close_authenticated_sessions(context);
                 self.revocation_wait = RevocationWait::Sessions;
@@ -44,20 +46,27 @@ impl Roles {
             RevocationWait::Ended => {}
             _ if !is_wait_required(context.mesh) => self.end_revocation_wait(context),
             RevocationWait::Filter(_) => self.gateway.set_awaiting_revocations(context, true),
-            RevocationWait::Sessions => self.revocation_wait = RevocationWait::Feeds,
-            RevocationWait::Feeds if self.replication.find_problem(context.mesh).is_none() => {
+            RevocationWait::Sessions => self.revocation_wait = RevocationWait::Feeds(context.now.monotonic),
+            RevocationWait::Feeds(start_time)
+                if self.replication.find_problem(context.mesh).is_none()
+                    && !self.replication.awaits_inventory(context.mesh, context.now.monotonic - start_time)
+                    && !self.replication.is_fetching_inventory() =>
+            {
                 self.end_revocation_wait(context)
             }
-            RevocationWait::Feeds => {
+            RevocationWait::Feeds(_) => {
                 context.engine.list_withheld_tangles().iter().for_each(|tangle| self.release_if_synced(context, tangle))
             }
         }
     }
 
     pub(super) fn release_if_synced(&mut self, context: &mut Context, tangle: &TangleId) {
-        if self.revocation_wait == RevocationWait::Feeds
-            && (self.replication.is_copy_current(context.mesh, tangle)
-                || self.replication.get_reported_readiness(tangle) == Readiness::Stale)
+        let RevocationWait::Feeds(start_time) = self.revocation_wait else { return };
+        let (replication, mesh) = (&mut self.replication, &*context.mesh);
+        if !replication.has_inventory_offer(tangle)
+            && (replication.is_copy_current(mesh, tangle)
+                || !replication.awaits_inventory(mesh, context.now.monotonic - start_time)
+                    && !replication.is_syncing(mesh, tangle))
         {
             context.engine.release_tangle(context.io, tangle);
         }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use tangle_core::PublicKey;
-use tangle_sync::Engine;
+use tangle_core::{PublicKey, TangleId};
+use tangle_sync::{Engine, Readiness};
 
 use super::Replication;
 use super::tangles::{LocalCopy, Replica};
-use crate::limits::MAX_COUNTED_COPY_LAG;
+use crate::limits::{INVENTORY_TIMEOUT, MAX_COUNTED_COPY_LAG, MAX_DIAL_DELAY};
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, can_hold_all_copies};
 use crate::status::RelayStatus;
@@ -15,6 +15,29 @@ use crate::status::RelayStatus;
 impl Replication {
     pub fn is_store_complete(&self, mesh: &Mesh) -> bool {
         self.local.is_store_complete(mesh)
+    }
+
+    /// Tells whether another relay may be about to send its inventory, `elapsed` after the first one was reached.
+    pub fn awaits_inventory(&self, mesh: &Mesh, elapsed: Duration) -> bool {
+        let get_timeout =
+            |relay| if mesh.get_connection(relay).is_some() { INVENTORY_TIMEOUT } else { 2 * MAX_DIAL_DELAY };
+        let has_inventory = |relay: RelayId| self.peers.get(relay.to_index()).is_some_and(|peer| peer.has_inventory());
+        mesh.list_peers().any(|relay| !has_inventory(relay) && elapsed < get_timeout(relay))
+    }
+
+    /// Tells whether an inventory has named posts that are not here yet.
+    pub fn is_fetching_inventory(&self) -> bool {
+        self.peers.iter().any(|peer| peer.missing_count > 0)
+    }
+
+    /// Like [`Self::is_fetching_inventory`], for one tangle.
+    pub fn has_inventory_offer(&self, tangle: &TangleId) -> bool {
+        self.tangles.find_state(tangle).is_some_and(|state| state.peers.iter().any(Replica::has_inventory_offer))
+    }
+
+    /// Unlike the readiness that devices get, this has no timeout.
+    pub fn is_syncing(&mut self, mesh: &Mesh, tangle: &TangleId) -> bool {
+        self.evaluate_readiness(mesh, tangle) == Readiness::Syncing
     }
 
     /// Lists the unreachable relays that may have saved something, together with a second home of one of this relay's

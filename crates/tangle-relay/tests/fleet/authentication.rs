@@ -134,6 +134,11 @@ fn a_relay_that_restarts_alone_withholds_new_members_only_posts_until_it_has_the
         assert!(fleet.get_status(2).problem.unwrap().contains("withheld"));
         assert!(fleet.get_device(reader).get_status().relay_refusal.unwrap().contains("withholds"));
 
+        fleet.kill_relay(2);
+        fleet.start_relay(2);
+        fleet.network.run_for(3 * CONVERGENCE_TIMEOUT);
+        assert_eq!([reader, excluded].map(|device| fleet.count_shown_posts(device, &[feed])), [1, 1]);
+
         fleet.start_relay(0);
         fleet.network.run_for(3 * CONVERGENCE_TIMEOUT);
         assert_eq!([reader, excluded].map(|device| fleet.count_shown_posts(device, &[feed])), [2, 1]);

@@ -32,6 +32,7 @@ pub(crate) const INHERITED_PERIOD_PREFIX: &[u8] = b"\xffinherited-period/";
 pub(crate) const EXPIRED_END_PREFIX: &[u8] = b"\xffexpired-end/";
 pub(crate) const DROPPED_WITHHELD_PREFIX: &[u8] = b"\xffdropped-withheld/";
 pub(crate) const RUNNING_TIME_KEY: &[u8] = b"\xffrunning-time";
+pub(crate) const FIRST_APPEND_PREFIX: &[u8] = b"\xfffirst-append/";
 pub(crate) const UNPROCESSED_PREFIX: &[u8] = b"\xffunprocessed/";
 pub(crate) const COPIED_REVOCATIONS_KEY: &[u8] = b"\xffcopied-revocations";
 pub(crate) const OWN_IDENTITY_KEY: &[u8] = b"\xffidentity";

@@ -244,9 +244,11 @@ impl Store {
         }
         let number = self.begin_write(tangle);
         let mut former_sequences = self.recognize_lost_posts(*tangle, number, &posts).into_iter();
+        let end_index = self.get_loaded(tangle).expect("the graph is loaded").graph.len();
+        let range = end_index - posts.len() as u32..end_index;
+        self.record_append(tangle, range.start);
         if posts.iter().any(|post| post.kind().is_control()) {
-            let end_index = self.get_loaded(tangle).expect("the graph is loaded").graph.len();
-            self.mark_unprocessed(*tangle, end_index - posts.len() as u32..end_index);
+            self.mark_unprocessed(*tangle, range);
         }
         let epoch = self.index.get_epoch(number);
         let graph = &self.tangles[tangle].loaded.as_ref().expect("the graph is loaded").graph;

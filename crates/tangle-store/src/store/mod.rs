@@ -5,6 +5,7 @@ pub(crate) mod blocking;
 mod cold_graphs;
 mod commit;
 pub(crate) mod content;
+mod first_appends;
 mod graph_cache;
 mod graph_opening;
 mod graphs;
@@ -90,6 +91,8 @@ pub struct Store {
     blob_faults: SharedBlobFaults,
     /// `None` until `track_control_posts` is called.
     unprocessed: Option<unprocessed::UnprocessedRanges>,
+    /// The exceptions to `track_first_appends`, while that is in effect.
+    untracked_tangles: Option<std::collections::BTreeSet<TangleId>>,
     /// The tangles that `copy_missed_revocations` has yet to read, once it has started.
     revocation_scan: Option<revocations::RevocationScan>,
     events: VecDeque<StoreEvent>,

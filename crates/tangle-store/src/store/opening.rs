@@ -77,6 +77,7 @@ impl Store {
             watched_entries: Default::default(),
             blob_faults: Default::default(),
             unprocessed: None,
+            untracked_tangles: None,
             revocation_scan: None,
             events: Default::default(),
             own_identity: index.get_own_identity(),

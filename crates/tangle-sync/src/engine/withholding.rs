@@ -11,7 +11,7 @@ use crate::node::Io;
 #[derive(Default)]
 pub(super) struct Withholding {
     is_active: bool,
-    /// The first index that was committed since the start, or `u32::MAX` if only a channel waits to join a group.
+    /// The first index that was committed since the wait began, or `u32::MAX` if only a channel waits to join a group.
     first_indexes: BTreeMap<TangleId, u32>,
     released_tangles: HashSet<TangleId>,
 }
@@ -33,10 +33,12 @@ impl Withholding {
 }
 
 impl Engine {
-    /// From now on, a gateway's readers get no new post of a members-only feed until that feed is released. Call it
-    /// before the first channel.
+    /// From now on, a gateway's readers get no new post of a members-only feed until that feed is released. What an
+    /// earlier process withheld stays so. Call it before the first channel.
     pub fn start_withholding(&mut self) {
         self.withholding.is_active = true;
+        self.withholding.first_indexes = self.store.list_first_appends();
+        self.store.track_first_appends();
     }
 
     /// Lists the tangles that wait for [`release_tangle`](Self::release_tangle).
@@ -48,6 +50,7 @@ impl Engine {
     pub fn release_tangle(&mut self, io: &mut dyn Io, tangle: &TangleId) {
         if self.withholding.first_indexes.remove(tangle).is_some() {
             self.withholding.released_tangles.insert(*tangle);
+            self.store.untrack_first_append(tangle);
             for key in self.subscribers.list_ungrouped(tangle) {
                 self.update_channel(io, key, |channel, _| channel.invalidate_access());
             }
@@ -59,5 +62,6 @@ impl Engine {
         self.withholding.is_active = false;
         self.list_withheld_tangles().iter().for_each(|tangle| self.release_tangle(io, tangle));
         self.withholding = Withholding::default();
+        self.store.untrack_first_appends();
     }
 }

@@ -151,8 +151,8 @@ fn a_feed_is_current_after_two_homes_vanish_together() {
 #[test]
 #[should_panic(expected = "is current without a post")]
 fn two_homes_that_stop_during_a_short_cut_hide_no_post() {
-    use Action::{Cut, Save, Start, Stop, Wipe};
-    run_actions(5, &[Wipe(2), Stop(4), Save, Save, Wipe(4), Cut(25), Start(0), Save, Stop(0), Wipe(3), Cut(0)])
+    use Action::{Cut, Save, Start, Stop, WaitMs, Wipe};
+    run_actions(5, &[WaitMs(1000), Stop(4), Save, Save, Wipe(4), Cut(25), Start(0), Save, Stop(0), Wipe(3), Cut(0)])
         .unwrap();
 }
 
