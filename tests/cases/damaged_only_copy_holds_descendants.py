@@ -9,7 +9,18 @@ Expected: the four intact posts are shown. With the bug the last three are held,
 
 import sys
 
-from harness import Network, require
+from harness import ApiError, Device, Network, require, wait_until
+
+
+def is_repaired(device: Device, feed: str) -> bool:
+    try:
+        device.read_post_ids(feed)
+    except ApiError as error:
+        if '"cause":"repairing"' not in str(error):
+            raise
+        return False
+    return True
+
 
 with Network(1) as network:
     device = network.start_device("--name", "Author")
@@ -23,5 +34,6 @@ with Network(1) as network:
         path.write_bytes(path.read_bytes().replace(b"1" * 1000, b"x" * 200 + b"1" * 800))
     device.start()
     device.call("GET", "/doctor")
+    wait_until(lambda: is_repaired(device, feed), "the repair of the feed has ended")
     hidden_posts = set(posts) - {posts[1]} - set(device.read_post_ids(feed))
     require(not hidden_posts, f"{len(hidden_posts)} intact posts are no longer shown")
