@@ -1,4 +1,4 @@
-# Expected failure: import
+# Expected failure: has posts that await verification or commit
 # Racy: the failure depends on timing
 """An import just after an unfollow fails with a 500 that reports a storage failure, although the disk is healthy.
 
