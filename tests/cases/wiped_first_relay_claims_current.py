@@ -1,3 +1,5 @@
+# Expected failure: current without the saved post
+# Racy: the failure depends on timing
 # Requires: root
 """The first relay of a network that began with one relay calls feeds current from an empty disk.
 
