@@ -1,5 +1,3 @@
-# Expected failure: , whom the phone had added itself
-# Racy: the failure depends on timing
 """A thief makes an online `device revoke --cascade` remove members whom the stolen device never added.
 
 Steps: Wu's phone adds Bob and Carol as writers. The stolen laptop grants both the role that they have already. The

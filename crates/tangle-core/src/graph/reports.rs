@@ -27,6 +27,8 @@ impl Graph {
     }
 
     /// Returns the other members with a live grant that `issuers` issued, directly or through the admins that they added.
+    /// It omits those who have their role by another live grant, unless that one follows the grant of `issuers`.
+    /// The search ends at such an admin.
     ///
     /// `invited_grants` maps the entries of grants to those of the invites that they answer. Such a grant also counts as
     /// issued by the invite's author.
@@ -80,6 +82,7 @@ impl Graph {
     ) -> Vec<u32> {
         let (mut reached, trusted) = self.list_issuer_grants(issuers);
         let (mut grants, mut subjects, mut derived) = (Vec::new(), HashSet::default(), HashSet::default());
+        let mut earlier_admins = BTreeMap::new();
         for index in reached.iter().min().map_or(NONE, |first| *first)..self.authority.grants.len() {
             let grant = self.authority.get_grant(index);
             let control = self.authority.get_control(grant.control);
@@ -97,7 +100,18 @@ impl Graph {
                         && (is_examined
                             || !self.may_remove(revoker, &self.authority.get_grant_subject(index).get_identity()))
                 };
-                if !continuation.is_some_and(is_remaining_admin) {
+                // An admin uses the owner's newest grant as its proof, so its own grants would count as derived.
+                let is_earlier_admin = || {
+                    let identity = self.authority.get_grant_subject(index).get_identity();
+                    self.iterate_role_grants(&identity).take_while(|&other| other < index).any(|other| {
+                        self.authority.get_grant(other).get_role() >= Role::Admin
+                            && !derived.contains(&other)
+                            && self.is_live(other)
+                    })
+                };
+                if !continuation.is_some_and(is_remaining_admin)
+                    && (grant.is_key || !*earlier_admins.entry(grant.subject).or_insert_with(is_earlier_admin))
+                {
                     reached.insert(index);
                 }
                 if !is_examined && !subjects.contains(&grant.subject) && self.is_live(index) {
@@ -106,13 +120,18 @@ impl Graph {
                 }
             }
         }
-        if continuation.is_some() {
-            grants.retain(|&grant| {
-                let subject = self.authority.get_grant_subject(grant).get_identity();
-                self.authority.get_grant(grant).is_key
-                    || self.iterate_role_grants(&subject).all(|other| derived.contains(&other) || !self.is_live(other))
-            });
-        }
+        grants.retain(|&grant| {
+            let subject = self.authority.get_grant_subject(grant).get_identity();
+            let get_log_index = |grant: u32| self.authority.get_grant_control(grant).log_index;
+            let had_role = |other: u32| {
+                Some(self.authority.get_grant(other).get_role()) >= self.get_role(&subject)
+                    && !self.is_in_past(get_log_index(grant), get_log_index(other))
+            };
+            let is_independent = |other: u32| {
+                !derived.contains(&other) && self.is_live(other) && (continuation.is_some() || had_role(other))
+            };
+            self.authority.get_grant(grant).is_key || !self.iterate_role_grants(&subject).any(is_independent)
+        });
         grants
     }
 

@@ -28,6 +28,21 @@ fn a_report_lists_what_a_key_added_transitively() {
 }
 
 #[test]
+fn a_report_omits_an_earlier_admin_whom_a_key_granted_again_and_its_additions() {
+    let (mut peer, owner) = Peer::new(1);
+    let (admin, _) = peer.add_member(&owner.phone, Role::Admin);
+    peer.grant_role(&owner.laptop, admin.identity, Role::Admin).unwrap();
+    peer.add_member(&admin.phone, Role::Writer);
+    let (accomplice, _) = peer.add_member(&owner.laptop, Role::Writer);
+    peer.grant_role(&admin.phone, accomplice.identity, Role::Writer).unwrap();
+
+    let keys = [owner.laptop.key()];
+    let issuers = Issuers::Keys { identity: owner.identity, keys: &keys, trusted_key: owner.phone.key() };
+    let expected = [Member { identity: accomplice.identity, role: Role::Writer }];
+    assert_eq!(peer.feed.list_added_members(issuers, &Default::default(), None), expected);
+}
+
+#[test]
 fn lapsed_grants_are_listed_until_an_admin_restores_or_revokes_them() {
     // grants <- the owner removes the admin
     //    ^----- the admin, offline, grants a newcomer and removes a writer
