@@ -1,6 +1,5 @@
-# Expected failure: current without the saved post
-# Racy: the failure depends on timing
-# Requires: root
+# Requires: root strace
+# Variants: --slow-run-file
 """The first relay of a network that began with one relay calls feeds current from an empty disk.
 
 Steps: a network starts with one relay, and the operator adds two more. A post is saved on all three while a member
@@ -8,7 +7,8 @@ is offline. The first relay's disk is replaced as in docs/operations.md: its old
 directory. The two others are paused, as behind a partition. The member goes online.
 Expected: the relay "calls no feed current before it has that feed", so `is_current` stays false.
 With the bug: the member has `is_current: true` without the saved post. `--control` starts the network with all
-three relays. `--no-pause` leaves the two others running.
+three relays. `--no-pause` leaves the two others running. `--slow-run-file` delays each sync of the first relay's run
+file by 10 s, as on a busy volume.
 """
 
 import json
@@ -23,6 +23,13 @@ check_result(LIBC.unshare(CLONE_NEWNET))
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 with Network(3 if "--control" in sys.argv else 1) as network:
     config = network.directory / "config"
+    if "--slow-run-file" in sys.argv:
+        command = ["strace", "-qq", "-f", "-o", "/dev/null", "-p", str(network.relays[0].process.pid)]
+        fault = ["-P", config / "relay-0.toml.run", "-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_exit=10s"]
+        subprocess.Popen([*command, *fault])
+        time.sleep(1)
+        network.create_person("earlier")
+        time.sleep(1)
     for index in range(len(network.relays), 3):
         added = json.loads(
             run_command(

@@ -244,6 +244,8 @@ pub const STARTUP_COPY_DELAY: Duration = Duration::from_secs(9);
 pub const JOINT_SILENCE_WINDOW: Duration = Duration::from_secs(3);
 /// An incomplete store takes no relay's word for an unreachable one until the connection timeout and this have passed.
 pub const VOUCHER_DELAY_MARGIN: Duration = Duration::from_millis(500);
+/// The longest wait for the run file's sync in a roster change. A longer one would time out the peer connections.
+pub const ROSTER_SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 /// A relay whose commit takes this long counts as unable to write.
 pub const STALLED_COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The status counts no copy whose relay has yet to acknowledge a post that was committed this long ago.

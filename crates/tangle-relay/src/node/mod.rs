@@ -68,6 +68,8 @@ struct Roles {
     absences: Vec<(PublicKey, bool)>,
     /// The ID and the timeout of the reservation of the next roster version.
     roster_reservation: Option<(u64, Duration)>,
+    /// Gets each roster version before the relay uses that roster.
+    roster_recorder: Option<Box<dyn Fn(u64) + Send>>,
     /// The time of the last call; `None` before the first.
     call_time: Option<Duration>,
     tick_time: Duration,
@@ -125,6 +127,7 @@ impl RelayNode {
             last_reader: Reader::Relay,
             absences,
             roster_reservation: None,
+            roster_recorder: None,
             call_time: None,
             tick_time: Duration::ZERO,
             expiry_time: Duration::ZERO,
@@ -144,6 +147,12 @@ impl RelayNode {
     /// Lets the devices' connections move to the shards of `driver`. Call it at most once.
     pub fn set_shard_driver(&mut self, driver: impl ShardDriver + 'static) {
         self.shards.set_driver(Box::new(driver));
+    }
+
+    /// Calls `recorder` with the present roster version, and with each later one before the relay uses that roster.
+    pub(crate) fn set_roster_recorder(&mut self, recorder: impl Fn(u64) + Send + 'static) {
+        recorder(self.mesh.get_roster_version());
+        self.roles.roster_recorder = Some(Box::new(recorder));
     }
 
     pub fn get_roster(&self) -> &SignedRoster {
@@ -387,6 +396,7 @@ impl Roles {
         }
         let verified = roster.verify(&context.mesh.get_roster().operator_key)?;
         tracing::info!(version = verified.version, relay_count = verified.relays.len(), "adopted a new roster");
+        self.roster_recorder.iter().for_each(|recorder| recorder(verified.version));
         write_value(context.engine.get_store_mut(), ROSTER_KEY, &roster);
         self.replication.adopt_roster(context, roster);
         self.handle_mesh_events(context);

@@ -64,7 +64,9 @@ impl RelayServer {
         let report = store.get_open_report();
         tracing::info!(key = %config.secret_key.public_key(), report.was_empty, report.is_damaged, "opened the store");
         let (key, roster) = (config.secret_key.clone(), config.signed_roster.clone());
-        let node = RelayNode::new(key, roster, get_feasible_options(config), store, rand::random())?;
+        let mut node = RelayNode::new(key, roster, get_feasible_options(config), store, rand::random())?;
+        let recorder = run_file.clone();
+        node.set_roster_recorder(move |version| recorder.save_roster_version(version));
 
         let (exit_sender, exit) = oneshot::channel();
         let transport = Transport::bind(TransportOptions {

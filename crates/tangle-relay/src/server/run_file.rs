@@ -11,7 +11,7 @@ use tangle_net::NodeHandle;
 use tangle_store::Store;
 
 use crate::RelayNode;
-use crate::limits::TICK_INTERVAL;
+use crate::limits::{ROSTER_SYNC_TIMEOUT, TICK_INTERVAL};
 use crate::replication::{mark_disk_as_replaced, require_roster_version};
 use crate::revoked_keys::set_filter_complete;
 use crate::values::{read_value, write_value};
@@ -107,15 +107,32 @@ impl RunFile {
         self.record.lock().expect("no holder of the lock panics").clone()
     }
 
-    /// Writes `record` if it is ahead of the file. After a failure, the next call tries again.
+    /// Writes the numbers of `record` that are ahead of the file. After a failure, the next call tries again.
+    ///
+    /// The lock is released before the sync, so that a slow sync delays no later write.
     fn save_record(&self, record: RunRecord) {
         let mut saved = self.record.lock().expect("no holder of the lock panics");
-        if record.sequence > saved.sequence || record.roster_version > saved.roster_version {
-            match overwrite_record(&self.path, &record) {
-                Ok(()) => *saved = record,
-                Err(error) => tracing::debug!(path = %self.path.display(), %error, "cannot update the run file"),
-            }
+        let (sequence, roster_version) =
+            (record.sequence.max(saved.sequence), record.roster_version.max(saved.roster_version));
+        let record = RunRecord { sequence, roster_version, ..record };
+        if record == *saved {
+            return;
         }
+        let result = overwrite_record(&self.path, &record).inspect(|_| *saved = record);
+        drop(saved);
+        if let Err(error) = result.and_then(|file| file.sync_data()) {
+            tracing::debug!(path = %self.path.display(), %error, "cannot update the run file");
+        }
+    }
+
+    /// Returns once `roster_version` is durable, or after [`ROSTER_SYNC_TIMEOUT`].
+    pub fn save_roster_version(self: &Arc<Self>, roster_version: u64) {
+        let (run_file, (sender, receiver)) = (self.clone(), std::sync::mpsc::channel::<()>());
+        std::thread::spawn(move || {
+            run_file.save_record(RunRecord { roster_version, ..run_file.get_record() });
+            drop(sender);
+        });
+        let _ = receiver.recv_timeout(ROSTER_SYNC_TIMEOUT);
     }
 
     pub fn save_progress(&self, node: &RelayNode) {
@@ -142,8 +159,8 @@ impl RunFile {
 }
 
 /// Writes in place, since temporary files would break copies of the directory. The text fits one sector and only grows.
-fn overwrite_record(path: &Path, record: &RunRecord) -> std::io::Result<()> {
+fn overwrite_record(path: &Path, record: &RunRecord) -> std::io::Result<std::fs::File> {
     let mut file = std::fs::OpenOptions::new().write(true).open(path)?;
     file.write_all(record.encode_text().as_bytes())?;
-    file.sync_data()
+    Ok(file)
 }

@@ -14,6 +14,7 @@ mod repair;
 mod repair_cost;
 mod retained_copies;
 mod rosters;
+mod run_file;
 mod search;
 mod shards;
 mod slow_relays;
