@@ -1,9 +1,9 @@
-# An absent home, a new disk and a restart block currentness (open)
+# An absent home, a new disk and a restart blocked currentness
 
-Found by a model that tested the core. One home is absent, and a second is wiped while the third restarts. Their feeds are not
-current until the first is suspended, returns or is removed.
-
-The restarted home needs a second complete one, and the empty one needs a current voucher. A relay that ran throughout could
-attest that the absent home has not run meanwhile. That was not built.
-
-`tests/cases/absent_wiped_added_block_currentness.py` is the expected failure.
+- **Found by:** A model that tested the core.
+- **Symptom:** One home was absent, and a second was wiped while the third restarted. Their feeds stayed not current.
+- **Cause:** The restarted home could not know that the absent one had not run meanwhile.
+- **Fix:** A relay that ran throughout attests that.
+- **Test:** `tests/cases/absent_wiped_added_block_currentness.py`.
+- **Cost:** One message, under feature 12.
+- **Open:** A witness discards its observations once a majority is down, as with five relays. `a_restarted_home_refills_an_empty_one_after_a_majority_was_down` is the expected failure. Keeping them was not tried.

@@ -1,6 +1,4 @@
 # Requires: root
-# Expected failure: feeds are not current after
-# Racy: the failure depends on timing
 """Feeds stay not current with one relay absent, one added and restarted, and one wiped.
 
 Steps: five relays and 160 feeds. Relay 0 dies and stays in the roster. A sixth relay is added and catches up. It

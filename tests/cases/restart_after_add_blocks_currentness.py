@@ -1,6 +1,4 @@
 # Requires: root nft
-# Expected failure: feeds are not current after 20 s with 5 of 6 relays up
-# Racy: the failure depends on timing
 """With one relay absent, a restart within 2.5 s of an added relay's first start leaves feeds not current.
 
 Steps: five relays and 120 feeds. Relay 2 stops. The operator adds a relay, which runs for 1.5 s.

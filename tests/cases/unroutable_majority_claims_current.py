@@ -1,6 +1,4 @@
 # Requires: root nft
-# Expected failure: feeds are current without a post that two homes saved
-# Racy: the failure depends on timing
 """Two of five relays call feeds current under an old roster, if the others fail by "unreachable" instead of a timeout.
 
 Steps: site A has relays 0 and 1 and a reader, and site B has three relays and an author. Requires root.

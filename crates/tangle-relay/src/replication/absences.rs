@@ -11,7 +11,7 @@ use tangle_core::PublicKey;
 use tangle_store::Store;
 
 use super::Replication;
-use super::message::{AbsenceReport, DiskProgress, RepairMessage};
+use super::message::{AbsenceReport, DiskProgress, RepairMessage, WitnessReport};
 use crate::context::Context;
 use crate::limits::{MIN_REPORTED_ABSENCES, REPORTED_ABSENCE_DIVISOR};
 use crate::mesh::Mesh;
@@ -95,6 +95,32 @@ impl Absences {
         })
     }
 
+    /// Tells whether `reporter` has reported `absent` on its present connection, and has not taken that back.
+    pub fn has_open_report(&self, mesh: &Mesh, reporter: RelayId, absent: RelayId) -> bool {
+        self.relays.get(&mesh.get_key(absent)).is_some_and(|found| found.reports.contains_key(&reporter))
+    }
+
+    /// Tells whether `absent` and `partner` are a covered pair that has stayed apart according to `report`.
+    pub fn covers_witnessed_pair(
+        &self,
+        mesh: &Mesh,
+        report: &WitnessReport,
+        absent: RelayId,
+        partner: RelayId,
+    ) -> bool {
+        let (absent, partner) = (mesh.get_key(absent), mesh.get_key(partner));
+        self.relays.get(&absent).is_some_and(|found| found.partners.keys.contains(&partner))
+            && report.separated_partners.get(&absent).is_some_and(|partners| partners.contains(&partner))
+    }
+
+    /// Ends the covered pairs of the relay with `key`, which runs again.
+    pub fn clear_partners(&mut self, key: &PublicKey) {
+        if let Some(absent) = self.relays.get_mut(key) {
+            absent.has_unsaved_partners |= !std::mem::take(&mut absent.partners.keys).is_empty();
+            absent.unchecked_reporters = absent.reports.keys().copied().collect();
+        }
+    }
+
     pub fn remove_reporter(&mut self, reporter: RelayId) {
         self.relays.values_mut().for_each(|absent| absent.replace_report(reporter, None));
     }
@@ -126,6 +152,9 @@ impl Replication {
             let relay = mesh.find_listed_relay(&key);
             if relay.is_none() && self.absences.relays.len() >= mesh.get_relay_count() {
                 continue;
+            }
+            if let Some(relay) = relay.filter(|_| report.is_none()) {
+                self.observations.record_return(relay);
             }
             let absent = self.absences.relays.entry(key).or_default();
             let was_suspended = absent.is_suspended(mesh);

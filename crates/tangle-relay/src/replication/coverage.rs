@@ -70,6 +70,11 @@ impl Coverage {
             && (self.unvouched.contains(first) && self.unvouched.contains(second))
     }
 
+    /// Tells whether [`Self::has_gap`] is false for all pairs.
+    pub fn has_no_gap(&self) -> bool {
+        self.unfetched.len() == 0 || self.unvouched.len() == 1
+    }
+
     pub fn covers_homes(&self, homes: &[RelayId]) -> bool {
         let is_gap = |first| homes.len() < HOME_COUNT || homes.iter().any(|&second| self.has_gap(first, second));
         !homes.iter().any(|&home| self.unfetched.contains(home) && is_gap(home))

@@ -75,7 +75,7 @@ impl Replication {
         let homes = mesh.get_homes(&tangle.0, &mut self.tangles.get_or_add_state(tangle).homes).clone();
         homes.contains(&RelayId::LOCAL)
             && self.epoch.is_settled()
-            && self.epoch.is_roster_confirmed
+            && self.epoch.was_roster_confirmed
             && !self.local.is_damaged(tangle)
             && self.local.claim.complete.covers_homes(&homes)
             && self.evaluate_readiness(mesh, tangle) != Readiness::Syncing
@@ -128,10 +128,10 @@ impl Replication {
         let mut reconciled_count = usize::from(is_home);
         let mut complete_count = usize::from(is_complete);
         for home in other_homes() {
-            let evidence = self.peers[home.to_index()].evidence.as_ref();
-            if state.is_synced_with(home) || (uses_inventories && evidence.is_some()) {
+            let peer = &self.peers[home.to_index()];
+            if state.is_synced_with(home) || (uses_inventories && peer.evidence.is_some()) {
                 reconciled_count += 1;
-                complete_count += usize::from(evidence.is_some_and(|evidence| evidence.is_complete(&homes)));
+                complete_count += usize::from(peer.is_copy_complete(&homes, uses_inventories));
             }
         }
         let has_quorum = is_inherited
@@ -155,6 +155,7 @@ impl Replication {
     /// Those two are a quorum under each roster in between, so they need not wait for a new home or for inventories.
     pub fn find_retained_partner(&self, mesh: &Mesh, tangle: &TangleId) -> Option<RelayId> {
         let is_usable = self.epoch.follows_roster_change()
+            && self.epoch.is_roster_confirmed
             && mesh.is_available(RelayId::LOCAL)
             && !self.ingest_barriers.contains_key(tangle);
         let state = is_usable.then(|| self.tangles.find_state(tangle)).flatten()?;

@@ -9,9 +9,10 @@ use tangle_store::{BarrierId, Store};
 use super::absences::Absences;
 use super::coverage::{Coverage, EncodedCoverage};
 use super::epoch::Epoch;
-use super::message::{RepairMessage, StoreClaim};
+use super::message::{RepairMessage, StoreClaim, WitnessReport};
 use super::peers::Evidence;
 use crate::context::Context;
+use crate::limits::QUORUM_COUNT;
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, can_hold_all_copies};
 use crate::revoked_keys::set_filter_complete;
@@ -176,9 +177,21 @@ impl LocalClaim {
         &mut self,
         (store, mesh): (&mut Store, &Mesh),
         fetched: &[(RelayId, &Evidence)],
-        (epoch, absences): (&Epoch, &Absences),
+        (epoch, absences, witness_report): (&Epoch, &Absences, &WitnessReport),
     ) {
         let torn: TornCommit = read_value(store, TORN_COMMIT_KEY).unwrap_or_default();
+        // An added relay that has lost nothing needs no voucher for a single absent one: each post has a second saver.
+        let has_all_savers = witness_report.has_seen_addition
+            && self.claim.is_intact_addition()
+            && epoch.is_roster_confirmed
+            && epoch.accepts_vouchers()
+            && mesh.list_peers().count() - fetched.len() < QUORUM_COUNT
+            && fetched.iter().all(|(_, evidence)| {
+                evidence.accepted.as_ref().is_some_and(|complete| {
+                    (complete.get_unvouched_count() as usize) < QUORUM_COUNT
+                        && complete.is_vouched_for(mesh.get_relay_count())
+                })
+            });
         let StoreClaim { complete, current, .. } = &mut self.claim;
         let mut has_changed = false;
         for &(relay, _) in fetched {
@@ -191,7 +204,9 @@ impl LocalClaim {
         for &(relay, evidence) in fetched {
             let was_voucher = torn.vouchers.contains(&mesh.get_key(relay));
             has_changed |= complete.record_voucher(relay, |third| {
-                is_current(evidence, third) || (was_voucher && torn.absent_keys.contains(&mesh.get_key(third)))
+                has_all_savers
+                    || is_current(evidence, third)
+                    || (was_voucher && torn.absent_keys.contains(&mesh.get_key(third)))
             });
         }
         // A relay that joined after a suspension has only displaced others as the third home, and those have vouched.
@@ -207,7 +222,9 @@ impl LocalClaim {
                 let homes = [RelayId::LOCAL, relay, third];
                 is_current(evidence, third)
                     || (complete.covers_homes(&homes)
-                        && (evidence.is_complete(&homes) || absences.covers_pair(mesh, relay, third)))
+                        && (evidence.is_complete(&homes)
+                            || absences.covers_pair(mesh, relay, third)
+                            || absences.covers_witnessed_pair(mesh, witness_report, third, relay)))
             });
         }
         let unreached =

@@ -10,7 +10,7 @@ use super::Replication;
 use super::coverage::{Coverage, EncodedCoverage};
 use super::former_homes::{FormerHomes, record_removal_coverage, record_removed_relays};
 use super::message::{DiskProgress, RepairMessage, StoreClaim};
-use super::peers::{InventoryPhase, PeerState};
+use super::peers::{Evidence, InventoryPhase, PeerState};
 use super::scan::Scope;
 use crate::context::Context;
 use crate::limits::{INVENTORY_TIMEOUT, JOINT_SILENCE_WINDOW, VOUCHER_DELAY_MARGIN};
@@ -32,6 +32,8 @@ pub(super) struct Epoch {
     inventory_timeout: Option<Duration>,
     pub is_isolated: bool,
     /// Whether half of the roster has known of no newer one since the relay last forgot its currentness.
+    pub was_roster_confirmed: bool,
+    /// Whether half of the roster is also still connected.
     pub is_roster_confirmed: bool,
     /// Until then, a relay that may have missed the last posts of a lost store has yet to notice that.
     voucher_delay_timeout: Option<Duration>,
@@ -69,7 +71,8 @@ impl Replication {
     /// Channels cannot take back `is_current`, so all are closed, and their peers open them again.
     pub fn forget_currentness(&mut self, context: &mut Context) {
         (self.epoch.is_caught_up, self.epoch.has_fetched_content) = (false, false);
-        self.epoch.is_roster_confirmed = false;
+        (self.epoch.was_roster_confirmed, self.epoch.is_roster_confirmed) = (false, false);
+        self.observations.clear();
         self.epoch.voucher_delay_timeout = (!self.local.is_store_complete(context.mesh) && !self.local.has_damage())
             .then(|| context.now.monotonic + context.options.peer_timeout + VOUCHER_DELAY_MARGIN);
         self.local.forget_currentness(context.mesh);
@@ -135,15 +138,20 @@ impl Replication {
         self.reads.invalidate_local_readiness();
         for relay in context.mesh.list_peers().filter(|relay| !previous_relays.contains(relay)) {
             self.absences.add_partner(context.mesh.get_key(relay));
+            if self.epoch.is_roster_confirmed {
+                self.observations.record_addition(relay);
+            }
         }
         self.local.record_roster(context.engine.get_store_mut(), context.mesh, &previous_relays);
         self.start_epoch(context, context.mesh.get_previous_roster_version());
     }
 
-    /// Tells whether this relay has fetched its share from `relay`, and that came from a complete store.
+    /// Tells whether this relay has fetched its share from `relay`, and that came from a complete store that also had
+    /// what the other homes had saved without it.
     fn has_taken_over(&self, mesh: &Mesh, relay: RelayId) -> bool {
-        let accepted = self.peers[relay.to_index()].find_fetched_evidence().and_then(|found| found.accepted.as_ref());
-        accepted.is_some_and(|complete| complete.is_vouched_for(mesh.get_relay_count()))
+        let Some(evidence) = self.peers[relay.to_index()].find_fetched_evidence() else { return false };
+        evidence.accepted.as_ref().is_some_and(|complete| complete.is_vouched_for(mesh.get_relay_count()))
+            && evidence.claim.current.has_no_gap()
             && self.local.claim.complete.has_vouched(relay)
     }
 
@@ -176,7 +184,10 @@ impl Replication {
         let fetched: Vec<_> = fetched.collect();
         let absent_count = mesh.list_peers().count() - fetched.len();
         let unvouched: Vec<_> = mesh.list_peers().filter(|&id| !self.local.claim.current.has_vouched(id)).collect();
-        self.local.record_inventories((store, mesh), &fetched, (&self.epoch, &self.absences));
+        let mut witness_report = self.merge_witness_reports();
+        // A removed relay may have saved posts with the absent one, so the reachable inventories do not suffice.
+        witness_report.has_seen_addition &= self.former_homes.get_removed_count() == 0;
+        self.local.record_inventories((store, mesh), &fetched, (&self.epoch, &self.absences, &witness_report));
         self.epoch.voucher_delay_timeout.take_if(|_| self.local.claim.complete.get_unfetched_count() == 0);
         unvouched.into_iter().for_each(|relay| self.peers[relay.to_index()].is_claim_used = absent_count > 0);
         if absent_count == 0 {
@@ -206,6 +217,7 @@ impl Replication {
         let [complete, current] = [&claim.complete, &claim.current].map(|coverage| Coverage::decode(coverage, mesh));
         let claim = StoreClaim { complete, current, is_founder: claim.is_founder, was_replaced: claim.was_replaced };
         self.peers[relay.to_index()].record_claim(claim, mesh.get_health(relay));
+        self.observations.has_changed = true;
         self.scan.request_scan(Scope::Awaited);
         self.epoch.is_progress_stale = true;
     }
@@ -242,6 +254,9 @@ impl Replication {
         let was_accepted = peer.inventory == InventoryPhase::Verified;
         if peer.has_inventory() {
             peer.inventory = InventoryPhase::Verified;
+        }
+        if let Some(Evidence { claim, .. }) = &mut peer.evidence {
+            (claim.complete, claim.was_replaced) = (Coverage::without_relays(context.mesh.list_roster_relays()), true);
         }
         if let Some(evidence) = peer.evidence.as_mut().filter(|_| was_accepted && peer.is_claim_used) {
             evidence.accepted = None;

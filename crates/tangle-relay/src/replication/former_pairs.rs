@@ -90,7 +90,9 @@ impl Replication {
             }
             _ if !is_listed => uses_inventories && self.former_homes.was_current_at_removal(relay, homes),
             _ if is_synced || (uses_inventories && evidence.is_some()) => {
-                evidence.is_some_and(|found| found.is_intact_addition() || found.is_complete(homes))
+                let peer = &self.peers[relay.to_index()];
+                peer.find_copy_evidence(uses_inventories).is_some_and(Evidence::is_intact_addition)
+                    || peer.is_copy_complete(homes, uses_inventories)
             }
             _ => return FormerCopy::Missing,
         };

@@ -1,6 +1,6 @@
 //! What homes tell each other about the tangles that they hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tangle_core::{PostId, PublicKey, RelayInfo, TangleId};
@@ -51,6 +51,8 @@ pub(crate) enum RepairMessage {
     /// The changes of the absences that the sender sees. `None` means that the relay is available again.
     Absences(BTreeMap<PublicKey, Option<AbsenceReport>>),
     Retained(RetainedMessage),
+    /// Replaces the last one on this connection.
+    Witness(WitnessReport),
     #[serde(other)]
     Unknown,
 }
@@ -82,6 +84,15 @@ pub(crate) struct AbsenceReport {
     pub is_long: bool,
     /// The absent relay's last `Progress`, as the sender remembers it.
     pub progress: Option<DiskProgress>,
+}
+
+/// What the sender has seen without interruption, and the receiver may have missed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WitnessReport {
+    /// Whether the sender has run since the receiver was added, so that it would remember an earlier store of it.
+    pub has_seen_addition: bool,
+    /// By absent relay, the relays that have not reached it since they reported its absence.
+    pub separated_partners: BTreeMap<PublicKey, BTreeSet<PublicKey>>,
 }
 
 /// A point in the life of a relay's store.

@@ -35,6 +35,7 @@ mod status;
 mod tangles;
 mod targets;
 mod transfers;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -60,6 +61,7 @@ use self::scan::{Scan, Scope};
 use self::schedule::Schedule;
 use self::tangles::{LocalCopy, TangleTable};
 use self::transfers::{TransferKind, Transfers};
+use self::witness::Observations;
 use crate::context::Context;
 use crate::home::HOME_SOURCE;
 use crate::limits::{BATCH_TANGLES, ISOLATED_COST_FACTOR, MAX_OFFER_HEADS};
@@ -75,6 +77,7 @@ pub(crate) struct Replication {
     history: DiskHistory,
     former_homes: FormerHomes,
     absences: Absences,
+    observations: Observations,
     reads: ReadTable,
     retained: RetainedCopies,
     /// The tangles whose posts from a lost relay await their commit. No other reachable home may have those.
@@ -104,6 +107,7 @@ impl Replication {
             history: DiskHistory::start_run(store, seed),
             former_homes: FormerHomes::default(),
             absences: Absences::load(store),
+            observations: Observations::default(),
             reads: ReadTable::default(),
             retained: RetainedCopies::load(store),
             ingest_barriers: BTreeMap::new(),
@@ -118,6 +122,12 @@ impl Replication {
 
     pub fn handle_connected(&mut self, context: &mut Context, relay: RelayId) {
         self.handle_joint_silence(context, relay);
+        self.observations.record_return(relay);
+        self.absences.clear_partners(&context.mesh.get_key(relay));
+        // The end of an absence must be sent before the two relays can save a post together.
+        if self.absences.has_open_report(context.mesh, RelayId::LOCAL, relay) {
+            self.report_absences(context);
+        }
         let reports = self.absences.list_own_reports();
         if !reports.is_empty() {
             context.send_repair_message(relay, RepairMessage::Absences(reports));
@@ -154,6 +164,7 @@ impl Replication {
         self.scan.cancel_request(relay);
         self.history.remove_recipient(relay);
         self.handle_joint_loss(context, relay);
+        self.observe_loss(context.mesh, relay);
         self.absences.remove_reporter(relay);
         self.handle_joint_silence(context, relay);
     }
@@ -168,7 +179,7 @@ impl Replication {
         self.epoch.is_progress_stale = true;
         let was_isolated = std::mem::replace(&mut self.epoch.is_isolated, context.mesh.is_isolated());
         if (self.epoch.is_isolated && !was_isolated)
-            || (self.epoch.is_roster_confirmed && context.mesh.is_majority_silent())
+            || (self.epoch.was_roster_confirmed && context.mesh.is_majority_silent())
         {
             tracing::warn!("at least half of the relays are silent; this relay may be cut off");
             self.forget_currentness(context);
@@ -236,6 +247,9 @@ impl Replication {
             RepairMessage::Absences(reports) => self.record_absences(context.mesh, relay, reports),
             RepairMessage::Retained(message) => {
                 self.retained.handle_message(context, relay, message).inspect(|tangle| self.schedule.mark_due(tangle));
+            }
+            RepairMessage::Witness(report) => {
+                (self.peers[relay.to_index()].witness_report, self.epoch.is_progress_stale) = (report, true);
             }
             RepairMessage::Unknown => {}
         }
@@ -338,6 +352,7 @@ impl Replication {
         self.retained.collect_changes(context, &self.tangles);
         self.outbox.send_batches(context);
         self.update_progress(context);
+        self.send_witness_reports(context);
     }
 
     /// Returns when the background work must run next; [`Duration::ZERO`] if at once.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tangle_core::TangleId;
 
 use super::coverage::Coverage;
-use super::message::StoreClaim;
+use super::message::{StoreClaim, WitnessReport};
 use crate::message::Health;
 use crate::placement::RelayId;
 
@@ -56,6 +56,9 @@ pub(super) struct PeerState {
     pub is_claim_used: bool,
     /// The newest roster version that the relay knows of, by its last inventory request on the present connection.
     pub known_roster_version: Option<u64>,
+    /// The last report from the relay on the present connection, and the last one to it.
+    pub witness_report: WitnessReport,
+    pub sent_witness_report: WitnessReport,
     /// When the last connection ended.
     pub loss_time: Option<Duration>,
     /// When posts from the relay last failed to arrive here.
@@ -79,6 +82,20 @@ impl PeerState {
     /// Returns the evidence once everything that the inventory offered is here, with its content.
     pub fn find_fetched_evidence(&self) -> Option<&Evidence> {
         self.evidence.as_ref().filter(|evidence| !evidence.lacks_content && self.inventory_content_tangles.is_empty())
+    }
+
+    /// Tells whether what was fetched from the relay includes all that it has saved of a tangle with `homes`.
+    ///
+    /// Without `uses_inventories`, a channel has fetched its present store, for which a claim of an earlier one is void.
+    pub fn is_copy_complete(&self, homes: &[RelayId], uses_inventories: bool) -> bool {
+        self.find_copy_evidence(uses_inventories).is_some_and(|evidence| {
+            evidence.is_complete(homes) && (uses_inventories || evidence.claim.complete.covers_homes(homes))
+        })
+    }
+
+    /// Returns the evidence, unless a channel needs it and it may describe an earlier store.
+    pub fn find_copy_evidence(&self, uses_inventories: bool) -> Option<&Evidence> {
+        self.evidence.as_ref().filter(|_| uses_inventories || self.inventory == InventoryPhase::Verified)
     }
 
     pub fn record_claim(&mut self, claim: StoreClaim<Coverage>, health: Health) {

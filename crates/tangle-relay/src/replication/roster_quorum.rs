@@ -22,16 +22,22 @@ impl Replication {
     }
 
     /// Confirms the roster once half of its relays are connected, and none of them knows of a newer one.
+    ///
+    /// The confirmation ends when fewer are connected, whatever the error: a firewall or a missing route fails a
+    /// connection as fast as a stopped relay does.
     pub(super) fn confirm_roster(&mut self, context: &Context) {
         let (mesh, version) = (&*context.mesh, context.mesh.get_roster_version());
-        if self.epoch.is_roster_confirmed || mesh.is_majority_silent() {
-            return;
-        }
         let connected = mesh.list_peers().filter(|&relay| mesh.get_connection(relay).is_some());
         let versions = connected.filter_map(|relay| self.peers[relay.to_index()].known_roster_version);
         let versions: Vec<_> = versions.chain([self.get_known_roster_version(context)]).collect();
-        if 2 * versions.len() >= mesh.get_relay_count() && versions.iter().all(|&known| known <= version) {
+        if 2 * versions.len() < mesh.get_relay_count() {
+            if std::mem::take(&mut self.epoch.is_roster_confirmed) {
+                self.reads.invalidate_local_readiness();
+                self.observations.clear();
+            }
+        } else if !self.epoch.is_roster_confirmed && versions.iter().all(|&known| known <= version) {
             (self.epoch.is_roster_confirmed, self.epoch.is_progress_stale) = (true, true);
+            self.epoch.was_roster_confirmed = true;
             self.scan.request_scan(Scope::Awaited);
         }
     }

@@ -2,6 +2,8 @@
 //!
 //! `TANGLE_SEARCH_SEEDS=START..END` selects other sequences than the test suite's sample.
 
+mod exhaustive;
+mod witnesses;
 mod world;
 
 use rand::{Rng, SeedableRng};
@@ -13,17 +15,23 @@ use crate::fleet::{Fleet, create_posts, get_tangle};
 const SAMPLE_SEEDS: std::ops::Range<u64> = 0..100;
 const ACTION_COUNT: usize = 40;
 
-/// Performs those of `actions` that are allowed. Then all relays return, and each tangle must become current.
-fn run_actions(relay_count: usize, actions: &[Action]) -> Result<(), String> {
-    let mut world = World::start(relay_count);
+/// Performs those of `actions` that are allowed.
+fn perform_actions(world: &mut World, actions: &[Action]) -> Result<(), String> {
+    actions.iter().try_for_each(|&action| if world.is_allowed(action) { world.perform_action(action) } else { Ok(()) })
+}
+
+/// Lets all relays return. Each tangle must then become current.
+fn check_recovery(mut world: World) -> Result<(), String> {
     let ending = [Action::WaitMs(5000), Action::Cut(0)].into_iter().chain((0..7).map(Action::Start));
-    for action in actions.iter().copied().chain(ending) {
-        if world.is_allowed(action) {
-            world.perform_action(action)?;
-        }
-    }
+    perform_actions(&mut world, &Vec::from_iter(ending))?;
     world.distribute_roster();
     world.check_liveness()
+}
+
+fn run_actions(relay_count: usize, actions: &[Action]) -> Result<(), String> {
+    let mut world = World::start(relay_count);
+    perform_actions(&mut world, actions)?;
+    check_recovery(world)
 }
 
 /// Saves posts while one relay is down, and starts it once two others are down or have lost their disks.
@@ -136,6 +144,32 @@ fn a_snapshot_of_a_whole_machine_hides_no_post() {
     fleet.assert_never_current(&[0, 2], &get_tangle(0));
 }
 
+/// An expected failure: journal/bug-new-machine-trusts-old-roster.md.
+#[test]
+#[should_panic(expected = "is current without a post")]
+fn a_first_relay_on_a_new_machine_hides_no_post() {
+    use Action::{Add, Save, Start, Stop, WaitMs, Wipe};
+    let mut world = World::start(1);
+    let setup = [Add, Start(1), Add, Start(2), WaitMs(4000), Save, Stop(1), Stop(2), Stop(0)];
+    assert!(perform_actions(&mut world, &setup).is_ok());
+    world.fleet.run_records.insert(0, Default::default());
+    perform_actions(&mut world, &[Wipe(0), WaitMs(4000)]).unwrap();
+}
+
+/// The connections of the larger side end without a timeout, as they do if a firewall rejects them.
+#[test]
+fn two_of_five_relays_are_not_current_once_the_others_are_disconnected() {
+    let (mut fleet, tangle) = (Fleet::start(5), get_tangle(0));
+    let relays = fleet.rank_relays(&tangle);
+    fleet.save_posts(&relays[..3], create_posts(0, &[1]));
+    fleet.wait_until_current(relays[0], &tangle, 2);
+    relays[2..].iter().for_each(|&index| fleet.kill_relay(index));
+    fleet.network.run_for(std::time::Duration::from_millis(100));
+    fleet.assert_never_current(&relays[..2], &tangle);
+    fleet.start_relay(relays[4]);
+    fleet.wait_until_current(relays[0], &tangle, 2);
+}
+
 /// An expected failure: journal/bug-two-absent-homes-block-currentness.md.
 #[test]
 #[should_panic(expected = "the condition is false after")]
@@ -152,8 +186,7 @@ fn a_feed_is_current_after_two_homes_vanish_together() {
 #[should_panic(expected = "is current without a post")]
 fn two_homes_that_stop_during_a_short_cut_hide_no_post() {
     use Action::{Cut, Save, Start, Stop, WaitMs, Wipe};
-    run_actions(5, &[WaitMs(1000), Stop(4), Save, Save, Wipe(4), Cut(25), Start(0), Save, Stop(0), Wipe(3), Cut(0)])
-        .unwrap();
+    run_actions(5, &[Stop(0), WaitMs(4000), Wipe(4), Cut(25), Save, Start(0), Save, Stop(0), Wipe(3), Cut(0)]).unwrap();
 }
 
 #[test]
@@ -173,4 +206,22 @@ fn an_added_relay_that_stops_does_not_hide_the_partner_of_an_empty_one() {
     use Action::{Add, Save, Start, Stop, WaitMs, Wipe};
     let actions = [Save, WaitMs(4000), Stop(2), Save, Stop(1), Start(2), Wipe(3), Add, Start(4), Stop(4)];
     run_actions(4, &actions).unwrap();
+}
+
+#[test]
+fn a_restored_home_and_a_returning_one_hide_no_post() {
+    use Action::{Cut, Restore, Save, Start, Stop, WaitMs};
+    let setup = [Stop(0), Save, Stop(1), Stop(2), Start(0)];
+    let faults = [Restore(1), Stop(0), Cut(4)].map(|action| [action, Save, WaitMs(4000)]);
+    run_actions(5, &[&setup[..], faults.as_flattened()].concat()).unwrap();
+}
+
+#[test]
+fn the_removal_of_a_drained_home_that_missed_a_post_hides_no_post() {
+    use Action::{Drain, Remove, Restore, Save, Start, Stop, WaitMs, Wipe};
+    let setup = [Stop(0), Save, Stop(1), Stop(2), Start(0)];
+    for loss in [Wipe(1), Restore(1)] {
+        let faults = [Drain(0), Remove(0), loss].map(|action| [action, Save, WaitMs(4000)]);
+        run_actions(5, &[&setup[..], faults.as_flattened()].concat()).unwrap();
+    }
 }

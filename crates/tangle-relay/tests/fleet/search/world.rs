@@ -44,6 +44,7 @@ struct SavedPost {
 
 pub struct World {
     pub fleet: Fleet,
+    tangles: Vec<TangleId>,
     backups: Vec<MemoryDisk>,
     cut_mask: u8,
     cut_time: Option<Duration>,
@@ -57,11 +58,12 @@ impl World {
         fleet.run_records.extend((0..8).map(|index| (index, RunRecord::default())));
         fleet.start_relays();
         let backups = fleet.disks.iter().map(|disk| disk.copy_contents()).collect();
-        Self { fleet, backups, cut_mask: 0, cut_time: None, saved_posts: Vec::new(), save_count: 0 }
+        let tangles = (0..TANGLE_COUNT).map(get_tangle).collect();
+        Self { fleet, tangles, backups, cut_mask: 0, cut_time: None, saved_posts: Vec::new(), save_count: 0 }
     }
 
     pub fn find_relay(&self, index: usize) -> Option<&RelayInfo> {
-        self.fleet.roster.roster.find_relay(&create_relay_info(index).key)
+        self.fleet.roster.roster.find_relay(self.fleet.keys.get(index)?)
     }
 
     pub fn is_running(&self, index: usize) -> bool {
@@ -173,7 +175,7 @@ impl World {
         self.save_count += 1;
         let mut pending = Vec::new();
         for index in 0..TANGLE_COUNT {
-            let (posts, tangle) = (create_posts(index, &[self.save_count]), get_tangle(index));
+            let (posts, tangle) = (create_posts(index, &[self.save_count]), self.tangles[index]);
             let home_count = list_homes(&self.fleet.roster.roster, &tangle.0).len();
             let mut homes = self.fleet.rank_relays(&tangle)[..home_count].to_vec();
             homes.retain(|home| reachable.contains(home));
@@ -244,7 +246,7 @@ impl World {
     }
 
     fn find_stale_home(&mut self) -> Option<(usize, Vec<usize>)> {
-        (0..TANGLE_COUNT).map(get_tangle).find_map(|tangle| {
+        self.tangles.clone().into_iter().find_map(|tangle| {
             let home_count = list_homes(&self.fleet.roster.roster, &tangle.0).len();
             let homes = self.fleet.rank_relays(&tangle)[..home_count].to_vec();
             let stale = homes.iter().find(|&&home| self.is_running(home) && !self.fleet.is_current(home, &tangle))?;

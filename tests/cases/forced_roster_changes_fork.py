@@ -1,0 +1,45 @@
+# Expected failure: the roster stays forked
+"""Forced roster changes on both sides of a partition fork the roster, and the relays never merge it.
+
+Steps: 4 relays, and two copies of the network directory. While only relays 0 and 1 run, the first copy runs
+`add-relay --without-majority`. While only relays 2 and 3 run, the second copy does. All four run again.
+Expected: `network status` lists the same relays from both copies.
+With the bug: each lists another fifth relay under version 2.
+--control leaves all relays running.
+"""
+
+import json
+import shutil
+import socket
+import sys
+
+from harness import Network, require, run_command
+
+
+def list_addresses(directory):
+    status = json.loads(run_command("tangle", "network", "status", "--network-dir", directory, "--json"))
+    return {report["address"] for report in status["relays"]}
+
+
+def run_only(network, running_relays):
+    for relay in network.relays:
+        if relay not in running_relays and "--control" not in sys.argv:
+            relay.kill()
+    for relay in running_relays:
+        if not relay.process:
+            relay.start()
+
+
+with Network(4) as network, socket.socket() as first_socket, socket.socket() as second_socket:
+    directories = [network.directory / "config", network.directory / "config-copy"]
+    run_command("tangle", "network", "status", "--network-dir", directories[0], "--wait", "30s")
+    shutil.copytree(*directories)
+    for index, reserved_socket in enumerate((first_socket, second_socket)):
+        reserved_socket.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{reserved_socket.getsockname()[1]}"
+        run_only(network, network.relays[2 * index : 2 * index + 2])
+        run_command(
+            "tangle", "network", "add-relay", address, "--without-majority", "--network-dir", directories[index]
+        )
+    run_only(network, network.relays)
+    require(list_addresses(directories[0]) == list_addresses(directories[1]), "the roster stays forked")
