@@ -1,5 +1,3 @@
-# Expected failure: on the owner's and the author's device
-# Racy: the failure depends on timing
 """Two concurrent restores leave a saved post without its text on every device.
 
 Steps: Wu's post is saved. Offline, Wu deletes it and undoes that. Meanwhile the owner removes it, undoes that, and

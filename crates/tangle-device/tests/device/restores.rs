@@ -196,3 +196,39 @@ fn a_device_without_its_rows_restores_an_edit_of_version_0_1() {
     fixture.change_post(phone, PostChange::Restore);
     assert_eq!(get_post(&mut fixture.world, phone, (feed, post)).text, LATE_TEXT);
 }
+
+/// ```text
+/// post ─┬─ deletion (phone) ── restore (phone)
+///       └─ removal (admin) ─── its undoing
+/// ```
+#[test]
+fn concurrent_restores_of_a_deletion_and_a_removal_release_the_text() {
+    let mut fixture @ Fixture { admin, phone, laptop, .. } = Fixture::start();
+    fixture.world.set_online(phone, false);
+    fixture.change_post(phone, PostChange::Delete);
+    fixture.change_post(phone, PostChange::Restore);
+    fixture.change_post(admin, PostChange::Remove);
+    fixture.change_post(admin, PostChange::SetHidden { is_hidden: false });
+    fixture.assert_state(&[admin], TextState::Edited);
+    fixture.world.set_online(phone, true);
+    fixture.world.network.run_for(TIMEOUT);
+    fixture.assert_state(&[admin, phone, laptop], TextState::Edited);
+}
+
+/// ```text
+/// post ─┬─ deletion (stolen laptop) ── restore (stolen laptop)
+///       └─ key_notice (phone) ── removal (admin) ── its undoing
+/// ```
+#[test]
+fn a_concurrent_restore_releases_nothing_after_a_revoked_keys_restore() {
+    let mut fixture @ Fixture { admin, phone, laptop, .. } = Fixture::start();
+    fixture.world.set_online(laptop, false);
+    fixture.change_post(laptop, PostChange::Delete);
+    fixture.change_post(laptop, PostChange::Restore);
+    fixture.world.revoke_device(phone, laptop);
+    fixture.change_post(admin, PostChange::Remove);
+    fixture.change_post(admin, PostChange::SetHidden { is_hidden: false });
+    fixture.world.set_online(laptop, true);
+    fixture.world.network.run_for(TIMEOUT);
+    fixture.assert_state(&[admin, phone], TextState::Missing);
+}

@@ -102,10 +102,16 @@ impl MessageState {
         })
     }
 
-    pub fn is_restored_by(&self, graph: &Graph, owner: Owner) -> bool {
+    /// Tells whether `owner` signed a restore that ended the last ban. One that is concurrent with that ban counts too,
+    /// because each signer's log has the other's ban last. With `is_restore_revoked` it does not, since a revoked key's
+    /// restore must release only what that key has.
+    pub fn is_restored_by(&self, graph: &Graph, owner: Owner, is_restore_revoked: bool) -> bool {
         self.last_erasing_change.is_some_and(|last| {
-            let has_lifted =
-                |winner: &&Change| winner.index > last.index || winner.kind.get_value() == last.kind.get_value();
+            let has_lifted = |winner: &&Change| {
+                winner.index > last.index
+                    || winner.kind.get_value() == last.kind.get_value()
+                    || !(is_restore_revoked || graph.is_in_past(winner.index, last.index))
+            };
             self.restores.iter().filter(has_lifted).any(|winner| owner.has_signed(graph, winner.index))
         })
     }

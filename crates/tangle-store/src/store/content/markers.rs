@@ -162,7 +162,7 @@ impl Store {
         let has_expired = owner.is_none() && is_applied_ban && self.has_retention_ended(tangle, message)?;
         self.read_graph(tangle, |graph| {
             let is_retained = message.is_retained_by(graph, owner);
-            let is_restored_here = owner.is_some_and(|owner| message.is_restored_by(graph, owner));
+            let is_restored_here = owner.is_some_and(|owner| message.is_restored_by(graph, owner, is_restore_revoked));
             let decide = |&index: &u32| {
                 let verdict = match message.restores.last() {
                     _ if message.is_banned() => {
